@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::{
-    AggregateSignature, Batch, Block, BlockId, BlockRef, Epoch, EpochProof, Evidence,
-    FinalizedBlock, Hash, Height, MAX_BLOCK_BYTES, NodeId, Nonce, QuorumCertificate, Signable,
-    Signature, SignatureShare, SignedHeader, SignedProposal, Slot, Term, TimeoutCertificate,
-    Timestamp, View, Vote,
+    AggregateSignature, Batch, Block, BlockHeader, BlockId, BlockRef, Epoch, EpochProof, Evidence,
+    FinalizedBlock, Hash, Height, MAX_BATCH_CONFIRMATIONS, MAX_BLOCK_BYTES, NodeId, Nonce,
+    QuorumCertificate, Signable, Signature, SignatureShare, SignedHeader, SignedProposal, Slot,
+    Term, TimeoutCertificate, Timestamp, View, Vote,
 };
 
 use crate::{SnapshotPart, SnapshotRequest};
@@ -120,7 +120,16 @@ pub struct BuildRequest {
     pub term: Term,
     pub slot: Slot,
     pub parent: BlockRef,
+    /// The limit on `confirmation_count`, which a single batch may exceed. 0 asks for no batch.
     pub size_limit: u32,
+}
+
+impl BuildRequest {
+    /// Returns whether an honest answer to this request can have the size of `header`.
+    pub(crate) fn admits_size(&self, header: &BlockHeader) -> bool {
+        let batch_limit = if self.size_limit == 0 { 0 } else { MAX_BATCH_CONFIRMATIONS as u32 };
+        header.confirmation_count <= self.size_limit.max(batch_limit)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -22,7 +22,7 @@ use self::handover::Handover;
 use self::liveness::Liveness;
 use self::proposer::Proposer;
 use self::scheduler::{Scheduler, choose_slot, is_too_old};
-use self::size_limit::{MIN_SIZE_LIMIT, SizeLimit};
+use self::size_limit::SizeLimit;
 use self::statuses::StatusAggregator;
 use self::timeouts::TimeoutAggregator;
 use crate::context::{Context, PeerError, Ticker};
@@ -167,10 +167,10 @@ impl Leader {
         if replica.tree.is_executed(high_qc.block()) {
             self.executed_qc = Some(high_qc.clone());
         }
-        self.size_limit.advance(context, replica);
+        self.size_limit.finish_measurement(context, replica);
         let required_block = self.lead_term(context, replica);
         self.announce_certificate(context, replica, has_new_qc);
-        self.size_limit.advance(context, replica);
+        self.size_limit.start_measurement(context, replica);
         self.send_heartbeats(context, replica);
         required_block
     }
@@ -288,8 +288,9 @@ impl Leader {
         self.scheduler.find_candidate(context, &replica.tree, parent)
     }
 
-    /// Returns a small block that depends on no other node: a primary's that is already executed,
-    /// or else one from the producer in this process.
+    /// Returns a block that depends on no other node: a primary's that is already executed, or else
+    /// an empty one from the producer in this process. Only the first standby of a stall proposes
+    /// trades, because slow validators would otherwise start on another block in every term.
     fn find_stall_block<'a>(
         &mut self,
         context: &mut Context,
@@ -297,18 +298,22 @@ impl Leader {
         term: Term,
         parent: BlockRef,
     ) -> Option<&'a Entry> {
-        let chain = context.chain;
+        let (chain, timing) = (context.chain, context.timing);
+        let first_term_end =
+            replica.progress_at() + timing.stall_timeout + timing.first_finality_timeout;
+        let is_first_standby = context.now.monotonic < first_term_end;
+        let max_size = if is_first_standby { chain.parameters().base_block_size } else { 0 };
         let waiting_block = replica.tree.iter_children(parent).find(|entry| {
             let header = entry.block.header();
             entry.state == BlockState::Executed
                 && (header.producer == chain.get_producer(header.slot, 0)
                     || context.node == header.producer.into())
-                && header.confirmation_count <= chain.parameters().base_block_size
+                && header.confirmation_count <= max_size
                 && chain.get_slot_start(header.slot) <= context.now.wall
                 && !is_too_old(context, header.slot)
         });
         let slot = choose_slot(context, parent);
-        let request = BuildRequest { term, slot, parent, size_limit: MIN_SIZE_LIMIT };
+        let request = BuildRequest { term, slot, parent, size_limit: 0 };
         if waiting_block.is_none() && self.stall_request.replace(request) != Some(request) {
             context.send(context.node, Message::BuildRequest(request));
         }

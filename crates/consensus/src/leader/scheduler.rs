@@ -5,9 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hinterland_types::{
-    BlockHeader, BlockId, BlockRef, MAX_BATCH_CONFIRMATIONS, ProducerIndex, Role, Slot, Term,
-};
+use hinterland_types::{BlockHeader, BlockId, BlockRef, ProducerIndex, Role, Slot, Term};
 
 use super::liveness::Liveness;
 use crate::context::Context;
@@ -124,14 +122,13 @@ impl Scheduler {
         parent: BlockRef,
     ) -> Option<&'a Entry> {
         let Assignment { request, asked_producers, .. } = self.assignment.as_ref()?;
-        let size_limit = request.size_limit.max(MAX_BATCH_CONFIRMATIONS as u32);
         let get_rank =
             |header: &BlockHeader| context.chain.get_producer_rank(header.slot, header.producer);
         let candidates = tree.iter_children(parent).filter(|entry| {
             let header = entry.block.header();
             entry.state != BlockState::Invalid
                 && (header.slot, header.parent_id) == (request.slot, request.parent.id)
-                && header.confirmation_count <= size_limit
+                && request.admits_size(header)
                 && (get_rank(header) == 0 || asked_producers.contains(&header.producer))
         });
         // Validators replay the primary's block as it arrives, so it goes before an executed one.

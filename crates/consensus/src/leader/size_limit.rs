@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::replica::{Replica, get_key};
 
 /// The smallest limit, in confirmations.
-pub(super) const MIN_SIZE_LIMIT: u32 = 200;
+const MIN_SIZE_LIMIT: u32 = 200;
 
 /// A proposal whose certificate is awaited.
 struct Measurement {
@@ -29,6 +29,8 @@ pub(super) struct SizeLimit {
     limit: u32,
     /// The duration of a confirmation round while the validators are not busy.
     round_latency: Duration,
+    /// One bit for each of the latest blocks, set if its replay exceeded the budget.
+    recent_overruns: u16,
     measurement: Option<Measurement>,
     measured_view: View,
     last_measured_at: Instant,
@@ -40,6 +42,7 @@ impl SizeLimit {
         Self {
             limit: chain.parameters().base_block_size,
             round_latency: Duration::ZERO,
+            recent_overruns: 0,
             measurement: None,
             measured_view: View::default(),
             last_measured_at: Instant::default(),
@@ -55,7 +58,8 @@ impl SizeLimit {
         self.last_arrival = (block_id, context.now.monotonic);
     }
 
-    pub fn advance(&mut self, context: &Context, replica: &Replica) {
+    /// Updates the limit if the measured proposal is certified or its term has ended.
+    pub fn finish_measurement(&mut self, context: &Context, replica: &Replica) {
         let now = context.now.monotonic;
         let (high_view, term) =
             (replica.certificates.high_qc().view(), replica.certificates.term());
@@ -75,10 +79,11 @@ impl SizeLimit {
             }
             self.last_measured_at = now;
         }
-        self.start_measurement(now, replica, high_view);
     }
 
-    fn start_measurement(&mut self, now: Instant, replica: &Replica, high_view: View) {
+    /// Starts to time the latest proposal, unless it has been timed.
+    pub fn start_measurement(&mut self, context: &Context, replica: &Replica) {
+        let (now, high_view) = (context.now.monotonic, replica.certificates.high_qc().view());
         let Some(data) = replica.get_proposal().map(|proposal| proposal.data()) else { return };
         let Some(entry) = replica.tree.get_entry(get_key(data.block)) else { return };
         if data.view > self.measured_view.max(high_view) {
@@ -111,7 +116,13 @@ impl SizeLimit {
             capacity.clamp(MIN_SIZE_LIMIT.into(), parameters.max_block_size.into()) as u32;
         // Fixed costs dominate a small block, so it proves capacity but no lack of it.
         let is_small = confirmation_count < self.limit.min(parameters.base_block_size) / 2;
-        self.limit = if is_small { capacity.max(self.limit) } else { capacity };
+        let is_overrun = !is_small && replay_time > context.timing.replay_budget;
+        self.recent_overruns = self.recent_overruns << 1 | u16::from(is_overrun);
+        // The cost of a confirmation varies between blocks, so near the quorum's capacity one cheap
+        // block must not raise the limit far. A single overrun may be a pause of the machine.
+        let is_near_capacity = self.recent_overruns.count_ones() > 1;
+        let max_limit = if is_near_capacity { self.limit + self.limit / 8 } else { u32::MAX };
+        self.limit = if is_small { capacity.max(self.limit) } else { capacity }.min(max_limit);
     }
 }
 

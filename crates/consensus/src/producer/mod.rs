@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use hinterland_ledger::BlockTemplate;
 use hinterland_types::{
-    Batch, BatchError, Block, BlockRef, Chain, Directory, MAX_BATCH_CONFIRMATIONS, NodeId, Nonce,
-    ProducerIndex, Role, SubmissionError, Term, Timestamp,
+    Batch, BatchError, Block, BlockRef, Chain, Directory, NodeId, Nonce, ProducerIndex, Role,
+    SubmissionError, Term, Timestamp,
 };
 
 use self::mempool::Mempool;
@@ -201,7 +201,7 @@ impl Producer {
         let existing = replica.tree.iter_children(parent).find(|entry| {
             let header = entry.block.header();
             (header.producer, header.slot, entry.state) == (self.index, slot, BlockState::Executed)
-                && header.confirmation_count <= size_limit.max(MAX_BATCH_CONFIRMATIONS as u32)
+                && request.admits_size(header)
         });
         if let Some(entry) = existing {
             return context
@@ -213,7 +213,8 @@ impl Producer {
         let ancestors = replica.tree.iter_ancestors(get_key(parent));
         let included = ancestors.flat_map(|entry| entry.block.batches()).map(|batch| batch.id());
         // The surplus replaces batches that the ledger skips.
-        let surplus = context.chain.parameters().base_block_size as usize;
+        let surplus =
+            if size_limit == 0 { 0 } else { context.chain.parameters().base_block_size as usize };
         let max_age = context.chain.parameters().block_interval() * MEMPOOL_BLOCK_COUNT as u32;
         let (limit, now) = (size_limit as usize + surplus, context.now.monotonic);
         let candidates = self.mempool.select_batches(&included.collect(), limit, now, max_age);

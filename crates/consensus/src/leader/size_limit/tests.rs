@@ -27,6 +27,21 @@ fn small_block_raises_the_limit_no_further_than_it_proves() {
 }
 
 #[test]
+fn limit_grows_by_an_eighth_per_block_only_while_two_overruns_are_recent() {
+    let measure_blocks = |replay_times_ms: &[u64]| {
+        let mut size_limit = SizeLimit::new(&FIXTURE.chain);
+        for &replay_ms in replay_times_ms {
+            let (size, latency) = (size_limit.get_limit(), Duration::from_millis(replay_ms));
+            run_in_context(|context| size_limit.update_limit(context, size, latency));
+        }
+        size_limit.get_limit()
+    };
+    assert_eq!(measure_blocks(&[600, 30]), 30_000);
+    assert_eq!(measure_blocks(&[600, 750, 30]), 1_350);
+    assert_eq!(measure_blocks(&[&[600, 750], &[300; 14][..], &[30]].concat()), 12_000);
+}
+
+#[test]
 fn replay_counts_as_at_least_half_of_the_latency() {
     assert_eq!(compute_next_limit(1_000, 1_000, 0), 6_000);
 }
