@@ -82,7 +82,7 @@ above, so the gain of each fix cannot be separated here. [Overload](overload.md)
 | Gaps during catch-up | None aimed at it | Not reproduced: 648 ms in `disks-empty`, 2,382 ms in `worst-case-paused`. That fits CPU contention as the cause |
 | `producers-slow` | None aimed at it | No missed slot and no backup block in 20 s, p99 1,039 ms. The margin is still 50 ms per slot |
 | Six censors | Fourfold growth, and blocks filled by age (`1ed15df`) | The slowest receipt took 5,237 ms |
-| Oscillation under a slow quorum | `6f9c9e5`, `9e8bf3d` | **Open.** `all-slow` had 7 terms in 30 s. `quorum-slow` had 17, with 14 missed slots and a gap of 4,130 ms, against P5's 5 s. Block sizes were not recorded |
+| Oscillation under a slow quorum | `6f9c9e5`, `9e8bf3d` | `all-slow` had 7 terms in 30 s. `quorum-slow` had 17, with 14 missed slots and a gap of 4,130 ms. With empty blocks in a stall and a limit that grows slowly near capacity (measured together), it had 3 terms, no missed slot and a gap of 1,578 ms. Its p99 rose from 21 to 31 s, which is what the budget of 300 ms per slot allows at twice the capacity |
 | `FlatMemory` | None | **Open.** Missed in three of five stalls |
 
 The misses were `producer-1` in `quorum-killed` (59.4 to 72.8 MiB), `validator-0` in `quorum-paused` (53.6 to 65.4 MiB) and

@@ -84,15 +84,17 @@ fn slow_quorum_gets_smaller_blocks_and_the_busiest_signer_gets_refusals() -> Tes
     Ok(())
 }
 
-/// The simulator itself checks the gap between final blocks.
 #[test]
-fn blocks_stay_final_while_a_quorum_needs_seconds_for_the_trades_of_a_slot() -> TestResult {
-    let load = Load { interval: Duration::from_millis(100), trade_count: 2 };
+fn empty_blocks_stay_final_while_a_quorum_needs_3_s_for_the_waiting_trades() -> TestResult {
     let slow_replay = Fault::SlowReplay(Duration::from_secs(300));
-    let config = ClusterConfig { validator_count: 4, load, ..Default::default() };
+    let config = ClusterConfig { validator_count: 4, load: NO_LOAD, ..Default::default() };
     let mut cluster = start_cluster(config.with_fault((0..2).map(validator), slow_replay))?;
-    cluster.run_for(4 * SECOND)?;
-    assert!(cluster.get_final_height() > Height(0));
+    cluster.set_load(Load { interval: 100 * SECOND, trade_count: 15 });
+    cluster.run_for(2 * SECOND)?;
+    assert_eq!(cluster.client_statistics().trade_count, 15);
+    let height = cluster.get_final_height();
+    cluster.run_for(20 * SECOND)?;
+    assert!(cluster.get_final_height().0 >= height.0 + 4);
     (0..2).for_each(|index| cluster.remove_fault(validator(index)));
     cluster.run_until_converged()
 }
