@@ -55,3 +55,8 @@ fn chain_does_not_fork_when_every_producer_and_leader_is_malicious() {
 fn isolated_minority_catches_up_after_a_partition() {
     assert_promises_hold("partition-minority");
 }
+
+#[test]
+fn payments_and_trades_are_kept_when_a_validator_is_replaced_while_others_are_down() {
+    assert_promises_hold("validator-replaced");
+}

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use hinterland_node::Fault;
-use hinterland_types::{Chain, ChainId, Name, NodeId, Role, SigningKey, Token};
+use hinterland_types::{
+    Authority, Chain, ChainId, Name, NodeId, Role, SignedTransaction, SigningKey, Token,
+};
 use nix::sys::signal::Signal;
 use serde::{Deserialize, Serialize};
 
@@ -95,6 +97,18 @@ impl Devnet {
     /// Reads the secret key of a participant, the agent or the auditor.
     pub fn read_member_key(&self, name: Name) -> Result<SigningKey> {
         read_member_secret_key(&self.layout.get_key_files(name).secret_file)
+    }
+
+    /// Adds the signatures that the action of `signed` requires.
+    pub fn sign_transaction(&self, signed: &mut SignedTransaction) -> Result<()> {
+        let signers = match signed.transaction.action.get_authority() {
+            Authority::Operators => self.chain.genesis().operators.iter().map(|o| o.name).collect(),
+            Authority::Participant(name) => vec![name],
+        };
+        for signer in signers.into_iter().take(signed.get_threshold(&self.chain)) {
+            signed.add_signature(&self.chain, signer, &self.read_member_key(signer)?);
+        }
+        Ok(())
     }
 
     /// Returns whether the process of `node` exists, paused or not. A zombie counts as stopped.

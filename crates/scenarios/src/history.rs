@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
@@ -13,15 +14,15 @@ use hinterland_types::api::{
     AccountResponse, ErrorCode, NodeStatus, PositionsResponse, TradeResponse,
 };
 use hinterland_types::{
-    BlockId, Chain, FinalityProof, Height, Name, NodeId, Outcome, ProvenResults, Timestamp, Trade,
-    TradeId,
+    BlockId, Chain, EpochProof, FinalityProof, Height, Name, NodeId, Outcome, ProvenResults,
+    Timestamp, Trade, TradeId, TransactionReceipt,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::workload::read_workload;
 
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 
 /// Written by the recorder.
 pub const GENESIS_FILE: &str = "genesis.json";
@@ -33,6 +34,8 @@ pub const RESULTS_FILE: &str = "results.bin";
 pub const BENCH_HISTORY_FILE: &str = "history.jsonl";
 pub const BENCH_REPORT_FILE: &str = "report.json";
 pub const WORKLOAD_FILE: &str = "workload.csv";
+/// Optional: the `--receipts` of `hinterland transaction submit`.
+pub const TRANSACTIONS_DIRECTORY: &str = "transactions";
 /// Optional, and written by whoever injects the faults.
 pub const CONDITIONS_FILE: &str = "conditions.json";
 
@@ -76,7 +79,9 @@ pub struct Audit {
     pub format_version: u32,
     /// When polling ended.
     pub end_unix_ms: Timestamp,
-    /// The block ids that each node served, from height 1.
+    /// The proofs of the changes of the node set, from epoch 0.
+    pub epoch_proofs: Vec<Arc<EpochProof>>,
+    /// The block ids that each node of the last epoch served, from height 1.
     pub chains: BTreeMap<NodeId, Vec<BlockId>>,
     /// Every distinct proof that came with those blocks.
     pub proofs: Vec<FinalityProof>,
@@ -152,6 +157,8 @@ pub struct History {
     pub report: BenchReport,
     /// The terms that the clients submitted, unless `bench` generated them itself.
     pub submitted_trades: Option<Vec<Trade>>,
+    /// The transactions that operators and participants submitted, with the results they received.
+    pub transactions: Vec<TransactionReceipt>,
     pub conditions: Conditions,
 }
 
@@ -167,6 +174,7 @@ impl History {
         let find_file = |name| Some(directory.join(name)).filter(|path| path.exists());
         let read_trades = |path: &Path| read_workload(path, report.started_unix_ms);
         let conditions = find_file(CONDITIONS_FILE).as_deref().map(read_json).transpose()?;
+        let transactions = find_file(TRANSACTIONS_DIRECTORY).as_deref().map(read_receipts);
         Ok(Self {
             chain: Chain::new(read_json(&directory.join(GENESIS_FILE))?)?,
             observations: read_json_lines(&directory.join(OBSERVATIONS_FILE))?,
@@ -175,6 +183,7 @@ impl History {
             rows: read_json_lines(&directory.join(BENCH_HISTORY_FILE))?,
             submitted_trades: find_file(WORKLOAD_FILE).as_deref().map(read_trades).transpose()?,
             report,
+            transactions: transactions.transpose()?.unwrap_or_default(),
             conditions: conditions.unwrap_or_default(),
         })
     }
@@ -216,6 +225,10 @@ fn open_file(path: &Path) -> Result<BufReader<File>> {
 fn read_json_lines<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
     let values = serde_json::Deserializer::from_reader(open_file(path)?).into_iter();
     values.collect::<Result<_, _>>().with_context(|| format!("cannot parse {}", path.display()))
+}
+
+fn read_receipts(directory: &Path) -> Result<Vec<TransactionReceipt>> {
+    directory.read_dir()?.map(|entry| read_json(&entry?.path())).collect()
 }
 
 fn read_results(path: &Path) -> Result<Vec<ProvenResults>> {

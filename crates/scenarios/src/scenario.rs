@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use hinterland_devnet::{DevnetOptions, Fault};
-use hinterland_types::{NodeId, Role};
+use hinterland_types::{AdminAction, NodeId, Role};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
@@ -43,6 +43,13 @@ pub enum Step {
     FillDisks(Nodes),
     /// Blocks traffic between the scenario's `isolated_nodes` and the others.
     Partition(Blocked),
+    /// Submits a transaction, and fails unless it is applied.
+    Apply(AdminAction),
+    /// Creates and starts the `additions`, and applies the change.
+    ChangeNodes {
+        additions: Nodes,
+        removals: Nodes,
+    },
     /// Declares that the previous step has removed the quorum.
     BeginStall,
     /// Declares that the previous step has restored the quorum.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use hinterland_types::{BlockHeader, BlockId, Chain, FinalityProof, Height, Slot, encode};
+use hinterland_types::{BlockHeader, BlockId, Chain, Epoch, FinalityProof, Height, Slot, encode};
 use rayon::prelude::*;
 
 use super::{Check, Violations};
@@ -42,22 +42,33 @@ impl FinalChain {
     /// Lists the slots that start in `window` and have the block of a backup.
     pub fn list_backup_slots(&self, chain: &Chain, window: Window) -> Vec<Slot> {
         let headers = self.list_headers(chain, window).into_iter();
-        let backups = headers.filter(|h| chain.get_producer_rank(h.slot, h.producer) > 0);
+        let backups = headers.filter(|h| chain.get_header_rank(h) > 0);
         backups.map(|header| header.slot).collect()
     }
 }
 
 pub fn check_chain(history: &History, violations: &mut Violations) -> FinalChain {
+    for proof in &history.audit.epoch_proofs {
+        if let Err(error) = history.chain.add_epoch(proof) {
+            let description =
+                format!("the proof of epoch {} is invalid: {error}", proof.change.epoch);
+            violations.add(Check::ValidProof, description);
+        }
+    }
     let final_chain = verify_proofs(history, violations);
-    let mut parent = history.chain.genesis_block();
+    let (mut parent, mut epoch) = (history.chain.genesis_block(), Epoch(0));
     for (&height, (id, header)) in &final_chain.blocks {
         if (height, header.parent_id) != (parent.height.next(), parent.id)
             || header.slot <= parent.slot
+            || header.epoch != epoch
         {
-            let description = format!("block {id} at height {height} does not extend {parent:?}");
+            let description = format!(
+                "block {id} at height {height} does not extend {parent:?} in epoch {epoch}"
+            );
             violations.add(Check::OneBlockPerHeight, description);
         }
         parent = hinterland_types::BlockRef { height, slot: header.slot, id: *id };
+        epoch = if header.node_change.is_some() { header.epoch.next() } else { header.epoch };
     }
 
     let polled_blocks = history.iter_honest_observations().filter_map(|o| match o.response {
@@ -84,6 +95,8 @@ fn verify_proofs(history: &History, violations: &mut Violations) -> FinalChain {
     let mut proofs: Vec<&FinalityProof> = (audit.proofs.iter())
         .chain(audit.accounts.iter().map(|account| &account.proven_account.finality_proof))
         .chain(history.results.iter().map(|results| &results.finality_proof))
+        .chain(audit.epoch_proofs.iter().map(|proof| &proof.finality_proof))
+        .chain(history.transactions.iter().map(|receipt| &receipt.result.finality_proof))
         .chain(receipts.map(|receipt| &receipt.finality_proof))
         .chain(history.iter_honest_accounts().map(|(_, account)| &account.finality_proof))
         .collect();

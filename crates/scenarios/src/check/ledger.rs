@@ -1,14 +1,12 @@
-//! P1, and the rules of P3: the chain holds each receipted trade once, on the submitted terms, and
-//! every account is what those trades add up to.
+//! P1, and the rules of P3: the chain holds each receipted trade once, on the submitted terms.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 
-use hinterland_types::api::{AccountResponse, PositionsResponse};
-use hinterland_types::{
-    Amount, Height, Name, Outcome, ProofError, ProvenResult, QuarterHour, Trade, TradeId,
-};
+use hinterland_types::{Height, Outcome, ProvenResult, Trade, TradeId};
 use rayon::prelude::*;
 
+use super::accounts::check_accounts;
+use super::transactions::check_transactions;
 use super::{Check, FinalChain, Violations};
 use crate::history::{ClientRow, History};
 
@@ -42,10 +40,8 @@ pub fn check_ledger(history: &History, final_chain: &FinalChain, violations: &mu
     let settlements = results.iter().filter(|(_, result)| result.outcome == Outcome::Settled);
     let settlements: Vec<_> =
         settlements.map(|(height, result)| (*height, &result.trade)).collect();
-    check_balances(history, &settlements, violations);
-    for account in &history.audit.accounts {
-        check_positions(history, account, &settlements, violations);
-    }
+    let actions = check_transactions(history, final_chain, violations);
+    check_accounts(history, &settlements, &actions, violations);
 }
 
 /// Verifies the downloaded results, and that they are all the final results of the chain.
@@ -138,83 +134,5 @@ fn check_terms(history: &History, results: &[FinalResult], violations: &mut Viol
             let description = format!("no client submitted {trade:?}, which is final at {height}");
             violations.add(Check::SubmittedTerms, description);
         }
-    }
-}
-
-/// Recomputes each cash balance at each height, and compares every account that was read.
-fn check_balances(
-    history: &History,
-    settlements: &[(Height, &Trade)],
-    violations: &mut Violations,
-) {
-    let participants = &history.chain.genesis().participants;
-    let credit_limits: HashMap<_, _> =
-        participants.iter().map(|p| (p.name, p.credit_limit)).collect();
-    let mut balances: BTreeMap<(Name, Height), i128> = BTreeMap::new();
-    let get_balance = |balances: &BTreeMap<_, i128>, name: Name, height: Height| {
-        let latest = balances.range((name, Height(0))..=(name, height)).next_back();
-        latest.map_or(0, |(_, balance)| *balance)
-    };
-    for &(height, trade) in settlements {
-        let amount = i128::from(trade.quantity_mwh.0) * i128::from(trade.price_per_mwh.0);
-        for (name, change) in [(trade.buyer, -amount), (trade.seller, amount)] {
-            let balance = get_balance(&balances, name, height) + change;
-            balances.insert((name, height), balance);
-            if credit_limits.get(&name).is_none_or(|limit| balance < -limit.0) {
-                let description = format!("{name} exceeds its credit limit at height {height}");
-                violations.add(Check::CorrectAccounts, description);
-            }
-        }
-    }
-
-    let audited = history.audit.accounts.iter().map(|account| &account.proven_account);
-    let polled = history.iter_honest_accounts().map(|(_, account)| account);
-    for AccountResponse { height, account, proof, finality_proof } in polled.chain(audited) {
-        let (name, balance) = (account.participant, account.cash_balance);
-        let verification = finality_proof.verify_headers().and_then(|header| {
-            ProofError::check_field("height", *height, header.height)?;
-            proof.verify_account(header, account)
-        });
-        if let Err(error) = verification {
-            violations.add(Check::ValidProof, format!("account {name} at {height}: {error}"));
-        }
-        let expected = Amount(get_balance(&balances, name, *height));
-        if balance != expected {
-            let description =
-                format!("cash_balance of {name} is {balance} at {height}; expected {expected}");
-            violations.add(Check::CorrectAccounts, description);
-        }
-    }
-}
-
-fn check_positions(
-    history: &History,
-    PositionsResponse { proven_account, positions }: &PositionsResponse,
-    settlements: &[(Height, &Trade)],
-    violations: &mut Violations,
-) {
-    let AccountResponse { height, account, proof, finality_proof } = proven_account;
-    let name = account.participant;
-    let verification = (finality_proof.verify_headers())
-        .and_then(|header| proof.verify_positions(&history.chain, header, account, positions));
-    if let Err(error) = verification {
-        violations.add(Check::ValidProof, format!("positions of {name}: {error}"));
-    }
-
-    let mut expected: BTreeMap<(Name, QuarterHour), i128> = BTreeMap::new();
-    for (_, trade) in settlements.iter().filter(|(h, trade)| h <= height && trade.has_party(name)) {
-        let quarter_hour_count = u32::from(trade.duration_min / 15).max(1);
-        // A quantity has 3 decimals and a position has 5.
-        let energy = i128::from(trade.quantity_mwh.0) * 100 / i128::from(quarter_hour_count);
-        for index in 0..quarter_hour_count {
-            let key = (trade.zone, QuarterHour(trade.delivery_start.0 + index));
-            *expected.entry(key).or_default() += if trade.buyer == name { energy } else { -energy };
-        }
-    }
-    expected.retain(|_, energy| *energy != 0);
-    let actual = positions.iter().map(|p| ((p.zone, p.delivery_start), p.net_quantity_mwh.0));
-    if actual.collect::<BTreeMap<_, _>>() != expected {
-        let description = format!("the positions of {name} at {height} differ from its trades");
-        violations.add(Check::CorrectAccounts, description);
     }
 }

@@ -1,9 +1,11 @@
 //! Tests a recorded history against the promises P1 to P6, offline.
 
+mod accounts;
 mod chain;
 mod ledger;
 mod liveness;
 mod reads;
+mod transactions;
 
 use std::collections::BTreeMap;
 use std::fmt;

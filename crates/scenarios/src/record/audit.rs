@@ -12,7 +12,7 @@ use hinterland_types::api::{
     PositionsResponse, ResultsRequest,
 };
 use hinterland_types::{
-    BlockId, Chain, FinalityProof, Height, NodeId, Participant, ProvenResults, Timestamp, Trade,
+    BlockId, Chain, DirectoryEntry, FinalityProof, Height, NodeId, ProvenResults, Timestamp, Trade,
     encode,
 };
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -30,19 +30,19 @@ const LOOKUPS_PER_NODE: usize = 5;
 pub struct Auditor<'a> {
     chain: &'a Chain,
     /// The nodes that have caught up.
-    endpoints: Vec<&'a Endpoint>,
+    endpoints: Vec<Endpoint>,
     failures: Mutex<Vec<(NodeId, String)>>,
 }
 
 impl<'a> Auditor<'a> {
     /// Waits until each node is active above every height that has been reported so far.
-    pub fn wait_for_catch_up(chain: &'a Chain, endpoints: &'a [Endpoint]) -> Self {
+    pub fn wait_for_catch_up(chain: &'a Chain, endpoints: Vec<Endpoint>) -> Self {
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
         let get_status = |endpoint: &Endpoint| endpoint.get_json::<NodeStatus>("/v1/status");
         let statuses = endpoints.par_iter().filter_map(|endpoint| get_status(endpoint).ok());
         let height = statuses.map(|status| status.finalized_height).max().unwrap_or_default();
         let mut auditor = Self { chain, endpoints: Vec::new(), failures: Mutex::default() };
-        let has_caught_up = |endpoint: &&Endpoint| {
+        let has_caught_up = |endpoint: &Endpoint| {
             let check_status = || match get_status(endpoint)? {
                 NodeStatus { state: NodeState::Active, finalized_height, .. }
                     if finalized_height > height =>
@@ -54,13 +54,19 @@ impl<'a> Auditor<'a> {
             let subject = format!("catch-up beyond height {height}");
             auditor.retry_until(deadline, endpoint, &subject, check_status).is_some()
         };
-        auditor.endpoints = endpoints.par_iter().filter(has_caught_up).collect();
+        auditor.endpoints = endpoints.into_par_iter().filter(has_caught_up).collect();
         auditor
     }
 
     pub fn download_audit(self, end_unix_ms: Timestamp, output: &mut impl Write) -> Result<Audit> {
-        let participants = &self.chain.genesis().participants;
-        let read_account = |(participant, endpoint): (&Participant, &&Endpoint)| {
+        self.endpoints.par_iter().for_each(|endpoint| {
+            let deadline = Instant::now() + RETRY_TIMEOUT;
+            self.retry_until(deadline, endpoint, "epochs", || endpoint.fetch_epochs(self.chain));
+        });
+        let get_directory = |e| self.get_json::<DirectoryResponse>(e, "/v1/directory");
+        let response = self.endpoints.iter().find_map(get_directory);
+        let participants = response.map(|r| r.directory.participants).unwrap_or_default();
+        let read_account = |(participant, endpoint): (&DirectoryEntry, &Endpoint)| {
             let name = participant.name;
             self.get_json::<PositionsResponse>(endpoint, &format!("/v1/accounts/{name}/positions"))
         };
@@ -71,14 +77,14 @@ impl<'a> Auditor<'a> {
         let end_height = statuses.map(|status: NodeStatus| status.finalized_height).max();
 
         let proofs = Mutex::new(BTreeMap::new());
-        let read_chain = |endpoint: &&Endpoint| {
+        let read_chain = |endpoint: &Endpoint| {
             (endpoint.node, self.read_chain(endpoint, end_height.unwrap_or_default(), &proofs))
         };
         let chains = self.endpoints.par_iter().map(read_chain).collect();
         let proofs: Vec<_> = proofs.into_inner().expect("no thread panics").into_values().collect();
-        let sample = self.download_results(&proofs, output)?;
+        let sample = self.download_results(&proofs, &participants, output)?;
 
-        let look_up_trades = |endpoint: &&Endpoint| {
+        let look_up_trades = |endpoint: &Endpoint| {
             let trades = sample.sample(&mut rand::rng(), LOOKUPS_PER_NODE);
             let answers = trades.filter_map(|Trade { buyer, seller, trade_id, .. }| {
                 let trade_id = utf8_percent_encode(trade_id.as_str(), NON_ALPHANUMERIC);
@@ -93,6 +99,7 @@ impl<'a> Auditor<'a> {
         Ok(Audit {
             format_version: FORMAT_VERSION,
             end_unix_ms,
+            epoch_proofs: self.chain.list_epoch_proofs(self.chain.get_latest_epoch().epoch()),
             chains,
             proofs,
             accounts,
@@ -123,26 +130,20 @@ impl<'a> Auditor<'a> {
     fn download_results(
         &self,
         proofs: &[FinalityProof],
+        participants: &[DirectoryEntry],
         output: &mut impl Write,
     ) -> Result<Vec<Trade>> {
         let headers = proofs.iter().filter_map(|proof| proof.headers.last());
         let leaf_counts: BTreeMap<_, _> = headers.map(|h| (h.height, h.leaf_count)).collect();
-        let last_height = leaf_counts.keys().next_back().copied().unwrap_or_default();
-        let path = format!("/v1/directory?min_height={last_height}");
-        let get_directory =
-            |endpoint: &&Endpoint| self.get_json::<DirectoryResponse>(endpoint, &path);
-        let Some(DirectoryResponse { directory, .. }) =
-            self.endpoints.iter().find_map(get_directory)
-        else {
-            return Ok(Vec::new());
-        };
         let mut sample = Vec::new();
         let blocks = leaf_counts.into_iter().zip(self.endpoints.iter().cycle());
         for ((height, leaf_count), endpoint) in blocks {
-            // The summary leaf of each participant admitted earlier precedes the results.
-            let admitted = directory.participants.iter().filter(|p| p.admission_height < height);
-            let first_index = admitted.count() as u32;
-            for indexes in Vec::from_iter(first_index..leaf_count).chunks(MAX_LEAF_INDEXES) {
+            // The summary leaf of each participant admitted earlier and the leaves of the
+            // transactions precede the results.
+            let summary_count = participants.iter().filter(|p| p.admission_height < height).count();
+            let leaf_indexes = (summary_count as u32..leaf_count)
+                .skip_while(|&leaf_index| self.is_transaction_leaf(endpoint, height, leaf_index));
+            for indexes in Vec::from_iter(leaf_indexes).chunks(MAX_LEAF_INDEXES) {
                 let request = ResultsRequest { height, leaf_indexes: indexes.to_vec() };
                 let send_request = || {
                     let body = endpoint.post_json("/v1/results", &request)?;
@@ -159,6 +160,18 @@ impl<'a> Auditor<'a> {
             }
         }
         Ok(sample)
+    }
+
+    /// Returns whether the node says that the leaf holds no result, so that it is a transaction's.
+    fn is_transaction_leaf(&self, endpoint: &Endpoint, height: Height, leaf_index: u32) -> bool {
+        let request = ResultsRequest { height, leaf_indexes: vec![leaf_index] };
+        let send_request = || match endpoint.post_json("/v1/results", &request) {
+            Err(error) if error.is_definite() => Ok(true),
+            response => response.map(|_| false),
+        };
+        let (deadline, subject) =
+            (Instant::now() + RETRY_TIMEOUT, format!("leaf {leaf_index} at height {height}"));
+        self.retry_until(deadline, endpoint, &subject, send_request).unwrap_or(false)
     }
 
     fn get_json<T: serde::de::DeserializeOwned>(
@@ -183,9 +196,7 @@ impl<'a> Auditor<'a> {
                 Ok(value) => return Some(value),
                 Err(error) => error,
             };
-            let is_definite =
-                matches!(error, RequestError::Refused(refusal) if !refusal.has_retry_after);
-            if is_definite || Instant::now() >= deadline {
+            if error.is_definite() || Instant::now() >= deadline {
                 let failure = (endpoint.node, format!("{subject}: {error}"));
                 self.failures.lock().expect("no thread panics").push(failure);
                 return None;

@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use hinterland_types::api::{BINARY_MEDIA_TYPE, ErrorResponse};
-use hinterland_types::{NodeId, Token};
+use hinterland_types::api::{BINARY_MEDIA_TYPE, EpochsResponse, ErrorResponse};
+use hinterland_types::{Chain, NodeId, Token};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
@@ -24,6 +24,13 @@ pub enum RequestError {
     Refused(Refusal),
     /// There was no complete answer.
     Failed(String),
+}
+
+impl RequestError {
+    /// Returns whether a retry would get the same refusal.
+    pub fn is_definite(&self) -> bool {
+        matches!(self, Self::Refused(refusal) if !refusal.has_retry_after)
+    }
 }
 
 impl<E: std::error::Error> From<E> for RequestError {
@@ -70,6 +77,20 @@ impl Endpoint {
         let request = self.agent.get(format!("{}{path}", self.api_url));
         let response = request.header("authorization", &self.authorization).call()?;
         Ok(serde_json::from_slice(&read_body(response)?)?)
+    }
+
+    /// Adds the epochs that the node knows to `chain`, which verifies their proofs.
+    pub fn fetch_epochs(&self, chain: &Chain) -> Result<(), RequestError> {
+        loop {
+            let first_epoch = chain.get_latest_epoch().epoch();
+            let path = format!("/v1/epochs?first_epoch={first_epoch}");
+            for proof in self.get_json::<EpochsResponse>(&path)?.epoch_proofs {
+                chain.add_epoch(&proof)?;
+            }
+            if chain.get_latest_epoch().epoch() == first_epoch {
+                return Ok(());
+            }
+        }
     }
 
     /// Returns the body of the response, which is binary where the route has such a form.

@@ -4,16 +4,20 @@ mod audit;
 mod http;
 mod poller;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{Receiver, sync_channel};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hinterland_devnet::files::{PUBLIC_MODE, create_directory, create_json};
 use hinterland_types::{Chain, Name, SigningKey, Timestamp, Token};
+use rayon::prelude::*;
+use ureq::tls::TlsConfig;
 
 use self::audit::Auditor;
 use self::http::{Endpoint, create_tls_config};
@@ -21,9 +25,10 @@ use self::poller::Poller;
 use crate::history::{AUDIT_FILE, GENESIS_FILE, OBSERVATIONS_FILE, Observation, RESULTS_FILE};
 
 const MAX_QUEUED_OBSERVATIONS: usize = 4_096;
+const EPOCH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Recorder<'a> {
-    /// Its `api_url`s are the nodes that are polled.
+    /// The nodes of all its epochs are polled, at their `api_url`s.
     pub chain: &'a Chain,
     pub auditor_token: Token,
     /// The participants that sign probe batches. Without any, writes are not probed.
@@ -45,24 +50,17 @@ impl Recorder<'_> {
         create_json(&directory.join(GENESIS_FILE), chain.genesis(), PUBLIC_MODE)?;
         let observations_file = create_file(&directory.join(OBSERVATIONS_FILE))?;
         let tls = create_tls_config(self.tls_roots_pem.as_deref())?;
-        let nodes = chain.genesis().iter_nodes();
-        let endpoints: Vec<_> = nodes
-            .map(|(id, node)| Endpoint::new(id, &node.api_url, &self.auditor_token, tls.clone()))
-            .collect();
+        let list_endpoints = || self.list_endpoints(&tls);
 
         let is_stopped = AtomicBool::new(false);
         let (output, auditor, end) = thread::scope(|scope| {
             let (sender, receiver) = sync_channel(MAX_QUEUED_OBSERVATIONS);
             let writer = scope.spawn(|| write_observations(receiver, observations_file));
-            for (index, endpoint) in endpoints.iter().enumerate() {
-                let (probe_keys, observations) = (&self.probe_keys, sender.clone());
-                let poller = Poller { chain, endpoint, probe_keys, observations };
-                let (node_count, is_stopped) = (endpoints.len(), &is_stopped);
-                scope.spawn(move || poller.poll_node(index, node_count, is_stopped));
-            }
-            drop(sender);
+            scope.spawn(|| self.poll_nodes(&tls, sender, &is_stopped));
             let result = run().map(|output| {
-                (output, Auditor::wait_for_catch_up(chain, &endpoints), Timestamp::now())
+                // The audit repeats this request, and records a failure.
+                list_endpoints().par_iter().for_each(|e| drop(e.fetch_epochs(chain)));
+                (output, Auditor::wait_for_catch_up(chain, list_endpoints()), Timestamp::now())
             });
             is_stopped.store(true, Ordering::Relaxed);
             writer.join().expect("the writer does not panic").and(result)
@@ -73,6 +71,45 @@ impl Recorder<'_> {
         results_file.flush()?;
         create_json(&directory.join(AUDIT_FILE), &audit, PUBLIC_MODE)?;
         Ok(output)
+    }
+
+    /// Lists the nodes of the latest known epoch.
+    fn list_endpoints(&self, tls: &TlsConfig) -> Vec<Endpoint> {
+        let chain = self.chain.get_latest_epoch();
+        let nodes = chain.nodes().iter();
+        nodes
+            .map(|(id, node)| Endpoint::new(id, &node.api_url, &self.auditor_token, tls.clone()))
+            .collect()
+    }
+
+    /// Polls each node from the epoch that adds it until `is_stopped` is set.
+    fn poll_nodes(
+        &self,
+        tls: &TlsConfig,
+        sender: SyncSender<Observation>,
+        is_stopped: &AtomicBool,
+    ) {
+        let (chain, probe_keys) = (self.chain, &self.probe_keys[..]);
+        let mut polled_nodes = BTreeSet::new();
+        thread::scope(|scope| {
+            while !is_stopped.load(Ordering::Relaxed) {
+                let (epoch, endpoints) =
+                    (chain.get_latest_epoch().epoch(), self.list_endpoints(tls));
+                let node_count = endpoints.len();
+                for (index, endpoint) in endpoints.into_iter().enumerate() {
+                    if polled_nodes.insert(endpoint.node) {
+                        let observations = sender.clone();
+                        let poller = Poller { chain, endpoint, probe_keys, observations };
+                        scope.spawn(move || poller.poll_node(index, node_count, is_stopped));
+                    }
+                }
+                while !is_stopped.load(Ordering::Relaxed)
+                    && chain.get_latest_epoch().epoch() == epoch
+                {
+                    thread::sleep(EPOCH_CHECK_INTERVAL);
+                }
+            }
+        });
     }
 }
 

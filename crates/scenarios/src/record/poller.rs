@@ -21,7 +21,7 @@ const PROBE_LIFETIME: Duration = Duration::from_secs(30);
 
 pub struct Poller<'a> {
     pub chain: &'a Chain,
-    pub endpoint: &'a Endpoint,
+    pub endpoint: Endpoint,
     pub probe_keys: &'a [(Name, SigningKey)],
     pub observations: SyncSender<Observation>,
 }
@@ -83,6 +83,10 @@ impl Poller<'_> {
         let participants = &self.chain.genesis().participants;
         let path = format!("/v1/accounts/{}", participants[read_index % participants.len()].name);
         self.observe_request(|| self.endpoint.get_json(&path).map(Response::Account));
+        if status.state == NodeState::Active {
+            // This only finds the nodes to poll. The audit checks the epochs that each node serves.
+            self.endpoint.fetch_epochs(self.chain).ok();
+        }
         if status.state.may_answer_reads() && status.finalized_height > Height(0) {
             self.observe_request(|| {
                 let path = format!("/v1/blocks/{}", status.finalized_height);

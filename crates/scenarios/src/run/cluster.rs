@@ -14,8 +14,10 @@ use nix::sys::signal::SigSet;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use sysinfo::{ProcessesToUpdate, System};
 
+use super::operator::Operator;
 use super::relay::Relays;
-use super::{Options, wait_until};
+use super::{DEVNET_DIRECTORY, Options, wait_until};
+use crate::history::TRANSACTIONS_DIRECTORY;
 use crate::scenario::{Blocked, Nodes, Scenario};
 
 const LAUNCH_TIMEOUT: Duration = Duration::from_secs(120);
@@ -27,6 +29,7 @@ const FREE_BYTES: u64 = 5_000;
 /// Dropping this stops the nodes.
 pub struct Cluster<'a> {
     pub devnet: Devnet,
+    pub operator: Operator,
     options: &'a Options,
     relays: Option<Relays>,
     /// The nodes that a step has stopped and none has started again.
@@ -34,14 +37,21 @@ pub struct Cluster<'a> {
 }
 
 impl<'a> Cluster<'a> {
-    pub fn launch(directory: &Path, scenario: &Scenario, options: &'a Options) -> Result<Self> {
+    pub fn launch(
+        history_directory: &Path,
+        scenario: &Scenario,
+        options: &'a Options,
+    ) -> Result<Self> {
         // The nodes inherit the mask, so a write beyond RLIMIT_FSIZE fails instead of killing them.
         SigSet::from(Signal::SIGXFSZ).thread_block()?;
-        let devnet = Devnet::create(directory, &options.devnet)?;
+        let directory = history_directory.join(DEVNET_DIRECTORY);
+        let devnet = Devnet::create(&directory, &options.devnet)?;
+        let operator = Operator::new(history_directory.join(TRANSACTIONS_DIRECTORY));
         let relays = (!scenario.isolated_nodes.is_empty())
             .then(|| Relays::insert(&devnet, &scenario.isolated_nodes, &directory.canonicalize()?))
             .transpose()?;
-        let mut cluster = Self { devnet, options, relays, stopped_nodes: BTreeSet::new() };
+        let mut cluster =
+            Self { devnet, operator, options, relays, stopped_nodes: BTreeSet::new() };
         let faults = scenario.faults.iter().copied().collect();
         let Options { executable, is_interrupted, .. } = options;
         cluster.devnet.launch_cluster(executable, &faults, LAUNCH_TIMEOUT, is_interrupted)?;

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod figures;
+mod operator;
 mod relay;
 mod schedule;
 
@@ -90,7 +91,7 @@ pub fn run_scenario(scenario: &Scenario, options: &Options, directory: &Path) ->
 }
 
 fn record_scenario(scenario: &Scenario, options: &Options, directory: &Path) -> Result<StepLog> {
-    let mut cluster = Cluster::launch(&directory.join(DEVNET_DIRECTORY), scenario, options)?;
+    let mut cluster = Cluster::launch(directory, scenario, options)?;
     let chain = cluster.devnet.chain().clone();
     let phases = list_load_phases(scenario, options);
     write_workload(&directory.join(WORKLOAD_FILE), &chain, &phases, options.seed)?;

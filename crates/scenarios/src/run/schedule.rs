@@ -14,6 +14,8 @@ use crate::history::{Conditions, Window};
 use crate::scenario::{Blocked, Liveness, Nodes, Scenario, Step};
 use crate::workload::LoadPhase;
 
+const TRANSACTION_DURATION_S: u32 = 1;
+
 /// What the steps did.
 pub struct StepLog {
     pub load: Window,
@@ -34,6 +36,7 @@ fn get_duration_s(step: &Step, options: &Options) -> u32 {
                 options.devnet.parameters.block_interval() * options.devnet.producer_count.into();
             rotation.as_secs_f64().ceil() as u32
         }
+        Step::Apply(_) | Step::ChangeNodes { .. } => TRANSACTION_DURATION_S,
         _ => 0,
     }
 }
@@ -136,6 +139,18 @@ impl<'a, 'c> Schedule<'a, 'c> {
             }
             Step::FillDisks(nodes) => cluster.fill_disks(nodes)?,
             Step::Partition(blocked) => cluster.set_partition(*blocked),
+            Step::Apply(action) => {
+                cluster.operator.apply_action(&cluster.devnet, action.clone())?
+            }
+            Step::ChangeNodes { additions, removals } => {
+                let executable = &self.options.executable;
+                cluster.operator.change_nodes(
+                    &mut cluster.devnet,
+                    executable,
+                    additions,
+                    removals,
+                )?
+            }
             Step::BeginStall => self.stall_start = Some(now),
             Step::EndStall => {
                 let start = self.stall_start.take().context("EndStall has no BeginStall")?;

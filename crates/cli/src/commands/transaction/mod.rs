@@ -179,14 +179,8 @@ fn merge_files(paths: &[PathBuf]) -> Result<Vec<SignedTransaction>> {
 
 pub fn apply_on_devnet(devnet: &Devnet, action: AdminAction) -> Result<()> {
     let chain = devnet.chain();
-    let signers = match action.get_authority() {
-        Authority::Operators => chain.genesis().operators.iter().map(|o| o.name).collect(),
-        Authority::Participant(name) => vec![name],
-    };
     let mut signed = create_transaction(chain, action, None)?;
-    for signer in signers.into_iter().take(signed.get_threshold(chain)) {
-        signed.add_signature(chain, signer, &devnet.read_member_key(signer)?);
-    }
+    devnet.sign_transaction(&mut signed)?;
     let options = ConnectionArgs::default().create_options()?;
     submit_transactions(Arc::clone(chain), &options, &[signed], None)
 }

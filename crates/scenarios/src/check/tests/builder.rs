@@ -23,6 +23,11 @@ pub struct Builder {
     pub fixture: Fixture,
     /// The slot, the producer's rank and the settled trade of each block.
     pub blocks: Vec<(Slot, u16, Trade)>,
+    /// The applied transaction of each of the first blocks, and what it adds to the balance of
+    /// `utility-000`. A change of the nodes must keep the validators.
+    pub transactions: Vec<(SignedTransaction, i128)>,
+    /// Whether the blocks after a change of the nodes belong to the next epoch.
+    pub follows_epochs: bool,
     /// What the chain debits for a trade, in units of 0.00001.
     pub cash_per_trade: i128,
     /// What the chain adds to the buyer's position for a trade, in units of 0.00001.
@@ -58,10 +63,22 @@ impl Builder {
         let fixture = Fixture::new(config);
         let create_block = |slot| (Slot(slot), 0, fixture.create_trade(&format!("T-{slot}"), 0, 1));
         let blocks = (1..=4).map(create_block).collect();
-        Self { fixture, blocks, cash_per_trade: 5_000_000, energy_per_trade: 100_000 }
+        Self {
+            fixture,
+            blocks,
+            transactions: Vec::new(),
+            follows_epochs: true,
+            cash_per_trade: 5_000_000,
+            energy_per_trade: 100_000,
+        }
     }
 
-    pub fn build_history(&self) -> History {
+    pub fn add_action(&mut self, action: AdminAction, balance_change: i128) {
+        let signed = self.fixture.sign_transaction(action, Slot(self.transactions.len() as u64));
+        self.transactions.push((signed, balance_change));
+    }
+
+    pub fn build_history(mut self) -> History {
         let chain = &self.fixture.chain;
         let (last_slot, ..) = self.blocks.last().unwrap();
         let mut history = History {
@@ -70,6 +87,7 @@ impl Builder {
             audit: Audit {
                 format_version: FORMAT_VERSION,
                 end_unix_ms: chain.get_slot_start(last_slot.next()),
+                epoch_proofs: Vec::new(),
                 chains: Default::default(),
                 proofs: Vec::new(),
                 accounts: Vec::new(),
@@ -85,11 +103,15 @@ impl Builder {
                 failures: Vec::new(),
             },
             submitted_trades: Some(self.blocks.iter().map(|(.., trade)| trade.clone()).collect()),
+            transactions: Vec::new(),
             conditions: Conditions::default(),
         };
         let mut parent = chain.genesis_block();
         for (slot, rank, trade) in &self.blocks {
             parent = self.append_block(&mut history, parent, *slot, *rank, trade);
+            if self.follows_epochs {
+                self.fixture.chain = self.fixture.chain.get_latest_epoch().into();
+            }
         }
         history
     }
@@ -104,12 +126,29 @@ impl Builder {
     ) -> BlockRef {
         let (fixture, chain, height) = (&self.fixture, &self.fixture.chain, parent.height.next());
         let submitter = parse_name("exchange");
-        let batches = vec![fixture.sign_batch(submitter, slot, vec![trade.clone()])];
-        let results = Arc::new(fixture.create_results(vec![Outcome::Settled]));
-        let tree = ResultTree::new(chain.genesis_directory(), &batches, results);
+        let mut batches = vec![fixture.sign_batch(submitter, slot, vec![trade.clone()])];
+        let mut results = fixture.create_results(vec![Outcome::Settled]);
+        let signed = self.transactions.get(parent.height.0 as usize).map(|(signed, _)| signed);
+        if let Some(signed) = signed {
+            batches.push(Batch::from_transaction(signed.clone(), slot).unwrap().into());
+            results.transaction_outcomes.push(TransactionOutcome::Applied);
+        }
+        let mut directory = chain.genesis_directory().state().clone();
+        for (action, height) in self.iter_actions(parent.height).zip(1..) {
+            if let AdminAction::AdmitParticipant { participant, public_key, .. } = *action {
+                let entry = DirectoryEntry::new(participant, public_key, Height(height));
+                directory.participants.push(entry);
+                results.participant_count += 1;
+            }
+        }
+        let directory = Directory::from_state(chain.genesis(), directory);
+        let tree = ResultTree::new(&directory, &batches, results.into());
         let (state_root, account, proof, position) = self.commit_account(height, trade);
         let header = BlockHeader {
-            node_change: None,
+            node_change: signed.and_then(|signed| match &signed.transaction.action {
+                AdminAction::ChangeNodes(change) => Some(change.compute_digest()),
+                _ => None,
+            }),
             epoch: chain.epoch(),
             height,
             slot,
@@ -136,6 +175,19 @@ impl Builder {
         };
         let account =
             AccountResponse { height, account, proof, finality_proof: finality_proof.clone() };
+        history.transactions.extend(signed.map(|signed| TransactionReceipt {
+            format_version: RECEIPT_FORMAT_VERSION,
+            transaction: signed.transaction.clone(),
+            result: tree.prove_transaction(tree.leaf_count() - 2, finality_proof.clone()).unwrap(),
+            epoch_proofs: chain.list_epoch_proofs(chain.epoch()),
+        }));
+        if let Some(proof) = EpochProof::for_block(&block, &finality_proof.certificate)
+            && self.follows_epochs
+        {
+            let proof = Arc::new(proof);
+            chain.add_epoch(&proof).unwrap();
+            history.audit.epoch_proofs.push(proof);
+        }
 
         let time = chain.get_slot_start(slot);
         let responses = [
@@ -163,16 +215,29 @@ impl Builder {
         block.to_ref()
     }
 
+    fn iter_actions(&self, last_height: Height) -> impl Iterator<Item = &AdminAction> {
+        let transactions = self.transactions.iter().take(last_height.0 as usize);
+        transactions.map(|(signed, _)| &signed.transaction.action)
+    }
+
     /// Returns the root of a state that holds only the account of `utility-000`, and its content.
     fn commit_account(
         &self,
         height: Height,
         trade: &Trade,
     ) -> (Hash, Account, AccountProof, Position) {
+        let changes = self.transactions.iter().take(height.0 as usize).map(|(_, change)| change);
+        let new_limits = self.iter_actions(height).filter_map(|action| match action {
+            AdminAction::SetCreditLimit { credit_limit, .. } => Some(*credit_limit),
+            _ => None,
+        });
+        let genesis_limit = self.fixture.chain.genesis().participants[0].credit_limit;
         let account = Account {
             participant: get_utility_name(0),
-            cash_balance: Amount(-self.cash_per_trade * i128::from(height.0)),
-            credit_limit: self.fixture.chain.genesis().participants[0].credit_limit,
+            cash_balance: Amount(
+                changes.sum::<i128>() - self.cash_per_trade * i128::from(height.0),
+            ),
+            credit_limit: new_limits.last().unwrap_or(genesis_limit),
         };
         let net_quantity_mwh = Amount(self.energy_per_trade * i128::from(height.0));
         let delivery_start = trade.delivery_start;

@@ -1,6 +1,7 @@
 //! Each test alters a true history in one way, and expects exactly the checks that must fail.
 
 mod builder;
+mod transactions;
 
 use hinterland_types::api::{ErrorCode, NodeState};
 use hinterland_types::testing::{FixtureConfig, get_utility_name};

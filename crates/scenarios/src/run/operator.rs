@@ -1,0 +1,72 @@
+//! Submits transactions with the keys of a devnet, and saves their receipts in the history.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use hinterland_client::{ChainReader, ClientOptions, Credentials};
+use hinterland_devnet::Devnet;
+use hinterland_devnet::files::{PUBLIC_MODE, create_directory, create_json};
+use hinterland_types::{
+    AdminAction, DateTime, Epoch, NodeChange, NodeId, Nonce, SignedTransaction, Timestamp,
+    Transaction, TransactionOutcome, TransactionReceipt,
+};
+
+const TRANSACTION_LIFETIME: Duration = Duration::from_mins(10);
+
+pub struct Operator {
+    output_directory: PathBuf,
+    /// The epoch that the next change ends.
+    epoch: Epoch,
+}
+
+impl Operator {
+    pub fn new(output_directory: PathBuf) -> Self {
+        Self { output_directory, epoch: Epoch(0) }
+    }
+
+    pub fn apply_action(&self, devnet: &Devnet, action: AdminAction) -> Result<()> {
+        let (chain_id, now) = (devnet.chain().id(), Timestamp::now());
+        // A `DateTime` has whole seconds.
+        let expires_at = DateTime(Timestamp(now.0 - now.0 % 1_000) + TRANSACTION_LIFETIME);
+        let transaction =
+            Transaction { chain_id, nonce: Nonce(rand::random()), expires_at, action };
+        let transaction_id = transaction.compute_id();
+        let mut signed = SignedTransaction::new(transaction);
+        devnet.sign_transaction(&mut signed)?;
+        let receipt = submit_transaction(devnet, &signed)?;
+        create_directory(&self.output_directory)?;
+        let path = self.output_directory.join(format!("{transaction_id}.json"));
+        create_json(&path, &receipt, PUBLIC_MODE)?;
+        let outcome = receipt.result.outcome;
+        ensure!(
+            outcome == TransactionOutcome::Applied,
+            "transaction {transaction_id} has outcome {outcome}; expected applied"
+        );
+        Ok(())
+    }
+
+    pub fn change_nodes(
+        &mut self,
+        devnet: &mut Devnet,
+        executable: &Path,
+        additions: &[NodeId],
+        removals: &[NodeId],
+    ) -> Result<()> {
+        let updates = additions.iter().map(|&node| devnet.prepare_addition(executable, node));
+        let updates = updates.collect::<Result<_>>()?;
+        let change = NodeChange { epoch: self.epoch, removals: removals.to_vec(), updates };
+        self.epoch = self.epoch.next();
+        self.apply_action(devnet, AdminAction::ChangeNodes(change))
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn submit_transaction(
+    devnet: &Devnet,
+    signed: &SignedTransaction,
+) -> Result<TransactionReceipt> {
+    let options = ClientOptions::default();
+    let reader = ChainReader::new(devnet.chain().clone(), Credentials::Anonymous, &options)?;
+    Ok(reader.submit_transaction(signed).await?)
+}
