@@ -259,7 +259,10 @@ impl Leader {
         replica: &Replica,
         is_stalled: bool,
     ) -> Option<BlockRef> {
-        let proposer = self.proposer.as_ref().filter(|_| !is_stalled)?;
+        // `is_stalled` covers standbys only. Without a quorum a dedicated leader keeps its term too.
+        let stall_at = replica.progress_at() + context.timing.stall_timeout;
+        let proposer =
+            self.proposer.as_ref().filter(|_| !is_stalled && context.now.monotonic < stall_at)?;
         let (term, parent) = (proposer.term, proposer.get_open_block()?);
         self.find_next_block(context, replica, term, parent).map(|entry| entry.block.to_ref())
     }

@@ -92,9 +92,11 @@ impl Proposer {
             .collect();
         let has_quorum =
             open.votes.iter_signers().count() + absent.len() >= chain.quorum_threshold();
+        // An expired block is replaced only once. Reachable validators may be paused, and the others
+        // keep every block that they vote for. A quorum that returns later starts a new term.
         let has_expired = data.block != data.justify_block
             && context.get_slot_age(data.block.slot) > context.timing.max_block_age;
-        if has_higher_qc || (has_expired && has_quorum) {
+        if has_higher_qc || (has_expired && has_quorum && self.abandoned_count == 0) {
             (self.open_proposal, self.abandoned_count) = (None, self.abandoned_count + 1);
         } else {
             open.retry_at = context.now.monotonic + context.timing.resend_interval;

@@ -26,6 +26,33 @@ fn memory_stays_flat_during_a_long_stall_while_clients_resend() -> TestResult {
     cluster.run_until_converged()
 }
 
+/// The leader cannot tell that the quorum is gone, because the connections stay open.
+#[test]
+fn stall_with_paused_validators_creates_no_blocks_and_keeps_memory_flat() -> TestResult {
+    for is_standby in [false, true] {
+        let mut cluster = start_cluster(ClusterConfig { load: FULL_LOAD, ..Default::default() })?;
+        if is_standby {
+            let leaders = cluster.chain().iter_node_ids(Role::Leader);
+            leaders.for_each(|node| cluster.kill_process(node));
+            cluster.run_for_ms(2_000)?;
+        }
+        (0..2).for_each(|index| cluster.pause_process(validator(index)));
+        cluster.run_for_ms(1_000)?;
+        cluster.set_load(NO_LOAD);
+        cluster.run_for_ms(5_000)?;
+        cluster.set_interceptor(move |envelope| {
+            let is_block = matches!(envelope.message, Message::Block(_) | Message::CompactBlock(_));
+            assert!(!is_block, "a block was sent; is_standby is {is_standby}");
+            Some(Duration::ZERO)
+        });
+        assert_flat_memory(|| cluster.run_for(30 * SECOND))?;
+        cluster.set_interceptor(|_| Some(Duration::ZERO));
+        cluster.heal_cluster();
+        cluster.run_until_converged()?;
+    }
+    Ok(())
+}
+
 /// Sends messages that are validly signed for `index`, each with a new view, term or digest.
 fn inject_flood(cluster: &mut Cluster, proposal: &hinterland_consensus::Proposal, index: u64) {
     let (fixture, chain) = (cluster.fixture(), cluster.chain());
