@@ -99,6 +99,20 @@ code too, because it ended before the gap reached 5 s. Its replacement fails the
 
 A replay cannot be interrupted, so a quorum that needs over 5 s for one primary's block still has such a gap.
 
+## Two holes that no schedule found
+
+**A stall with seven slow standbys lasted 15 s.** `producers-slow` ran at a load average of 50, and a pause of the machine started
+a stall. Each standby needed 450 ms per certificate, so none succeeded until the timeouts had doubled twice, while three healthy
+dedicated leaders got no term. The simulator does not count a slow producer as available, so it never asked for more. A dedicated
+leader now gets a term once every standby has failed. Trying one earlier would not fit the 5 s, and restarting the order of the
+standbys after it could skip the only honest one. Its first version asked for a full block, which the test with a very slow quorum
+caught. Its second multiplied that leader's time by the backoff, which seed 4751 caught. That seed also showed that the backoff
+outlasted the return of an honest producer, so a producer's connection now resets it.
+
+**A join request could split the honest validators for good.** This was found by reading. A validator repeated only its highest
+timeout. With one honest timeout for a handover, faulty nodes can form a join request and show it to only f honest validators.
+Those then never sign the lower term that the other f + 1 ask for in a stall. A validator now repeats all of them.
+
 ## Remaining risk
 
 Only reasoned about: a leader that restarts before any round of its term is certified, with its clock set back to

@@ -164,6 +164,9 @@ impl Components {
                 if let Some(leader) = &mut self.leader {
                     leader.handle_connection(context, replica, peer);
                 }
+                if let Some(validator) = &mut self.validator {
+                    validator.handle_connection(peer);
+                }
             }
             Event::MessageReceived { sender, message } => {
                 if !replica.penalties.is_penalized(context, sender)

@@ -286,7 +286,11 @@ impl Leader {
         if replica.tree.ends_epoch(parent, context.chain.epoch()) {
             return None;
         }
-        let assignment = (term, parent, self.size_limit.get_limit());
+        // A dedicated leader ends a stall with an empty block, as a standby does.
+        let stall_at = replica.progress_at() + context.timing.stall_timeout;
+        let size_limit =
+            if context.now.monotonic < stall_at { self.size_limit.get_limit() } else { 0 };
+        let assignment = (term, parent, size_limit);
         self.scheduler.request_block(context, &replica.tree, &self.liveness, assignment);
         self.scheduler.find_candidate(context, &replica.tree, parent)
     }

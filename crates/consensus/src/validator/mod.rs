@@ -92,6 +92,12 @@ impl Validator {
         self.durable_sequence = self.durable_sequence.max(sequence);
     }
 
+    pub fn handle_connection(&mut self, peer: NodeId) {
+        if peer.role == Role::Producer {
+            self.pacemaker.reset_backoff();
+        }
+    }
+
     pub fn handle_final_block(&mut self, context: &Context, block: &Block) {
         self.pacemaker.suspicion.record_final_block(context, block.header().producer);
     }

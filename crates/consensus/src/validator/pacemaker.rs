@@ -1,6 +1,7 @@
 //! Decides when a validator asks for another leader. It affects liveness only: a timeout does not
 //! stop the validator from voting in the current term.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,6 +36,21 @@ fn get_next_standby_term(chain: &Chain, term: Term) -> Term {
     }
 }
 
+/// Returns the term that follows `term` once every standby has failed. The standbys keep their
+/// order, but a dedicated leader gets a term between the last and the first of them, because it
+/// may be the only leader that is not overloaded.
+fn get_next_retry_term(chain: &Chain, term: Term) -> Term {
+    let dedicated_count = chain.count_nodes(Role::Leader) as u64;
+    let (rotation, index) = (term.0 / chain.rotation_length(), term.0 % chain.rotation_length());
+    if index < dedicated_count {
+        Term(term.0 - index + dedicated_count)
+    } else if index + 1 < chain.rotation_length() {
+        term.next()
+    } else {
+        Term(term.0 + 1 + rotation % dedicated_count)
+    }
+}
+
 /// Returns the term of the next dedicated leader, or of a standby after the last of them.
 fn get_next_leader_term(chain: &Chain, term: Term) -> Term {
     match chain.get_leader(term.next()).role {
@@ -66,10 +82,12 @@ pub(crate) struct Pacemaker {
     progress: (Height, Instant),
     /// The number of terms that have started since then.
     failed_term_count: u32,
-    /// The highest term that f + 1 validators have asked for.
-    joined_term: Term,
-    /// The timeout that is being repeated.
-    timeout: Option<(Term, SignatureShare, Ticker)>,
+    /// The number of those that were a standby's and started during a stall.
+    failed_standby_count: usize,
+    /// The later terms that f + 1 validators have asked for.
+    joined_terms: BTreeSet<Term>,
+    /// The timeouts that are being repeated.
+    timeouts: BTreeMap<Term, (SignatureShare, Ticker)>,
 }
 
 impl Pacemaker {
@@ -91,6 +109,12 @@ impl Pacemaker {
         }
     }
 
+    /// Returns to the shortest timeouts, with which a producer that has just become reachable gets
+    /// its term within 5 s.
+    pub fn reset_backoff(&mut self) {
+        (self.failed_term_count, self.failed_standby_count) = (0, 0);
+    }
+
     /// Joins f + 1 timeouts: an honest validator is among their signers.
     pub fn handle_join(
         &mut self,
@@ -98,9 +122,9 @@ impl Pacemaker {
         certificate: &TimeoutCertificate,
     ) -> Result<(), PeerError> {
         let term = certificate.data.term;
-        if term > self.joined_term.max(self.current.term) {
+        if term > self.current.term && !self.joined_terms.contains(&term) {
             certificate.verify(context.chain, context.chain.fault_threshold() + 1)?;
-            self.joined_term = term;
+            self.joined_terms.insert(term);
         }
         Ok(())
     }
@@ -111,33 +135,37 @@ impl Pacemaker {
         replica: &Replica,
         safety_rules: &SafetyRules,
     ) {
-        self.observe_chain(context, replica);
         let stall_at = replica.progress_at() + context.timing.stall_timeout;
-        let joined_term = Some(self.joined_term).filter(|&term| term > self.current.term);
-        let Some(term) = self.choose_timeout_term(context, stall_at).max(joined_term) else {
-            self.timeout = None;
-            return;
-        };
-        self.timeout.take_if(|(signed_term, ..)| *signed_term != term);
-        let (_, share, resend) = self.timeout.get_or_insert_with(|| {
-            let data = TimeoutData { epoch: context.chain.epoch(), term };
-            (term, safety_rules.sign_timeout(context.chain, data), Ticker::default())
-        });
-        if resend.poll_tick(context, context.timing.resend_interval) {
-            let is_stalled = context.now.monotonic >= stall_at;
-            let progress = replica.certificates.create_progress();
-            let timeout = Timeout { term, share: *share, is_stalled, progress };
-            context.send_to_leaders(Message::Timeout(Arc::new(timeout)));
+        self.observe_chain(context, replica, stall_at);
+        // A faulty leader may show a join request to only some validators, so none of these terms
+        // replaces another: the honest validators could then split between two of them for good.
+        let mut terms = self.joined_terms.clone();
+        terms.extend(self.choose_timeout_term(context, stall_at));
+        self.timeouts.retain(|term, _| terms.contains(term));
+        for term in terms {
+            let (share, resend) = self.timeouts.entry(term).or_insert_with(|| {
+                let data = TimeoutData { epoch: context.chain.epoch(), term };
+                (safety_rules.sign_timeout(context.chain, data), Ticker::default())
+            });
+            if resend.poll_tick(context, context.timing.resend_interval) {
+                let is_stalled = context.now.monotonic >= stall_at;
+                let progress = replica.certificates.create_progress();
+                let timeout = Timeout { term, share: *share, is_stalled, progress };
+                context.send_to_leaders(Message::Timeout(Arc::new(timeout)));
+            }
         }
     }
 
-    fn observe_chain(&mut self, context: &mut Context, replica: &Replica) {
+    fn observe_chain(&mut self, context: &mut Context, replica: &Replica, stall_at: Instant) {
         let (now, term) = (context.now.monotonic, replica.certificates.term());
         if self.started_at.is_none() || term != self.current.term {
             self.started_at.get_or_insert(now);
             self.current =
                 TermState { term, started_at: now, heartbeat_at: now, ..Default::default() };
             self.failed_term_count = self.failed_term_count.saturating_add(1);
+            let is_standby = context.chain.get_leader(term).role == Role::Producer;
+            self.failed_standby_count += usize::from(is_standby && now >= stall_at);
+            self.joined_terms.retain(|&joined_term| joined_term > term);
             self.suspicion.start_term(context);
             // The leader may not know yet that its term has started.
             replica.send_progress(context, context.chain.get_leader(term));
@@ -152,7 +180,8 @@ impl Pacemaker {
         if final_height > self.progress.0 {
             let previous_at = self.progress.1.max(self.current.started_at);
             self.suspicion.record_block_gap(context, now.duration_since(previous_at));
-            (self.progress, self.failed_term_count) = ((final_height, now), 0);
+            self.progress = (final_height, now);
+            self.reset_backoff();
         }
     }
 
@@ -168,16 +197,19 @@ impl Pacemaker {
         if context.has_passed(stall_at) {
             let rotation_count = self.failed_term_count / (chain.rotation_length() as u32 + 1);
             let factor = 2u32.saturating_pow(rotation_count).min(MAX_TIMEOUT_FACTOR);
-            let timeout = match current.has_proposal {
-                true => timing.first_finality_timeout,
-                false => timing.first_proposal_timeout,
+            let is_retry = self.failed_standby_count >= chain.count_nodes(Role::Producer);
+            let timeout = match (chain.get_leader(current.term).role, current.has_proposal) {
+                // The 5 s allow for seven standbys only.
+                (Role::Leader, _) if !is_retry => Duration::ZERO,
+                (_, false) => timing.first_proposal_timeout * factor,
+                (Role::Leader, true) => timing.first_finality_timeout + timing.producer_timeout,
+                (_, true) => timing.first_finality_timeout * factor,
             };
-            // A dedicated leader gets no extra time: the 5 s allow for seven standbys only.
             let has_failed = is_leader_dead
                 || current.has_misbehaved
-                || chain.get_leader(current.term).role == Role::Leader
-                || context.has_passed(current.started_at + timeout * factor);
-            has_failed.then(|| get_next_standby_term(chain, current.term))
+                || context.has_passed(current.started_at + timeout);
+            let get_next_term = if is_retry { get_next_retry_term } else { get_next_standby_term };
+            has_failed.then(|| get_next_term(chain, current.term))
         } else if is_leader_dead
             || current.has_misbehaved
             || self.suspicion.is_leader_suspect(context)

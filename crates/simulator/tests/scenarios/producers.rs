@@ -26,6 +26,21 @@ fn producers_that_take_450_ms_keep_their_slots() -> TestResult {
     Ok(())
 }
 
+/// Their standbys need 450 ms per certificate too, so none of them ends a stall in its first term.
+#[test]
+fn dedicated_leader_ends_a_stall_in_which_every_standby_is_slow() -> TestResult {
+    let mut cluster =
+        start_cluster(create_config(4).with_fault((0..7).map(producer), SLOW_BLOCKS))?;
+    (0..2).for_each(|index| cluster.pause_process(validator(index)));
+    cluster.run_for_ms(1_600)?;
+    let height = cluster.get_final_height();
+    cluster.heal_cluster();
+    cluster.run_for_ms(4_000)?;
+    assert!(cluster.get_final_height() > height);
+    assert_eq!(get_status(&cluster, validator(3)).leader.role, Role::Leader);
+    cluster.run_until_converged()
+}
+
 #[test]
 fn late_block_at_50_ms_delay_does_not_orphan_its_successor() -> TestResult {
     let config = ClusterConfig { link: LinkQuality::with_delay_ms(50, 50), ..create_config(7) };

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::iter::successors;
 
-use super::{get_next_leader_term, get_next_standby_term};
+use super::{get_next_leader_term, get_next_retry_term, get_next_standby_term};
 use crate::tests::harness::*;
 
 fn list_terms(first: u64, count: usize, get_next_term: fn(&Chain, Term) -> Term) -> Vec<Term> {
@@ -34,4 +34,29 @@ fn first_standby_differs_in_each_rotation() {
 #[test]
 fn dead_leaders_are_followed_by_the_dedicated_leaders_then_the_standbys() {
     assert_eq!(list_terms(0, 7, get_next_leader_term), [1, 2, 3, 4, 5, 6, 8].map(Term));
+}
+
+#[test]
+fn retry_gives_each_dedicated_leader_a_term_and_skips_no_standby() {
+    assert_eq!(list_terms(3, 9, get_next_retry_term), [4, 5, 7, 8, 9, 11, 12, 13, 14].map(Term));
+}
+
+#[test]
+fn validator_that_joined_a_later_term_still_asks_for_the_next_standby() {
+    let (chain, joined_term) = (&FIXTURE.chain, Term(5));
+    let data = TimeoutData { epoch: Epoch(0), term: joined_term };
+    let shares = [1, 2].map(|index| chain.sign_share(get_voting_key(index), &data));
+    let timeouts = AggregateSignature {
+        signers: SignerSet::new(chain, [1, 2].map(ValidatorIndex)),
+        signature: chain.scheme().aggregate_shares(&shares).unwrap(),
+    };
+    let mut validator = TestNode::start_recovered(VALIDATOR);
+    let request = Message::TimeoutJoin(TimeoutCertificate { data, timeouts }.into());
+    validator.deliver_message(LEADER, request);
+    validator.sent_messages.clear();
+    validator.advance_time_ms(2_000);
+    for term in [get_next_standby_term(chain, Term(0)), joined_term] {
+        let is_timeout = |message: &_| matches!(message, Message::Timeout(t) if t.term == term);
+        assert_eq!(validator.count_sent(is_timeout), 1, "timeouts for term {term}");
+    }
 }
