@@ -19,6 +19,13 @@ use crate::ports::reserve_addresses;
 use crate::{AGENT_NAME, AUDITOR_NAME, Devnet, DevnetNode};
 
 const ZONE_COUNT: usize = 8;
+/// The number of nodes that can share a core with the default `network_delay_ms`.
+const MAX_NODES_PER_CORE: u32 = 32;
+/// About the CPU time that a node takes for one round: it verifies a certificate, signs and syncs.
+const ROUND_TIME_PER_NODE: Duration = Duration::from_millis(6);
+/// Twice the CPU time that a node takes to start, connect and recover.
+const START_TIME_PER_NODE: Duration = Duration::from_millis(220);
+const MAX_NETWORK_DELAY: Duration = Duration::from_secs(5);
 const OPERATOR_COUNT: usize = 3;
 const OPERATOR_THRESHOLD: u32 = 2;
 const AUDITOR_TOKEN_LIFETIME: Duration = Duration::from_hours(24 * 365);
@@ -33,6 +40,8 @@ pub struct DevnetOptions {
     pub participant_count: u16,
     pub credit_limit: Amount,
     pub parameters: Parameters,
+    /// The time from creation to genesis, before which no timeout ends a term.
+    pub genesis_delay: Duration,
 }
 
 impl Default for DevnetOptions {
@@ -45,11 +54,25 @@ impl Default for DevnetOptions {
             participant_count: 40,
             credit_limit: "1000000000".parse().expect("the literal is an amount"),
             parameters: Parameters::default(),
+            genesis_delay: Duration::ZERO,
         }
     }
 }
 
 impl DevnetOptions {
+    /// Allows for the time that a node waits for one of `core_count` cores, if they are too few.
+    /// Otherwise every term would end before it has a final block. Returns whether they are.
+    pub fn adapt_to_cores(&mut self, core_count: usize) -> bool {
+        let nodes_per_core = self.list_nodes().len().div_ceil(core_count) as u32;
+        let excess_count = nodes_per_core.saturating_sub(MAX_NODES_PER_CORE);
+        if excess_count > 0 {
+            let delay = self.parameters.network_delay() + ROUND_TIME_PER_NODE * excess_count;
+            self.parameters.network_delay_ms = delay.min(MAX_NETWORK_DELAY).as_millis() as u64;
+            self.genesis_delay = START_TIME_PER_NODE * nodes_per_core;
+        }
+        excess_count > 0
+    }
+
     /// Lists the leaders, producers, validators and archives, in that order.
     pub fn list_nodes(&self) -> Vec<NodeId> {
         let counts =
@@ -121,6 +144,7 @@ fn generate_manifest(
         };
         manifest.add_node(node.role, entry);
     }
+    manifest.genesis_time = Some(jiff::Timestamp::now() + options.genesis_delay);
     Ok(manifest)
 }
 

@@ -92,7 +92,7 @@ impl Launch<'_> {
             ensure!(!self.is_interrupted.load(Ordering::Relaxed), "interrupted by a signal");
             if self.start.elapsed() > self.timeout {
                 bail!(
-                    "after the timeout of {:?}, {} nodes are not {condition}; {} is {health:?} and \
+                    "after the timeout of {:?}, up to {} nodes are not {condition}; {} is {health:?} and \
                      logs to {}",
                     self.timeout,
                     failures.len(),
@@ -101,8 +101,14 @@ impl Launch<'_> {
                 );
             }
             thread::sleep(POLL_INTERVAL);
-            failures =
-                self.find_failures(failures.into_iter().map(|(node, _)| node), &predicate)?;
+            // Polling every node would take CPU from them. While one fails, the wait continues.
+            match self.find_failures([*node].into_iter(), &predicate)?.pop() {
+                Some(failure) => failures[0] = failure,
+                None => {
+                    let other_nodes = failures.into_iter().skip(1).map(|(node, _)| node);
+                    failures = self.find_failures(other_nodes, &predicate)?;
+                }
+            }
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use hinterland_api::NodeHandle;
 use hinterland_consensus::Event;
 use hinterland_network::{Network, fetch_epoch_proof};
 use hinterland_storage::{StorageError, store_epochs};
-use hinterland_types::{Chain, Height, NodeId, NodeKeys};
+use hinterland_types::{Chain, Height, NodeId, NodeKeys, Parameters, Timestamp};
 use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
 
@@ -19,9 +19,10 @@ use crate::storage::{Write, WriteQueue};
 
 /// How often a node that lacks its keys looks for them.
 const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// How long a block may be overdue before a member suspects that it has missed a change.
-const POLL_DELAY: Duration = Duration::from_millis(500);
+/// The interval between polls, in units of the network delay δ: 100 ms by default.
+const POLL_INTERVAL_FACTOR: u32 = 2;
+/// For how many δ a block may be overdue before a member suspects that it has missed a change.
+const POLL_DELAY_FACTOR: u32 = 10;
 
 /// What the storage thread does when an epoch starts.
 #[derive(Clone)]
@@ -105,16 +106,20 @@ pub(crate) async fn poll_epoch_proofs(
     handle: Arc<SharedHandle>,
     inbox: Inbox,
 ) {
+    let network_delay =
+        chain.parameters().network_delay().max(Parameters::default().network_delay());
     let mut queries = JoinSet::new();
     let mut progress = (Height(0), Instant::now());
     loop {
-        tokio::time::sleep(POLL_INTERVAL).await;
+        tokio::time::sleep(network_delay * POLL_INTERVAL_FACTOR).await;
         while queries.try_join_next().is_some() {}
         let (chain, status) = (chain.get_latest_epoch(), handle.get_status());
-        if status.known_height != progress.0 && status.state.may_answer_reads() {
+        let has_progressed = status.known_height != progress.0 && status.state.may_answer_reads();
+        if has_progressed || Timestamp::now() < chain.genesis().genesis_time_ms {
             progress = (status.known_height, Instant::now());
         }
-        let is_overdue = progress.1.elapsed() > chain.parameters().block_interval() + POLL_DELAY;
+        let timeout = chain.parameters().block_interval() + network_delay * POLL_DELAY_FACTOR;
+        let is_overdue = progress.1.elapsed() > timeout;
         if !is_overdue && chain.get_node(node).is_some() {
             continue;
         }

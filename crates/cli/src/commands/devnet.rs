@@ -1,6 +1,7 @@
 use std::collections::BTreeMap;
 use std::env;
 use std::path::{Path, PathBuf};
+use std::thread::available_parallelism;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -97,6 +98,10 @@ struct UpArgs {
     #[arg(long, value_name = "MS", value_parser = value_parser!(u64).range(10..=60_000))]
     #[arg(default_value_t = Parameters::default().block_interval_ms)]
     block_interval_ms: u64,
+    /// The one-way delay from which the timeouts derive [default: 50, or more if over 32 nodes
+    /// share a core]
+    #[arg(long, value_name = "MS", value_parser = value_parser!(u64).range(1..=5_000))]
+    network_delay_ms: Option<u64>,
     /// How far below zero each participant's cash balance may go, such as 2500.50 or 1e9
     #[arg(long, value_name = "AMOUNT", value_parser = parse_credit_limit)]
     #[arg(default_value_t = DevnetOptions::default().credit_limit)]
@@ -126,7 +131,7 @@ pub fn compute_launch_timeout(node_count: usize) -> Duration {
 }
 
 fn create_and_launch(args: UpArgs) -> Result<()> {
-    let options = DevnetOptions {
+    let mut options = DevnetOptions {
         validator_count: args.validators,
         producer_count: args.producers,
         leader_count: args.leaders,
@@ -134,11 +139,23 @@ fn create_and_launch(args: UpArgs) -> Result<()> {
         participant_count: args.participants,
         credit_limit: args.credit_limit,
         parameters: Parameters { block_interval_ms: args.block_interval_ms, ..Default::default() },
+        ..DevnetOptions::default()
     };
     let nodes = options.list_nodes();
     let faults = args.faults.assign_to_nodes(&nodes)?;
+    let core_count = available_parallelism()?.get();
+    if let Some(delay_ms) = args.network_delay_ms {
+        options.parameters.network_delay_ms = delay_ms;
+    } else if options.adapt_to_cores(core_count) {
+        eprintln!(
+            "warning: {} nodes share {core_count} cores, so network_delay_ms is {} and failover \
+             takes longer; --network-delay-ms overrides it",
+            nodes.len(),
+            options.parameters.network_delay_ms
+        );
+    }
     let timeout = args.timeout_s.map(|timeout_s| Duration::from_secs(timeout_s.into()));
-    let timeout = timeout.unwrap_or(compute_launch_timeout(nodes.len()));
+    let timeout = timeout.unwrap_or(compute_launch_timeout(nodes.len()) + options.genesis_delay);
 
     let start = Instant::now();
     let mut devnet = Devnet::create(&args.directory.dir, &options)?;
