@@ -36,7 +36,8 @@ pub struct Finalization {
 /// The finalized state and the states of the executed blocks that descend from it.
 pub struct Ledger {
     finalized: LedgerView,
-    executed: BTreeMap<BlockId, (Arc<Block>, Execution)>,
+    /// Boxed, because a node of the map has room for 11 values and rarely holds more than 2.
+    executed: BTreeMap<BlockId, (Arc<Block>, Box<Execution>)>,
 }
 
 impl Ledger {
@@ -63,7 +64,7 @@ impl Ledger {
         let source = OutcomeSource::Rules(self.get_history(template.parent.id));
         let execution = execute_block(chain, parent, &template, batches, source)?;
         check_header(block.header(), &execution.header)?;
-        self.executed.insert(block.id(), (block.clone(), execution));
+        self.executed.insert(block.id(), (block.clone(), execution.into()));
         Ok(())
     }
 
@@ -94,7 +95,7 @@ impl Ledger {
         if results.transaction_outcomes != expected.transaction_outcomes {
             return Err(InvalidBlock::WrongWriteSet { field: "transaction_outcomes" }.into());
         }
-        self.executed.insert(block.id(), (block.clone(), execution));
+        self.executed.insert(block.id(), (block.clone(), execution.into()));
         Ok(())
     }
 
@@ -123,7 +124,7 @@ impl Ledger {
         let block =
             Block::new(signed_header, batches).expect("payload_root is that of the batches");
         let block = Arc::new(block);
-        self.executed.insert(block.id(), (block.clone(), execution));
+        self.executed.insert(block.id(), (block.clone(), execution.into()));
         Ok(block)
     }
 
@@ -136,8 +137,9 @@ impl Ledger {
 
     /// Finalizes an executed child of the finalized block and discards the other forks.
     pub fn finalize_block(&mut self, block_id: BlockId) -> Finalization {
-        let (block, Execution { header, state, tree, entries }) =
+        let (block, execution) =
             self.executed.remove(&block_id).expect("a block is executed before it is finalized");
+        let Execution { header, state, tree, entries } = *execution;
         assert_eq!(header.parent_id, self.finalized.block.id, "blocks are finalized in order");
         (self.finalized.block, self.finalized.state) = (block.to_ref(), state);
         let entries = entries.into_items();
