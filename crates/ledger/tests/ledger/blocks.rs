@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hinterland_ledger::{ExecutionError, InvalidBlock, Ledger, TradeStatus};
 use hinterland_types::*;
 
-use crate::harness::{AGENT, GATE_SLOT, Harness};
+use crate::harness::{AGENT, GATE_SLOT, Harness, QUARTER_HOUR};
 
 /// Replays `block` with other `batches`, and returns why it is invalid.
 fn replay_with_batches(
@@ -203,4 +203,39 @@ fn tampered_write_set_is_rejected() {
         assert!(matches!(result, Err(ExecutionError::Invalid(_))), "{forgery:?}");
     }
     assert_eq!(harness.follower.apply_block(&block, results), Ok(()));
+}
+
+#[test]
+fn old_batch_is_invalid_after_its_trade_was_pruned_refused_or_expired() {
+    let cases = [
+        (AGENT, 0, Outcome::Settled),
+        (0, 0, Outcome::Pending),
+        // The delivery is beyond the horizon at first, and within it from the next quarter-hour.
+        (AGENT, 577, Outcome::OutsideWindow),
+    ];
+    for (signer, delivery_offset, outcome) in cases {
+        let mut harness = Harness::default();
+        let mut trades = harness.create_trades("t", 1);
+        trades[0].delivery_start.0 += delivery_offset;
+        let first_slot = QUARTER_HOUR - 1;
+        let batches = harness.sign_batches(signer, first_slot + 100, &trades);
+        assert_eq!(harness.append_block(first_slot, &batches).tree.results().outcomes, [outcome]);
+        let balance = harness.get_balance(0);
+        let pruning_slot = GATE_SLOT + 4 * QUARTER_HOUR;
+        for (slot, expected) in [
+            (first_slot + 1, "has already executed"),
+            (first_slot + 100, "has already executed"),
+            (first_slot + 101, "is before slot"),
+            (GATE_SLOT, "is before slot"),
+            (pruning_slot, "is before slot"),
+            (pruning_slot + 1, "is before slot"),
+        ] {
+            let block = harness.build_block(harness.get_view().block(), slot, &batches);
+            assert_eq!(block.batches(), []);
+            let error = replay_with_batches(&mut harness, &block, batches.clone());
+            assert!(error.to_string().contains(expected), "slot {slot}: {error}");
+            harness.finalize_block(&block);
+        }
+        assert_eq!(harness.get_balance(0), balance);
+    }
 }

@@ -162,8 +162,8 @@ fn draw_trade(
     }
 }
 
-/// Runs random traffic, and returns the last header and the kinds of outcomes that occurred.
-pub fn run_traffic(seed: u64, block_count: usize) -> (Harness, BlockHeader, HashSet<String>) {
+/// Runs random traffic, and returns the last header and the outcome of each result.
+pub fn run_traffic(seed: u64, block_count: usize) -> (Harness, BlockHeader, Vec<String>) {
     let parameters = Parameters {
         pending_quota: PENDING_QUOTA as u32,
         gate_closure_min: 5,
@@ -174,7 +174,7 @@ pub fn run_traffic(seed: u64, block_count: usize) -> (Harness, BlockHeader, Hash
     let (mut random, mut model) = (ChaCha8Rng::seed_from_u64(seed), Model::default());
     let (mut history, mut old_batches) = (Vec::new(), Vec::<Arc<Batch>>::new());
     let (mut tip, mut unfinalized) = (harness.get_view().block(), Vec::new());
-    let (mut last_header, mut outcome_names) = (None, HashSet::new());
+    let (mut last_header, mut outcome_names) = (None, Vec::new());
     for remaining_count in (0..block_count).rev() {
         let gaps = [
             (1, 60),
@@ -237,7 +237,9 @@ fn ledger_agrees_with_the_model() {
 /// Every hash map has its own random seed, so the two runs iterate in different orders.
 #[test]
 fn same_input_gives_the_same_header() {
-    let header = run_traffic(100, 60).1;
+    let (_, header, outcome_names) = run_traffic(100, 60);
+    let settled_count = outcome_names.iter().filter(|name| *name == "settled").count();
+    assert!(2 * settled_count < outcome_names.len(), "most trades must be rejected or refused");
     assert_eq!(header, run_traffic(100, 60).1);
     println!("block_id {}", header.compute_id());
 }

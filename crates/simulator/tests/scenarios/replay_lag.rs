@@ -34,6 +34,14 @@ fn run_slow_minority(validator_count: u16, duration_s: u32) -> TestResult {
 }
 
 #[test]
+fn fewer_than_f_slow_validators_keep_a_bounded_lag_although_no_quorum_needs_them() -> TestResult {
+    let mut cluster = start_slow_cluster(7, 1)?;
+    run_with_bounded_lag(&mut cluster, 30)?;
+    assert!(cluster.client_statistics().compute_p99_latency() < SECOND);
+    cluster.run_until_converged()
+}
+
+#[test]
 fn f_slow_validators_cost_no_latency_and_take_over_when_a_fast_one_dies() -> TestResult {
     run_slow_minority(7, 40)
 }
