@@ -227,3 +227,6 @@ fn sign_auditor_token(layout: &Layout, chain: &Chain) -> Result<Token> {
     let key = read_member_secret_key(&layout.get_key_files(AUDITOR_NAME).secret_file)?;
     Ok(Token::sign(chain, &key, AUDITOR_NAME.parse()?, Timestamp::now() + AUDITOR_TOKEN_LIFETIME))
 }
+
+#[cfg(test)]
+mod tests;
