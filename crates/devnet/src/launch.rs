@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use hinterland_node::Fault;
-use hinterland_types::api::NodeState;
+use hinterland_types::api::{NodeState, NodeStatus};
 use hinterland_types::{Height, NodeId, Role};
 use nix::sys::signal::Signal;
 
@@ -51,87 +51,105 @@ struct Launch<'a> {
 
 impl Launch<'_> {
     fn wait_until_ready(&self) -> Result<()> {
-        let nodes = self.devnet.nodes();
-        self.wait_for_nodes(nodes.iter(), "serving a final block", is_ready)?;
-        if self.devnet.find_node(FIRST_LEADER).is_some_and(|node| node.fault.is_some()) {
-            return Ok(());
+        let mut failures = self.find_failures(self.devnet.nodes().iter(), is_ready)?;
+        // Polling every node would take CPU from them, so the wait is for one at a time.
+        while let Some(&node) = failures.first() {
+            self.wait_for_node(node, "served a final block", |status| is_ready(node, status))?;
+            failures = self.find_failures(failures[1..].iter().copied(), is_ready)?;
         }
-        let is_following = |node: &DevnetNode, health: &Health| {
-            is_ready(node, health)
-                && matches!(health, Health::Serving(status) if status.leader == FIRST_LEADER)
-        };
-        let honest_nodes = || nodes.iter().filter(|node| node.fault.is_none());
-        let is_other_leader =
-            |node: &&DevnetNode| node.role == Role::Leader && node.name != FIRST_LEADER;
-        if self.find_failures(honest_nodes(), is_following)?.is_empty() {
-            return Ok(());
-        }
-        // A slow start has ended the first term, and a working leader keeps its term indefinitely.
-        // With the other leaders paused, the rotation returns to the first one.
-        let signal_other_leaders = |signal| {
-            let mut other_leaders = nodes.iter().filter(is_other_leader);
-            other_leaders.try_for_each(|node| self.devnet.signal_node(node.name, signal).map(drop))
-        };
-        let condition = "following leader-0";
-        signal_other_leaders(Signal::SIGSTOP)?;
-        let unpaused_nodes = honest_nodes().filter(|node| !is_other_leader(node));
-        self.wait_for_nodes(unpaused_nodes, condition, is_following)?;
-        signal_other_leaders(Signal::SIGCONT)?;
-        self.wait_for_nodes(honest_nodes().filter(is_other_leader), condition, is_following)
+        let first_leader = self.devnet.find_node(FIRST_LEADER).filter(|node| node.fault.is_none());
+        first_leader.map_or(Ok(()), |node| self.rotate_to_first_leader(node))
     }
 
-    /// Waits until each of `nodes` has satisfied `predicate`, which `condition` describes.
-    fn wait_for_nodes<'n>(
+    /// A slow start may have ended the first term, and a working leader keeps its term
+    /// indefinitely. So this pauses each other leader until it is replaced. Waiting for a standby
+    /// to hand back would not do: its delay doubles with each term that a busy machine ends.
+    fn rotate_to_first_leader(&self, first_leader: &DevnetNode) -> Result<()> {
+        let is_following = |node: &DevnetNode, status: &NodeStatus| {
+            is_ready(node, status) && (node.fault.is_some() || status.leader == FIRST_LEADER)
+        };
+        let mut height = Height(0);
+        loop {
+            // Without a final block between the changes, validators would turn to the standbys.
+            let status = self.wait_for_node(first_leader, "finalized another block", |status| {
+                status.finalized_height > height
+            })?;
+            height = status.finalized_height;
+            if status.leader != FIRST_LEADER {
+                self.devnet.signal_node(status.leader, Signal::SIGSTOP)?;
+                let has_new_term = |new: &NodeStatus| new.term > status.term;
+                let new = self.wait_for_node(first_leader, "seen a new term", has_new_term)?;
+                self.devnet.signal_node(status.leader, Signal::SIGCONT)?;
+                height = new.finalized_height;
+            } else if self.find_failures(self.devnet.nodes().iter(), is_following)?.is_empty() {
+                return Ok(());
+            }
+            self.check_deadline(first_leader, "become every node's leader", Some(&status))?;
+        }
+    }
+
+    /// Waits until the status of `node` satisfies `predicate`, which `condition` describes.
+    fn wait_for_node(
         &self,
-        nodes: impl Iterator<Item = &'n DevnetNode>,
+        node: &DevnetNode,
         condition: &str,
-        predicate: impl Fn(&DevnetNode, &Health) -> bool,
-    ) -> Result<()> {
-        let mut failures = self.find_failures(nodes, &predicate)?;
-        while let Some((node, health)) = failures.first() {
-            ensure!(!self.is_interrupted.load(Ordering::Relaxed), "interrupted by a signal");
-            if self.start.elapsed() > self.timeout {
-                bail!(
-                    "after the timeout of {:?}, up to {} nodes are not {condition}; {} is {health:?} and \
-                     logs to {}",
-                    self.timeout,
-                    failures.len(),
-                    node.name,
-                    node.log_file.display()
-                );
+        predicate: impl Fn(&NodeStatus) -> bool,
+    ) -> Result<NodeStatus> {
+        loop {
+            match self.fetch_statuses(&[node])?.remove(0) {
+                Some(status) if predicate(&status) => return Ok(status),
+                status => self.check_deadline(node, condition, status.as_ref())?,
             }
             thread::sleep(POLL_INTERVAL);
-            // Polling every node would take CPU from them. While one fails, the wait continues.
-            match self.find_failures([*node].into_iter(), &predicate)?.pop() {
-                Some(failure) => failures[0] = failure,
-                None => {
-                    let other_nodes = failures.into_iter().skip(1).map(|(node, _)| node);
-                    failures = self.find_failures(other_nodes, &predicate)?;
-                }
-            }
         }
+    }
+
+    fn check_deadline(
+        &self,
+        node: &DevnetNode,
+        condition: &str,
+        status: Option<&NodeStatus>,
+    ) -> Result<()> {
+        ensure!(!self.is_interrupted.load(Ordering::Relaxed), "interrupted by a signal");
+        ensure!(
+            self.start.elapsed() <= self.timeout,
+            "after the timeout of {:?}, {} has not {condition}; its status is {status:?} and it \
+             logs to {}",
+            self.timeout,
+            node.name,
+            node.log_file.display()
+        );
         Ok(())
     }
 
-    /// Returns those of `nodes` that do not satisfy `predicate`. Fails if any node has exited.
+    /// Returns those of `nodes` that do not answer or do not satisfy `predicate`.
     fn find_failures<'n>(
         &self,
         nodes: impl Iterator<Item = &'n DevnetNode>,
-        predicate: impl Fn(&DevnetNode, &Health) -> bool,
-    ) -> Result<Vec<(&'n DevnetNode, Health)>> {
+        predicate: impl Fn(&DevnetNode, &NodeStatus) -> bool,
+    ) -> Result<Vec<&'n DevnetNode>> {
         let nodes: Vec<&DevnetNode> = nodes.collect();
-        let healths = self.devnet.probe_nodes(&nodes)?;
+        let results = nodes.iter().zip(self.fetch_statuses(&nodes)?);
+        let failures = results.filter(|(node, s)| !s.as_ref().is_some_and(|s| predicate(node, s)));
+        Ok(failures.map(|(&node, _)| node).collect())
+    }
+
+    /// Fails if any node of the devnet has exited.
+    fn fetch_statuses(&self, nodes: &[&DevnetNode]) -> Result<Vec<Option<NodeStatus>>> {
+        let healths = self.devnet.probe_nodes(nodes)?;
         for node in self.devnet.nodes() {
             check_running(&self.devnet.layout, node.name)?;
         }
-        let results = nodes.into_iter().zip(healths);
-        Ok(results.filter(|(node, health)| !predicate(node, health)).collect())
+        let get_status = |health| match health {
+            Health::Serving(status) => Some(status),
+            Health::Stopped | Health::Unresponsive => None,
+        };
+        Ok(healths.into_iter().map(get_status).collect())
     }
 }
 
 /// A faulty node only has to answer, because its fault may keep it from following the chain.
-fn is_ready(node: &DevnetNode, health: &Health) -> bool {
-    let Health::Serving(status) = health else { return false };
+fn is_ready(node: &DevnetNode, status: &NodeStatus) -> bool {
     node.fault.is_some()
         || (status.state == NodeState::Active && status.finalized_height > Height(0))
 }

@@ -1,10 +1,11 @@
 use std::process::Command;
+use std::time::Duration;
 use std::{fs, thread};
 
-use hinterland_devnet::{Fault, Signal};
+use hinterland_devnet::{Devnet, DevnetOptions, Fault, Signal};
 use hinterland_types::Height;
 
-use crate::harness::{SMALL_CLUSTER, Workspace};
+use crate::harness::{SMALL_CLUSTER, Workspace, wait_for_value};
 
 #[test]
 fn up_returns_with_a_final_block_and_down_stops_paused_nodes() {
@@ -85,6 +86,37 @@ fn up_stops_its_nodes_when_no_block_becomes_final() {
         .run_command(&format!("devnet up --dir net {SMALL_CLUSTER} {faults} --timeout-s 2"), 1);
     assert!(output.stderr.contains("timeout of 2s"), "{output:?}");
     assert_eq!(workspace.list_running_nodes(), []);
+}
+
+#[test]
+fn launch_rotates_back_to_leader_0_after_a_slow_start_has_ended_its_term() {
+    let workspace = Workspace::new();
+    let options = DevnetOptions {
+        validator_count: 4,
+        producer_count: 3,
+        leader_count: 2,
+        participant_count: 2,
+        genesis_delay: Duration::from_secs(2),
+        ..DevnetOptions::default()
+    };
+    let mut devnet = Devnet::create(&workspace.resolve_path("net"), &options).unwrap();
+    let rotation_length = devnet.chain().rotation_length();
+    let get_term = |name| workspace.get_status(name).map(|status| status.term.0);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            wait_for_value("leader-0", || get_term("leader-0"));
+            workspace.signal_node("leader-0", Signal::SIGSTOP);
+            wait_for_value("a new term", || get_term("leader-1").filter(|&term| term > 0));
+            workspace.signal_node("leader-0", Signal::SIGCONT);
+        });
+        let (executable, timeout) = (env!("CARGO_BIN_EXE_hinterland"), Duration::from_mins(1));
+        let (faults, is_interrupted) = Default::default();
+        devnet.launch_cluster(executable.as_ref(), &faults, timeout, &is_interrupted).unwrap();
+    });
+    for node in devnet.nodes() {
+        let status = workspace.get_status(&node.name.to_string()).unwrap();
+        assert!(status.term.0 >= rotation_length, "{status:?}");
+    }
 }
 
 #[test]
