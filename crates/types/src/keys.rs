@@ -7,10 +7,9 @@ use blst::min_sig;
 use serde::{Deserialize, Serialize};
 
 use crate::Hash;
+use crate::bls::MessagePoint;
+use crate::ed25519::decompress_key;
 use crate::encoding::define_byte_string;
-
-const SIGNATURE_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
-const POSSESSION_DOMAIN: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
 define_byte_string!(
     /// An Ed25519 public key.
@@ -35,10 +34,8 @@ define_byte_string!(
 );
 
 impl PublicKey {
-    /// Under ZIP-215, the all-zero signature verifies under exactly the keys of small order.
     pub(crate) fn has_small_order(&self) -> bool {
-        ed25519_zebra::VerificationKey::try_from(self.0)
-            .is_ok_and(|key| key.verify(&Signature::ZERO.0.into(), &[]).is_ok())
+        decompress_key(*self).is_some_and(|point| point.is_small_order())
     }
 }
 
@@ -103,12 +100,12 @@ impl VotingKey {
 
     /// Signs the public key, which rules out keys crafted to cancel other keys in an aggregate.
     pub fn prove_possession(&self) -> CompressedSignature {
-        let proof = self.secret_key.sign(&self.public_key.0, POSSESSION_DOMAIN, &[]);
-        CompressedSignature(proof.compress())
+        let proof = MessagePoint::from_key(&self.public_key).sign(&self.secret_key);
+        CompressedSignature(proof.to_compressed())
     }
 
-    pub(crate) fn sign_digest(&self, digest: &Hash) -> SignatureShare {
-        SignatureShare(self.secret_key.sign(&digest.0, SIGNATURE_DOMAIN, &[]).serialize())
+    pub(crate) fn sign_point(&self, message: &MessagePoint) -> SignatureShare {
+        SignatureShare(message.sign(&self.secret_key).to_uncompressed())
     }
 }
 
@@ -135,21 +132,7 @@ impl VotingPublicKey {
     /// Checks that the key is in the prime-order subgroup, is not the identity, and signed `proof`.
     pub fn verify_possession(&self, proof: &CompressedSignature) -> bool {
         min_sig::PublicKey::key_validate(&self.0)
-            .is_ok_and(|key| proof.verify_in_domain(&key, &self.0, POSSESSION_DOMAIN))
-    }
-}
-
-impl CompressedSignature {
-    /// Verifies the signature, including its subgroup, under an already validated `key`.
-    pub(crate) fn verify_digest(&self, key: &min_sig::PublicKey, digest: &Hash) -> bool {
-        self.verify_in_domain(key, &digest.0, SIGNATURE_DOMAIN)
-    }
-
-    fn verify_in_domain(&self, key: &min_sig::PublicKey, message: &[u8], domain: &[u8]) -> bool {
-        min_sig::Signature::uncompress(&self.0).is_ok_and(|signature| {
-            signature.verify(true, message, domain, &[], key, false)
-                == blst::BLST_ERROR::BLST_SUCCESS
-        })
+            .is_ok_and(|key| MessagePoint::from_key(self).verify(key, proof))
     }
 }
 

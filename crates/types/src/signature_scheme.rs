@@ -1,9 +1,11 @@
 //! Signing and verification. The trait exists so that the simulator can run millions of schedules
 //! with inexpensive signatures; nodes and clients always use [`StandardScheme`].
 
-use blst::min_sig;
 use borsh::BorshSerialize;
 
+use crate::bls::{KeySet, MessagePoint, sum_shares};
+use crate::bounded_cache::BoundedCache;
+use crate::ed25519::verify_claims;
 use crate::{
     CompressedSignature, Hash, PublicKey, Signature, SignatureShare, SigningKey, ValidatorIndex,
     VotingKey, VotingPublicKey,
@@ -51,17 +53,24 @@ pub trait SignatureScheme: Send + Sync {
     }
 }
 
+const MAX_CACHED_MESSAGE_POINTS: usize = 14;
+
 /// Ed25519 with the ZIP-215 validation rules, and BLS12-381 with proofs of possession.
 pub struct StandardScheme {
-    voting_keys: Vec<Option<min_sig::PublicKey>>,
+    voting_keys: KeySet,
+    /// A validator hashes a vote to the curve when it signs, and reuses the point to verify the
+    /// certificate.
+    message_points: BoundedCache<Hash, MessagePoint, MAX_CACHED_MESSAGE_POINTS>,
 }
 
 impl StandardScheme {
     /// Returns `None` if a key is not a curve point. The caller checks the proofs of possession.
     pub fn new(voting_keys: impl Iterator<Item = Option<VotingPublicKey>>) -> Option<Self> {
-        let voting_keys = voting_keys
-            .map(|key| key.map(|key| min_sig::PublicKey::uncompress(&key.0)).transpose());
-        Some(Self { voting_keys: voting_keys.collect::<Result<_, _>>().ok()? })
+        Some(Self { voting_keys: KeySet::new(voting_keys)?, message_points: BoundedCache::new() })
+    }
+
+    fn hash_to_curve(&self, digest: &Hash) -> MessagePoint {
+        self.message_points.get_or_compute(*digest, || MessagePoint::from_digest(digest))
     }
 }
 
@@ -71,29 +80,15 @@ impl SignatureScheme for StandardScheme {
     }
 
     fn verify_all(&self, claims: &[SignatureClaim]) -> bool {
-        let create_item = |claim: &SignatureClaim| {
-            let key = ed25519_zebra::VerificationKeyBytes::from(claim.public_key.0);
-            ed25519_zebra::batch::Item::from((key, claim.signature.0.into(), &claim.digest.0))
-        };
-        match claims {
-            [] => true,
-            [claim] => create_item(claim).verify_single().is_ok(),
-            _ => {
-                let mut verifier = ed25519_zebra::batch::Verifier::new();
-                claims.iter().for_each(|claim| verifier.queue(create_item(claim)));
-                verifier.verify(rand::rng()).is_ok()
-            }
-        }
+        verify_claims(claims)
     }
 
     fn sign_share(&self, key: &VotingKey, digest: &Hash) -> SignatureShare {
-        key.sign_digest(digest)
+        key.sign_point(&self.hash_to_curve(digest))
     }
 
     fn aggregate_shares(&self, shares: &[SignatureShare]) -> Option<CompressedSignature> {
-        let shares: Vec<&[u8]> = shares.iter().map(|share| share.0.as_slice()).collect();
-        let sum = min_sig::AggregateSignature::aggregate_serialized(&shares, false).ok()?;
-        Some(CompressedSignature(sum.to_signature().compress()))
+        sum_shares(shares)
     }
 
     fn verify_aggregate(
@@ -102,10 +97,7 @@ impl SignatureScheme for StandardScheme {
         digest: &Hash,
         signature: &CompressedSignature,
     ) -> bool {
-        let keys =
-            signers.iter().map(|signer| self.voting_keys.get(usize::from(signer.0))?.as_ref());
-        keys.collect::<Option<Vec<_>>>()
-            .and_then(|keys| min_sig::AggregatePublicKey::aggregate(&keys, false).ok())
-            .is_some_and(|sum| signature.verify_digest(&sum.to_public_key(), digest))
+        let key = self.voting_keys.sum_keys(signers);
+        key.is_some_and(|key| self.hash_to_curve(digest).verify(key, signature))
     }
 }

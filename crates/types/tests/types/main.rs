@@ -1,7 +1,9 @@
 //! Tests of the shared types through their public interface.
 
 mod batches;
+mod bls_differential;
 mod certificates;
+mod ed25519_differential;
 mod epochs;
 mod json;
 mod keys;
