@@ -83,10 +83,10 @@ above, so the gain of each fix cannot be separated here. [Overload](overload.md)
 | `producers-slow` | None aimed at it | No missed slot and no backup block in 20 s, p99 1,039 ms. The margin is still 50 ms per slot |
 | Six censors | Fourfold growth, and blocks filled by age (`1ed15df`) | The slowest receipt took 5,237 ms |
 | Oscillation under a slow quorum | `6f9c9e5`, `9e8bf3d` | `all-slow` had 7 terms in 30 s. `quorum-slow` had 17, with 14 missed slots and a gap of 4,130 ms. With empty blocks in a stall and a limit that grows slowly near capacity (measured together), it had 3 terms, no missed slot and a gap of 1,578 ms. Its p99 rose from 21 to 31 s, which is what the budget of 300 ms per slot allows at twice the capacity |
-| `FlatMemory` | None | **Open.** Missed in three of five stalls |
+| `FlatMemory` | [A stall creates no blocks](stall-memory.md), afterwards | Missed in three of five stalls before that change |
 
 The misses were `producer-1` in `quorum-killed` (59.4 to 72.8 MiB), `validator-0` in `quorum-paused` (53.6 to 65.4 MiB) and
 `producer-6` in `partition-quorum-outbound` (58.5 to 68.3 MiB). In the other two stalls no node grew by more than 3.1 MiB.
-The cause is not known. Two samples cannot tell one allocation from a leak, and no longer stall was measured with 100 validators.
+[Memory during a stall](stall-memory.md) has the cause and the fix.
 
 The change to `all-disks-full` in `1cd4b7d` had a second reading: f + 1 validators must still exit by themselves, so it is as strict.
