@@ -11,7 +11,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, header};
 use futures_util::StreamExt;
 use hinterland_types::api::{BINARY_MEDIA_TYPE, ErrorCode};
-use hinterland_types::{Directory, Height, Name, Reader, Timestamp, Token};
+use hinterland_types::{Directory, Height, Name, Reader, SessionId, Timestamp, Token};
 use serde::de::DeserializeOwned;
 
 use crate::error::{ApiError, ApiResult};
@@ -55,6 +55,8 @@ pub struct QueryParameters {
     pub min_height: Height,
     pub from_height: Option<Height>,
     pub wait: bool,
+    pub session: Option<SessionId>,
+    pub complete: bool,
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for QueryParameters {
@@ -70,6 +72,8 @@ impl<S: Send + Sync> FromRequestParts<S> for QueryParameters {
                 "from_height" => {
                     parameters.from_height = Some(Height(parse_parameter(name, value)?))
                 }
+                "session" => parameters.session = Some(parse_parameter(name, value)?),
+                "complete" => parameters.complete = parse_parameter(name, value)?,
                 "wait" => parameters.wait = parse_parameter(name, value)?,
                 _ => {
                     return Err(create_parameter_error(format_args!(

@@ -2,7 +2,7 @@
 //! then fails to verify.
 
 use hinterland_types::api::{AccountResponse, TradeResponse};
-use hinterland_types::{BatchId, ProvenResults};
+use hinterland_types::{BatchId, CompactResults, ProvenResults};
 
 pub trait Falsify {
     fn falsify(&mut self);
@@ -31,5 +31,11 @@ impl Falsify for ProvenResults {
         if let Some(proven) = &mut self.summary {
             proven.summary.batch_ids.push(BatchId::ZERO);
         }
+    }
+}
+
+impl Falsify for CompactResults {
+    fn falsify(&mut self) {
+        self.summary.summary.batch_ids.push(BatchId::ZERO);
     }
 }

@@ -93,7 +93,8 @@ impl Client {
         })))
     }
 
-    /// Waits until the client follows the feed, which it must before it sends a batch.
+    /// Waits until the client follows the feed, which it must before it sends a batch, and has
+    /// probed the producers.
     pub async fn wait_until_ready(&self) {
         // The sender is dropped only when the key is rotated or the runtime shuts down.
         let _ = self.0.is_ready.clone().wait_for(|&is_ready| is_ready).await;

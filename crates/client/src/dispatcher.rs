@@ -14,13 +14,14 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use hinterland_types::{
     Batch, BatchContent, BatchId, BlockHeader, Chain, MAX_BATCH_CONFIRMATIONS, MAX_BATCH_LIFETIME,
-    Name, Nonce, ProducerIndex, SigningKey, Slot, Timestamp, VerifiedResults, encode,
+    Name, ProducerIndex, SigningKey, Slot, Timestamp, VerifiedResults, encode,
 };
 
 use crate::clock::{Now, get_slot_time};
 use crate::delivery::{Delivery, QueuedTrade};
 use crate::router::{Reply, Router};
 use crate::schedule::Schedule;
+use crate::session::Session;
 use crate::tracker::{Duplicate, EntryKey, Tracker};
 
 /// The time for which nothing is sent after status 429.
@@ -28,6 +29,9 @@ const OVERLOAD_DELAY: Duration = Duration::from_millis(25);
 /// A batch that waits for space in a block is sent once more at this interval, in case its
 /// producers lost it or the congestion is feigned.
 const CONGESTED_RESEND_INTERVAL: Duration = Duration::from_secs(2);
+
+/// How long before the leader asks the backups a batch must leave to be in their blocks.
+const BACKUP_MARGIN: Duration = Duration::from_millis(100);
 
 pub(crate) type RequestId = u64;
 
@@ -57,19 +61,24 @@ struct SignedBatch {
     /// The chain time of the first acknowledgement since the batch was last queued.
     acknowledged_at: Option<Duration>,
     omission_count: u32,
+    /// Whether the batch was resent because only the primary of an overdue block had it.
+    was_stranded: bool,
 }
 
 pub(crate) struct Dispatcher {
     chain: Arc<Chain>,
     signer: Name,
     key: SigningKey,
+    pub session: Arc<Session>,
     max_batch_size: usize,
     tracker: Tracker,
-    router: Router,
+    pub router: Router,
     schedule: Schedule,
     /// Nothing is signed before the first block of the feed. That block was final before any batch
     /// existed, so the feed misses no block that executes one.
     has_feed: bool,
+    /// The slot after that of the latest block, until its block is overdue.
+    awaited_slot: Option<Slot>,
     /// Whether the unsigned submissions are due although they do not fill a batch.
     is_flushing: bool,
     overloaded_until: Option<Instant>,
@@ -88,11 +97,13 @@ impl Dispatcher {
         Self {
             signer,
             key,
+            session: Session::new(),
             max_batch_size,
             tracker: Tracker::new(signer),
             router: Router::new(chain.clone()),
             schedule: Schedule::new(chain.clone()),
             has_feed: false,
+            awaited_slot: None,
             is_flushing: false,
             overloaded_until: None,
             batches: BTreeMap::new(),
@@ -123,6 +134,7 @@ impl Dispatcher {
         let others = [
             self.schedule.get_deadline(now, &self.router),
             self.router.get_next_retry(now.instant),
+            self.get_overdue_delay(now).map(|delay| now.instant + delay),
             self.overloaded_until.filter(|&until| until > now.instant),
         ];
         timeouts.chain(others).flatten().min()
@@ -135,6 +147,7 @@ impl Dispatcher {
             return;
         }
         self.apply_timeouts(now.instant);
+        self.queue_stranded_batches(now);
         self.is_flushing |= self.schedule.take_due_step(now, &self.router);
         let slot = self.schedule.get_target_slot(now);
         if self.overloaded_until <= Some(now.instant) {
@@ -158,7 +171,8 @@ impl Dispatcher {
         let Some(batch) = self.batches.get_mut(&sequence) else { return };
         if reply == Reply::Accepted {
             let age = now.instant.saturating_duration_since(received_at);
-            batch.acknowledged_at.get_or_insert(now.estimate.saturating_sub(age));
+            let producer_time = now.estimate + self.router.get_clock_offset(producer);
+            batch.acknowledged_at.get_or_insert(producer_time.saturating_sub(age));
             return;
         }
         batch.recipients.retain(|&recipient| recipient != producer);
@@ -176,24 +190,33 @@ impl Dispatcher {
     ) -> Vec<Duplicate> {
         self.has_feed = true;
         let header = block.header();
+        self.awaited_slot = Some(header.slot.next());
+        let primary = self.chain.get_latest_epoch().get_producer(header.slot, 0);
         let summary = block.summary().expect("the feed checks the summary");
         let batch_ids: HashSet<&BatchId> = summary.batch_ids.iter().collect();
         let (mut executed, mut expired) = (Vec::new(), Vec::new());
-        let mut last_executed = None;
+        let (mut last_executed, mut is_primary_mute) = (None, false);
         let has_ended = |_: &u64, batch: &mut SignedBatch| {
             batch_ids.contains(&batch.id) || batch.expiry_slot <= header.slot
         };
         for (sequence, batch) in self.batches.extract_if(.., has_ended) {
             self.send_queue.remove(&sequence);
+            self.session.remove_batch(&batch.id);
             if !batch_ids.contains(&batch.id) {
                 expired.extend(batch.keys);
                 continue;
             }
             executed.extend(batch.keys);
             last_executed = Some(sequence);
+            is_primary_mute |= header.producer != primary
+                && batch.was_stranded
+                && batch.recipients.contains(&primary);
             if batch.recipients.contains(&header.producer) {
                 self.router.record_inclusion(header.producer);
             }
+        }
+        if is_primary_mute {
+            self.router.record_omission(primary, now.instant);
         }
         self.tracker.restore_unsigned(&expired);
         self.is_flushing |= !expired.is_empty();
@@ -246,6 +269,27 @@ impl Dispatcher {
         }
         if let Some(producer) = faulty_producer {
             self.router.record_omission(producer, now.instant);
+        }
+    }
+
+    /// Returns the time until the awaited block is overdue, if a batch awaits a block.
+    fn get_overdue_delay(&self, now: Now) -> Option<Duration> {
+        let slot = self.awaited_slot.filter(|_| !self.batches.is_empty())?;
+        let timeout = self.chain.parameters().get_producer_timeout() - BACKUP_MARGIN;
+        Some((get_slot_time(&self.chain, slot) + timeout).saturating_sub(now.estimate))
+    }
+
+    /// Queues the batches that only the primary of an overdue block has acknowledged. If it is
+    /// merely slow, it has passed them on, and the second recipient drops them as known.
+    fn queue_stranded_batches(&mut self, now: Now) {
+        let is_overdue = self.get_overdue_delay(now) == Some(Duration::ZERO);
+        let Some(slot) = self.awaited_slot.take_if(|_| is_overdue) else { return };
+        let primary = self.chain.get_latest_epoch().get_producer(slot, 0);
+        for (&sequence, batch) in &mut self.batches {
+            if batch.recipients == [primary] && batch.acknowledged_at.is_some() {
+                batch.was_stranded = true;
+                self.send_queue.entry(sequence).or_insert(1);
+            }
         }
     }
 
@@ -320,7 +364,7 @@ impl Dispatcher {
         let get_slot_after = |delay| self.chain.get_slot_at(Timestamp(0) + now.lower_bound + delay);
         let expiry_slot =
             get_slot_after(MAX_BATCH_LIFETIME / 2).max(get_slot_after(Duration::ZERO).next());
-        let nonce = Nonce(rand::random());
+        let nonce = self.session.create_nonce();
         let content = BatchContent { signer: self.signer, nonce, expiry_slot, trades };
         let batch = Batch::sign(&self.chain, &self.key, content);
         let signed = SignedBatch {
@@ -331,7 +375,9 @@ impl Dispatcher {
             recipients: Vec::new(),
             acknowledged_at: None,
             omission_count: 0,
+            was_stranded: false,
         };
+        self.session.insert_batch(batch);
         let sequence = self.allocate_sequence();
         self.batches.insert(sequence, signed);
         Some(sequence)

@@ -15,6 +15,7 @@ use crate::delivery::{Delivery, QueuedTrade};
 use crate::dispatcher::{Dispatcher, Request, RequestId};
 use crate::feed::Feed;
 use crate::originals::OriginalFetcher;
+use crate::probe::probe_producer;
 use crate::router::Reply;
 use crate::transport::{MAX_SMALL_BODY_BYTES, NodeError, Payload, read_body};
 
@@ -75,9 +76,21 @@ pub(crate) async fn run_driver(
     let originals = OriginalFetcher::new(reader.clone(), inbox.queued_bytes.clone());
     let (block_sender, mut blocks) = mpsc::channel(1);
     let (mut tasks, mut requests) = (JoinSet::new(), JoinSet::new());
-    tasks.spawn(Feed::new(reader.clone(), participant, block_sender).run());
-    let mut trades = Vec::new();
+    let (session, round_trips) = (dispatcher.session.clone(), watch::Sender::default());
+    let feed =
+        Feed::new(reader.clone(), participant, session, round_trips.subscribe(), block_sender);
+    tasks.spawn(feed.run());
+    let (mut probes, mut probe_candidates) = (JoinSet::new(), dispatcher.router.list_producers());
+    let (mut trades, mut has_block) = (Vec::new(), false);
     loop {
+        for producer in probe_candidates.drain(..) {
+            if dispatcher.router.take_due_probe(producer, Instant::now()) {
+                probes.spawn(probe_producer(reader.clone(), producer));
+            }
+        }
+        if has_block && probes.is_empty() {
+            is_ready.send_if_modified(|is_ready| !std::mem::replace(is_ready, true));
+        }
         std::mem::swap(&mut trades, &mut inbox.lock_state().trades);
         trades.drain(..).for_each(|queued| dispatcher.insert_trade(queued));
         // Replies that arrived while this task was busy must not count as timeouts.
@@ -102,7 +115,14 @@ pub(crate) async fn run_driver(
                     dispatcher.handle_block(reader.read_clock(), &block.results, &mut delivery);
                 delivery.send_updates(&inbox.queued_bytes);
                 originals.spawn_fetches(duplicates, &mut tasks);
-                is_ready.send_replace(true);
+                has_block = true;
+                // Its next slot is the furthest away, so the probe takes no flush's connection.
+                probe_candidates.push(block.results.header().producer);
+            }
+            Some(Ok((producer, probe))) = probes.join_next() => {
+                let Some(probe) = probe else { continue };
+                dispatcher.router.record_probe(producer, probe);
+                round_trips.send_modify(|all| _ = all.insert(producer.into(), probe.round_trip));
             }
             Some(Ok((id, reply, received_at))) = requests.join_next() => {
                 dispatcher.handle_reply(reader.read_clock(), id, reply, received_at);

@@ -1,5 +1,6 @@
 //! Follows the participant's results height by height, and changes node when one fails or lags.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -7,16 +8,17 @@ use bytes::{Buf, BytesMut};
 use futures_util::future::join_all;
 use hinterland_types::api::{ErrorCode, FeedFrame};
 use hinterland_types::{
-    BlockHeader, Height, Name, NodeId, ProofError, ProvenResults, Role, Timestamp, VerifiedResults,
+    BlockHeader, CompactResults, Height, Name, NodeId, ProofError, Role, Timestamp, VerifiedResults,
 };
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::ChainReader;
 use crate::clock::get_slot_time;
 use crate::failover::query_nodes;
+use crate::session::Session;
 use crate::transport::{NodeError, Payload};
 
 /// Two and a half keep-alive intervals.
@@ -35,6 +37,13 @@ const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// A first block that is older than this may come from a stale node.
 const MAX_START_AGE: Duration = Duration::from_secs(2);
 const START_TIMEOUT: Duration = Duration::from_secs(1);
+/// The feed moves to a producer whose round trip is shorter by this much.
+const MIN_ROUND_TRIP_GAIN: Duration = Duration::from_millis(10);
+/// The least time between such moves, since a near node may be one that the feed had to leave.
+const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The round trips to the producers that have answered a probe.
+type RoundTrips = watch::Receiver<BTreeMap<NodeId, Duration>>;
 
 pub(crate) struct FeedBlock {
     pub results: Arc<VerifiedResults>,
@@ -44,6 +53,11 @@ pub(crate) struct FeedBlock {
 pub(crate) struct Feed {
     reader: ChainReader,
     participant: Name,
+    session: Arc<Session>,
+    /// Whether a confirmation has been pending. Its result is then among the participant's others.
+    needs_other_results: bool,
+    round_trips: RoundTrips,
+    next_move_at: Instant,
     sender: mpsc::Sender<FeedBlock>,
     /// The producers, starting at one that depends on the participant, then the other nodes.
     nodes: Vec<NodeId>,
@@ -60,11 +74,21 @@ fn list_feed_nodes(reader: &ChainReader, participant: Name) -> Vec<NodeId> {
 }
 
 impl Feed {
-    pub fn new(reader: ChainReader, participant: Name, sender: mpsc::Sender<FeedBlock>) -> Self {
+    pub fn new(
+        reader: ChainReader,
+        participant: Name,
+        session: Arc<Session>,
+        round_trips: RoundTrips,
+        sender: mpsc::Sender<FeedBlock>,
+    ) -> Self {
         Self {
             nodes: list_feed_nodes(&reader, participant),
             reader,
             participant,
+            session,
+            needs_other_results: false,
+            round_trips,
+            next_move_at: Instant::now(),
             sender,
             next_height: Height(0),
             next_slot_time: Duration::ZERO,
@@ -166,11 +190,12 @@ impl Feed {
         start
     }
 
-    /// Follows one node until it fails, or returns the index of a node that is ahead of it.
+    /// Follows one node until it fails, or returns the index of a node that is ahead or nearer.
     async fn follow_node(&mut self, node_index: usize) -> Result<usize, NodeError> {
         let (reader, node) = (self.reader.clone(), self.nodes[node_index]);
-        let (path, token) =
-            (format!("/v1/feed?from_height={}", self.next_height), reader.create_token());
+        let (height, session) = (self.next_height, self.session.id);
+        let (complete, token) = (self.needs_other_results, reader.create_token());
+        let path = format!("/v1/feed?from_height={height}&session={session}&complete={complete}");
         let request = reader.transport().send_request(node, &path, token.as_ref(), Payload::None);
         let connect_timeout = SILENCE_TIMEOUT + 4 * reader.chain().parameters().network_delay();
         let body = timeout(connect_timeout, request).await.map_err(|_| NodeError::Timeout)??;
@@ -197,7 +222,22 @@ impl Feed {
                     return Ok(node_index);
                 }
             }
+            if let Some(nearer_index) = self.find_nearer_node(node) {
+                self.next_move_at = Instant::now() + MIN_MOVE_INTERVAL;
+                return Ok(nearer_index);
+            }
         }
+    }
+
+    /// Returns the first of the nearest producers, if `node` is not as near and a move is allowed.
+    fn find_nearer_node(&self, node: NodeId) -> Option<usize> {
+        let round_trips = self.round_trips.borrow();
+        let minimum = *self.nodes.iter().filter_map(|node| round_trips.get(node)).min()?;
+        let is_near = |node: &NodeId| {
+            round_trips.get(node).is_some_and(|&time| time < minimum + MIN_ROUND_TRIP_GAIN)
+        };
+        let may_move = !is_near(&node) && self.next_move_at <= Instant::now();
+        self.nodes.iter().position(is_near).filter(|_| may_move)
     }
 
     /// Returns once another node claims to have the block at `next_height`. A false claim costs one
@@ -219,9 +259,14 @@ impl Feed {
         }
     }
 
-    async fn accept_results(&mut self, proven: Box<ProvenResults>) -> Result<(), NodeError> {
-        let chain = self.reader.chain().clone();
-        let verification = tokio::task::spawn_blocking(move || proven.verify(&chain));
+    async fn accept_results(&mut self, proven: Box<CompactResults>) -> Result<(), NodeError> {
+        if self.needs_other_results && proven.other_results.is_none() {
+            return Err(NodeError::from_malformed("other_results is absent"));
+        }
+        let (chain, session) = (self.reader.chain().clone(), self.session.clone());
+        let has_pending = proven.has_pending();
+        let verify = move || proven.verify(&chain, |id| session.find_batch(id));
+        let verification = tokio::task::spawn_blocking(verify);
         let results = verification.await.map_err(NodeError::from_malformed)??;
         let (header, summary) = (results.header(), results.summary());
         let summary = summary.ok_or_else(|| NodeError::from_malformed("summary is absent"))?;
@@ -229,6 +274,7 @@ impl Feed {
         ProofError::check_field("height", header.height, self.next_height)?;
 
         self.reader.observe_header(header);
+        self.needs_other_results |= has_pending;
         self.next_height = header.height.next();
         self.next_slot_time = get_slot_time(self.reader.chain(), header.slot.next());
         self.lag_tolerance = MIN_LAG_TOLERANCE.max(self.lag_tolerance * 3 / 4);
@@ -247,13 +293,16 @@ struct FrameStream {
 
 impl FrameStream {
     /// Returns the next results. Cancellation loses no data.
-    async fn read_results(&mut self) -> Result<Box<ProvenResults>, NodeError> {
+    async fn read_results(&mut self) -> Result<Box<CompactResults>, NodeError> {
         loop {
             let frame = FeedFrame::decode_prefixed(&self.buffer);
             if let Some((frame, length)) = frame.map_err(NodeError::from_malformed)? {
                 self.buffer.advance(length);
                 match frame {
-                    FeedFrame::Results(proven) => return Ok(proven),
+                    FeedFrame::Compact(proven) => return Ok(proven),
+                    FeedFrame::Results(_) => {
+                        return Err(NodeError::from_malformed("the frame ignores session"));
+                    }
                     FeedFrame::KeepAlive => continue,
                 }
             }
@@ -270,7 +319,7 @@ impl FrameStream {
     async fn read_results_within(
         &mut self,
         tolerance: Duration,
-    ) -> Option<Result<Box<ProvenResults>, NodeError>> {
+    ) -> Option<Result<Box<CompactResults>, NodeError>> {
         let started_at = Instant::now();
         while started_at.elapsed() < tolerance + TOLERANCE_PER_BYTE * self.buffer.len() as u32 {
             if let Ok(results) = timeout(tolerance, self.read_results()).await {

@@ -17,10 +17,12 @@ mod failover;
 mod feed;
 mod options;
 mod originals;
+mod probe;
 mod reader;
 mod resolution;
 mod router;
 mod schedule;
+mod session;
 mod tracker;
 mod transport;
 

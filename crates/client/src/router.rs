@@ -6,11 +6,16 @@ use std::time::{Duration, Instant};
 
 use hinterland_types::{Chain, ProducerIndex, Role, Slot};
 
+use crate::probe::Probe;
+
 /// The limit on unanswered requests to one producer. Each occupies a connection.
 const MAX_WINDOW: usize = 64;
 const SAMPLE_COUNT: usize = 5;
 /// A producer that was slow may get no further request, so its samples must expire.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(10);
+/// Short enough to keep the connections open if a producer's slots are up to 10 s apart.
+const PROBE_INTERVAL: Duration = Duration::from_secs(8);
+const MAX_IDLE_TIME: Duration = Duration::from_secs(60);
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(10);
 const ACKNOWLEDGEMENT_MARGIN: Duration = Duration::from_millis(50);
 /// Covers the timer's resolution of 1 ms and the path from a producer's API to its block.
@@ -36,6 +41,8 @@ pub(crate) enum Reply {
 struct ProducerState {
     round_trips: VecDeque<Duration>,
     sampled_at: Option<Instant>,
+    probe: Option<Probe>,
+    probed_at: Option<Instant>,
     request_count: usize,
     /// The unanswered requests that have timed out. The producer gets no other meanwhile.
     overdue_count: usize,
@@ -65,12 +72,14 @@ pub(crate) struct Router {
     producers: BTreeMap<ProducerIndex, ProducerState>,
     /// Stands in for the round trip of a producer that has not answered yet.
     last_round_trip: Duration,
+    last_request_at: Option<Instant>,
 }
 
 impl Router {
     pub fn new(chain: Arc<Chain>) -> Self {
         let (chain, producers) = (Chain::clone(&chain), BTreeMap::new());
-        let mut router = Self { chain, producers, last_round_trip: INITIAL_ROUND_TRIP };
+        let mut router =
+            Self { chain, producers, last_round_trip: INITIAL_ROUND_TRIP, last_request_at: None };
         router.follow_epoch();
         router
     }
@@ -122,10 +131,29 @@ impl Router {
     }
 
     /// Returns how long before its slot a batch must leave: the usual acknowledgement time, less
-    /// the time that the acknowledgement travels.
+    /// the time that the acknowledgement travels, on the producer's clock.
     pub fn get_flush_lead(&self, producer: ProducerIndex) -> Duration {
         let (minimum, median) = self.get_round_trips(producer);
-        median - minimum / 2 + FLUSH_MARGIN
+        median - minimum / 2 + FLUSH_MARGIN + self.get_clock_offset(producer)
+    }
+
+    pub fn get_clock_offset(&self, producer: ProducerIndex) -> Duration {
+        self.get_state(producer).probe.map_or(Duration::ZERO, |probe| probe.clock_offset)
+    }
+
+    /// Returns whether `producer` is to be probed now. An idle client lets its connections close.
+    pub fn take_due_probe(&mut self, producer: ProducerIndex, now: Instant) -> bool {
+        let is_active = self.last_request_at.is_some_and(|at| now < at + MAX_IDLE_TIME);
+        let state = self.get_state_mut(producer);
+        let is_due = state.probed_at.is_none_or(|at| is_active && at + PROBE_INTERVAL <= now);
+        if is_due {
+            state.probed_at = Some(now);
+        }
+        is_due
+    }
+
+    pub fn record_probe(&mut self, producer: ProducerIndex, probe: Probe) {
+        self.get_state_mut(producer).probe = Some(probe);
     }
 
     pub fn record_request(&mut self, producer: ProducerIndex) {
@@ -150,6 +178,7 @@ impl Router {
             // Producers forward batches to each other, so their queues fill together.
             self.producers.values_mut().for_each(|state| state.window = 1);
         }
+        self.last_request_at = Some(sent_at);
         let state = self.get_state_mut(producer);
         state.request_count -= 1;
         state.overdue_count -= usize::from(was_overdue);
@@ -201,9 +230,11 @@ impl Router {
         self.get_state_mut(producer).omission_count = 0;
     }
 
-    /// Returns the minimum and the median of the recent round trips.
+    /// Returns the minimum and the median of the recent round trips and that of the probe.
     fn get_round_trips(&self, producer: ProducerIndex) -> (Duration, Duration) {
-        let mut samples = Vec::from(self.get_state(producer).round_trips.clone());
+        let state = self.get_state(producer);
+        let mut samples = Vec::from(state.round_trips.clone());
+        samples.extend(state.probe.map(|probe| probe.round_trip));
         samples.sort();
         match samples.first() {
             Some(&minimum) => (minimum, samples[(samples.len() - 1) / 2]),

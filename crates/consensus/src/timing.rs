@@ -75,7 +75,7 @@ impl Timing {
             heartbeat_interval: ms(50),
             heartbeat_timeout: 2 * margin + ms(150),
             resend_interval: 2 * margin + ms(150),
-            producer_timeout: interval + 3 * margin,
+            producer_timeout: parameters.get_producer_timeout(),
             stall_timeout: 2 * interval + 10 * margin,
             recovery_time: 10 * margin,
             first_proposal_timeout: 2 * margin + ms(50),

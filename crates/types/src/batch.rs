@@ -12,9 +12,9 @@ use utoipa::ToSchema;
 
 use crate::packed_trades::{PackedTrades, append_packed_trades};
 use crate::{
-    BatchId, Chain, ChainId, Directory, Hash, Name, Nonce, PublicKey, Signable, Signature,
-    SignatureClaim, SignedTransaction, SigningKey, Slot, Trade, TradeDigests, TradeError,
-    TradeIndexes, TradeRef, Transaction, TransactionError, encode,
+    BatchId, Chain, ChainId, Directory, Hash, Name, Nonce, PublicKey, SessionId, Signable,
+    Signature, SignatureClaim, SignedTransaction, SigningKey, Slot, Trade, TradeDigests,
+    TradeError, TradeIndexes, TradeRef, Transaction, TransactionError, encode,
 };
 
 pub const MAX_BATCH_CONFIRMATIONS: usize = 1_000;
@@ -140,6 +140,10 @@ impl Batch {
 
     pub fn signer(&self) -> Name {
         self.signer
+    }
+
+    pub fn has_session(&self, session: SessionId) -> bool {
+        self.nonce.0.starts_with(&session.0)
     }
 
     pub fn expiry_slot(&self) -> Slot {

@@ -79,6 +79,12 @@ impl Parameters {
         Duration::from_millis(self.block_interval_ms)
     }
 
+    /// Returns the time after a slot's start at which the leader asks every producer for a block.
+    /// A short interval or delay does not shorten it.
+    pub fn get_producer_timeout(&self) -> Duration {
+        Duration::from_millis(self.block_interval_ms.max(500) + 3 * self.network_delay_ms.max(50))
+    }
+
     pub fn network_delay(&self) -> Duration {
         Duration::from_millis(self.network_delay_ms)
     }

@@ -30,6 +30,10 @@ define_byte_string!(
     /// A random value that is used once.
     Nonce, 16
 );
+define_byte_string!(
+    /// The random prefix of the nonces of the batches that one process signs.
+    SessionId, 8
+);
 
 impl Hash {
     /// Returns the first 16 bytes as a little-endian integer.

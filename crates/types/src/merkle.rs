@@ -138,13 +138,13 @@ impl PartialTree {
         let (mut nodes, mut width, mut siblings) = (leaves, leaf_count, siblings.iter());
         let mut levels = Vec::new();
         while width > 1 {
-            let (mut level, mut parents) = (Vec::new(), Vec::new());
+            let (mut level, mut odd_node) = (Vec::with_capacity(nodes.len() + 2), None);
             for children in nodes.chunk_by(|left, right| left.0 / 2 == right.0 / 2) {
                 let (index, digest) = children[0];
                 let [left, right] = match children {
                     [left, right] => [*left, *right],
                     _ if index ^ 1 >= width => {
-                        parents.push((index / 2, digest));
+                        odd_node = Some((index / 2, digest));
                         continue;
                     }
                     _ => {
@@ -153,8 +153,9 @@ impl PartialTree {
                     }
                 };
                 level.extend([left, right]);
-                parents.push((index / 2, hash_node(&left.1, &right.1)));
             }
+            let mut parents = hash_pairs(level.as_chunks().0);
+            parents.extend(odd_node);
             levels.push(level);
             (nodes, width) = (parents, width.div_ceil(2));
         }
@@ -176,6 +177,14 @@ impl PartialTree {
         };
         self.levels.iter().enumerate().filter_map(find_sibling).collect()
     }
+}
+
+/// Returns the index and the digest of the parent of each pair of siblings.
+fn hash_pairs(pairs: &[[(u32, Hash); 2]]) -> Vec<(u32, Hash)> {
+    let children = Vec::from_iter(pairs.iter().map(|[left, right]| [left.1.0, right.1.0]));
+    let messages = Vec::from_iter(children.as_flattened().as_flattened().as_chunks::<64>().0);
+    let digests = hash_messages(NODE_KEY_BYTE, &messages).into_iter().map(Hash);
+    pairs.iter().map(|[left, _]| left.0 / 2).zip(digests).collect()
 }
 
 /// Returns the root that `path` leads to from the `leaf` at `index`.

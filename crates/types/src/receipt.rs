@@ -75,10 +75,15 @@ impl ProvenResults {
     }
 
     fn verify_leaves(self, chain: &Chain) -> Result<VerifiedResults, ProofError> {
-        let header = self.finality_proof.header();
-        let mut hasher = LeafHasher::default();
-        let mut leaves = Vec::with_capacity(self.results.len() + 1);
-        if let Some(ProvenSummary { leaf_index, salt, summary }) = &self.summary {
+        self.check_completeness()?;
+        let digests = hash_results(self.results.iter().map(|r| (r.salt, r.as_result())));
+        let leaves = self.results.iter().map(|result| result.leaf_index).zip(digests).collect();
+        self.verify_digests(chain, leaves)
+    }
+
+    /// Checks that `results` are as many as the summary counts, and all for its participant.
+    pub(crate) fn check_completeness(&self) -> Result<(), ProofError> {
+        if let Some(ProvenSummary { summary, .. }) = &self.summary {
             let is_received = |result: &&ProvenResult| {
                 result.as_result().iter_recipients().any(|name| name == summary.participant)
             };
@@ -86,10 +91,20 @@ impl ProvenResults {
             ProofError::check_field("the number of results", self.results.len(), expected)?;
             let received_count = self.results.iter().filter(is_received).count();
             ProofError::check_field("the number of own results", received_count, expected)?;
-            leaves.push((*leaf_index, summary.hash_leaf(&mut hasher, *salt)));
         }
-        let digests = hash_results(self.results.iter().map(|r| (r.salt, r.as_result())));
-        leaves.extend(self.results.iter().map(|result| result.leaf_index).zip(digests));
+        Ok(())
+    }
+
+    /// Verifies the summary and `leaves`, which are the indexes and the digests of `results`.
+    pub(crate) fn verify_digests(
+        self,
+        chain: &Chain,
+        mut leaves: Vec<(u32, Hash)>,
+    ) -> Result<VerifiedResults, ProofError> {
+        let header = self.finality_proof.header();
+        if let Some(ProvenSummary { leaf_index, salt, summary }) = &self.summary {
+            leaves.insert(0, (*leaf_index, summary.hash_leaf(&mut LeafHasher::default(), *salt)));
+        }
         let tree = PartialTree::new(header.leaf_count, leaves, &self.siblings)?;
         ProofError::check_root("results_root", tree.root(), header.results_root)?;
         Ok(VerifiedResults {

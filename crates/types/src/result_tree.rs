@@ -10,9 +10,10 @@ use crate::merkle::{LeafHasher, MerkleTree, compute_root};
 use crate::results::{hash_result_leaves, iter_recipients};
 use crate::transaction_receipt::hash_transaction_leaf;
 use crate::{
-    Batch, BlockResults, Confirmation, Directory, FinalityProof, FinalizedBlock, Hash, Name,
-    Outcome, ParticipantSummary, ProofError, ProvenResult, ProvenResults, ProvenSummary, ResultRef,
-    Salt, TradeDigests, TransactionOutcome, TransactionResult, iter_transactions,
+    Batch, BatchResults, BlockResults, CompactResults, Confirmation, Directory, FinalityProof,
+    FinalizedBlock, Hash, Name, Outcome, ParticipantSummary, ProofError, ProvenResult,
+    ProvenResults, ProvenSummary, ResultRef, Salt, SessionId, TradeDigests, TransactionOutcome,
+    TransactionResult, iter_transactions,
 };
 
 /// The number of salts that BLAKE3 derives at a time with SIMD.
@@ -137,12 +138,59 @@ impl ResultTree {
         participant_index: usize,
         proof: FinalityProof,
     ) -> ProvenResults {
-        let summary = ProvenSummary {
+        let summary = self.get_summary(participant_index);
+        self.prove_leaves(Some(summary), &self.leaves_by_participant[participant_index], proof)
+    }
+
+    /// Proves the summary of the participant at `participant_index` and the results of its batches
+    /// of `session`. Its other results are included if `is_complete`, or if an outcome is not final.
+    pub fn prove_session(
+        &self,
+        participant_index: usize,
+        session: SessionId,
+        mut is_complete: bool,
+        finality_proof: FinalityProof,
+    ) -> CompactResults {
+        let ProofData { sources, salts, tree } = self.get_proof_data();
+        let summary = self.get_summary(participant_index);
+        let (mut batches, mut indexes) = (Vec::new(), vec![summary.leaf_index]);
+        let mut end = salts.len() - sources.len() + self.results.expired.len();
+        for (batch, outcomes) in iter_batch_outcomes(&self.batches, &self.results) {
+            let start = end;
+            end += outcomes.iter().filter(|&&outcome| outcome != Outcome::Pending).count();
+            if batch.has_session(session)
+                && batch.signer() == summary.summary.participant
+                && batch.transaction().is_none()
+            {
+                is_complete |= !outcomes.iter().all(|outcome| outcome.is_final());
+                indexes.extend(start as u32..end as u32);
+                let (outcomes, salts) = (outcomes.to_vec(), salts[start..end].to_vec());
+                batches.push(BatchResults { first_leaf_index: start as u32, outcomes, salts });
+            }
+        }
+        let other_results = is_complete.then(|| {
+            let all_indexes = &self.leaves_by_participant[participant_index];
+            let mut session_indexes = indexes.split_off(1).into_iter().peekable();
+            indexes.extend(all_indexes);
+            let others = all_indexes.iter().filter(|&i| session_indexes.next_if_eq(i).is_none());
+            others.filter_map(|&leaf_index| self.copy_result(leaf_index)).collect()
+        });
+        let siblings = tree.prove_leaves(&indexes);
+        CompactResults { summary, batches, other_results, siblings, finality_proof }
+    }
+
+    fn get_summary(&self, participant_index: usize) -> ProvenSummary {
+        ProvenSummary {
             leaf_index: participant_index as u32,
             salt: self.get_proof_data().salts[participant_index],
             summary: self.summaries[participant_index].clone(),
-        };
-        self.prove_leaves(Some(summary), &self.leaves_by_participant[participant_index], proof)
+        }
+    }
+
+    fn copy_result(&self, leaf_index: u32) -> Option<ProvenResult> {
+        let ResultRef { submitter, outcome, trade } = self.get_result(leaf_index)?;
+        let salt = self.get_proof_data().salts[leaf_index as usize];
+        Some(ProvenResult { leaf_index, salt, submitter, outcome, trade: trade.to_trade() })
     }
 
     /// Proves those of `leaf_indexes` that hold a result. The indexes are strictly increasing.
@@ -156,12 +204,7 @@ impl ResultTree {
         leaf_indexes: &[u32],
         finality_proof: FinalityProof,
     ) -> ProvenResults {
-        let prove_result = |&leaf_index: &u32| {
-            let ResultRef { submitter, outcome, trade } = self.get_result(leaf_index)?;
-            let salt = self.get_proof_data().salts[leaf_index as usize];
-            Some(ProvenResult { leaf_index, salt, submitter, outcome, trade: trade.to_trade() })
-        };
-        let results: Vec<_> = leaf_indexes.iter().filter_map(prove_result).collect();
+        let results: Vec<_> = leaf_indexes.iter().filter_map(|&i| self.copy_result(i)).collect();
         let indexes = summary.iter().map(|summary| summary.leaf_index);
         let indexes: Vec<_> = indexes.chain(results.iter().map(|r| r.leaf_index)).collect();
         ProvenResults {

@@ -11,18 +11,27 @@ use axum::extract::State;
 use axum::response::Response;
 use futures_util::stream::{self, BoxStream, StreamExt};
 use hinterland_types::api::{ErrorCode, FEED_KEEP_ALIVE_INTERVAL, FeedFrame};
-use hinterland_types::{DirectoryEntry, Height, ProvenResults, PublicKey, Timestamp};
+use hinterland_types::{DirectoryEntry, Height, PublicKey, SessionId, Timestamp};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{SharedState, create_binary_response};
+use crate::blocks::ProvableBlock;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Caller, QueryParameters};
 use crate::state::ServerState;
 
+/// A larger block is proven on a blocking thread, so that keep-alives and the acknowledgements of
+/// batches do not wait for it.
+const MAX_INLINE_LEAF_COUNT: u32 = 20_000;
+
 /// Streams a participant's results, with proofs.
 #[utoipa::path(
     get, path = "/v1/feed",
-    params(("from_height" = Option<u64>, Query)),
+    params(
+        ("from_height" = Option<u64>, Query),
+        ("session" = Option<String>, Query),
+        ("complete" = Option<bool>, Query),
+    ),
     security(("token" = [])),
     responses((status = 200, content(("application/octet-stream")))),
 )]
@@ -47,11 +56,14 @@ pub async fn open_feed(
         // Once the response has started, a missing block can no longer be reported.
         state.blocks.load_block(first_height).await?;
     }
-    let results =
-        stream::unfold((state.clone(), first_height), move |(state, height)| async move {
-            let results = prove_block(&state, participant_index, height).await?;
-            Some((results, (state, height.next())))
-        });
+    let prover = Prover {
+        state: state.clone(),
+        participant_index,
+        next_height: first_height,
+        session: query.session,
+        is_complete: query.complete,
+    };
+    let results = stream::unfold(prover, Prover::wait_for_results);
     let feed = Feed {
         state,
         results: results.boxed(),
@@ -62,7 +74,7 @@ pub async fn open_feed(
     };
     let frames = stream::unfold(feed, |mut feed| async {
         let frame = feed.wait_for_frame().await?;
-        Some((Ok::<_, Infallible>(frame.encode_prefixed()), feed))
+        Some((Ok::<_, Infallible>(frame), feed))
     });
     Ok(create_binary_response(Body::from_stream(frames)))
 }
@@ -78,20 +90,42 @@ pub fn find_feed_index(caller: &Caller) -> ApiResult<usize> {
     })
 }
 
-/// Waits for the block at `height`. Returns `None` if the node cannot read it.
-async fn prove_block(
-    state: &ServerState,
+struct Prover {
+    state: Arc<ServerState>,
     participant_index: usize,
-    height: Height,
-) -> Option<ProvenResults> {
-    state.wait_for_height(height).await;
-    let block = state.blocks.load_block(height).await.ok()?;
-    Some(state.apply_fault(block.tree.prove_participant(participant_index, block.proof.clone())))
+    next_height: Height,
+    session: Option<SessionId>,
+    /// Whether the session needs the participant's other results too, as it does from its first
+    /// pending confirmation on.
+    is_complete: bool,
+}
+
+impl Prover {
+    /// Returns the encoded frame of the next block, or `None` if the node cannot read the block.
+    async fn wait_for_results(mut self) -> Option<(Vec<u8>, Self)> {
+        self.state.wait_for_height(self.next_height).await;
+        let block = self.state.blocks.load_block(self.next_height).await.ok()?;
+        self.next_height = self.next_height.next();
+        let is_small = block.tree.leaf_count() <= MAX_INLINE_LEAF_COUNT;
+        let prove = move || (self.create_frame(&block).encode_prefixed(), self);
+        if is_small { Some(prove()) } else { tokio::task::spawn_blocking(prove).await.ok() }
+    }
+
+    fn create_frame(&mut self, block: &ProvableBlock) -> FeedFrame {
+        let (index, proof) = (self.participant_index, block.proof.clone());
+        let Some(session) = self.session else {
+            let results = block.tree.prove_participant(index, proof);
+            return FeedFrame::Results(Box::new(self.state.apply_fault(results)));
+        };
+        let results = block.tree.prove_session(index, session, self.is_complete, proof);
+        self.is_complete |= results.has_pending();
+        FeedFrame::Compact(Box::new(self.state.apply_fault(results)))
+    }
 }
 
 struct Feed {
     state: Arc<ServerState>,
-    results: BoxStream<'static, ProvenResults>,
+    results: BoxStream<'static, Vec<u8>>,
     participant_index: usize,
     /// The key that signed the token.
     public_key: PublicKey,
@@ -100,12 +134,14 @@ struct Feed {
 }
 
 impl Feed {
-    /// Returns `None` when the feed ends.
-    async fn wait_for_frame(&mut self) -> Option<FeedFrame> {
+    /// Returns an encoded frame, or `None` when the feed ends.
+    async fn wait_for_frame(&mut self) -> Option<Vec<u8>> {
         let frame = match tokio::time::timeout(FEED_KEEP_ALIVE_INTERVAL, self.results.next()).await
         {
-            Ok(results) => FeedFrame::Results(Box::new(results?)),
-            Err(_) if self.state.get_status().state.may_answer_reads() => FeedFrame::KeepAlive,
+            Ok(results) => results?,
+            Err(_) if self.state.get_status().state.may_answer_reads() => {
+                FeedFrame::KeepAlive.encode_prefixed()
+            }
             // A node that has fallen behind does not keep its clients waiting.
             Err(_) => return None,
         };

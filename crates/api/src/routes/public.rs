@@ -4,8 +4,8 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use hinterland_types::Height;
 use hinterland_types::api::{BlockResponse, ErrorCode, StatusResponse, TimingsResponse};
+use hinterland_types::{Height, Timestamp};
 
 use super::SharedState;
 use crate::error::{ApiError, ApiResult};
@@ -28,7 +28,8 @@ pub async fn get_status(State(state): SharedState, query: QueryParameters) -> Js
     // The status itself tells the client why `min_height` was not reached.
     let _ = state.get_readable_view(query.min_height).await;
     let status = state.get_status();
-    Json(StatusResponse { height: status.finalized_height, chain_id: state.chain.id(), status })
+    let (height, chain_id) = (status.finalized_height, state.chain.id());
+    Json(StatusResponse { height, chain_id, time_ms: Timestamp::now(), status })
 }
 
 /// Returns a final header and its proof.

@@ -92,6 +92,29 @@ async fn feed_proves_stored_then_new_heights_in_order() {
 }
 
 #[tokio::test]
+async fn feed_of_a_session_has_other_results_from_its_first_pending_confirmation_on() {
+    let mut server = TestServer::start().await;
+    server.confirm_trade("exchange", "a");
+    server.confirm_trade("utility-000", "b");
+    server.confirm_trade("utility-001", "b");
+    for (query, expected) in [
+        ("session=0000000000000000", [None, Some(0), Some(1)]),
+        ("session=0100000000000000", [None; 3]),
+        ("session=0100000000000000&complete=true", [Some(1), Some(0), Some(1)]),
+    ] {
+        let query = format!("?from_height=1&{query}");
+        let mut feed = FeedReader::open(&server, &query, "utility-000").await;
+        let mut counts = Vec::new();
+        while counts.len() < expected.len() {
+            if let FeedFrame::Compact(results) = feed.read_frame().await.unwrap() {
+                counts.push(results.other_results.map(|others| others.len()));
+            }
+        }
+        assert_eq!(counts, expected, "{query}");
+    }
+}
+
+#[tokio::test]
 async fn feed_starts_at_the_latest_block_or_waits_for_from_height() {
     let mut server = TestServer::start().await;
     server.finalize_block(&[]);
@@ -167,5 +190,5 @@ fn decoder_waits_for_a_whole_frame_and_rejects_a_malformed_one() {
     assert_eq!(bytes, [1, 0, 0, 0, 0]);
     assert!((0..5).all(|length| FeedFrame::decode_prefixed(&bytes[..length]).unwrap().is_none()));
     assert!(FeedFrame::decode_prefixed(&[0xff; 4]).is_err());
-    assert!(FeedFrame::decode_prefixed(&[1, 0, 0, 0, 2]).is_err());
+    assert!(FeedFrame::decode_prefixed(&[1, 0, 0, 0, 3]).is_err());
 }

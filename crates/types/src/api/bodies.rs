@@ -20,6 +20,8 @@ pub struct StatusResponse {
     /// Equal to `finalized_height`.
     pub height: Height,
     pub chain_id: ChainId,
+    /// The node's clock.
+    pub time_ms: Timestamp,
     #[serde(flatten)]
     pub status: NodeStatus,
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::ProvenResults;
+use crate::{CompactResults, ProvenResults};
 
 /// The longest time for which a node sends no frame.
 pub const FEED_KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(100);
@@ -24,6 +24,8 @@ pub enum FeedFrame {
     KeepAlive,
     /// The participant's summary and all its results in the next block.
     Results(Box<ProvenResults>),
+    /// Replaces `Results` in a feed that was opened with a `session`.
+    Compact(Box<CompactResults>),
 }
 
 impl FeedFrame {

@@ -3,6 +3,7 @@
 mod batches;
 mod bls_differential;
 mod certificates;
+mod compact_results;
 mod ed25519_differential;
 mod epochs;
 mod json;

@@ -18,6 +18,16 @@ pub fn create_block(fixture: &Fixture) -> (Arc<Block>, ResultTree) {
         vec![fixture.sign_batch(testing::parse_name("exchange"), Slot(1), trades.to_vec())];
     let outcomes =
         vec![Outcome::Settled, Outcome::CreditRejected, Outcome::Settled, Outcome::Conflict];
+    create_block_with(fixture, batches, outcomes)
+}
+
+pub fn create_block_with(
+    fixture: &Fixture,
+    batches: Vec<Arc<Batch>>,
+    outcomes: Vec<Outcome>,
+) -> (Arc<Block>, ResultTree) {
+    let confirmation_count = outcomes.len() as u32;
+    let trade_count = outcomes.iter().filter(|outcome| outcome.is_final()).count() as u32;
     let results = BlockResults { salt_seed: Hash([7; 32]), ..fixture.create_results(outcomes) };
     let tree = ResultTree::new(fixture.chain.genesis_directory(), &batches, Arc::new(results));
     let header = BlockHeader {
@@ -27,8 +37,8 @@ pub fn create_block(fixture: &Fixture) -> (Arc<Block>, ResultTree) {
         parent_id: fixture.chain.genesis_block().id,
         producer: ProducerIndex(0),
         attempt: 0,
-        confirmation_count: 4,
-        trade_count: 3,
+        confirmation_count,
+        trade_count,
         leaf_count: tree.leaf_count(),
         payload_root: compute_payload_root(&batches),
         results_root: tree.root(),

@@ -9,6 +9,7 @@ use hinterland_types::*;
 use tokio::sync::mpsc;
 
 use crate::delivery::{Delivery, QueuedTrade, Recipient};
+use crate::session::Session;
 use crate::tracker::Tracker;
 
 use super::harness::{create_ledger, finalize_results};
@@ -20,7 +21,7 @@ fn measure_cost_per_trade() {
     let (fixture, signer) = (Fixture::default(), parse_name("exchange"));
     let mut ledger = create_ledger(&fixture);
     let (mut tracker, (sender, mut updates)) = (Tracker::new(signer), mpsc::unbounded_channel());
-    let sender = Arc::new(sender);
+    let (sender, session) = (Arc::new(sender), Session::new());
     for slot in 1..=20 {
         let create_trade = |index| fixture.create_trade(&format!("{slot:016}-{index:019}"), 0, 1);
         let trades = Vec::from_iter((0..TRADE_COUNT).map(create_trade));
@@ -35,14 +36,24 @@ fn measure_cost_per_trade() {
         while tracker.count_unsigned() > 0 {
             let (batch_keys, trades) = tracker.take_unsigned(MAX_BATCH_CONFIRMATIONS);
             keys.extend(batch_keys);
-            batches.push(fixture.sign_batch(signer, Slot(slot), trades));
+            let content = BatchContent {
+                signer,
+                nonce: session.create_nonce(),
+                expiry_slot: Slot(slot),
+                trades,
+            };
+            let batch = Batch::sign(&fixture.chain, &fixture.member_keys[&signer], content);
+            batches.push(encode(&batch));
+            session.insert_batch(batch);
         }
         let sign_time = start.elapsed() / TRADE_COUNT;
+        let batches = Vec::from_iter(batches.iter().map(|bytes| borsh::from_slice(bytes).unwrap()));
+        let feed = (signer, session.id, false);
         let bytes =
-            encode(&finalize_results(&fixture, &mut ledger, (Slot(slot), 0), &batches, signer));
+            encode(&finalize_results(&fixture, &mut ledger, (Slot(slot), 0), &batches, feed));
         let start = Instant::now();
-        let proven: ProvenResults = borsh::from_slice(&bytes).unwrap();
-        let results = Arc::new(proven.verify(&fixture.chain).unwrap());
+        let proven: CompactResults = borsh::from_slice(&bytes).unwrap();
+        let results = Arc::new(proven.verify(&fixture.chain, |id| session.find_batch(id)).unwrap());
         let (verify_time, start) = (start.elapsed() / TRADE_COUNT, Instant::now());
         let mut delivery = Delivery::new(start);
         tracker.apply_block(&results, &keys, &mut delivery);
@@ -50,7 +61,9 @@ fn measure_cost_per_trade() {
         let match_time = start.elapsed() / TRADE_COUNT;
         assert_eq!(updates.try_recv().unwrap().resolutions.len(), TRADE_COUNT as usize);
         println!(
-            "queue {queue_time:?} sign {sign_time:?} verify {verify_time:?} match {match_time:?}"
+            "queue {queue_time:?} sign {sign_time:?} verify {verify_time:?} match {match_time:?}, \
+             {} bytes in the feed",
+            bytes.len() / TRADE_COUNT as usize
         );
     }
 }

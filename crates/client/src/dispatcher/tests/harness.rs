@@ -21,20 +21,22 @@ pub fn create_ledger(fixture: &Fixture) -> Ledger {
     Ledger::new(fixture.chain.clone(), Arc::new(MemoryIndex::default()))
 }
 
-/// Finalizes the block of the producer with `rank` in `slot`, and returns the feed entry of `participant`.
+/// Finalizes the block of the producer with `rank` in `slot`, and returns the feed entry of a
+/// session of `participant`.
 pub fn finalize_results(
     fixture: &Fixture,
     ledger: &mut Ledger,
     (slot, rank): (Slot, u16),
     batches: &[Arc<Batch>],
-    participant: Name,
-) -> ProvenResults {
+    (participant, session, is_complete): (Name, SessionId, bool),
+) -> CompactResults {
     let (parent, producer) = (ledger.get_view().block(), fixture.chain.get_producer(slot, rank));
     let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit: 6_000 };
     let key = fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
     let block = ledger.build_block(&template, batches, key).unwrap();
     let index = fixture.chain.genesis_directory().find_participant_index(participant).unwrap();
-    ledger.finalize_block(block.id()).tree.prove_participant(index, fixture.prove_finality(&block))
+    let tree = ledger.finalize_block(block.id()).tree;
+    tree.prove_session(index, session, is_complete, fixture.prove_finality(&block))
 }
 
 pub struct SentBatch {
@@ -56,7 +58,7 @@ pub struct Harness {
     pub resolutions: BTreeMap<u64, Resolution>,
     pub pending_tags: Vec<u64>,
     pub duplicates: Vec<Duplicate>,
-    dispatcher: Dispatcher,
+    pub dispatcher: Dispatcher,
     ledger: Ledger,
     origin: Instant,
     sender: UpdateSender,
@@ -137,14 +139,16 @@ impl Harness {
     pub fn finalize_block(&mut self, slot: u64, batches: &[Arc<Batch>]) {
         let chain = self.fixture.chain.clone();
         self.run_until(slot * chain.parameters().block_interval_ms + 10);
+        let session = self.dispatcher.session.clone();
         let proven = finalize_results(
             &self.fixture,
             &mut self.ledger,
             (Slot(slot), self.producer_rank),
             batches,
-            get_utility_name(0),
+            (get_utility_name(0), session.id, true),
         );
-        let (now, results) = (self.read_clock(), Arc::new(proven.verify(&chain).unwrap()));
+        let results = Arc::new(proven.verify(&chain, |id| session.find_batch(id)).unwrap());
+        let now = self.read_clock();
         let mut delivery = Delivery::new(now.instant);
         self.duplicates.extend(self.dispatcher.handle_block(now, &results, &mut delivery));
         delivery.send_updates(&AtomicUsize::new(usize::MAX));

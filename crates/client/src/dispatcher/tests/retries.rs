@@ -1,11 +1,13 @@
 //! When batches are sent, and to which producers.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use hinterland_types::Trade;
 use hinterland_types::testing::FixtureConfig;
+use hinterland_types::{ProducerIndex, Trade};
 
 use super::harness::Harness;
+use crate::probe::Probe;
 use crate::router::Reply;
 
 #[test]
@@ -18,7 +20,7 @@ fn flushes_three_times_to_the_primary_just_before_its_slot() {
     harness.submit_trades(5..6);
     harness.run_until(999);
     harness.submit_trades(6..7);
-    harness.run_until(2_000);
+    harness.run_until(1_500);
     assert_eq!(harness.list_sent(), [(911, 2, 5), (978, 2, 2), (998, 2, 1), (1_436, 3, 1)]);
 }
 
@@ -32,6 +34,9 @@ fn flushes_earlier_to_any_producer_in_a_large_network() {
         harness.submit_trades(2 * index + 1..2 * index + 2);
         harness.run_until(1_000 + 500 * index);
     }
+    // No block is final, so some batches are resent.
+    let mut batch_ids = BTreeSet::new();
+    harness.sent.retain(|sent| batch_ids.insert(sent.batch.id()));
     let get_rank = |&(time_ms, producer, _): &(u64, u16, usize)| {
         (u64::from(producer) + 7 - (time_ms / 500 + 1) % 7) % 7
     };
@@ -137,6 +142,34 @@ fn assert_primary_is_bypassed(mut harness: Harness) {
         assert_eq!(harness.sent[0].producer, expected, "slot {slot}");
         harness.execute_sent_batches(slot + 1, &[]);
     }
+}
+
+#[test]
+fn a_batch_of_an_overdue_primary_is_resent_once_before_the_backups_build() {
+    let mut harness = Harness::new();
+    harness.submit_trades(0..1);
+    harness.run_until(3_000);
+    assert_eq!(harness.list_sent(), [(911, 2, 1), (1_550, 4, 1)]);
+}
+
+#[test]
+fn an_overdue_block_causes_no_resend_of_what_other_producers_have() {
+    let mut harness = Harness::new();
+    harness.submit_trades(0..7_000);
+    harness.run_until(3_000);
+    assert_eq!(harness.sent.len(), 8);
+    assert_eq!(harness.sent[7].batch, harness.sent[0].batch);
+}
+
+#[test]
+fn a_probe_times_the_first_flushes_to_a_distant_producer_whose_clock_is_ahead() {
+    let mut harness = Harness::new();
+    let [round_trip, clock_offset] = [80, 25].map(Duration::from_millis);
+    harness.dispatcher.router.record_probe(ProducerIndex(2), Probe { round_trip, clock_offset });
+    harness.replies[2] = None;
+    harness.submit_trades(0..1);
+    harness.run_until(1_000);
+    assert_eq!(harness.list_sent(), [(711, 2, 1), (921, 3, 1)]);
 }
 
 #[test]

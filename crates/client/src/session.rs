@@ -1,0 +1,42 @@
+//! The batches that this client has signed, whose terms the feed does not repeat.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use foldhash::HashMap;
+use hinterland_types::{Batch, BatchId, Nonce, SessionId};
+
+pub(crate) struct Session {
+    pub id: SessionId,
+    /// Every batch that a later block of the feed may execute.
+    batches: Mutex<HashMap<BatchId, Arc<Batch>>>,
+}
+
+impl Session {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self { id: SessionId(rand::random()), batches: Mutex::default() })
+    }
+
+    pub fn create_nonce(&self) -> Nonce {
+        let mut nonce = Nonce(rand::random());
+        nonce.0[..self.id.0.len()].copy_from_slice(&self.id.0);
+        nonce
+    }
+
+    /// Hashes the trades now, so that the verification of their results need not.
+    pub fn insert_batch(&self, batch: Batch) {
+        batch.get_digests();
+        self.lock_batches().insert(batch.id(), Arc::new(batch));
+    }
+
+    pub fn find_batch(&self, id: &BatchId) -> Option<Arc<Batch>> {
+        self.lock_batches().get(id).cloned()
+    }
+
+    pub fn remove_batch(&self, id: &BatchId) {
+        self.lock_batches().remove(id);
+    }
+
+    fn lock_batches(&self) -> MutexGuard<'_, HashMap<BatchId, Arc<Batch>>> {
+        self.batches.lock().expect("no holder of the batches panics")
+    }
+}

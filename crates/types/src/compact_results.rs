@@ -1,0 +1,111 @@
+//! Results for the process that signed their batches, without the terms that it already has.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::results::hash_result_leaves;
+use crate::{
+    Batch, BatchId, Chain, FinalityProof, Hash, Outcome, ProofError, ProvenResult, ProvenResults,
+    ProvenSummary, Salt, VerifiedResults, hash_results,
+};
+
+/// The results of one batch. Their leaves are consecutive.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BatchResults {
+    pub first_leaf_index: u32,
+    /// One per confirmation.
+    pub outcomes: Vec<Outcome>,
+    /// One per outcome other than `Pending`.
+    pub salts: Vec<Salt>,
+}
+
+/// What one block did for one session of a participant.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CompactResults {
+    pub summary: ProvenSummary,
+    /// The session's batches, in the order of the summary's `batch_ids`.
+    pub batches: Vec<BatchResults>,
+    /// All other results that the participant receives. They may be absent only if every outcome
+    /// in `batches` is final, because no other result can then concern those confirmations.
+    pub other_results: Option<Vec<ProvenResult>>,
+    pub siblings: Vec<Hash>,
+    pub finality_proof: FinalityProof,
+}
+
+impl CompactResults {
+    /// Returns whether a confirmation awaits a result that is not one of the session's batches.
+    pub fn has_pending(&self) -> bool {
+        self.batches.iter().any(|batch| batch.outcomes.contains(&Outcome::Pending))
+    }
+
+    /// Verifies the finality proof, every leaf, and that no result is missing of any batch that
+    /// `find_batch` returns. Given `other_results`, it verifies that none is missing at all.
+    pub fn verify(
+        self,
+        chain: &Chain,
+        find_batch: impl Fn(&BatchId) -> Option<Arc<Batch>>,
+    ) -> Result<VerifiedResults, ProofError> {
+        let Self { summary, batches, other_results, siblings, finality_proof } = self;
+        finality_proof.verify(chain)?;
+        let signed_batches =
+            Vec::from_iter(summary.summary.batch_ids.iter().filter_map(find_batch));
+        ProofError::check_field("the number of batches", batches.len(), signed_batches.len())?;
+        let is_complete = other_results.is_some();
+        let mut results = other_results.unwrap_or_default();
+        let digests = hash_results(results.iter().map(|r| (r.salt, r.as_result())));
+        let mut leaves = Vec::from_iter(results.iter().map(|r| r.leaf_index).zip(digests));
+        let salt_count = batches.iter().map(|batch| batch.salts.len()).sum();
+        results.reserve(salt_count);
+        leaves.reserve(salt_count + 1);
+        for (batch_results, batch) in batches.iter().zip(&signed_batches) {
+            let is_final = batch_results.outcomes.iter().all(|outcome| outcome.is_final());
+            ProofError::check_field(
+                "the presence of other_results",
+                is_complete || is_final,
+                true,
+            )?;
+            batch_results.append_results(batch, &mut results, &mut leaves)?;
+        }
+        results.sort_unstable_by_key(|result| result.leaf_index);
+        leaves.sort_unstable_by_key(|leaf| leaf.0);
+        let proven = ProvenResults { summary: Some(summary), results, siblings, finality_proof };
+        if is_complete {
+            proven.check_completeness()?;
+        }
+        proven.verify_digests(chain, leaves)
+    }
+}
+
+impl BatchResults {
+    /// Appends the results with the terms in `batch`, and the indexes and digests of their leaves.
+    fn append_results(
+        &self,
+        batch: &Batch,
+        results: &mut Vec<ProvenResult>,
+        leaves: &mut Vec<(u32, Hash)>,
+    ) -> Result<(), ProofError> {
+        ProofError::check_field(
+            "the number of outcomes",
+            self.outcomes.len(),
+            batch.trade_count(),
+        )?;
+        let outcomes = self.outcomes.iter().copied().enumerate();
+        let outcomes = outcomes.filter(|&(_, outcome)| outcome != Outcome::Pending);
+        ProofError::check_field("the number of salts", self.salts.len(), outcomes.clone().count())?;
+        let (submitter, trade_digests) = (batch.signer(), &batch.get_digests().trades);
+        let entries = self.salts.iter().copied().zip(outcomes);
+        let contents = entries
+            .clone()
+            .map(|(salt, (index, outcome))| (salt, (&trade_digests[index], outcome, submitter)));
+        let mut leaf_index = self.first_leaf_index;
+        for ((salt, (index, outcome)), digest) in entries.zip(hash_result_leaves(contents)) {
+            let trade = batch.get_trade(index).to_trade();
+            results.push(ProvenResult { leaf_index, salt, submitter, outcome, trade });
+            leaves.push((leaf_index, digest));
+            // No tree has a leaf at the maximum index.
+            leaf_index = leaf_index.saturating_add(1);
+        }
+        Ok(())
+    }
+}
