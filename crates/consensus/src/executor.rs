@@ -9,7 +9,7 @@ use hinterland_types::{
 };
 
 use crate::snapshot::Import;
-use crate::{ImportOutput, ImportTask, SnapshotPart, SnapshotStore};
+use crate::{ImportOutput, ImportTask, SnapshotPart, SnapshotRequest, SnapshotStore};
 
 #[derive(Debug, Clone)]
 pub enum Task {
@@ -110,8 +110,8 @@ impl Executor {
         task: ImportTask,
         store: &mut S,
     ) -> Result<Option<ImportOutput>, S::Error> {
-        let part = match task {
-            ImportTask::Verify(part) => part,
+        let (request, part) = match task {
+            ImportTask::Verify(request, part) => (request, part),
             ImportTask::Install => {
                 let import = self.import.take().expect("a manifest precedes the installation");
                 let publication;
@@ -129,23 +129,26 @@ impl Executor {
                 match Import::start(self.get_view().chain(), finalized, manifest) {
                     Ok(import) => {
                         store.start_import(finalized.block.header().height)?;
-                        Ok(self.import.insert(import).importer.get_next_chunk_id())
+                        Ok(self.import.insert(import).list_next_chunk_ids())
                     }
                     Err(error) => Err(error),
                 }
             }
             SnapshotPart::Chunk(bytes) => {
                 let import = self.import.as_mut().expect("a manifest precedes its chunks");
-                match import.importer.import_chunk(bytes) {
+                let SnapshotRequest::Chunk { chunk_id, .. } = request else {
+                    unreachable!("a chunk is verified only if it was requested")
+                };
+                match import.importer.import_chunk(chunk_id, bytes) {
                     Ok(chunks) => {
                         store.store_chunks(chunks)?;
-                        Ok(import.importer.get_next_chunk_id())
+                        Ok(import.list_next_chunk_ids())
                     }
                     Err(error) => Err(error.into()),
                 }
             }
         };
-        Ok(Some(ImportOutput::Verified(result)))
+        Ok(Some(ImportOutput::Verified(request, result)))
     }
 
     fn finalize_block(&mut self, proof: FinalityProof) -> Publication {

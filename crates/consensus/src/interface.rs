@@ -75,7 +75,7 @@ pub enum Event {
     },
     Executed(ExecutionReport),
     /// The result of an [`ImportTask::Verify`].
-    Imported(ImportResult),
+    Imported(SnapshotRequest, ImportResult),
     /// The [`Action::Persist`] with this `sequence` and all earlier ones are durable.
     Persisted {
         sequence: u64,

@@ -203,7 +203,7 @@ impl Components {
                 replica.handle_published(height);
             }
             Event::BlocksMissing { heights } => replica.handle_missing_blocks(context, heights),
-            Event::Imported(result) => replica.handle_imported(context, result),
+            Event::Imported(request, result) => replica.handle_imported(context, request, result),
             Event::HistoryStored { height } => replica.archives.announce_height(context, height),
         }
     }

@@ -10,6 +10,9 @@ use hinterland_types::{
 
 use crate::Publication;
 
+/// The number of hash chains that are fetched at a time, each from another peer.
+const MAX_PARALLEL_CHUNK_COUNT: usize = 8;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum SnapshotRequest {
     /// Asks for the recipient's latest snapshot, if it is at or above `min_height`.
@@ -32,15 +35,15 @@ pub enum SnapshotPart {
 #[derive(Debug, Clone)]
 pub enum ImportTask {
     /// Verifies and stores a peer's answer. A manifest replaces an unfinished import.
-    Verify(Arc<SnapshotPart>),
+    Verify(SnapshotRequest, Arc<SnapshotPart>),
     /// Replaces the ledger with the complete snapshot.
     Install,
     /// Frees the memory and the files of an unfinished import, if there is one.
     Discard,
 }
 
-/// The chunk to fetch next, or `None` if the snapshot is complete.
-pub type ImportResult = Result<Option<ChunkId>, ImportError>;
+/// The chunks to fetch next, of which there are none if the snapshot is complete.
+pub type ImportResult = Result<Vec<ChunkId>, ImportError>;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum ImportError {
@@ -54,7 +57,7 @@ pub enum ImportError {
 
 pub enum ImportOutput {
     /// To be delivered as [`crate::Event::Imported`].
-    Verified(ImportResult),
+    Verified(SnapshotRequest, ImportResult),
     /// The snapshot's block. The driver makes its view durable, and then treats it as
     /// [`crate::TaskOutput::Finalized`].
     Installed(Box<Publication>),
@@ -107,6 +110,10 @@ impl Import {
         let importer = SnapshotImporter::new(chain.clone(), header, Height(0), manifest)?;
         let tree = Arc::new(verify_finalized_block(chain, importer.directory(), finalized)?);
         Ok(Self { importer, finalized: finalized.clone(), tree })
+    }
+
+    pub fn list_next_chunk_ids(&self) -> Vec<ChunkId> {
+        self.importer.iter_next_chunk_ids().take(MAX_PARALLEL_CHUNK_COUNT).collect()
     }
 
     pub fn finish(self, index: Arc<dyn TradeIndex>) -> (Ledger, Publication) {

@@ -83,7 +83,9 @@ impl ExecutorThread {
 
     fn run_import(&mut self, task: ImportTask) -> Result<(), StorageError> {
         match self.executor.run_import(task, &mut self.snapshots)? {
-            Some(ImportOutput::Verified(result)) => self.inbox.push_event(Event::Imported(result)),
+            Some(ImportOutput::Verified(request, result)) => {
+                self.inbox.push_event(Event::Imported(request, result));
+            }
             Some(ImportOutput::Installed(publication)) => {
                 let writer = self.snapshots.commit_import(&publication)?;
                 self.writes.push_write(Write::Snapshot(writer.into()));

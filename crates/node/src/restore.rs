@@ -26,9 +26,11 @@ pub(crate) fn restore_ledger(
     producer_key: Option<SigningKey>,
     stop: &StopSignal,
 ) -> Result<Option<Restored>, NodeError> {
+    let state = config.get_state_directory();
+    state.check_formats(&chain)?;
     let (mut store, contents) = Store::open(&config.data_directory, chain.id(), config.node)?;
     store.set_segment_length(config.history.segment_bytes);
-    let (reader, state) = (store.create_reader(), config.get_state_directory());
+    let reader = store.create_reader();
     'attempt: loop {
         let RestoredState { ledger, proof, writer } = state.restore_ledger(&chain, &reader)?;
         let (mut finalized, mut checkpoints) = (proof, writer);

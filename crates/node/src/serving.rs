@@ -2,13 +2,14 @@
 //! blocking threads, so that they delay no vote.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use hinterland_consensus::{
     Message, SYNC_RESPONSE_BYTES, SnapshotPart, SnapshotRequest, verify_finalized_block,
 };
 use hinterland_network::Lane;
-use hinterland_storage::{StateDirectory, StorageError, StoreReader};
+use hinterland_storage::{SnapshotReader, StateDirectory, StorageError, StoreReader};
 use hinterland_types::{Chain, Directory, FinalizedBlock, Height, NodeId};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -19,6 +20,8 @@ use crate::storage::{Write, WriteQueue};
 
 /// Bounds the threads and the memory that serving all peers takes.
 const MAX_CONCURRENT_READS: usize = 2;
+/// How long the snapshot reader and its cache are kept. Loading the cache takes up to a second.
+const SNAPSHOT_READER_LIFETIME: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum RequestKind {
@@ -30,6 +33,7 @@ pub(crate) struct SyncServer {
     sender: MessageSender,
     store: StoreReader,
     state: StateDirectory,
+    snapshot_reader: Weak<SnapshotReader>,
     inbox: Inbox,
     runtime: Handle,
     read_permits: Arc<Semaphore>,
@@ -45,7 +49,8 @@ impl SyncServer {
         runtime: Handle,
     ) -> Self {
         let read_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_READS));
-        Self { sender, store, state, inbox, runtime, read_permits, peer_permits: BTreeMap::new() }
+        let (snapshot_reader, peer_permits) = Default::default();
+        Self { sender, store, state, snapshot_reader, inbox, runtime, read_permits, peer_permits }
     }
 
     pub fn serve_blocks(&mut self, peer: NodeId, first_height: Height, max_count: u32) {
@@ -57,14 +62,28 @@ impl SyncServer {
 
     /// An error is answered as a missing part, because a checkpoint may be deleted during the read.
     pub fn serve_snapshot(&mut self, peer: NodeId, request: SnapshotRequest) {
-        let (store, state) = (self.store.clone(), self.state.clone());
+        let (store, reader) = (self.store.clone(), self.get_snapshot_reader());
         self.serve_request(peer, RequestKind::Snapshot, move || {
-            let part = read_snapshot_part(&store, &state, request).unwrap_or_else(|error| {
+            let part = read_snapshot_part(&store, &reader, request).unwrap_or_else(|error| {
                 tracing::debug!(%peer, ?request, %error, "cannot serve a snapshot");
                 None
             });
             Ok(Message::Snapshot { request, part: part.map(Arc::new) })
         });
+    }
+
+    /// Returns the reader that recent requests have used, or else a new one.
+    fn get_snapshot_reader(&mut self) -> Arc<SnapshotReader> {
+        self.snapshot_reader.upgrade().unwrap_or_else(|| {
+            let reader = Arc::new(SnapshotReader::new(self.state.clone()));
+            self.snapshot_reader = Arc::downgrade(&reader);
+            let retained_reader = reader.clone();
+            self.runtime.spawn(async move {
+                tokio::time::sleep(SNAPSHOT_READER_LIFETIME).await;
+                drop(retained_reader);
+            });
+            reader
+        })
     }
 
     /// Ignores the request while an earlier response to `peer` is being read or is still queued.
@@ -99,19 +118,19 @@ impl SyncServer {
 
 fn read_snapshot_part(
     store: &StoreReader,
-    state: &StateDirectory,
+    reader: &SnapshotReader,
     request: SnapshotRequest,
 ) -> Result<Option<SnapshotPart>, StorageError> {
     Ok(match request {
         SnapshotRequest::Manifest { min_height } => {
-            let Some((proof, manifest)) = state.read_manifest(min_height)? else {
+            let Some((proof, manifest)) = reader.read_manifest(min_height)? else {
                 return Ok(None);
             };
             let finalized = store.read_finalized(proof.header().height)?;
             finalized.map(|finalized| SnapshotPart::Manifest { finalized, manifest })
         }
         SnapshotRequest::Chunk { height, chunk_id } => {
-            state.read_chunk(height, chunk_id)?.map(SnapshotPart::Chunk)
+            reader.read_chunk(height, chunk_id)?.map(SnapshotPart::Chunk)
         }
     })
 }

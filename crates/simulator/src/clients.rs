@@ -133,6 +133,8 @@ impl Cluster {
             clients.statistics.trade_count += 1;
             let trade_id = format!("trade-{}", clients.statistics.trade_count);
             let mut trade = self.fixture.create_trade(&trade_id, buyer, seller);
+            // A snapshot has one hash chain per delivery.
+            trade.delivery_start.0 += (clients.statistics.trade_count % 12) as u32;
             trade.price_per_mwh = Price(self.random.random_range(-1_000..10_000));
             for (party, sign) in [(trade.buyer, -1), (trade.seller, 1)] {
                 let balance = clients.expected_balances.entry(party).or_insert(Amount(0));

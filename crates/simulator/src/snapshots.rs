@@ -59,7 +59,8 @@ impl Journal {
                 let importer = SnapshotImporter::new(chain, header, height, &checkpoint.manifest);
                 let mut importer = importer.expect("a stored manifest verifies");
                 for chunk in checkpoint.state_chunks.iter().rev() {
-                    importer.import_chunk(chunk).expect("a stored chunk verifies");
+                    let chunk_id = importer.get_next_chunk_id().expect("a chunk is missing");
+                    importer.import_chunk(chunk_id, chunk).expect("a stored chunk verifies");
                 }
                 importer.finish(create_index(height, &chunks)).expect("the checkpoint is complete")
             }
@@ -140,7 +141,9 @@ impl Cluster {
         let finished_at = process.executor_busy_until.max(now);
         let Ok(output) = process.executor.run_import(task, &mut process.journal);
         let input = match output {
-            Some(ImportOutput::Verified(result)) => Input::Event(Event::Imported(result)),
+            Some(ImportOutput::Verified(request, result)) => {
+                Input::Event(Event::Imported(request, result))
+            }
             Some(ImportOutput::Installed(publication)) => {
                 self.checker.record_snapshot(node, publication.view.block().height);
                 self.record_publication(index, publication, true)

@@ -6,10 +6,12 @@ mod error;
 mod files;
 mod index;
 mod log;
+mod parallel;
 mod state;
+mod table;
 
 pub use epochs::{load_epochs, store_epochs};
 pub use error::StorageError;
 pub use index::{DiskTradeIndex, open_trade_index};
 pub use log::{DEFAULT_SEGMENT_LENGTH, Store, StoreContents, StoreReader};
-pub use state::{CheckpointWriter, RestoredState, SnapshotWriter, StateDirectory};
+pub use state::{CheckpointWriter, RestoredState, SnapshotReader, SnapshotWriter, StateDirectory};

@@ -3,6 +3,7 @@
 mod common;
 
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -67,13 +68,16 @@ fn wait_until(mut condition: impl FnMut() -> bool) {
 fn index_matches_a_model_across_expiry_reopen_and_rollback() {
     const IDENTITY_COUNT: u64 = 5_000;
     let get_oldest_retained = |height: usize| QuarterHour(height as u32 / 4);
-    for seed in 0..8 {
+    for seed in 0..12 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let directory = create_directory();
         let mut blocks: Vec<Vec<IndexEntry>> = Vec::new();
         for _ in 0..8 {
             blocks.truncate(blocks.len().saturating_sub(rng.random_range(0..10)));
-            let index = open_index(&directory, blocks.len() as u64);
+            let mut index = open_index(&directory, blocks.len() as u64);
+            if seed >= 8 {
+                index.set_min_synced_entry_count(600);
+            }
             let mut model = BTreeMap::<IdentityDigest, IndexEntry>::new();
             for height in 1..=blocks.len() + 40 {
                 let oldest = get_oldest_retained(height);
@@ -211,6 +215,51 @@ fn lookup_in_a_damaged_page_panics() {
     for entry in create_block(1) {
         assert_eq!(index.find_entry(entry.identity), Some(entry));
     }
+}
+
+/// Returns a closed index whose first four blocks are in one run with a summary.
+fn create_summarized_index() -> TempDir {
+    let directory = create_directory();
+    let mut index = open_index(&directory, 0);
+    index.set_min_synced_entry_count(1);
+    insert_blocks(&index, 4);
+    wait_until(|| directory.path().join("000000000001-000000000004.run").exists());
+    insert_blocks(&index, 5);
+    directory
+}
+
+#[test]
+fn open_reads_no_summarized_run_and_the_first_read_of_damage_makes_it_discard_the_run() {
+    let directory = create_summarized_index();
+    flip_bit(&list_files(&directory, "run")[0], 0);
+    let index = open_index(&directory, 5);
+    assert_eq!(index.get_indexed_height(), Height(5));
+    assert!(catch_unwind(AssertUnwindSafe(|| list_entries(&index))).is_err());
+    drop(index);
+    assert_eq!(open_index(&directory, 5).get_indexed_height(), Height(0));
+    assert!(list_files(&directory, "summary").is_empty());
+}
+
+#[test]
+fn damaged_summary_or_filter_loses_no_entry() {
+    let directory = create_summarized_index();
+    let snapshot = Snapshot::capture(&directory);
+    for path in [list_files(&directory, "summary").remove(0), directory.path().join("filter")] {
+        let length = get_file_length(&path);
+        for offset in [0, length / 2, length - 10, length - 1] {
+            flip_bit(&path, offset);
+            assert_holds_blocks(&open_index(&directory, 5), 5);
+            snapshot.restore(&directory);
+        }
+    }
+}
+
+#[test]
+fn truncated_run_is_discarded_despite_its_summary() {
+    let directory = create_summarized_index();
+    let path = &list_files(&directory, "run")[0];
+    fs::write(path, &fs::read(path).unwrap()[..4_096]).unwrap();
+    assert_eq!(open_index(&directory, 5).get_indexed_height(), Height(0));
 }
 
 #[test]

@@ -70,15 +70,16 @@ impl Node {
 
     /// Stores the latest snapshot of `peer`, and returns the uncommitted writer.
     fn download_snapshot(&self, peer: &Node) -> (SnapshotWriter, Ledger, FinalityProof) {
-        let (proof, manifest) = peer.state.read_manifest(Height(1)).unwrap().unwrap();
+        let reader = SnapshotReader::new(peer.state.clone());
+        let (proof, manifest) = reader.read_manifest(Height(1)).unwrap().unwrap();
         let height = proof.header().height;
         let chain = FIXTURE.chain.clone();
         let mut importer =
             SnapshotImporter::new(chain, proof.header(), Height(0), &manifest).unwrap();
         let mut writer = SnapshotWriter::create(&self.state, height).unwrap();
         while let Some(chunk_id) = importer.get_next_chunk_id() {
-            let bytes = peer.state.read_chunk(height, chunk_id).unwrap().unwrap();
-            writer.append_chunks(importer.import_chunk(&bytes).unwrap()).unwrap();
+            let bytes = reader.read_chunk(height, chunk_id).unwrap().unwrap();
+            writer.append_chunks(importer.import_chunk(chunk_id, &bytes).unwrap()).unwrap();
         }
         let ledger = importer.finish(writer.build_index().unwrap()).unwrap();
         (writer, ledger, proof)
@@ -197,6 +198,22 @@ fn snapshot_survives_a_restart_only_once_it_is_committed_and_can_be_served_again
 
     let (_, mut ledger, _) = peer.download_snapshot(&node);
     assert_eq!(ledger.replay_block(&chain[21].block), Ok(()));
+}
+
+#[test]
+fn snapshot_reader_serves_a_journal_that_was_rewritten_since_its_last_read() {
+    let mut node = start_node(&create_chain(20), 4, false);
+    let reader = SnapshotReader::new(node.state.clone());
+    let height = reader.read_manifest(Height(1)).unwrap().unwrap().0.header().height;
+    let delivery_start = create_trades(height.0)[3].delivery_start;
+    let end = ResultLocation { height: height.next(), leaf_index: 0 };
+    let read_chunk = || reader.read_chunk(height, ChunkId::Index { delivery_start, end }).unwrap();
+    let expected = read_chunk().unwrap();
+    let (writer, ledger, proof) = node.download_snapshot(&node);
+    drop((writer.commit(ledger.get_view(), &proof).unwrap(), ledger));
+    node = node.restart(drop);
+    assert_eq!(list_paths(node.state.path.clone(), "").len(), 1);
+    assert_eq!(read_chunk(), Some(expected));
 }
 
 #[test]

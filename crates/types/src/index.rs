@@ -13,7 +13,7 @@ use crate::{Height, QuarterHour, ResultLocation};
 pub struct IdentityDigest(pub u128);
 
 /// What the ledger remembers about a trade with a final result.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct IndexEntry {
     pub identity: IdentityDigest,
     /// A digest of the whole trade, which tells a resubmission from a conflict.
@@ -63,6 +63,14 @@ impl BorshSerialize for IndexEntry {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         writer.write_all(&self.to_bytes())
+    }
+}
+
+impl BorshDeserialize for IndexEntry {
+    #[inline]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut bytes = [0; 48];
+        reader.read_exact(&mut bytes).map(|()| Self::from_bytes(&bytes))
     }
 }
 

@@ -87,6 +87,28 @@ fn a_node_refuses_an_unknown_format_version_and_changes_nothing() {
 }
 
 #[test]
+fn a_node_refuses_a_checkpoint_of_an_unknown_version_and_changes_nothing() {
+    let workspace = Workspace::with_devnet("");
+    stop_node(&workspace, "validator-0");
+    let data_directory = workspace.get_node("validator-0").data_directory;
+    // The file is an envelope without content, and the length of that envelope.
+    let mut checkpoint = 99u32.to_le_bytes().to_vec();
+    checkpoint.extend(xxh3_64(&checkpoint).to_le_bytes());
+    checkpoint.extend((checkpoint.len() as u32).to_le_bytes());
+    fs::write(data_directory.join("state/000001/000000000001.checkpoint"), checkpoint).unwrap();
+    // Opening the log would truncate this torn tail.
+    let mut files = read_files(&data_directory);
+    let (path, segment) =
+        files.iter_mut().find(|(path, _)| path.extension() == Some("log".as_ref())).unwrap();
+    segment.push(0);
+    fs::write(path, segment).unwrap();
+
+    let output = workspace.run_command("run --config net/config/validator-0.toml", 1);
+    assert!(output.stderr.contains("version 99"), "{output:?}");
+    assert!(read_files(&data_directory) == files, "the node changed its data directory");
+}
+
+#[test]
 fn a_closed_output_pipe_is_no_error() {
     let workspace = Workspace::with_devnet("");
     for arguments in ["devnet status --dir net", "token --dir net --as exchange"] {

@@ -37,7 +37,7 @@ pub struct SnapshotImporter {
     /// The destination and root of each chunk of the state that is still missing.
     state_chunks: Vec<(Destination, Hash)>,
     indexed_height: Height,
-    /// The head and the end of each missing part of a hash chain, latest delivery first.
+    /// The head and the end of each missing part of a hash chain, earliest delivery first.
     missing_chains: Vec<(Accumulator, ResultLocation)>,
 }
 
@@ -96,7 +96,7 @@ impl SnapshotImporter {
         }
 
         let end = ResultLocation { height: header.height.next(), leaf_index: 0 };
-        let chains = manifest.accumulators.into_iter().rev().map(|accumulator| (accumulator, end));
+        let chains = manifest.accumulators.into_iter().map(|accumulator| (accumulator, end));
         Ok(Self {
             chain,
             block: BlockRef { height: header.height, slot: header.slot, id: header.compute_id() },
@@ -116,21 +116,31 @@ impl SnapshotImporter {
 
     /// Returns the chunk to import next, or `None` if it is time to finish.
     pub fn get_next_chunk_id(&self) -> Option<ChunkId> {
-        if let Some(chunk_index) = self.state_chunks.len().checked_sub(1) {
-            return Some(ChunkId::State { chunk_index: chunk_index as u32 });
-        }
-        let &(Accumulator { delivery_start, .. }, end) = self.missing_chains.last()?;
-        Some(ChunkId::Index { delivery_start, end })
+        self.iter_next_chunk_ids().next()
     }
 
-    /// Verifies the next chunk and returns its index entries, which the caller stores. An error
-    /// changes nothing, so the chunk can be fetched again.
-    pub fn import_chunk(&mut self, bytes: &[u8]) -> Result<Vec<IndexChunk>, SnapshotError> {
-        let chunk_id = self.get_next_chunk_id().ok_or(SnapshotError::WrongChunkCount)?;
-        let chunks = match self.state_chunks.last() {
+    /// Iterates over the chunks that can be imported now, in any order: the next chunk of the
+    /// state, or else the next one of each hash chain, beginning with the chain that expires first.
+    pub fn iter_next_chunk_ids(&self) -> impl Iterator<Item = ChunkId> {
+        let last_index = self.state_chunks.len().checked_sub(1);
+        let state_chunk_id = last_index.map(|index| ChunkId::State { chunk_index: index as u32 });
+        let chains = self.missing_chains.iter().filter(move |_| state_chunk_id.is_none());
+        state_chunk_id.into_iter().chain(chains.map(get_index_chunk_id))
+    }
+
+    /// Verifies one of the next chunks and returns its index entries, which the caller stores. An
+    /// error changes nothing, so the chunk can be fetched again.
+    pub fn import_chunk(
+        &mut self,
+        chunk_id: ChunkId,
+        bytes: &[u8],
+    ) -> Result<Vec<IndexChunk>, SnapshotError> {
+        let index = self.iter_next_chunk_ids().position(|next| next == chunk_id);
+        let chunks = match (index, self.state_chunks.last()) {
             _ if bytes.len() > MAX_CHUNK_BYTES => None,
-            Some(&(destination, root)) => self.import_state_chunk(destination, root, bytes),
-            None => self.import_index_chunk(bytes),
+            (None, _) => None,
+            (_, Some(&(destination, root))) => self.import_state_chunk(destination, root, bytes),
+            (Some(chain_index), None) => self.import_index_chunk(chain_index, bytes),
         };
         chunks.ok_or(SnapshotError::WrongChunk { chunk_id })
     }
@@ -157,17 +167,19 @@ impl SnapshotImporter {
         Some(Vec::new())
     }
 
-    fn import_index_chunk(&mut self, bytes: &[u8]) -> Option<Vec<IndexChunk>> {
+    fn import_index_chunk(&mut self, chain_index: usize, bytes: &[u8]) -> Option<Vec<IndexChunk>> {
         let chunk: IndexChunk = borsh::from_slice(bytes).ok()?;
         let first_location = chunk.entries.first()?.location;
         let stored_chunks = chunk.split_for_storage();
         let head = stored_chunks.last()?.compute_head();
-        let (missing, end) = self.missing_chains.last_mut()?;
+        let (missing, end) = &mut self.missing_chains[chain_index];
         if head != missing.head || !chunk.has_requested_size(self.indexed_height) {
             return None;
         }
         (missing.head, *end) = (chunk.previous_head, first_location);
-        self.missing_chains.pop_if(|_| chunk.is_last(self.indexed_height));
+        if chunk.is_last(self.indexed_height) {
+            self.missing_chains.remove(chain_index);
+        }
         Some(stored_chunks)
     }
 
@@ -181,6 +193,10 @@ impl SnapshotImporter {
         let (chain, block, state) = (self.chain, self.block, Arc::new(self.state));
         Ok(Ledger::from_view(LedgerView { chain, index, block, state }))
     }
+}
+
+fn get_index_chunk_id(&(missing, end): &(Accumulator, ResultLocation)) -> ChunkId {
+    ChunkId::Index { delivery_start: missing.delivery_start, end }
 }
 
 /// Returns `None` unless the keys of `entries` are strictly increasing.

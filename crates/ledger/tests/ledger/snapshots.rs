@@ -40,7 +40,7 @@ fn export_snapshot(
                 )
             }
         };
-        importer.import_chunk(&chunk).unwrap();
+        importer.import_chunk(chunk_id, &chunk).unwrap();
         snapshot.push(chunk);
     }
     snapshot
@@ -55,7 +55,9 @@ fn import_snapshot(
     let mut importer = SnapshotImporter::new(chain, header, Height(0), &snapshot[0])?;
     let mut entries = Vec::new();
     for bytes in &snapshot[1..] {
-        entries.extend(importer.import_chunk(bytes)?.into_iter().flat_map(|chunk| chunk.entries));
+        let chunk_id = importer.get_next_chunk_id().ok_or(SnapshotError::WrongChunkCount)?;
+        let chunks = importer.import_chunk(chunk_id, bytes)?;
+        entries.extend(chunks.into_iter().flat_map(|chunk| chunk.entries));
     }
     let index = Arc::new(MemoryIndex::default());
     index.insert_entries(header.height, &entries, QuarterHour(0));

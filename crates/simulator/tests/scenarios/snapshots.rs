@@ -1,10 +1,12 @@
 //! Catching up from snapshots.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use hinterland_consensus::SnapshotPart;
+use hinterland_consensus::{SnapshotPart, SnapshotRequest};
+use hinterland_ledger::ChunkId;
 
 use crate::support::*;
 
@@ -28,6 +30,28 @@ fn empty_validator_loads_a_snapshot_votes_and_backfills() -> TestResult {
     cluster.kill_process(validator(1));
     cluster.run_for_ms(3_000)?;
     assert_slots_filled(&cluster, &[]);
+    cluster.run_until_converged()
+}
+
+#[test]
+fn index_chunks_are_requested_from_several_peers_before_any_answers() -> TestResult {
+    let mut cluster = start_joiner(create_config(4))?;
+    let asked_peers = Rc::new(RefCell::new(BTreeSet::new()));
+    let shared_peers = asked_peers.clone();
+    cluster.set_interceptor(move |Envelope { recipient, message, .. }| match message {
+        Message::SnapshotRequest(SnapshotRequest::Chunk {
+            chunk_id: ChunkId::Index { .. },
+            ..
+        }) => {
+            shared_peers.borrow_mut().insert(recipient);
+            None
+        }
+        Message::SyncRequest { .. } => None,
+        _ => Some(Duration::ZERO),
+    });
+    cluster.run_for_ms(2_000)?;
+    assert!(asked_peers.borrow().len() >= 4, "{asked_peers:?}");
+    cluster.set_interceptor(|_| Some(Duration::ZERO));
     cluster.run_until_converged()
 }
 

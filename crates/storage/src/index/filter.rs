@@ -27,6 +27,9 @@ pub struct FilterShard {
     capacity: usize,
 }
 
+/// The bits of a shard, its `inserted_count` and its `capacity`.
+pub type ShardContent = (Vec<u8>, usize, usize);
+
 impl FilterShard {
     /// Creates a shard that holds `hashes` and has capacity for at least a quarter more.
     pub fn new(hashes: &[u64]) -> Self {
@@ -39,6 +42,14 @@ impl FilterShard {
         let mut shard = Self { filter, inserted_count: 0, capacity };
         hashes.iter().for_each(|&hash| shard.insert(hash));
         shard
+    }
+
+    pub fn from_content((bytes, inserted_count, capacity): ShardContent) -> Option<Self> {
+        Some(Self { filter: sbbf_rs_safe::Filter::from_bytes(&bytes)?, inserted_count, capacity })
+    }
+
+    pub fn copy_content(&self) -> ShardContent {
+        (self.filter.as_bytes().to_vec(), self.inserted_count, self.capacity)
     }
 
     pub fn insert(&mut self, hash: u64) {

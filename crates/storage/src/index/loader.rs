@@ -1,25 +1,29 @@
 //! Opens the index, and adds a run of entries that arrive in any order.
 //!
-//! The entries are partitioned by filter shard in a temporary file, and each partition is sorted in
+//! The entries are partitioned by hash into temporary files, and each partition is sorted in
 //! memory. An entry is therefore written twice, however many there are.
 
-use std::cmp::Reverse;
 use std::fs::File;
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::{mem, thread};
 
 use hinterland_types::{Height, IndexEntry};
 
-use super::filter::{SHARD_COUNT, get_shard_index};
-use super::page::{self, ENTRY_LENGTH, EncodedEntry, HashedEntry, IndexSalt};
+use super::page::{ENTRY_LENGTH, EncodedEntry, HashedEntry, IndexSalt};
 use super::run::{Run, RunHeights};
+use super::sort::{COPY_ENTRY_COUNT, copy_entries, skip_older_entries, sort_keys};
 use super::{DiskTradeIndex, load_runs, load_salt};
 use crate::error::{IoContext, Result};
 use crate::files::{self, DirectoryLock};
+use crate::parallel::map_in_parallel;
 
-/// The number of entries that a partition writes at a time. All buffers take 12 MiB.
-const BUFFER_ENTRY_COUNT: usize = 1_024;
+/// With 260 million entries, a partition takes 14 MB while it is sorted.
+const PARTITION_COUNT: usize = 1_024;
+/// The number of entries that a partition writes at a time. All buffers take 24 MiB.
+const BUFFER_ENTRY_COUNT: usize = 512;
 
 pub struct IndexLoader {
     directory: PathBuf,
@@ -27,15 +31,52 @@ pub struct IndexLoader {
     salt: IndexSalt,
     runs: Vec<Arc<Run>>,
     partitions: Vec<Partition>,
-    /// Has no name, so it disappears with the process.
-    spill_file: File,
-    spill_length: u64,
 }
 
-#[derive(Default, Clone)]
+#[derive(Default)]
 struct Partition {
     buffer: Vec<EncodedEntry>,
-    spill_offsets: Vec<u64>,
+    /// Has no name, so it disappears once it is sorted, or with the process.
+    spill_file: Option<File>,
+    spill_count: usize,
+}
+
+impl Partition {
+    fn spill_buffer(&mut self, directory: &Path) -> Result<()> {
+        let file = match &mut self.spill_file {
+            Some(file) => file,
+            None => {
+                let path = directory.join("spill.tmp");
+                let file = File::create_new(&path).context("create", &path)?;
+                files::remove_file(&path)?;
+                self.spill_file.insert(file)
+            }
+        };
+        file.write_all(self.buffer.as_flattened()).context("write in", directory)?;
+        self.spill_count += 1;
+        self.buffer.clear();
+        Ok(())
+    }
+
+    /// Returns the entries in the order of a run.
+    fn sort_entries(
+        self,
+        salt: IndexSalt,
+        directory: &Path,
+    ) -> Result<impl Iterator<Item = HashedEntry> + use<>> {
+        let spilled_count = self.spill_count * BUFFER_ENTRY_COUNT;
+        let mut entries = vec![[0; ENTRY_LENGTH]; spilled_count + self.buffer.len()];
+        let (spilled, buffered) = entries.split_at_mut(spilled_count);
+        if let Some(file) = self.spill_file {
+            file.read_exact_at(spilled.as_flattened_mut(), 0).context("read in", directory)?;
+        }
+        buffered.copy_from_slice(&self.buffer);
+        let mut keys = Vec::new();
+        sort_keys(&entries, salt, &mut keys);
+        Ok((0..keys.len()).step_by(COPY_ENTRY_COUNT).flat_map(move |start| {
+            copy_entries(&entries, salt, &keys[start..keys.len().min(start + COPY_ENTRY_COUNT)])
+        }))
+    }
 }
 
 impl IndexLoader {
@@ -44,11 +85,8 @@ impl IndexLoader {
         let directory_lock = files::lock_directory(directory)?;
         let salt = load_salt(directory)?;
         let runs = load_runs(directory, salt, finalized_height)?;
-        let spill_path = directory.join("spill.tmp");
-        let spill_file = File::create_new(&spill_path).context("create", &spill_path)?;
-        files::remove_file(&spill_path)?;
-        let (directory, partitions) = (directory.into(), vec![Partition::default(); SHARD_COUNT]);
-        Ok(Self { directory, directory_lock, salt, runs, partitions, spill_file, spill_length: 0 })
+        let partitions = (0..PARTITION_COUNT).map(|_| Partition::default()).collect();
+        Ok(Self { directory: directory.into(), directory_lock, salt, runs, partitions })
     }
 
     pub fn get_indexed_height(&self) -> Height {
@@ -59,15 +97,12 @@ impl IndexLoader {
     pub fn insert_entries(&mut self, entries: &[IndexEntry]) -> Result<()> {
         let indexed_height = self.get_indexed_height();
         for entry in entries.iter().filter(|entry| entry.location.height > indexed_height) {
-            let entry = HashedEntry::new(self.salt, &entry.to_bytes());
-            let partition = &mut self.partitions[get_shard_index(entry.hash)];
-            partition.buffer.push(entry.bytes);
+            let hash = self.salt.hash_identity(entry.identity);
+            let partition =
+                &mut self.partitions[(hash >> (u64::BITS - PARTITION_COUNT.ilog2())) as usize];
+            partition.buffer.push(entry.to_bytes());
             if partition.buffer.len() == BUFFER_ENTRY_COUNT {
-                let (bytes, offset) = (partition.buffer.as_flattened(), self.spill_length);
-                self.spill_file.write_all_at(bytes, offset).context("write in", &self.directory)?;
-                self.spill_length += bytes.len() as u64;
-                partition.spill_offsets.push(offset);
-                partition.buffer.clear();
+                partition.spill_buffer(&self.directory)?;
             }
         }
         Ok(())
@@ -77,38 +112,26 @@ impl IndexLoader {
     pub fn finish(mut self, height: Height) -> Result<DiskTradeIndex> {
         let heights = RunHeights { first: self.get_indexed_height().next(), last: height };
         if heights.first <= heights.last {
-            let (partitions, mut result) = (std::mem::take(&mut self.partitions), Ok(()));
-            let sorted = partitions.into_iter().map_while(|partition| {
-                self.sort_partition(partition).map_err(|error| result = Err(error)).ok()
-            });
-            let mut run = Run::create(&self.directory, self.salt, heights, sorted.flatten())?;
-            result?;
+            let mut run = self.create_run(heights)?;
             run.publish()?;
             self.runs.push(Arc::new(run));
         }
         DiskTradeIndex::start(&self.directory, self.directory_lock, self.salt, self.runs)
     }
 
-    /// Returns the newest entry of each identity, in the order of a run.
-    fn sort_partition(&self, partition: Partition) -> Result<Vec<HashedEntry>> {
-        let hash_entry = |bytes: &EncodedEntry| HashedEntry::new(self.salt, bytes);
-        let mut entries =
-            Vec::with_capacity((partition.spill_offsets.len() + 1) * BUFFER_ENTRY_COUNT);
-        entries.extend(partition.buffer.iter().map(hash_entry));
-        let mut buffer = vec![[0; ENTRY_LENGTH]; BUFFER_ENTRY_COUNT];
-        for offset in partition.spill_offsets {
-            let result = self.spill_file.read_exact_at(buffer.as_flattened_mut(), offset);
-            result.context("read in", &self.directory)?;
-            entries.extend(buffer.iter().map(hash_entry));
-        }
-        entries.sort_unstable_by_key(|entry| entry.hash);
-        for collisions in entries.chunk_by_mut(|first, second| first.hash == second.hash) {
-            collisions.sort_unstable_by_key(|entry| {
-                let IndexEntry { identity, location, .. } = IndexEntry::from_bytes(&entry.bytes);
-                (identity, Reverse(location))
-            });
-        }
-        entries.dedup_by_key(|entry| page::decode_identity(&entry.bytes));
-        Ok(entries)
+    fn create_run(&mut self, heights: RunHeights) -> Result<Run> {
+        let partitions = Mutex::new(mem::take(&mut self.partitions));
+        let sort_partition = |index: usize| {
+            let partition = mem::take(&mut partitions.lock().expect("no thread panics")[index]);
+            partition.sort_entries(self.salt, &self.directory)
+        };
+        thread::scope(|scope| {
+            let mut result = Ok(());
+            let sorted = map_in_parallel(scope, PARTITION_COUNT, &sort_partition)
+                .map_while(|entries| entries.map_err(|error| result = Err(error)).ok());
+            let entries = skip_older_entries(sorted.flatten());
+            let run = Run::create(&self.directory, self.salt, heights, entries)?;
+            result.map(|()| run)
+        })
     }
 }

@@ -5,9 +5,7 @@ use hashbrown::hash_table::Entry;
 use hinterland_types::{IdentityDigest, IndexEntry};
 
 use super::page::{EncodedEntry, HashedEntry, IndexSalt, decode_identity};
-
-/// The number of entries that `iter_sorted` copies in one loop, whose cache misses overlap.
-const COPY_ENTRY_COUNT: usize = 256;
+use super::sort::{COPY_ENTRY_COUNT, copy_entries, sort_keys};
 
 #[derive(Default)]
 pub struct Memtable {
@@ -54,18 +52,7 @@ impl Memtable {
         salt: IndexSalt,
         keys: &mut Vec<u64>,
     ) -> impl Iterator<Item = HashedEntry> {
-        // A key is the upper half of a hash and an index, because integers sort fastest.
-        const INDEX_MASK: u64 = u32::MAX as u64;
-        let get_entry = |key: &u64| self.entries[(key & INDEX_MASK) as usize];
-        let create_key = |(index, entry)| salt.hash_entry(entry) & !INDEX_MASK | index as u64;
-        keys.clear();
-        keys.extend(self.entries.iter().enumerate().map(create_key));
-        keys.sort_unstable();
-        for ties in keys.chunk_by_mut(|first, second| first ^ second <= INDEX_MASK) {
-            ties.sort_unstable_by_key(|key| HashedEntry::new(salt, &get_entry(key)).get_sort_key());
-        }
-        let copy_entries = move |keys: &[u64]| keys.iter().map(get_entry).collect::<Vec<_>>();
-        let entries = keys.chunks(COPY_ENTRY_COUNT).flat_map(copy_entries);
-        entries.map(move |bytes| HashedEntry::new(salt, &bytes))
+        sort_keys(&self.entries, salt, keys);
+        keys.chunks(COPY_ENTRY_COUNT).flat_map(move |keys| copy_entries(&self.entries, salt, keys))
     }
 }

@@ -9,6 +9,8 @@ use hinterland_types::QuarterHour;
 
 use super::page::{HashedEntry, decode_delivery_start};
 use super::run::{Run, RunHeights, count_entries};
+use super::sort::skip_older_entries;
+use super::stored_filter::store_filter;
 use super::{Shared, panic_on_error};
 use crate::error::Result;
 use crate::files;
@@ -20,12 +22,30 @@ const MIN_LARGE_ENTRY_COUNT: usize = 1 << 20;
 /// All runs are merged once one entry in this many has expired.
 const EXPIRY_RATIO: usize = 5;
 /// Smaller runs are quick to rebuild, and are usually merged before the kernel writes them back.
-const MIN_SYNCED_ENTRY_COUNT: usize = 1 << 21;
+pub const MIN_SYNCED_ENTRY_COUNT: usize = 1 << 21;
 /// The number of entries after which a merge checks for new runs and for cancellation.
 const POLL_INTERVAL: usize = 1 << 16;
 
 pub fn merge_runs(shared: &Shared, trigger: Receiver<()>) -> Result<()> {
+    // These runs come from a snapshot, or have lost their summaries.
+    let (runs, min_entry_count) = {
+        let state = shared.read_state();
+        (state.runs.to_vec(), state.min_synced_entry_count)
+    };
+    for run in runs.into_iter().rev().filter(|run| run.summary.entry_count >= min_entry_count) {
+        persist_run(shared, &run)?;
+    }
     trigger.iter().try_for_each(|()| merge_newest_runs(shared, 0))
+}
+
+/// Writes whatever a start still lacks to use `run` without reading it.
+fn persist_run(shared: &Shared, run: &Run) -> Result<()> {
+    run.store_summary()?;
+    if shared.read_state().stored_filter_height < run.heights.last {
+        store_filter(shared, run.heights.last)?;
+        shared.write_state().stored_filter_height = run.heights.last;
+    }
+    Ok(())
 }
 
 /// Performs at most one merge among the runs from `min_index` on.
@@ -57,8 +77,8 @@ fn merge_newest_runs(shared: &Shared, min_index: usize) -> Result<()> {
     if is_closing() {
         return output.remove_file();
     }
-    if count_entries(inputs) >= MIN_SYNCED_ENTRY_COUNT {
-        output.sync()?;
+    if count_entries(inputs) >= shared.read_state().min_synced_entry_count {
+        persist_run(shared, &output)?;
         output.publish()?;
         files::sync_directory(&shared.directory)?;
     } else {
@@ -84,7 +104,7 @@ fn select_inputs(
     let expired_count: usize = runs.iter().map(|r| r.estimate_expired_count(oldest_retained)).sum();
     let is_worth_expiring = expired_count * EXPIRY_RATIO > count_entries(runs);
     (0..runs.len().saturating_sub(1)).map(|index| &runs[index..]).find(|inputs| {
-        let entry_count = inputs[0].entry_count;
+        let entry_count = inputs[0].summary.entry_count;
         let ratio =
             if entry_count < MIN_LARGE_ENTRY_COUNT { small_merge_ratio } else { MERGE_RATIO };
         is_worth_expiring || count_entries(&inputs[1..]) >= ratio * entry_count
@@ -115,6 +135,5 @@ fn iter_merged_entries(runs: &[Arc<Run>]) -> impl Iterator<Item = HashedEntry> {
         }
         entry
     });
-    let mut previous_key = None;
-    entries.filter(move |entry| previous_key.replace(entry.get_sort_key()) != previous_key)
+    skip_older_entries(entries)
 }

@@ -7,27 +7,32 @@ mod memtable;
 mod merge;
 mod page;
 mod run;
+mod sort;
+mod stored_filter;
+mod summary;
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
-use std::mem;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::thread::{self, JoinHandle};
+use std::{fs, mem};
 
 use hinterland_types::{Height, IdentityDigest, IndexEntry, QuarterHour, TradeIndex};
 
-use self::filter::{FilterShard, SHARD_COUNT, get_shard_index};
-use self::flush::{FlushRequest, build_filter_shard, flush_memtables};
+use self::filter::{FilterShard, get_shard_index};
+use self::flush::{FlushRequest, flush_memtables};
 pub(crate) use self::loader::IndexLoader;
 use self::memtable::Memtable;
-use self::merge::merge_runs;
+use self::merge::{MIN_SYNCED_ENTRY_COUNT, merge_runs};
 use self::page::IndexSalt;
 use self::run::{Run, RunHeights};
-use crate::error::{IoContext, Result};
+use self::stored_filter::{load_filter, remove_unusable_filter};
+use self::summary::SUMMARY_EXTENSION;
+use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, DirectoryLock};
 
 /// Each index draws a value from these two ranges, so that a quorum of nodes does not flush or merge
@@ -70,7 +75,10 @@ struct State {
     spare_memtable: Memtable,
     runs: Arc<[Arc<Run>]>,
     small_merge_ratio: usize,
+    min_synced_entry_count: usize,
     filter: Vec<FilterShard>,
+    /// The height up to which the copy of `filter` on disk covers `runs`.
+    stored_filter_height: Height,
     /// The expiry threshold at the last height of `runs`.
     oldest_retained: QuarterHour,
 }
@@ -112,13 +120,16 @@ impl DiskTradeIndex {
         runs: Vec<Arc<Run>>,
     ) -> Result<Self> {
         let last = runs.last().map_or(Height(0), |run| run.heights.last);
+        let (filter, stored_filter_height) = load_filter(directory, salt, &runs)?;
         let state = RwLock::new(State {
             memtable: Memtable::default(),
             memtable_heights: RunHeights { first: last.next(), last },
             frozen_memtables: VecDeque::new(),
             spare_memtable: Memtable::default(),
             small_merge_ratio: rand::random_range(SMALL_MERGE_RATIOS),
-            filter: (0..SHARD_COUNT).map(|index| build_filter_shard(&runs, index)).collect(),
+            min_synced_entry_count: MIN_SYNCED_ENTRY_COUNT,
+            filter,
+            stored_filter_height,
             runs: runs.into(),
             oldest_retained: QuarterHour(0),
         });
@@ -149,6 +160,11 @@ impl DiskTradeIndex {
     /// Merges a small run with all newer runs once they have `ratio` times its entries.
     pub fn set_small_merge_ratio(&mut self, ratio: usize) {
         self.shared.write_state().small_merge_ratio = ratio;
+    }
+
+    /// Sets the number of merged entries from which a run is synced and gets a summary.
+    pub fn set_min_synced_entry_count(&mut self, entry_count: usize) {
+        self.shared.write_state().min_synced_entry_count = entry_count;
     }
 
     /// Makes the index ignore expiry, as an archive does.
@@ -274,9 +290,11 @@ fn load_salt(directory: &Path) -> Result<IndexSalt> {
     Ok(salt)
 }
 
-/// Opens intact runs that cover the heights from 1 without a gap, and deletes the other runs.
+/// Opens intact runs that cover the heights from 1 without a gap, and deletes all other runs.
 fn load_runs(directory: &Path, salt: IndexSalt, finalized_height: Height) -> Result<Vec<Arc<Run>>> {
-    let mut names = files::list_file_names(directory)?;
+    let (summary_names, mut names): (Vec<_>, Vec<_>) = files::list_file_names(directory)?
+        .into_iter()
+        .partition(|name| name.ends_with(SUMMARY_EXTENSION));
     names.retain(|name| name.ends_with(".run") || name.ends_with(".tmp"));
     // The output of a merge sorts before any of its inputs that a crash left behind.
     names.sort_by_key(|name| RunHeights::parse_file_name(name).map(|h| (h.first, Reverse(h.last))));
@@ -290,10 +308,17 @@ fn load_runs(directory: &Path, salt: IndexSalt, finalized_height: Height) -> Res
                 runs.push(Arc::new(run));
                 continue;
             }
+            Some(Err(error @ StorageError::UnsupportedVersion { .. })) => return Err(error),
             Some(Err(error)) => tracing::warn!(%error, "discarding a run of the trade index"),
             None => {}
         }
         files::remove_file(&directory.join(name))?;
     }
+    for path in summary_names.iter().map(|name| directory.join(name)) {
+        if !path.with_extension("run").exists() {
+            fs::remove_file(path).ok();
+        }
+    }
+    remove_unusable_filter(directory, salt, Height(next_height.0 - 1))?;
     Ok(runs)
 }

@@ -15,7 +15,7 @@ pub type EncodedEntry = [u8; ENTRY_LENGTH];
 
 /// A random value that never leaves the node. A participant can search for identities with chosen
 /// digest bits, but not for identities that collide under this salt.
-#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct IndexSalt(pub u64);
 
 impl IndexSalt {

@@ -6,13 +6,16 @@ use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use hinterland_types::{Height, IdentityDigest, IndexEntry, QuarterHour, encode};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::page::{self, ENTRIES_PER_PAGE, EncodedEntry, HashedEntry, IndexSalt, PAGE_LENGTH};
 use super::panic_on_error;
-use crate::error::{IoContext, Result};
+use super::summary::{SUMMARY_EXTENSION, Summary};
+use crate::error::{IoContext, Result, StorageError};
+use crate::files;
 
 /// The number of pages in one sequential read or write.
 const BUFFER_PAGE_COUNT: usize = 16;
@@ -39,22 +42,19 @@ impl RunHeights {
 /// Every page but the last is full, so a truncated run is detectable.
 pub struct Run {
     pub heights: RunHeights,
-    pub entry_count: usize,
+    pub summary: Summary,
     path: PathBuf,
     file: File,
     salt: IndexSalt,
     checksum_seed: u64,
-    /// The greatest hash in each page.
-    fences: Vec<u64>,
-    /// The `delivery_start` of one entry per page.
-    delivery_samples: Vec<QuarterHour>,
+    is_summary_stored: AtomicBool,
 }
 
 impl Run {
     fn new(path: PathBuf, file: File, salt: IndexSalt, heights: RunHeights) -> Self {
         let checksum_seed = xxh3_64(&encode(&(salt, heights.first, heights.last)));
-        let (fences, delivery_samples) = Default::default();
-        Self { heights, path, entry_count: 0, file, salt, checksum_seed, fences, delivery_samples }
+        let (summary, is_summary_stored) = Default::default();
+        Self { heights, summary, path, file, salt, checksum_seed, is_summary_stored }
     }
 
     /// Writes `entries`, which are sorted, to a temporary file.
@@ -72,7 +72,7 @@ impl Run {
         while !is_complete {
             let mut page_count = 0;
             while page_count < BUFFER_PAGE_COUNT && !is_complete {
-                let seed = run.get_page_seed(run.fences.len());
+                let seed = run.get_page_seed(run.summary.fences.len());
                 let page_entries = page::encode_page(&mut pages[page_count], &mut entries, seed);
                 is_complete = run.register_page(page_entries);
                 page_count += 1;
@@ -82,32 +82,69 @@ impl Run {
         Ok(run)
     }
 
-    /// Reads the whole run, and returns an error if any of it is damaged.
+    /// Reads the summary, or else the whole run, and returns an error if what it reads is damaged.
     pub fn open(directory: &Path, salt: IndexSalt, heights: RunHeights) -> Result<Self> {
         let path = directory.join(heights.format_file_name());
         let file = File::open(&path).context("open", &path)?;
         let mut run = Self::new(path, file, salt, heights);
+        if run.load_summary()? {
+            return Ok(run);
+        }
         let mut page = [0; PAGE_LENGTH];
         loop {
-            let entries = run.read_page(run.fences.len(), &mut page)?;
+            let entries = run.read_page(run.summary.fences.len(), &mut page)?;
             if run.register_page(entries) {
                 return Ok(run);
             }
         }
     }
 
+    /// Returns whether there is a summary, and the run ends where the summary says.
+    fn load_summary(&mut self) -> Result<bool> {
+        let summary = match Summary::read(&self.get_summary_path(), self.checksum_seed) {
+            Err(StorageError::DamagedState { .. }) => return Ok(false),
+            result => result?,
+        };
+        let (mut page, entry_count) = ([0; PAGE_LENGTH], summary.entry_count);
+        let last_entries = self.read_page(entry_count / ENTRIES_PER_PAGE, &mut page);
+        let is_current =
+            last_entries.is_ok_and(|entries| entries.len() == entry_count % ENTRIES_PER_PAGE);
+        if is_current {
+            (self.summary, self.is_summary_stored) = (summary, true.into());
+        }
+        Ok(is_current)
+    }
+
+    /// Syncs the run and stores its summary, unless that has been done.
+    pub fn store_summary(&self) -> Result<()> {
+        if !self.is_summary_stored.swap(true, Ordering::Relaxed) {
+            self.file.sync_data().context("sync", &self.path)?;
+            self.summary.write(self.get_summary_path(), self.checksum_seed)?;
+        }
+        Ok(())
+    }
+
+    fn get_summary_path(&self) -> PathBuf {
+        self.path.with_extension(SUMMARY_EXTENSION)
+    }
+
+    /// Deletes the summary after a failed read, so that the next `open` finds the damage.
+    fn remove_summary_on_error<T>(&self, result: Result<T>) -> Result<T> {
+        result.inspect_err(|_| drop(fs::remove_file(self.get_summary_path())))
+    }
+
     /// Returns whether the page is the last one.
     fn register_page(&mut self, entries: &[EncodedEntry]) -> bool {
         if let Some(entry) = entries.last() {
-            self.fences.push(self.salt.hash_entry(entry));
-            self.delivery_samples.push(page::decode_delivery_start(entry));
-            self.entry_count += entries.len();
+            self.summary.fences.push(self.salt.hash_entry(entry));
+            self.summary.delivery_samples.push(page::decode_delivery_start(entry));
+            self.summary.entry_count += entries.len();
         }
         let is_last = entries.len() < ENTRIES_PER_PAGE;
         if is_last {
-            self.fences.shrink_to_fit();
-            self.delivery_samples.shrink_to_fit();
-            self.delivery_samples.sort_unstable();
+            self.summary.fences.shrink_to_fit();
+            self.summary.delivery_samples.shrink_to_fit();
+            self.summary.delivery_samples.sort_unstable();
         }
         is_last
     }
@@ -120,18 +157,17 @@ impl Run {
         Ok(())
     }
 
-    pub fn sync(&self) -> Result<()> {
-        self.file.sync_data().context("sync", &self.path)
-    }
-
     /// Deletes the file. Lookups that hold the run can still read it.
     pub fn remove_file(&self) -> Result<()> {
-        fs::remove_file(&self.path).context("remove", &self.path)
+        // A failed read may have deleted the summary, and the next start deletes a remaining one.
+        fs::remove_file(self.get_summary_path()).ok();
+        files::remove_file(&self.path)
     }
 
     pub fn estimate_expired_count(&self, oldest_retained: QuarterHour) -> usize {
-        let page_count = self.delivery_samples.partition_point(|&start| start < oldest_retained);
-        self.entry_count.min(page_count * ENTRIES_PER_PAGE)
+        let page_count =
+            self.summary.delivery_samples.partition_point(|&start| start < oldest_retained);
+        self.summary.entry_count.min(page_count * ENTRIES_PER_PAGE)
     }
 
     pub fn find_entry(&self, hash: u64, identity: IdentityDigest) -> Result<Option<IndexEntry>> {
@@ -160,9 +196,10 @@ impl Run {
     }
 
     fn find_pages(&self, hashes: &RangeInclusive<u64>) -> Range<usize> {
-        let start = self.fences.partition_point(|fence| fence < hashes.start());
-        let covered_count = self.fences[start..].iter().take_while(|f| *f <= hashes.end()).count();
-        start..self.fences.len().min(start + covered_count + 1)
+        let start = self.summary.fences.partition_point(|fence| fence < hashes.start());
+        let covered_count =
+            self.summary.fences[start..].iter().take_while(|f| *f <= hashes.end()).count();
+        start..self.summary.fences.len().min(start + covered_count + 1)
     }
 
     fn get_page_seed(&self, page_index: usize) -> u64 {
@@ -171,7 +208,8 @@ impl Run {
 
     fn read_at_page(&self, page_index: usize, buffer: &mut [u8]) -> Result<()> {
         let offset = (page_index * PAGE_LENGTH) as u64;
-        self.file.read_exact_at(buffer, offset).context("read", &self.path)
+        let result = self.file.read_exact_at(buffer, offset);
+        self.remove_summary_on_error(result.context("read", &self.path))
     }
 
     fn read_page<'a>(&self, index: usize, page: &'a mut page::Page) -> Result<&'a [EncodedEntry]> {
@@ -180,9 +218,9 @@ impl Run {
     }
 
     fn verify_page<'a>(&self, index: usize, page: &'a page::Page) -> Result<&'a [EncodedEntry]> {
-        page::decode_page(page, self.get_page_seed(index))
-            .ok_or_else(|| io::Error::other(format!("page {index} has a wrong checksum")))
-            .context("read", &self.path)
+        let result = page::decode_page(page, self.get_page_seed(index))
+            .ok_or_else(|| io::Error::other(format!("page {index} has a wrong checksum")));
+        self.remove_summary_on_error(result.context("read", &self.path))
     }
 }
 
@@ -240,5 +278,5 @@ impl Iterator for RunIterator<'_> {
 }
 
 pub fn count_entries(runs: &[Arc<Run>]) -> usize {
-    runs.iter().map(|run| run.entry_count).sum()
+    runs.iter().map(|run| run.summary.entry_count).sum()
 }

@@ -3,14 +3,14 @@
 use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_ledger::{ChunkId, LedgerView};
-use hinterland_types::{FinalityProof, Height, encode};
+use hinterland_ledger::LedgerView;
+use hinterland_types::{FinalityProof, Height};
 
 use super::journal::Journal;
-use super::table::{Table, TableWriter};
 use crate::error::Result;
 use crate::files;
 use crate::index::IndexLoader;
+use crate::table::{Table, TableWriter};
 
 #[derive(PartialEq, BorshSerialize, BorshDeserialize)]
 enum CheckpointKey {
@@ -69,19 +69,8 @@ impl Generation {
         Table::open(&self.get_checkpoint_path(height))?.find_value(CheckpointKey::Manifest)
     }
 
-    /// Reads a chunk of the snapshot at `height` for an index that holds `indexed_height`.
-    pub fn read_chunk(
-        &self,
-        height: Height,
-        chunk_id: ChunkId,
-        indexed_height: Height,
-    ) -> Result<Vec<u8>> {
-        match chunk_id {
-            ChunkId::State { chunk_index } => Table::open(&self.get_checkpoint_path(height))?
-                .find_value(CheckpointKey::Chunk { chunk_index }),
-            ChunkId::Index { delivery_start, end } => {
-                Ok(encode(&self.get_journal().read_chunk(delivery_start, end, indexed_height)?))
-            }
-        }
+    pub fn read_state_chunk(&self, height: Height, chunk_index: u32) -> Result<Vec<u8>> {
+        let table = Table::open(&self.get_checkpoint_path(height))?;
+        table.find_value(CheckpointKey::Chunk { chunk_index })
     }
 }

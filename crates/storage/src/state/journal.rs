@@ -1,15 +1,14 @@
 //! The retained index entries in the order of their hash chains. The journal is the durable copy of
 //! the trade index, and the source of a snapshot's index chunks.
 
-use std::cmp::Reverse;
 use std::path::PathBuf;
 
 use hinterland_ledger::IndexChunk;
 use hinterland_types::{Height, QuarterHour, ResultLocation};
 
-use super::table::{Table, TableWriter};
 use crate::error::{Result, StorageError};
 use crate::files;
+use crate::table::{Table, TableWriter};
 
 /// The delivery and the first location of a chunk.
 pub type ChunkKey = (QuarterHour, ResultLocation);
@@ -44,59 +43,12 @@ impl Journal {
         self.directory.join(format!("{:012}-{:012}-{part:06}.entries", first.0, last.0))
     }
 
-    fn list_files(&self) -> Result<Vec<JournalFile>> {
+    pub fn list_files(&self) -> Result<Vec<JournalFile>> {
         super::list_sorted(&self.directory, JournalFile::parse_name)
     }
 
-    fn open_file(&self, file: JournalFile) -> Result<Table<ChunkKey>> {
+    pub fn open_file(&self, file: JournalFile) -> Result<Table<ChunkKey>> {
         Table::open(&self.get_path(file))
-    }
-
-    pub fn write_file(
-        &self,
-        file: JournalFile,
-        chunks: impl IntoIterator<Item = IndexChunk>,
-    ) -> Result<()> {
-        let mut table = TableWriter::<ChunkKey>::create(self.get_path(file))?;
-        chunks.into_iter().try_for_each(|chunk| append_chunk(&mut table, &chunk))?;
-        table.commit()
-    }
-
-    /// Answers a [`hinterland_ledger::ChunkId::Index`].
-    pub fn read_chunk(
-        &self,
-        delivery_start: QuarterHour,
-        end: ResultLocation,
-        indexed_height: Height,
-    ) -> Result<IndexChunk> {
-        let mut files = self.list_files()?;
-        files.retain(|file| file.first <= end.height);
-        let mut result = Ok(());
-        let groups = files.chunk_by(|left, right| left.last == right.last).rev();
-        let located = groups.flat_map(|parts| self.locate_chunks(parts, (delivery_start, end)));
-        let chunks = located.map_while(|(key, file)| {
-            let chunk = self.open_file(file).and_then(|table| table.find_value(key));
-            chunk.map_err(|error| result = Err(error)).ok()
-        });
-        let joined = IndexChunk::join_stored(chunks, end, indexed_height);
-        result?;
-        joined.ok_or_else(|| {
-            let reason = format!("entries of delivery_start {delivery_start} are missing");
-            StorageError::damaged(&self.directory, reason)
-        })
-    }
-
-    /// Lists the chunks of one delivery before `end`, in descending order. A damaged file is
-    /// skipped, because the hash chain reveals whether it mattered.
-    fn locate_chunks(&self, parts: &[JournalFile], end: ChunkKey) -> Vec<(ChunkKey, JournalFile)> {
-        let mut located = Vec::new();
-        for &file in parts {
-            let directory = self.open_file(file).map(|table| table.directory).unwrap_or_default();
-            let keys = directory.into_iter().filter(|(key, _)| key.0 == end.0 && *key < end);
-            located.extend(keys.map(|(key, _)| (key, file)));
-        }
-        located.sort_unstable_by_key(|&(key, _)| Reverse(key));
-        located
     }
 
     /// Visits every chunk of the heights above `base` and up to `last`, in a journal that has never
@@ -148,8 +100,11 @@ impl Journal {
         if retained.is_empty() {
             files::remove_file(&self.get_path(file))?;
         } else if expired_bytes >= retained_bytes {
-            let chunks = retained.into_iter().map(|(_, extent)| table.read_value(extent));
-            self.write_file(file, chunks.collect::<Result<Vec<_>>>()?)?;
+            let mut output = TableWriter::create(self.get_path(file))?;
+            for (_, extent) in retained {
+                append_chunk(&mut output, &table.read_value(extent)?)?;
+            }
+            output.commit()?;
         }
         Ok(())
     }

@@ -8,8 +8,8 @@ use hinterland_ledger::{IndexChunk, LedgerView};
 use hinterland_types::{Hash, Height, IndexEntry, QuarterHour};
 
 use super::journal::{ChunkKey, Journal, JournalFile, append_chunk};
-use super::table::TableWriter;
 use crate::error::Result;
+use crate::table::TableWriter;
 
 /// A delivery's chunk is written after the block that brings it to this many entries.
 const MIN_CHUNK_ENTRY_COUNT: usize = 4_096;

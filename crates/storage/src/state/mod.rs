@@ -4,11 +4,13 @@
 //! `state_root` when it is loaded. A snapshot starts a new generation, so a crash during its import
 //! leaves the previous generation intact.
 
+mod catalog;
+mod checkpoint_writer;
 mod generation;
 mod journal;
 mod journal_writer;
-mod table;
-mod writers;
+mod snapshot_reader;
+mod snapshot_writer;
 
 use std::fs;
 use std::num::NonZeroU32;
@@ -16,16 +18,19 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use hinterland_ledger::{ChunkId, IndexChunk, Ledger, SnapshotError, SnapshotImporter};
-use hinterland_types::{Chain, FinalityProof, Height, TradeIndex};
+use hinterland_types::{Chain, FinalityProof, Height, TradeIndex, encode};
 
+use self::catalog::JournalCatalog;
+pub use self::checkpoint_writer::CheckpointWriter;
 use self::generation::Generation;
-pub use self::writers::{CheckpointWriter, SnapshotWriter};
+pub use self::snapshot_reader::SnapshotReader;
+pub use self::snapshot_writer::SnapshotWriter;
 use crate::StoreReader;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files;
 use crate::index::IndexLoader;
 
-/// The directory of a node's generations. Any thread may read snapshots from a clone.
+/// The directory of a node's generations.
 #[derive(Clone)]
 pub struct StateDirectory {
     pub path: PathBuf,
@@ -44,9 +49,32 @@ pub struct RestoredState {
 }
 
 impl StateDirectory {
+    /// Fails if another version of the program has written a checkpoint. It modifies nothing, so a
+    /// node calls it before it opens its log.
+    pub fn check_formats(&self, chain: &Arc<Chain>) -> Result<()> {
+        let generations = if self.path.is_dir() { self.list_generations()? } else { Vec::new() };
+        for generation in generations {
+            for height in generation.list_checkpoints()? {
+                let (proof, manifest) = match generation.read_manifest(height) {
+                    Err(StorageError::DamagedState { .. }) => continue,
+                    result => result?,
+                };
+                let importer =
+                    SnapshotImporter::new(chain.clone(), proof.header(), height, &manifest);
+                // The checksum is correct, so the manifest is not damaged.
+                if matches!(importer, Err(SnapshotError::MalformedManifest)) {
+                    let directory = generation.directory;
+                    return Err(StorageError::UnsupportedCheckpoint { directory });
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Loads the latest intact checkpoint, or else genesis, and deletes whatever is newer.
     pub fn restore_ledger(&self, chain: &Arc<Chain>, log: &StoreReader) -> Result<RestoredState> {
         let _directory_lock = files::lock_directory(&self.path)?;
+        self.check_formats(chain)?;
         for generation in self.list_generations()?.into_iter().rev() {
             for height in generation.list_checkpoints()?.into_iter().rev() {
                 match self.load_checkpoint(chain, &generation, height, log) {
@@ -72,13 +100,7 @@ impl StateDirectory {
         height: Height,
         log: &StoreReader,
     ) -> Result<(Ledger, FinalityProof)> {
-        let to_error = |error| match error {
-            // The checksum is correct, so another version of the program wrote the manifest.
-            SnapshotError::MalformedManifest => {
-                StorageError::UnsupportedCheckpoint { directory: generation.directory.clone() }
-            }
-            error => StorageError::damaged(&generation.directory, error),
-        };
+        let to_error = |error| StorageError::damaged(&generation.directory, error);
         let (proof, manifest) = generation.read_manifest(height)?;
         let header =
             proof.verify(chain).map_err(|e| StorageError::damaged(&generation.directory, e))?;
@@ -92,9 +114,20 @@ impl StateDirectory {
         }
         let mut importer = SnapshotImporter::new(chain.clone(), header, indexed_height, &manifest)
             .map_err(to_error)?;
+        let is_index_behind = indexed_height < height;
+        let catalog = is_index_behind.then(|| JournalCatalog::load(&generation.get_journal()));
+        let catalog = catalog.transpose()?;
         while let Some(chunk_id) = importer.get_next_chunk_id() {
-            let bytes = generation.read_chunk(height, chunk_id, indexed_height)?;
-            let chunks = importer.import_chunk(&bytes).map_err(to_error)?;
+            let bytes = match chunk_id {
+                ChunkId::State { chunk_index } => {
+                    generation.read_state_chunk(height, chunk_index)?
+                }
+                ChunkId::Index { delivery_start, end } => {
+                    let catalog = catalog.as_ref().expect("only a lagging index needs entries");
+                    encode(&catalog.read_chunk(delivery_start, end, indexed_height)?)
+                }
+            };
+            let chunks = importer.import_chunk(chunk_id, &bytes).map_err(to_error)?;
             chunks.iter().try_for_each(|chunk| loader.insert_entries(&chunk.entries))?;
         }
         let ledger = importer.finish(self.start_index(loader, height)?).map_err(to_error)?;
@@ -125,27 +158,6 @@ impl StateDirectory {
         files::sync_directory(&generation.directory)?;
         let writer = CheckpointWriter::new(self.clone(), generation, ledger.get_view());
         Ok(RestoredState { ledger, proof, writer })
-    }
-
-    /// Returns the proof and the manifest of the latest checkpoint from `min_height` on.
-    pub fn read_manifest(&self, min_height: Height) -> Result<Option<(FinalityProof, Vec<u8>)>> {
-        let Some((generation, height)) = self.find_checkpoint(min_height)? else { return Ok(None) };
-        generation.read_manifest(height).map(Some)
-    }
-
-    /// Returns a chunk of the snapshot at `height`, unless every checkpoint is below it.
-    pub fn read_chunk(&self, height: Height, chunk_id: ChunkId) -> Result<Option<Vec<u8>>> {
-        let Some((generation, _)) = self.find_checkpoint(height)? else { return Ok(None) };
-        generation.read_chunk(height, chunk_id, Height(0)).map(Some)
-    }
-
-    fn find_checkpoint(&self, min_height: Height) -> Result<Option<(Generation, Height)>> {
-        for generation in self.list_generations()?.into_iter().rev() {
-            if let Some(&height) = generation.list_checkpoints()?.last() {
-                return Ok((height >= min_height).then_some((generation, height)));
-            }
-        }
-        Ok(None)
     }
 
     fn locate_generation(&self, number: u64) -> Generation {

@@ -1,20 +1,17 @@
-//! Writes the journal and checkpoints, from the node's own blocks or from a peer's snapshot.
+//! Writes the journal and checkpoints from the node's own blocks.
 
 use std::mem;
-use std::sync::Arc;
 
-use hinterland_ledger::{IndexChunk, LedgerView};
-use hinterland_types::{FinalityProof, Height, IndexEntry, QuarterHour, TradeIndex};
+use hinterland_ledger::LedgerView;
+use hinterland_types::{FinalityProof, Height, IndexEntry, QuarterHour};
 
 use super::StateDirectory;
 use super::generation::Generation;
-use super::journal::JournalFile;
 use super::journal_writer::JournalWriter;
 use crate::error::Result;
-use crate::index::IndexLoader;
 
 /// The number of entries at which a file of the journal is committed.
-const JOURNAL_FILE_ENTRY_COUNT: usize = 1 << 18;
+pub const JOURNAL_FILE_ENTRY_COUNT: usize = 1 << 18;
 
 /// Follows the final blocks, and keeps the two latest checkpoints.
 pub struct CheckpointWriter {
@@ -100,56 +97,5 @@ impl CheckpointWriter {
             self.generation.get_journal().drop_expired(self.oldest_retained)?;
         }
         self.state.remove_generations(|number| number < self.generation.number)
-    }
-}
-
-/// Stores the verified entries of a snapshot in a new generation. A start ignores and deletes that
-/// generation until [`SnapshotWriter::commit`] has written its checkpoint.
-pub struct SnapshotWriter {
-    state: StateDirectory,
-    generation: Generation,
-    /// `None` once the index is built.
-    loader: Option<IndexLoader>,
-    file: JournalFile,
-    chunks: Vec<IndexChunk>,
-}
-
-impl SnapshotWriter {
-    pub fn create(state: &StateDirectory, height: Height) -> Result<Self> {
-        let generation = state.locate_next_generation()?;
-        let loader = Some(generation.open_index(Height(0))?);
-        let file = JournalFile { first: Height(1), last: height, part: 0 };
-        Ok(Self { state: state.clone(), generation, loader, file, chunks: Vec::new() })
-    }
-
-    pub fn append_chunks(&mut self, chunks: Vec<IndexChunk>) -> Result<()> {
-        let loader = self.loader.as_mut().expect("chunks precede build_index");
-        chunks.iter().try_for_each(|chunk| loader.insert_entries(&chunk.entries))?;
-        self.chunks.extend(chunks);
-        let entry_count: usize = self.chunks.iter().map(|chunk| chunk.entries.len()).sum();
-        if entry_count >= JOURNAL_FILE_ENTRY_COUNT { self.write_part() } else { Ok(()) }
-    }
-
-    fn write_part(&mut self) -> Result<()> {
-        self.generation.get_journal().write_file(self.file, mem::take(&mut self.chunks))?;
-        self.file.part += 1;
-        Ok(())
-    }
-
-    pub fn build_index(&mut self) -> Result<Arc<dyn TradeIndex>> {
-        self.write_part()?;
-        let loader = self.loader.take().expect("the index is built once");
-        self.state.start_index(loader, self.file.last)
-    }
-
-    /// Writes the checkpoint of the imported `view`, which makes this the current generation.
-    pub fn commit(self, view: LedgerView, proof: &FinalityProof) -> Result<CheckpointWriter> {
-        self.generation.write_checkpoint(&view, proof)?;
-        Ok(CheckpointWriter::new(self.state, self.generation, view))
-    }
-
-    pub fn discard(self) -> Result<()> {
-        drop(self.loader);
-        self.state.remove_generations(|number| number == self.generation.number)
     }
 }

@@ -29,7 +29,7 @@ pub struct TableWriter<K> {
 
 impl<K: BorshSerialize> TableWriter<K> {
     pub fn create(path: PathBuf) -> Result<Self> {
-        let file = File::create(path.with_extension("tmp")).context("create", &path)?;
+        let file = File::create(path.with_added_extension("tmp")).context("create", &path)?;
         let buffer = Vec::with_capacity(2 * MIN_WRITE_LENGTH);
         Ok(Self { path, file, buffer, directory: Vec::new(), length: 0 })
     }
@@ -60,7 +60,7 @@ impl<K: BorshSerialize> TableWriter<K> {
         self.buffer.extend(footer);
         (self.file.write_all(&self.buffer))
             .and_then(|()| self.file.sync_data())
-            .and_then(|()| fs::rename(self.path.with_extension("tmp"), path))
+            .and_then(|()| fs::rename(self.path.with_added_extension("tmp"), path))
             .context("write", path)?;
         files::evict_cached_pages(&self.file, self.length);
         files::sync_directory(self.path.parent().expect("a file has a parent"))
@@ -75,22 +75,18 @@ pub struct Table<K> {
 
 impl<K: BorshDeserialize> Table<K> {
     pub fn open(path: &Path) -> Result<Self> {
-        let file = require_intact(files::ignore_data_loss(File::open(path)), path)?;
+        let file = open_file(path)?;
         let length = file.metadata().context("read", path)?.len();
-        let mut table = Self { path: path.into(), file, directory: Vec::new() };
         let end = length.saturating_sub(size_of::<u32>() as u64);
         let mut bytes = [0; size_of::<u32>()];
-        table.read_bytes(&mut bytes, end)?;
+        read_bytes(&file, path, &mut bytes, end)?;
         let length = u64::from(u32::from_le_bytes(bytes)).min(end);
-        table.directory =
-            table.read_value(Extent { offset: end - length, length: length as u32 })?;
-        Ok(table)
+        let extent = Extent { offset: end - length, length: length as u32 };
+        Ok(Self { path: path.into(), directory: read_value(&file, path, extent)?, file })
     }
 
     pub fn read_value<V: BorshDeserialize>(&self, extent: Extent) -> Result<V> {
-        let mut bytes = vec![0; extent.length as usize];
-        self.read_bytes(&mut bytes, extent.offset)?;
-        require_intact(Ok(files::decode_envelope(&bytes, &self.path)?), &self.path)
+        read_value(&self.file, &self.path, extent)
     }
 
     pub fn find_value<V: BorshDeserialize>(&self, key: K) -> Result<V>
@@ -100,10 +96,21 @@ impl<K: BorshDeserialize> Table<K> {
         let found = self.directory.iter().find(|(other, _)| *other == key);
         self.read_value(require_intact(Ok(found), &self.path)?.1)
     }
+}
 
-    fn read_bytes(&self, bytes: &mut [u8], offset: u64) -> Result<()> {
-        require_intact(files::ignore_data_loss(self.file.read_exact_at(bytes, offset)), &self.path)
-    }
+pub fn open_file(path: &Path) -> Result<File> {
+    require_intact(files::ignore_data_loss(File::open(path)), path)
+}
+
+/// Reads a value of the table at `path` without its directory.
+pub fn read_value<V: BorshDeserialize>(file: &File, path: &Path, extent: Extent) -> Result<V> {
+    let mut bytes = vec![0; extent.length as usize];
+    read_bytes(file, path, &mut bytes, extent.offset)?;
+    require_intact(Ok(files::decode_envelope(&bytes, path)?), path)
+}
+
+fn read_bytes(file: &File, path: &Path, bytes: &mut [u8], offset: u64) -> Result<()> {
+    require_intact(files::ignore_data_loss(file.read_exact_at(bytes, offset)), path)
 }
 
 fn require_intact<T>(result: std::io::Result<Option<T>>, path: &Path) -> Result<T> {
