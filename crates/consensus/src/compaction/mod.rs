@@ -18,8 +18,8 @@ use hinterland_types::{
 
 use self::pool::{BatchPool, compute_digest};
 use crate::{
-    Action, CompactBlock, Event, ExecutionReport, Instant, Message, Output, Protocol, Task, Time,
-    Timing,
+    Action, CompactBlock, Event, ExecutionReport, ImportTask, Instant, Message, Output, Protocol,
+    Task, Time, Timing,
 };
 
 /// How long a producer sends whole those blocks that hold other producers' batches, after peers had
@@ -177,6 +177,7 @@ impl CompactionLayer {
                     self.compact_message(now, recipients, message)
                 }
                 Action::Execute(task) => self.observe_task(now.monotonic, task),
+                Action::Import(ImportTask::Verify(..)) => self.pool.shrink_for_import(),
                 _ => {}
             }
         }

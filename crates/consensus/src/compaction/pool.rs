@@ -9,6 +9,9 @@ use hinterland_types::{Batch, Block, Hash, MAX_BLOCK_BYTES, ProducerIndex};
 /// one of them is then fetched whole. It holds about a million confirmations.
 pub(super) const MAX_BYTES_PER_PRODUCER: usize = 3 * MAX_BLOCK_BYTES;
 
+/// The same limit while the node downloads a snapshot, and so executes no block.
+const MAX_BYTES_PER_PRODUCER_IN_IMPORT: usize = 4 << 20;
+
 /// Identifies a batch with its signature, because its signer can sign one batch id in many ways.
 pub(super) fn compute_digest(batch: &Batch) -> Hash {
     Hash::of_value("hinterland/signed-batch", &(batch.id(), batch.signature()))
@@ -63,6 +66,13 @@ impl BatchPool {
         block.batches().iter().for_each(|batch| self.remove_batch(compute_digest(batch)));
         for source in self.streams.keys().copied().collect::<Vec<_>>() {
             self.drop_oldest(source, |_, batch| batch.expiry_slot() <= block.header().slot);
+        }
+    }
+
+    /// Keeps only the batches that the next blocks are likely to name.
+    pub fn shrink_for_import(&mut self) {
+        for source in self.streams.keys().copied().collect::<Vec<_>>() {
+            self.drop_oldest(source, |s, _| s.byte_count > MAX_BYTES_PER_PRODUCER_IN_IMPORT);
         }
     }
 

@@ -4,6 +4,7 @@ use hinterland_ledger::ExecutionError;
 
 use super::*;
 use crate::tests::harness::*;
+use crate::{SnapshotPart, SnapshotRequest};
 
 const OTHER_PRODUCER: NodeId = NodeId::new(Role::Producer, 1);
 /// Longer than the fetch delay of a small block.
@@ -288,4 +289,15 @@ fn first_final_block_after_a_snapshot_releases_what_the_snapshot_skipped() {
     validator.finalize_block(&create_block(500, &[]));
     assert_eq!([Arc::strong_count(&block), Arc::strong_count(&block.batches()[0])], [1, 1]);
     assert_eq!(validator.advance_time_ms(FETCH_DELAY_MS), 0);
+}
+
+#[test]
+fn download_of_a_snapshot_releases_old_batches() {
+    let mut validator = TestLayer::new(VALIDATOR);
+    let batches: Vec<_> = (0..3_000).map(|index| create_batch(index, 9)).collect();
+    validator.deliver_batches(PRODUCER, &batches);
+    let request = SnapshotRequest::Manifest { min_height: Height(1) };
+    let part = Arc::new(SnapshotPart::Chunk(Vec::new()));
+    validator.output_action(Action::Import(ImportTask::Verify(request, part)));
+    assert_eq!([&batches[0], &batches[2_999]].map(Arc::strong_count), [1, 2]);
 }
