@@ -5,6 +5,7 @@ use hinterland_devnet::DevnetOptions;
 use hinterland_scenarios::catalog::list_scenarios;
 use hinterland_scenarios::run::{Options, run_scenario};
 use hinterland_scenarios::scenario::Topology;
+use hinterland_scenarios::soak::{SoakOptions, run_soak};
 
 /// Asserts the promises that hold at any speed, which include that every trade gets a result.
 fn assert_promises_hold(name: &str) {
@@ -59,4 +60,22 @@ fn isolated_minority_catches_up_after_a_partition() {
 #[test]
 fn payments_and_trades_are_kept_when_a_validator_is_replaced_while_others_are_down() {
     assert_promises_hold("validator-replaced");
+}
+
+#[test]
+fn short_soak_settles_every_trade_once_and_ends_with_the_votes_of_an_empty_validator() {
+    let options = SoakOptions {
+        executable: env!("CARGO_BIN_EXE_hinterland").into(),
+        rate: 50,
+        segment_s: 3,
+        trade_count: 300,
+        seed: 0,
+        archive_directory: None,
+        is_interrupted: Default::default(),
+    };
+    let directory = tempfile::tempdir().unwrap();
+    let report = run_soak(&options, directory.path()).unwrap();
+    let failed_checks = report.violations.list_checks();
+    assert!(failed_checks.iter().all(|check| check.depends_on_speed()), "{report}");
+    assert!(report.to_string().starts_with("trades=450 "), "{report}");
 }

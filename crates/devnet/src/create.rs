@@ -42,6 +42,8 @@ pub struct DevnetOptions {
     pub parameters: Parameters,
     /// The time from creation to genesis, before which no timeout ends a term.
     pub genesis_delay: Duration,
+    /// Moves genesis into the past, for a chain whose first blocks are built offline.
+    pub genesis_age: Duration,
 }
 
 impl Default for DevnetOptions {
@@ -55,6 +57,7 @@ impl Default for DevnetOptions {
             credit_limit: "1000000000".parse().expect("the literal is an amount"),
             parameters: Parameters::default(),
             genesis_delay: Duration::ZERO,
+            genesis_age: Duration::ZERO,
         }
     }
 }
@@ -144,7 +147,8 @@ fn generate_manifest(
         };
         manifest.add_node(node.role, entry);
     }
-    manifest.genesis_time = Some(jiff::Timestamp::now() + options.genesis_delay);
+    manifest.genesis_time =
+        Some(jiff::Timestamp::now() + options.genesis_delay - options.genesis_age);
     Ok(manifest)
 }
 

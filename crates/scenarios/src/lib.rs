@@ -2,7 +2,8 @@
 //!
 //! [`record`] observes a running network through its HTTP API, [`check`] tests the recorded
 //! [`history`] offline, and [`run`] does both while it injects the faults of a scenario of the
-//! [`catalog`] into a devnet. Nothing here uses the ledger's or the protocol's code.
+//! [`catalog`] into a devnet. [`soak`] is one long run with random faults. Nothing here uses the
+//! ledger's or the protocol's code.
 
 pub mod catalog;
 pub mod check;
@@ -10,4 +11,5 @@ pub mod history;
 pub mod record;
 pub mod run;
 pub mod scenario;
+pub mod soak;
 pub mod workload;

@@ -18,6 +18,7 @@ use hinterland_scenarios::history::History;
 use hinterland_scenarios::record::Recorder;
 use hinterland_scenarios::run::{Options, run_scenario};
 use hinterland_scenarios::scenario::Topology;
+use hinterland_scenarios::soak::{SoakOptions, run_soak};
 use hinterland_scenarios::workload::{LoadPhase, write_workload};
 use hinterland_types::{Chain, Name, Token};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -33,6 +34,7 @@ enum Command {
     /// Prints the names of the scenarios.
     List,
     Run(RunArgs),
+    Soak(SoakArgs),
     Record(RecordArgs),
     /// Checks a recorded history against the promises, offline.
     Check {
@@ -86,6 +88,32 @@ struct RunArgs {
     keep: bool,
 }
 
+/// Runs 4 validators and an archive under load and random faults, and then joins an empty validator.
+///
+/// Index entries expire within the run only in a build with `--features short-quarter-hours`.
+#[derive(clap::Args)]
+struct SoakArgs {
+    #[arg(long, value_name = "N", default_value_t = 260_000_000, value_parser = value_parser!(u64).range(1..))]
+    trade_count: u64,
+    /// Trades per second.
+    #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = value_parser!(u32).range(1..))]
+    rate: u32,
+    /// The length of one run of `bench`. Every second one has a fault.
+    #[arg(long, value_name = "N", default_value_t = 60, value_parser = value_parser!(u32).range(1..))]
+    segment_s: u32,
+    /// Selects the traffic and the faults.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    seed: u64,
+    /// The `hinterland` binary. The default is the one beside this binary.
+    #[arg(long, value_name = "FILE")]
+    executable: Option<PathBuf>,
+    /// Holds the archive's data, which is the largest part, instead of the output directory.
+    #[arg(long, value_name = "DIR")]
+    archive_directory: Option<PathBuf>,
+    /// Gets segments.csv, samples.csv and the devnet.
+    output_directory: PathBuf,
+}
+
 /// Polls every node of a network until SIGINT, SIGTERM or --duration-s, then audits them.
 ///
 /// Every node must be running and honest again by then, and `bench` must have ended.
@@ -124,6 +152,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
             scenarios.iter().for_each(|scenario| println!("{}", scenario.name));
         }
         Command::Run(args) => return run_scenarios(args),
+        Command::Soak(args) => return run_soak_command(args),
         Command::Record(args) => record_network(args)?,
         Command::Check { directory } => {
             let history = History::load(&directory)?;
@@ -155,9 +184,39 @@ fn register_interrupt() -> Result<Arc<AtomicBool>> {
     Ok(is_interrupted)
 }
 
-fn run_scenarios(args: RunArgs) -> Result<ExitCode> {
-    let executable = args.executable.unwrap_or(env::current_exe()?.with_file_name("hinterland"));
+fn locate_executable(option: Option<PathBuf>) -> Result<PathBuf> {
+    let executable = option.unwrap_or(env::current_exe()?.with_file_name("hinterland"));
     ensure!(executable.is_file(), "{} does not exist; see --executable", executable.display());
+    Ok(executable)
+}
+
+fn get_exit_code(has_failure: bool, has_miss: bool) -> ExitCode {
+    match (has_failure, has_miss) {
+        (true, _) => ExitCode::FAILURE,
+        (false, true) => MISSED_TARGET_STATUS.into(),
+        (false, false) => ExitCode::SUCCESS,
+    }
+}
+
+fn run_soak_command(args: SoakArgs) -> Result<ExitCode> {
+    let SoakArgs { trade_count, rate, segment_s, seed, archive_directory, .. } = args;
+    let (executable, is_interrupted) = (locate_executable(args.executable)?, register_interrupt()?);
+    let options = SoakOptions {
+        executable,
+        rate,
+        segment_s,
+        trade_count,
+        seed,
+        archive_directory,
+        is_interrupted,
+    };
+    let report = run_soak(&options, &args.output_directory)?;
+    print!("{report}");
+    Ok(get_exit_code(!report.violations.is_empty(), report.has_missed_target()))
+}
+
+fn run_scenarios(args: RunArgs) -> Result<ExitCode> {
+    let executable = locate_executable(args.executable)?;
     let options = Options {
         executable,
         devnet: DevnetOptions { validator_count: args.validators, ..DevnetOptions::default() },
@@ -201,11 +260,7 @@ fn run_scenarios(args: RunArgs) -> Result<ExitCode> {
         (has_failure, has_miss) = (has_failure || is_failure, has_miss || is_miss);
         ensure!(!options.is_interrupted.load(Ordering::Relaxed), "interrupted by a signal");
     }
-    Ok(match (has_failure, has_miss) {
-        (true, _) => ExitCode::FAILURE,
-        (false, true) => MISSED_TARGET_STATUS.into(),
-        (false, false) => ExitCode::SUCCESS,
-    })
+    Ok(get_exit_code(has_failure, has_miss))
 }
 
 fn record_network(args: RecordArgs) -> Result<()> {

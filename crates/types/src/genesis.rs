@@ -160,6 +160,8 @@ pub enum GenesisError {
     DuplicateName { name: Name },
     #[error("agent {agent} of {participant} is not a participant")]
     UnknownAgent { participant: Name, agent: Name },
+    #[error("development is false, which a build with short-quarter-hours does not support")]
+    ShortQuarterHours,
     #[error("a voting_key is not a point of the curve")]
     MalformedVotingKey,
     #[error("proof_of_possession of {node} does not verify under its voting_key")]
@@ -210,6 +212,9 @@ impl Genesis {
     /// Checks everything except the proofs of possession.
     pub(crate) fn validate_structure(&self) -> Result<(), GenesisError> {
         check_range("format_version", self.format_version, 1..=GENESIS_FORMAT_VERSION.into())?;
+        if cfg!(feature = "short-quarter-hours") && !self.development {
+            return Err(GenesisError::ShortQuarterHours);
+        }
         check_node_counts(|role| self.get_nodes(role).len())?;
         let participant_range = 2..=MAX_PARTICIPANT_COUNT as i128;
         check_range(

@@ -60,7 +60,8 @@ impl Add<Duration> for Timestamp {
 pub struct QuarterHour(pub u32);
 
 impl QuarterHour {
-    pub const LENGTH_MS: u64 = 15 * 60 * 1000;
+    pub const LENGTH_MS: u64 =
+        if cfg!(feature = "short-quarter-hours") { 10_000 } else { 15 * 60 * 1000 };
 
     /// Returns the quarter-hour that contains `timestamp`.
     pub fn containing(timestamp: Timestamp) -> Self {

@@ -59,7 +59,7 @@ impl Check {
 pub struct Violations(BTreeMap<Check, Vec<String>>);
 
 impl Violations {
-    fn add(&mut self, check: Check, description: String) {
+    pub(crate) fn add(&mut self, check: Check, description: String) {
         self.0.entry(check).or_default().push(description);
     }
 
@@ -91,9 +91,15 @@ pub struct Verdict {
 }
 
 pub fn check_history(history: &History) -> Verdict {
+    let mut verdict = check_history_without_results(history);
+    ledger::check_ledger(history, &verdict.final_chain, &mut verdict.violations);
+    verdict
+}
+
+/// Omits the checks that need every result and every client row in memory.
+pub fn check_history_without_results(history: &History) -> Verdict {
     let mut violations = Violations::default();
     let final_chain = chain::check_chain(history, &mut violations);
-    ledger::check_ledger(history, &final_chain, &mut violations);
     reads::check_reads(history, &mut violations);
     let progress = Progress::new(history);
     liveness::check_finality(history, &progress, &mut violations);

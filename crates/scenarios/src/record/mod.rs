@@ -1,7 +1,7 @@
 //! Records what a network answers on its public HTTP API. It judges nothing.
 
 mod audit;
-mod http;
+pub(crate) mod http;
 mod poller;
 
 use std::collections::BTreeSet;
@@ -74,7 +74,7 @@ impl Recorder<'_> {
     }
 
     /// Lists the nodes of the latest known epoch.
-    fn list_endpoints(&self, tls: &TlsConfig) -> Vec<Endpoint> {
+    pub(crate) fn list_endpoints(&self, tls: &TlsConfig) -> Vec<Endpoint> {
         let chain = self.chain.get_latest_epoch();
         let nodes = chain.nodes().iter();
         nodes
@@ -83,7 +83,7 @@ impl Recorder<'_> {
     }
 
     /// Polls each node from the epoch that adds it until `is_stopped` is set.
-    fn poll_nodes(
+    pub(crate) fn poll_nodes(
         &self,
         tls: &TlsConfig,
         sender: SyncSender<Observation>,

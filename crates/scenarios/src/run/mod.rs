@@ -124,7 +124,7 @@ fn record_scenario(scenario: &Scenario, options: &Options, directory: &Path) -> 
 }
 
 /// A `hinterland bench` process, which is killed when this is dropped.
-struct Bench(Child);
+pub(crate) struct Bench(pub Child);
 
 impl Bench {
     /// Returns when the load starts, with the time of that.
@@ -150,7 +150,7 @@ impl Bench {
         Ok((bench, started.unix_ms))
     }
 
-    fn has_exited(&mut self) -> Result<bool> {
+    pub fn has_exited(&mut self) -> Result<bool> {
         Ok(self.0.try_wait()?.is_some())
     }
 }
@@ -162,7 +162,7 @@ impl Drop for Bench {
 }
 
 /// Polls `condition` until it holds. Fails after `timeout`, or once `is_interrupted` is set.
-fn wait_until(
+pub(crate) fn wait_until(
     timeout: Duration,
     is_interrupted: &AtomicBool,
     mut condition: impl FnMut() -> Result<bool>,
