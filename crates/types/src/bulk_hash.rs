@@ -3,7 +3,7 @@
 //! Messages are padded with zeros to a multiple of 64 bytes. No Borsh encoding is a prefix of
 //! another of the same type, so the padding keeps distinct values distinct.
 
-use std::iter;
+use std::{io, iter};
 
 use arrayvec::ArrayVec;
 use blake3::platform::Platform;
@@ -11,10 +11,13 @@ use blake3::{BLOCK_LEN, IncrementCounter};
 use borsh::BorshSerialize;
 
 use crate::merkle::LeafKind;
-use crate::{Hash, append_encoding};
+use crate::{Hash, Name};
 
 /// The number of messages that are buffered, chosen to fit in the first-level cache.
 const GROUP_SIZE: usize = 128;
+const GROUP_BUFFER_LENGTH: usize = 2 * BLOCK_LEN * GROUP_SIZE;
+/// The longest message is the identity of a trade, with two names and 100 characters of UTF-8.
+const MAX_MESSAGE_LENGTH: usize = 512;
 
 // The domain flags of the BLAKE3 specification.
 const CHUNK_START: u8 = 1;
@@ -45,27 +48,67 @@ pub(crate) fn hash_messages<const LENGTH: usize>(
     digests
 }
 
-/// Iterates over the digests of the padded encodings of `values`, under the key of `kind`.
-pub(crate) fn hash_values(
+/// Writes the Borsh encoding of one message over zeros.
+pub(crate) struct MessageWriter<'a> {
+    bytes: &'a mut [u8; MAX_MESSAGE_LENGTH],
+    length: usize,
+}
+
+impl MessageWriter<'_> {
+    #[inline(always)]
+    pub fn write_value(&mut self, value: &impl BorshSerialize) {
+        value.serialize(self).expect("writing a message cannot fail");
+    }
+
+    /// Has the effect of `write_value`, with a copy of constant length.
+    #[inline(always)]
+    pub fn write_name(&mut self, name: &Name) {
+        self.write_value(&(name.length, &name.padded_bytes));
+        self.length -= Name::MAX_LENGTH - usize::from(name.length);
+    }
+}
+
+impl io::Write for MessageWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline(always)]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.bytes[self.length..][..bytes.len()].copy_from_slice(bytes);
+        self.length += bytes.len();
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Iterates over the digests of the padded messages of `values`, under the key of `kind`. Each item
+/// has the digests of one group.
+pub(crate) fn hash_values<T>(
     kind: LeafKind,
-    mut values: impl Iterator<Item: BorshSerialize>,
-) -> impl Iterator<Item = Hash> {
-    let (mut buffer, mut lengths) = (Vec::new(), Vec::new());
-    let hash_next_group = move || {
-        buffer.clear();
-        lengths.clear();
-        for value in values.by_ref().take(GROUP_SIZE) {
-            let start = buffer.len();
-            append_encoding(&mut buffer, &value);
-            let length = (buffer.len() - start).next_multiple_of(BLOCK_LEN);
-            // A copy of constant length is faster than `resize`.
-            buffer.extend_from_slice(&[0; BLOCK_LEN]);
-            buffer.truncate(start + length);
+    mut values: impl Iterator<Item = T>,
+    write_message: impl Fn(&mut MessageWriter, T),
+) -> impl Iterator<Item = Vec<Hash>> {
+    let mut buffer = vec![0; GROUP_BUFFER_LENGTH + MAX_MESSAGE_LENGTH];
+    iter::from_fn(move || {
+        let (mut lengths, mut start) = (ArrayVec::<usize, GROUP_SIZE>::new(), 0);
+        while !lengths.is_full()
+            && let Some(bytes) = buffer[start..].first_chunk_mut()
+            && let Some(value) = values.next()
+        {
+            let mut writer = MessageWriter { bytes, length: 0 };
+            write_message(&mut writer, value);
+            let length = writer.length.next_multiple_of(BLOCK_LEN);
             lengths.push(length);
+            start += length;
         }
-        (!lengths.is_empty()).then(|| hash_group(kind as u8, &buffer, &lengths))
-    };
-    iter::from_fn(hash_next_group).flatten()
+        let digests = (start > 0).then(|| hash_group(kind as u8, &buffer, &lengths));
+        buffer[..start].fill(0);
+        digests
+    })
 }
 
 /// Hashes the consecutive messages of `lengths` in `buffer`. SIMD lanes need equal lengths.

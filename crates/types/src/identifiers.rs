@@ -4,7 +4,6 @@ use std::fmt;
 use std::io;
 use std::str::FromStr;
 
-use arrayvec::ArrayString;
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
@@ -172,14 +171,51 @@ impl_serde_as_text!(NodeId);
 impl_text_schema!(NodeId, r"(leader|producer|validator|archive)-\d+");
 
 /// The name of a participant, an auditor or a zone.
-#[derive(Debug, Display, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Name(ArrayString<{ Name::MAX_LENGTH }>);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Name {
+    /// Padded with zeros, so that comparisons and copies have a constant length.
+    pub(crate) padded_bytes: [u8; Self::MAX_LENGTH],
+    pub(crate) length: u8,
+}
 
 impl Name {
     pub const MAX_LENGTH: usize = 28;
 
     pub fn as_str(&self) -> &str {
-        &self.0
+        str::from_utf8(self.as_bytes()).expect("a name is ASCII")
+    }
+
+    #[inline]
+    fn as_bytes(&self) -> &[u8] {
+        &self.padded_bytes[..self.length.into()]
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Result<Self, ParseError> {
+        let is_allowed =
+            |byte: &u8| byte.is_ascii_alphanumeric() | matches!(byte, b'-' | b'_' | b'.');
+        if bytes.len() > Self::MAX_LENGTH
+            || !bytes.first().is_some_and(u8::is_ascii_alphanumeric)
+            || !bytes.iter().all(is_allowed)
+        {
+            let expected = "a name of 1 to 28 ASCII letters, digits, '-', '_' or '.' \
+                            that starts with a letter or digit";
+            return Err(ParseError::new(&String::from_utf8_lossy(bytes), expected));
+        }
+        let mut padded_bytes = [0; Self::MAX_LENGTH];
+        padded_bytes[..bytes.len()].copy_from_slice(bytes);
+        Ok(Self { padded_bytes, length: bytes.len() as u8 })
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.as_str())
+    }
+}
+
+impl fmt::Debug for Name {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Name").field(&self.as_str()).finish()
     }
 }
 
@@ -187,14 +223,7 @@ impl FromStr for Name {
     type Err = ParseError;
 
     fn from_str(text: &str) -> Result<Self, ParseError> {
-        let is_valid = text.starts_with(|first: char| first.is_ascii_alphanumeric())
-            && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
-        let name = ArrayString::from(text).ok().filter(|_| is_valid);
-        name.map(Self).ok_or_else(|| {
-            let expected = "a name of 1 to 28 ASCII letters, digits, '-', '_' or '.' \
-                            that starts with a letter or digit";
-            ParseError::new(text, expected)
-        })
+        Self::from_bytes(text.as_bytes())
     }
 }
 impl_serde_as_text!(Name);
@@ -204,8 +233,8 @@ impl_text_schema!(Name, "[A-Za-z0-9][A-Za-z0-9._-]{0,27}");
 impl BorshSerialize for Name {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(&[self.0.len() as u8])?;
-        writer.write_all(self.0.as_bytes())
+        writer.write_all(&[self.length])?;
+        writer.write_all(self.as_bytes())
     }
 }
 
@@ -217,6 +246,6 @@ impl BorshDeserialize for Name {
             io::Error::other(format!("name length {length} exceeds {}", Self::MAX_LENGTH))
         })?;
         reader.read_exact(bytes)?;
-        str::from_utf8(bytes).map_err(io::Error::other)?.parse().map_err(io::Error::other)
+        Self::from_bytes(bytes).map_err(io::Error::other)
     }
 }

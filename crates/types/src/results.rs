@@ -157,7 +157,12 @@ pub fn hash_results<'a>(results: impl Iterator<Item = (Salt, ResultRef<'a>)> + C
 pub(crate) fn hash_result_leaves<'a>(
     leaves: impl Iterator<Item = (Salt, (&'a Hash, Outcome, Name))>,
 ) -> impl Iterator<Item = Hash> {
-    hash_values(LeafKind::TradeResult, leaves)
+    let groups = hash_values(LeafKind::TradeResult, leaves, |writer, (salt, result)| {
+        let (trade_digest, outcome, submitter) = result;
+        writer.write_value(&(salt, trade_digest, outcome));
+        writer.write_name(&submitter);
+    });
+    groups.flatten()
 }
 
 impl Confirmation {

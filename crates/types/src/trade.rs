@@ -1,14 +1,14 @@
 //! Trades and their identities.
 
-use std::io;
 use std::str::FromStr;
+use std::{io, iter};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::bulk_hash::hash_values;
+use crate::bulk_hash::{MessageWriter, hash_values};
 use crate::encoding::impl_text_schema;
 use crate::merkle::LeafKind;
 use crate::{
@@ -32,8 +32,15 @@ impl TradeId {
     /// Checks that `bytes` are a valid `trade_id`. Printable ASCII needs no allocation.
     #[inline]
     pub(crate) fn check_bytes(bytes: &[u8]) -> io::Result<()> {
-        // Unlike `all`, `fold` is vectorised.
-        let is_printable = bytes.iter().fold(true, |all, byte| all & (b' '..=b'~').contains(byte));
+        // Unlike `all`, `fold` is vectorised. Overlapping the last chunk avoids a scalar remainder.
+        let is_printable_chunk =
+            |chunk: &[u8]| chunk.iter().fold(true, |all, byte| all & (b' '..=b'~').contains(byte));
+        let is_printable = match bytes.last_chunk::<16>() {
+            Some(last) => {
+                bytes.as_chunks::<16>().0.iter().chain([last]).all(|c| is_printable_chunk(c))
+            }
+            None => is_printable_chunk(bytes),
+        };
         if !(is_printable && (1..=Self::MAX_CHARACTERS).contains(&bytes.len())) {
             let text = str::from_utf8(bytes).map_err(io::Error::other)?;
             text.parse::<Self>().map_err(io::Error::other)?;
@@ -184,16 +191,27 @@ impl TradeDigests {
     pub fn new<'a>(trades: impl Iterator<Item = TradeRef<'a>> + Clone) -> Self {
         let identities = trades.clone().map(|trade| (trade.buyer, trade.seller, trade.trade_id));
         let mut digests = Vec::with_capacity(trades.size_hint().0);
-        digests.extend(hash_values(LeafKind::TradeIdentity, identities));
+        hash_values(LeafKind::TradeIdentity, identities, write_identity)
+            .for_each(|group| digests.extend(group));
         let identities = digests.iter().map(|digest| IdentityDigest(digest.truncate())).collect();
-        let terms = digests.iter().zip(trades).map(|(identity, trade)| {
-            let TradeRef { zone, delivery_start, duration_min, .. } = trade;
-            (identity, zone, delivery_start, duration_min, trade.quantity_mwh, trade.price_per_mwh)
+        let terms = digests.iter().zip(trades);
+        let groups = hash_values(LeafKind::TradeTerms, terms, |writer, (identity, trade)| {
+            let TradeRef { delivery_start, duration_min, quantity_mwh, price_per_mwh, .. } = trade;
+            writer.write_value(identity);
+            writer.write_name(trade.zone);
+            writer.write_value(&(delivery_start, duration_min, quantity_mwh, price_per_mwh));
         });
         let mut trades = Vec::with_capacity(digests.len());
-        trades.extend(hash_values(LeafKind::TradeTerms, terms));
+        groups.for_each(|group| trades.extend(group));
         Self { identities, trades }
     }
+}
+
+#[inline(always)]
+fn write_identity(writer: &mut MessageWriter, (buyer, seller, trade_id): (&Name, &Name, &[u8])) {
+    writer.write_name(buyer);
+    writer.write_name(seller);
+    writer.write_value(&trade_id);
 }
 
 /// What makes two confirmations refer to the same trade.
@@ -207,8 +225,9 @@ pub struct TradeIdentity {
 
 impl TradeIdentity {
     pub fn compute_digest(&self) -> IdentityDigest {
-        let identity = (self.buyer, self.seller, &self.trade_id);
-        let digest = hash_values(LeafKind::TradeIdentity, [identity].into_iter()).next();
-        IdentityDigest(digest.expect("a value has a digest").truncate())
+        let identity = (&self.buyer, &self.seller, self.trade_id.as_str().as_bytes());
+        let group =
+            hash_values(LeafKind::TradeIdentity, iter::once(identity), write_identity).next();
+        IdentityDigest(group.expect("a value has a digest")[0].truncate())
     }
 }
