@@ -22,7 +22,12 @@ impl Memtable {
         self.table.clear();
     }
 
+    #[inline]
     pub fn find_entry(&self, hash: u64, identity: IdentityDigest) -> Option<IndexEntry> {
+        // After a large block the table is empty but large, and a probe would be a cache miss.
+        if self.entries.is_empty() {
+            return None;
+        }
         let is_match = |&index: &u32| decode_identity(&self.entries[index as usize]) == identity;
         Some(IndexEntry::from_bytes(&self.entries[*self.table.find(hash, is_match)? as usize]))
     }
