@@ -8,26 +8,30 @@ use hinterland_types::{
     compute_payload_root, iter_transactions,
 };
 
+use crate::entries::BlockEntries;
+use crate::parallel::Parallelism;
 use crate::request::ResolvedBatch;
 use crate::rules::decide_outcome;
 use crate::state::State;
-use crate::transition::{BlockEntries, Transition};
+use crate::table::IdentityTable;
+use crate::transition::Transition;
 use crate::validation::find_child_epoch;
 use crate::{BlockTemplate, InvalidBlock, LedgerView};
 
 /// The final results of the ancestors of a block.
 pub(crate) struct History<'a> {
-    /// The entries of the unfinalized ancestors, newest first.
-    pub ancestors: Vec<&'a BlockEntries>,
+    /// The unfinalized ancestors, newest first.
+    pub ancestors: Vec<&'a Execution>,
     pub finalized: &'a LedgerView,
 }
 
 impl History<'_> {
-    fn find_entries(&self, identities: &[IdentityDigest]) -> Vec<Option<IndexEntry>> {
+    pub fn find_entries(&self, identities: &[IdentityDigest]) -> Vec<Option<IndexEntry>> {
         let mut entries = self.finalized.find_entries(identities);
         for ancestor in self.ancestors.iter().rev() {
-            for (entry, &identity) in entries.iter_mut().zip(identities) {
-                if let Some(newer) = ancestor.find_item(identity) {
+            let indexes = ancestor.identities.find_indexes(identities);
+            for (entry, index) in entries.iter_mut().zip(indexes) {
+                if let Some(newer) = index.and_then(|index| ancestor.entries.find_entry(index)) {
                     *entry = Some(*newer);
                 }
             }
@@ -48,6 +52,7 @@ pub(crate) struct Execution {
     pub state: Arc<State>,
     pub tree: Arc<ResultTree>,
     pub entries: BlockEntries,
+    identities: IdentityTable<IdentityDigest>,
 }
 
 /// Executes `batches`, which a `PayloadValidator` has admitted, and derives the block's header.
@@ -56,7 +61,7 @@ pub(crate) fn execute_block(
     parent: &State,
     template: &BlockTemplate,
     batches: &[Arc<Batch>],
-    mut source: OutcomeSource,
+    source: OutcomeSource,
 ) -> Result<Execution, InvalidBlock> {
     let confirmation_count: usize = batches.iter().map(|batch| batch.trade_count()).sum();
     if matches!(source, OutcomeSource::WriteSet(outcomes) if outcomes.len() != confirmation_count) {
@@ -64,34 +69,32 @@ pub(crate) fn execute_block(
     }
     let chain = &find_child_epoch(chain, parent)?;
     let mut transition = Transition::begin(chain, parent, template.slot, batches);
-    for batch in batches.iter().filter(|batch| batch.transaction().is_none()) {
-        let resolved = ResolvedBatch::new(parent, batch)?;
-        transition.prefetch_identities(&batch.get_digests().identities);
-        match &mut source {
-            OutcomeSource::Rules(history) => {
-                let inherited = history.find_entries(&batch.get_digests().identities);
-                for (index, inherited) in inherited.iter().enumerate() {
-                    let request = resolved.get_request(index);
-                    let earlier = transition.entries().find_item(request.query.identity);
-                    let outcome =
-                        decide_outcome(&transition, &request, earlier.or(inherited.as_ref()));
-                    transition.apply_outcome(&request, outcome);
-                }
+    let expired = &transition.entries().added;
+    let mut identities = IdentityTable::with_capacity(expired.len() + confirmation_count);
+    expired.iter().for_each(|entry| identities.push_item(entry.identity));
+    let (history, mut given_outcomes) = match &source {
+        OutcomeSource::Rules(history) => (Some(history), [].iter()),
+        OutcomeSource::WriteSet(outcomes) => (None, outcomes.iter()),
+    };
+    let trade_batches = batches.iter().filter(|batch| batch.transaction().is_none());
+    let resolved_batches =
+        trade_batches.map(|batch| ResolvedBatch::new(parent, history, &mut identities, batch));
+    let parallelism = Parallelism::for_block(confirmation_count);
+    parallelism.run_pipeline(resolved_batches, |batch| {
+        batch.map(|batch| {
+            transition.prepare_batch(&batch);
+            for trade_index in 0..batch.identity_indexes.len() {
+                let request = batch.get_request(trade_index);
+                let outcome = given_outcomes.next().copied();
+                let outcome = outcome.unwrap_or_else(|| decide_outcome(&transition, &request));
+                transition.apply_outcome(&request, outcome);
             }
-            OutcomeSource::WriteSet(outcomes) => {
-                let outcomes = outcomes.split_off(..batch.trade_count());
-                for (index, &outcome) in outcomes.expect("the length is checked").iter().enumerate()
-                {
-                    transition.apply_outcome(&resolved.get_request(index), outcome);
-                }
-            }
-        }
-    }
+        })
+    })?;
     iter_transactions(batches).for_each(|transaction| transition.execute_transaction(transaction));
 
     let node_change = transition.node_change;
-    let (state, results, entries) = transition.commit(batches);
-    let tree = ResultTree::new(&parent.directory, batches, Arc::new(results));
+    let (state, tree, entries) = transition.commit(batches, parallelism);
     let header = BlockHeader {
         epoch: chain.epoch(),
         height: state.scalars.height,
@@ -100,12 +103,12 @@ pub(crate) fn execute_block(
         producer: template.producer,
         attempt: template.attempt,
         confirmation_count: confirmation_count as u32,
-        trade_count: entries.items().len() as u32,
+        trade_count: entries.added.len() as u32,
         leaf_count: tree.leaf_count(),
         payload_root: compute_payload_root(batches),
         results_root: tree.root(),
         state_root: state.compute_root(&mut LeafHasher::default()),
         node_change,
     };
-    Ok(Execution { header, state: Arc::new(state), tree: Arc::new(tree), entries })
+    Ok(Execution { header, state: Arc::new(state), tree: Arc::new(tree), entries, identities })
 }

@@ -139,10 +139,10 @@ impl Ledger {
     pub fn finalize_block(&mut self, block_id: BlockId) -> Finalization {
         let (block, execution) =
             self.executed.remove(&block_id).expect("a block is executed before it is finalized");
-        let Execution { header, state, tree, entries } = *execution;
+        let Execution { header, state, tree, entries, .. } = *execution;
         assert_eq!(header.parent_id, self.finalized.block.id, "blocks are finalized in order");
         (self.finalized.block, self.finalized.state) = (block.to_ref(), state);
-        let entries = entries.into_items();
+        let entries = entries.added;
         let oldest_retained = self.finalized.get_oldest_retained();
         self.finalized.index.insert_entries(header.height, &entries, oldest_retained);
         self.discard_orphans();
@@ -168,8 +168,7 @@ impl Ledger {
         let ancestors = iter::successors(get_execution(parent_id), |child| {
             get_execution(child.header.parent_id)
         });
-        let ancestors = ancestors.map(|execution| &execution.entries).collect();
-        History { ancestors, finalized: &self.finalized }
+        History { ancestors: ancestors.map(Box::as_ref).collect(), finalized: &self.finalized }
     }
 
     /// Admits every batch of `block`, and returns the block's template and its parent's state.

@@ -6,10 +6,12 @@
 
 mod administration;
 mod cutoffs;
+mod entries;
 mod error;
 mod execution;
 mod index;
 mod ledger;
+mod parallel;
 mod pending;
 mod positions;
 mod records;

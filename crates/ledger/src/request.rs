@@ -1,16 +1,25 @@
 //! The confirmations of a batch, with what execution needs of each looked up in advance.
+//!
+//! The distinct identities of a block are numbered in order of appearance. Each is looked up once in
+//! the parent's state, and what the block records under it is in arrays at that number.
 
-use hinterland_types::{Batch, BatchError, Hash, TradeIndexes, TradeRef};
+use hinterland_types::{
+    Batch, BatchError, Hash, IdentityDigest, IndexEntry, TradeIndexes, TradeRef,
+};
 
-use crate::pending::PendingQuery;
+use crate::execution::History;
+use crate::pending::PendingIndex;
 use crate::state::State;
+use crate::table::IdentityTable;
 
 /// A well-formed confirmation with its names resolved.
 pub(crate) struct Request<'a> {
     pub batch: &'a Batch,
     pub trade_index: usize,
     pub trade: TradeRef<'a>,
-    pub query: PendingQuery,
+    pub identity: IdentityDigest,
+    /// The index of `identity` among those of the block.
+    pub identity_index: usize,
     pub trade_digest: &'a Hash,
     /// The participant index of the signer.
     pub submitter: usize,
@@ -21,27 +30,49 @@ pub(crate) struct ResolvedBatch<'a> {
     batch: &'a Batch,
     submitter: usize,
     indexes: Vec<TradeIndexes>,
-    queries: Vec<PendingQuery>,
+    pub identity_indexes: Vec<u32>,
+    /// The parent's pending confirmation under each identity that this batch adds to the block.
+    pub inherited_pending: Vec<Option<PendingIndex>>,
+    /// The ancestors' final results under those identities, by identity index.
+    pub inherited_entries: Vec<(usize, IndexEntry)>,
 }
 
 impl<'a> ResolvedBatch<'a> {
-    pub fn new(parent: &State, batch: &'a Batch) -> Result<Self, BatchError> {
+    /// Adds the identities of `batch` to `identities`. It depends on no outcome of the block.
+    pub fn new(
+        parent: &State,
+        history: Option<&History>,
+        identities: &mut IdentityTable<IdentityDigest>,
+        batch: &'a Batch,
+    ) -> Result<Self, BatchError> {
         let (directory, signer) = (&parent.directory, batch.signer());
         let submitter =
             directory.find_participant_index(signer).ok_or(BatchError::UnknownSigner { signer })?;
-        let identities = batch.get_digests().identities.iter();
-        let queries = identities.map(|&identity| parent.pending.create_query(identity)).collect();
-        Ok(Self { batch, submitter, indexes: batch.check_trades(directory)?, queries })
+        let first_new_index = identities.items().len();
+        let identity_indexes = identities.intern_identities(&batch.get_digests().identities);
+        let new_identities = &identities.items()[first_new_index..];
+        let entries = history.map(|history| history.find_entries(new_identities));
+        let entries = (first_new_index..).zip(entries.iter().flatten());
+        Ok(Self {
+            batch,
+            submitter,
+            indexes: batch.check_trades(directory)?,
+            identity_indexes,
+            inherited_pending: parent.pending.find_indexes(new_identities),
+            inherited_entries: entries.filter_map(|(i, entry)| entry.map(|e| (i, e))).collect(),
+        })
     }
 
     #[inline(always)]
     pub fn get_request(&self, trade_index: usize) -> Request<'a> {
+        let digests = self.batch.get_digests();
         Request {
             batch: self.batch,
             trade_index,
             trade: self.batch.get_trade(trade_index),
-            query: self.queries[trade_index],
-            trade_digest: &self.batch.get_digests().trades[trade_index],
+            identity: digests.identities[trade_index],
+            identity_index: self.identity_indexes[trade_index] as usize,
+            trade_digest: &digests.trades[trade_index],
             submitter: self.submitter,
             indexes: self.indexes[trade_index],
         }

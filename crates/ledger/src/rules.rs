@@ -1,17 +1,14 @@
 //! The settlement rules. They decide the outcome of one confirmation and change nothing.
 
-use hinterland_types::{Amount, IndexEntry, Outcome};
+use hinterland_types::{Amount, Outcome};
 
 use crate::request::Request;
 use crate::transition::Transition;
 
-/// Decides `request` on the state that `transition` has reached. `earlier` is the latest final
-/// result under the same identity. The first rule that applies gives the outcome.
-pub(crate) fn decide_outcome(
-    transition: &Transition,
-    request: &Request,
-    earlier: Option<&IndexEntry>,
-) -> Outcome {
+/// Decides `request` on the state that `transition` has reached. The first rule that applies gives
+/// the outcome.
+#[inline]
+pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outcome {
     let (trade, cutoffs) = (&request.trade, transition.cutoffs());
     let [buyer, seller, signer] =
         [request.indexes.buyer, request.indexes.seller, request.submitter]
@@ -24,6 +21,7 @@ pub(crate) fn decide_outcome(
     }
 
     // 2. A final result stands for as long as it is retained.
+    let earlier = transition.entries().find_entry(request.identity_index);
     if let Some(earlier) = earlier.filter(|entry| entry.delivery_start >= cutoffs.oldest_result) {
         let has_same_terms = earlier.terms_digest == request.trade_digest.truncate();
         return if has_same_terms {
@@ -44,7 +42,7 @@ pub(crate) fn decide_outcome(
     }
 
     // 5. Both parties agree.
-    match transition.pending().find_confirmation(request.query) {
+    match transition.pending().find_confirmation(request.identity_index) {
         // Its gate has closed, so it can only expire.
         Some(pending) if pending.delivery_start < cutoffs.first_open => Outcome::Mismatch,
         // An agent confirms both sides, which replaces either party's pending confirmation.

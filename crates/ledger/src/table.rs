@@ -1,64 +1,114 @@
 //! A list whose items can be found by identity.
 
 use std::hash::BuildHasher;
+use std::hint::black_box;
 
 use foldhash::fast::RandomState;
-use hashbrown::HashTable;
 use hinterland_types::IdentityDigest;
+
+const EMPTY_BUCKET: u32 = 0;
 
 pub(crate) trait Identified {
     fn identity(&self) -> IdentityDigest;
 }
 
-/// Items in order of insertion. Its hash table holds only their indexes, so that it stays in the
-/// processor's cache. The seed is random because participants can choose bits of a digest.
+impl Identified for IdentityDigest {
+    fn identity(&self) -> IdentityDigest {
+        *self
+    }
+}
+
+/// Items in order of insertion, with a linear-probing hash table of their indexes.
+///
+/// Unlike in `hashbrown`, an operation touches one cache line of the table, and that line can be
+/// loaded in advance. The seed is random because participants can choose bits of a digest.
 pub(crate) struct IdentityTable<T> {
     items: Vec<T>,
-    indexes: HashTable<u32>,
+    /// The length is a power of two. A bucket holds an item's index plus one in the bits below that
+    /// power, and a tag from the item's hash in the other bits.
+    buckets: Vec<u32>,
     hasher: RandomState,
 }
 
 impl<T: Identified> IdentityTable<T> {
+    /// The table cannot grow beyond `capacity` items.
     pub fn with_capacity(capacity: usize) -> Self {
-        let (items, indexes) = (Vec::with_capacity(capacity), HashTable::with_capacity(capacity));
-        Self { items, indexes, hasher: RandomState::default() }
+        let buckets = vec![EMPTY_BUCKET; (2 * capacity).next_power_of_two()];
+        Self { items: Vec::with_capacity(capacity), buckets, hasher: RandomState::default() }
     }
 
     pub fn items(&self) -> &[T] {
         &self.items
     }
 
-    pub fn into_items(self) -> Vec<T> {
-        self.items
-    }
-
-    /// Returns the latest item of `identity`.
-    pub fn find_item(&self, identity: IdentityDigest) -> Option<&T> {
-        self.find_index(identity).map(|index| &self.items[index])
-    }
-
-    pub fn find_item_mut(&mut self, identity: IdentityDigest) -> Option<&mut T> {
-        self.find_index(identity).map(|index| &mut self.items[index])
-    }
-
+    /// Returns the index of the latest item of `identity`.
     #[inline]
     pub fn find_index(&self, identity: IdentityDigest) -> Option<usize> {
-        if self.items.is_empty() {
-            return None;
-        }
-        let is_match = |&index: &u32| self.items[index as usize].identity() == identity;
-        self.indexes.find(self.hasher.hash_one(identity), is_match).map(|&index| index as usize)
+        self.probe_buckets(identity).1
+    }
+
+    /// Applies `find_index` to each of `identities`.
+    pub fn find_indexes(
+        &self,
+        identities: &[IdentityDigest],
+    ) -> impl Iterator<Item = Option<usize>> {
+        self.prefetch_buckets(identities);
+        identities.iter().map(|&identity| self.find_index(identity))
     }
 
     pub fn push_item(&mut self, item: T) {
-        let Self { items, indexes, hasher } = self;
-        let get_identity = |&index: &u32| items[index as usize].identity();
-        let entry = indexes.entry(
-            hasher.hash_one(item.identity()),
-            |index| get_identity(index) == item.identity(),
-            |index| hasher.hash_one(get_identity(index)),
-        );
-        entry.insert(items.len() as u32);
-        items.push(item);
+        self.push_at_bucket(self.probe_buckets(item.identity()).0, item);
+    }
+
+    /// Loads the buckets into the processor's cache. This loop has no branch on loaded data, so its
+    /// cache misses overlap.
+    fn prefetch_buckets(&self, identities: &[IdentityDigest]) {
+        let get_bucket = |&identity| self.buckets[self.hash_identity(identity).0];
+        black_box(identities.iter().map(get_bucket).fold(0, u32::wrapping_add));
+    }
+
+    /// Returns the index of the first bucket to probe, and the tag.
+    #[inline]
+    fn hash_identity(&self, identity: IdentityDigest) -> (usize, u32) {
+        let (hash, mask) = (self.hasher.hash_one(identity), self.buckets.len() - 1);
+        (hash as usize & mask, (hash >> u32::BITS) as u32 & !(mask as u32))
+    }
+
+    /// Returns the index of the bucket for `identity`, and that of the item which it holds.
+    #[inline]
+    fn probe_buckets(&self, identity: IdentityDigest) -> (usize, Option<usize>) {
+        let ((mut bucket_index, tag), mask) =
+            (self.hash_identity(identity), self.buckets.len() - 1);
+        while self.buckets[bucket_index] != EMPTY_BUCKET {
+            // Another tag leaves bits above the mask.
+            let item_index = ((self.buckets[bucket_index] ^ tag) as usize).wrapping_sub(1);
+            if self.items.get(item_index).is_some_and(|item| item.identity() == identity) {
+                return (bucket_index, Some(item_index));
+            }
+            bucket_index = (bucket_index + 1) & mask;
+        }
+        (bucket_index, None)
+    }
+
+    /// Returns the index of `item`.
+    #[inline]
+    fn push_at_bucket(&mut self, bucket_index: usize, item: T) -> usize {
+        let (item_index, tag) = (self.items.len(), self.hash_identity(item.identity()).1);
+        assert!(item_index < self.buckets.len() / 2, "the table is at most half full");
+        self.buckets[bucket_index] = tag | (item_index as u32 + 1);
+        self.items.push(item);
+        item_index
+    }
+}
+
+impl IdentityTable<IdentityDigest> {
+    /// Appends those of `identities` that are new, and returns the index of each.
+    pub fn intern_identities(&mut self, identities: &[IdentityDigest]) -> Vec<u32> {
+        self.prefetch_buckets(identities);
+        let intern_identity = |&identity| {
+            let (bucket_index, item_index) = self.probe_buckets(identity);
+            item_index.unwrap_or_else(|| self.push_at_bucket(bucket_index, identity)) as u32
+        };
+        identities.iter().map(intern_identity).collect()
     }
 }

@@ -3,7 +3,7 @@
 //! Changes collect over the parent's state and reach the tries once, sorted by key.
 
 use std::borrow::Cow;
-use std::hint::black_box;
+use std::mem;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashMapExt};
@@ -11,16 +11,17 @@ use hinterland_types::merkle::LeafHasher;
 use hinterland_types::{
     Amount, Batch, BlockResults, Chain, Confirmation, Directory, DirectoryState, Hash,
     IdentityDigest, IndexEntry, Outcome, PositionChange, Quantity, QuarterHour, ResultLocation,
-    Salt, Slot, TransactionOutcome, iter_transactions,
+    ResultTree, Salt, Slot, TransactionOutcome, iter_transactions,
 };
 
 use crate::cutoffs::Cutoffs;
+use crate::entries::BlockEntries;
 use crate::index::{accumulate_link, are_in_same_link};
-use crate::pending::{PendingDraft, PendingQuery, PendingRecord};
+use crate::parallel::Parallelism;
+use crate::pending::{PendingDraft, PendingRecord};
 use crate::records::Record;
-use crate::request::Request;
-use crate::state::{AccountEntry, Accumulator, BatchEntry, State};
-use crate::table::{Identified, IdentityTable};
+use crate::request::{Request, ResolvedBatch};
+use crate::state::{AccountEntry, Accumulator, BatchEntry, Scalars, State};
 use crate::trie::{Entry, Trie, sort_changes};
 
 /// The greatest number of confirmations that expire in one block. The others carry over.
@@ -28,15 +29,6 @@ const MAX_EXPIRIES_PER_BLOCK: usize = 10_000;
 
 /// The number of position changes that most accounts do not exceed in a small block.
 const INITIAL_CHANGE_CAPACITY: usize = 16;
-
-/// The index entries of one block, ordered by location.
-pub(crate) type BlockEntries = IdentityTable<IndexEntry>;
-
-impl Identified for IndexEntry {
-    fn identity(&self) -> IdentityDigest {
-        self.identity
-    }
-}
 
 /// An account that the block has changed.
 #[derive(Clone, Default)]
@@ -52,7 +44,6 @@ pub(crate) struct Transition<'a> {
     pub parent: &'a State,
     pub slot: Slot,
     cutoffs: Cutoffs,
-    hasher: LeafHasher,
     /// Indexed by participant.
     accounts: Vec<Option<AccountDraft>>,
     pending: PendingDraft<'a>,
@@ -71,8 +62,12 @@ pub(crate) struct Transition<'a> {
 
 impl<'a> Transition<'a> {
     /// Starts the block of `slot` on `parent` by expiring confirmations whose gate has closed.
+    /// Their identities are the first of the block.
     pub fn begin(chain: &'a Chain, parent: &'a State, slot: Slot, batches: &[Arc<Batch>]) -> Self {
-        let capacity = batches.iter().map(|batch| batch.trade_count()).sum();
+        let cutoffs = Cutoffs::new(chain, &parent.directory, slot);
+        let first_open = cutoffs.first_open.0.into();
+        let expired = parent.pending.trie().list_expired(first_open, MAX_EXPIRIES_PER_BLOCK);
+        let capacity = batches.iter().fold(expired.len(), |sum, batch| sum + batch.trade_count());
         let participant_count = parent.directory.participants().len();
         let leaf_index = (participant_count + iter_transactions(batches).count()) as u32;
         let height = parent.scalars.height.next();
@@ -80,11 +75,10 @@ impl<'a> Transition<'a> {
             chain,
             parent,
             slot,
-            cutoffs: Cutoffs::new(chain, &parent.directory, slot),
-            hasher: LeafHasher::default(),
+            cutoffs,
             accounts: vec![None; participant_count],
             pending: PendingDraft::new(&parent.pending, capacity),
-            entries: IdentityTable::with_capacity(capacity),
+            entries: BlockEntries::with_capacity(capacity),
             next_location: ResultLocation { height, leaf_index },
             expired: Vec::new(),
             outcomes: Vec::with_capacity(capacity),
@@ -94,11 +88,12 @@ impl<'a> Transition<'a> {
             records: Vec::new(),
             transaction_outcomes: Vec::new(),
         };
-        let first_open = transition.cutoffs.first_open.0.into();
-        for entry in parent.pending.trie().list_expired(first_open, MAX_EXPIRIES_PER_BLOCK) {
+        let identities: Vec<_> = expired.iter().map(|entry| entry.record.identity).collect();
+        transition.pending.add_identities(&parent.pending.find_indexes(&identities));
+        transition.entries.add_identities(identities.len());
+        for (index, entry) in expired.into_iter().enumerate() {
             let PendingRecord { identity, ref trade_digest, delivery_start, .. } = entry.record;
-            let query = parent.pending.create_query(identity);
-            transition.record_final_result(query, trade_digest, delivery_start);
+            transition.record_final_result(index, identity, trade_digest, delivery_start);
             transition.next_location.leaf_index += 1;
             transition.expired.push(entry.to_confirmation(&parent.directory));
         }
@@ -109,7 +104,6 @@ impl<'a> Transition<'a> {
         &self.cutoffs
     }
 
-    /// Returns the entries of the final results of this block so far.
     pub fn entries(&self) -> &BlockEntries {
         &self.entries
     }
@@ -118,13 +112,10 @@ impl<'a> Transition<'a> {
         &self.pending
     }
 
-    /// Loads what the block has recorded under `identities` into the processor's cache. The misses
-    /// overlap here, whereas execution would wait for them one at a time.
-    pub fn prefetch_identities(&self, identities: &[IdentityDigest]) {
-        for &identity in identities {
-            black_box(self.entries.find_index(identity));
-        }
-        self.pending.prefetch_identities(identities);
+    /// Precedes the confirmations of `batch`.
+    pub fn prepare_batch(&mut self, batch: &ResolvedBatch) {
+        self.entries.prepare_batch(batch);
+        self.pending.prepare_batch(batch);
     }
 
     pub fn has_pending_quota(&self, participant_index: usize) -> bool {
@@ -146,11 +137,12 @@ impl<'a> Transition<'a> {
 
     /// Applies the outcome of the block's next confirmation. A false outcome, such as a peer may
     /// send, gives a state with another root and never a panic.
+    #[inline]
     pub fn apply_outcome(&mut self, request: &Request<'a>, outcome: Outcome) {
-        let &Request { ref trade, query, submitter, .. } = request;
+        let &Request { ref trade, identity, identity_index, trade_digest, submitter, .. } = request;
         self.outcomes.push(outcome);
         if outcome == Outcome::Pending {
-            self.remove_pending(query);
+            self.remove_pending(identity_index);
             self.edit_account(submitter).pending_count += 1;
             return self.pending.add_confirmation(request, self.outcomes.len() - 1);
         }
@@ -160,7 +152,7 @@ impl<'a> Transition<'a> {
             self.settle_side(indexes.seller, request, amount, -trade.quantity_mwh.0);
         }
         if outcome.is_final() {
-            self.record_final_result(query, request.trade_digest, trade.delivery_start);
+            self.record_final_result(identity_index, identity, trade_digest, trade.delivery_start);
         }
         self.next_location.leaf_index += 1;
     }
@@ -191,6 +183,7 @@ impl<'a> Transition<'a> {
         })
     }
 
+    #[inline]
     fn settle_side(&mut self, party: usize, request: &Request, cash: i128, quantity: i64) {
         let draft = self.edit_account(party);
         draft.cash_balance.0 += cash;
@@ -202,29 +195,68 @@ impl<'a> Transition<'a> {
         });
     }
 
-    fn remove_pending(&mut self, query: PendingQuery) {
-        if let Some(submitter) = self.pending.remove_confirmation(query) {
+    #[inline]
+    fn remove_pending(&mut self, identity_index: usize) {
+        if let Some(submitter) = self.pending.remove_confirmation(identity_index) {
             self.edit_account(submitter).pending_count -= 1;
         }
     }
 
+    #[inline]
     fn record_final_result(
         &mut self,
-        query: PendingQuery,
+        identity_index: usize,
+        identity: IdentityDigest,
         trade_digest: &Hash,
         delivery_start: QuarterHour,
     ) {
-        self.remove_pending(query);
-        self.entries.push_item(IndexEntry {
-            identity: query.identity,
-            terms_digest: trade_digest.truncate(),
-            delivery_start,
-            location: self.next_location,
-        });
+        self.remove_pending(identity_index);
+        let (terms_digest, location) = (trade_digest.truncate(), self.next_location);
+        let entry = IndexEntry { identity, terms_digest, delivery_start, location };
+        self.entries.add_entry(identity_index, entry);
     }
 
-    /// Returns the new state, the write set and the index entries of the block of `batches`.
-    pub fn commit(mut self, batches: &[Arc<Batch>]) -> (State, BlockResults, BlockEntries) {
+    /// Returns the new state, the result tree and the index entries of the block of `batches`.
+    pub fn commit(
+        mut self,
+        batches: &[Arc<Batch>],
+        parallelism: Parallelism,
+    ) -> (State, ResultTree, BlockEntries) {
+        let (parent, scalars) = (self.parent, self.commit_scalars(batches));
+        let results = Arc::new(BlockResults {
+            salt_seed: scalars.salt_seed,
+            expired: mem::take(&mut self.expired),
+            outcomes: mem::take(&mut self.outcomes),
+            participant_count: parent.directory.participants().len() as u32,
+            transaction_outcomes: mem::take(&mut self.transaction_outcomes),
+        });
+        let drafts = self.take_account_drafts();
+        let ((tree, accumulators), (accounts, pending)) = parallelism.run_both(
+            || {
+                let create_tree = || ResultTree::new(&parent.directory, batches, results);
+                parallelism.run_both(create_tree, || self.commit_accumulators())
+            },
+            || {
+                let accounts = self.commit_accounts(drafts, scalars.salt_seed);
+                (accounts, self.pending.commit(&mut LeafHasher::default(), scalars.height))
+            },
+        );
+        let state = State {
+            scalars,
+            accounts,
+            batches: self.commit_batches(batches),
+            accumulators,
+            records: self.commit_records(),
+            pending,
+            directory: match self.directory {
+                Cow::Borrowed(_) => parent.directory.clone(),
+                Cow::Owned(state) => Arc::new(Directory::from_state(self.chain.genesis(), state)),
+            },
+        };
+        (state, tree, self.entries)
+    }
+
+    fn commit_scalars(&self, batches: &[Arc<Batch>]) -> Scalars {
         let mut scalars = self.parent.scalars.clone();
         let batch_ids: Vec<_> = batches.iter().map(|batch| batch.id()).collect();
         let seed_input = (scalars.salt_seed, self.slot, batch_ids);
@@ -234,36 +266,27 @@ impl<'a> Transition<'a> {
         scalars.recent_sizes[0] = self.outcomes.len() as u32;
         scalars.clearing_balance = self.clearing_balance;
         scalars.epoch.0 += u32::from(self.node_change.is_some());
-        let salt_seed = scalars.salt_seed;
-        let state = State {
-            scalars,
-            accounts: self.commit_accounts(salt_seed),
-            batches: self.commit_batches(batches),
-            accumulators: self.commit_accumulators(),
-            records: self.commit_records(),
-            pending: self.pending.commit(&mut self.hasher, self.next_location.height),
-            directory: match self.directory {
-                Cow::Borrowed(_) => self.parent.directory.clone(),
-                Cow::Owned(state) => Arc::new(Directory::from_state(self.chain.genesis(), state)),
-            },
-        };
-        let results = BlockResults {
-            salt_seed,
-            expired: self.expired,
-            outcomes: self.outcomes,
-            participant_count: self.parent.directory.participants().len() as u32,
-            transaction_outcomes: self.transaction_outcomes,
-        };
-        (state, results, self.entries)
+        scalars
     }
 
-    fn commit_accounts(&mut self, salt_seed: Hash) -> Trie<AccountEntry> {
+    /// Includes the accounts that have an expired position.
+    fn take_account_drafts(&mut self) -> Vec<Option<AccountDraft>> {
         let oldest_position = self.cutoffs.oldest_position.0.into();
         for entry in self.parent.accounts.list_expired(oldest_position, usize::MAX) {
             self.edit_account(entry.participant_index as usize);
         }
+        mem::take(&mut self.accounts)
+    }
+
+    fn commit_accounts(
+        &self,
+        drafts: Vec<Option<AccountDraft>>,
+        salt_seed: Hash,
+    ) -> Trie<AccountEntry> {
+        let (hasher, oldest_position) =
+            (&mut LeafHasher::default(), self.cutoffs.oldest_position.0.into());
         let mut changes = Vec::new();
-        for (index, draft) in self.accounts.drain(..).enumerate() {
+        for (index, draft) in drafts.into_iter().enumerate() {
             let Some(draft) = draft else { continue };
             let name = self.directory.participants[index].name;
             let stored = self.parent.accounts.find_entry(index as u128).cloned();
@@ -273,30 +296,33 @@ impl<'a> Transition<'a> {
             entry.account.cash_balance = draft.cash_balance;
             entry.account.credit_limit = draft.credit_limit;
             entry.pending_count = draft.pending_count;
-            entry.positions.update(&mut self.hasher, draft.position_changes, oldest_position);
+            entry.positions.update(hasher, draft.position_changes, oldest_position);
             changes.push((entry.get_key(), entry));
         }
-        self.parent.accounts.update(&mut self.hasher, &changes, &|_, entry| Some(entry.clone()))
+        self.parent.accounts.update(hasher, &changes, &|_, entry| Some(entry.clone()))
     }
 
-    fn commit_batches(&mut self, batches: &[Arc<Batch>]) -> Trie<BatchEntry> {
+    fn commit_batches(&self, batches: &[Arc<Batch>]) -> Trie<BatchEntry> {
+        let hasher = &mut LeafHasher::default();
         let entries = batches.iter().map(|batch| BatchEntry::new(batch));
         let changes = sort_changes(entries.map(|entry| (entry.get_key(), entry)));
-        let unexpired = self.parent.batches.remove_expired(&mut self.hasher, self.slot.0);
-        unexpired.update(&mut self.hasher, &changes, &|_, entry| Some(*entry))
+        let unexpired = self.parent.batches.remove_expired(hasher, self.slot.0);
+        unexpired.update(hasher, &changes, &|_, entry| Some(*entry))
     }
 
-    fn commit_records(&mut self) -> Trie<Record> {
+    fn commit_records(&self) -> Trie<Record> {
+        let hasher = &mut LeafHasher::default();
         let changes = sort_changes(self.records.iter().map(|record| (record.key, *record)));
         let timestamp = self.chain.get_slot_start(self.slot);
-        let retained = self.parent.records.remove_expired(&mut self.hasher, timestamp.0);
-        retained.update(&mut self.hasher, &changes, &|_, record| Some(*record))
+        let retained = self.parent.records.remove_expired(hasher, timestamp.0);
+        retained.update(hasher, &changes, &|_, record| Some(*record))
     }
 
-    fn commit_accumulators(&mut self) -> Trie<Accumulator> {
+    fn commit_accumulators(&self) -> Trie<Accumulator> {
+        let hasher = &mut LeafHasher::default();
         let old = &self.parent.accumulators;
         let mut chains = HashMap::<QuarterHour, (Hash, Vec<&IndexEntry>)>::new();
-        for entries in self.entries.items().chunk_by(are_in_same_link) {
+        for entries in self.entries.added.chunk_by(are_in_same_link) {
             let mut deliveries = Vec::new();
             for entry in entries {
                 let (_, link) = chains.entry(entry.delivery_start).or_insert_with(|| {
@@ -308,7 +334,7 @@ impl<'a> Transition<'a> {
             }
             for delivery_start in deliveries {
                 chains.entry(delivery_start).and_modify(|(head, link)| {
-                    *head = accumulate_link(&mut self.hasher, *head, link);
+                    *head = accumulate_link(hasher, *head, link);
                     link.clear();
                 });
             }
@@ -316,7 +342,7 @@ impl<'a> Transition<'a> {
         let changes = sort_changes(chains.into_iter().map(|(delivery_start, (head, _))| {
             (delivery_start.0.into(), Accumulator { delivery_start, head })
         }));
-        let updated = old.update(&mut self.hasher, &changes, &|_, new| Some(*new));
-        updated.remove_expired(&mut self.hasher, self.cutoffs.oldest_result.0.into())
+        let updated = old.update(hasher, &changes, &|_, new| Some(*new));
+        updated.remove_expired(hasher, self.cutoffs.oldest_result.0.into())
     }
 }

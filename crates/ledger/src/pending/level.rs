@@ -29,7 +29,7 @@ impl Level {
 
 /// Where a record is in one version of the index.
 #[derive(Clone, Copy)]
-pub(super) struct RecordIndex {
+pub(crate) struct RecordIndex {
     level_index: u32,
     item_index: u32,
 }
@@ -39,18 +39,21 @@ pub(super) struct RecordIndex {
 pub(super) struct Levels(Vec<Level>);
 
 impl Levels {
-    /// Returns the latest record of `identity`, which is the only one that can be live.
-    pub fn find_index(&self, identity: IdentityDigest) -> Option<RecordIndex> {
-        self.0.iter().enumerate().rev().find_map(|(level_index, level)| {
-            let item_index = level.records.find_index(identity)? as u32;
-            Some(RecordIndex { level_index: level_index as u32, item_index })
-        })
+    /// Returns the live record of each of `identities`. Only the latest record of one can be live.
+    pub fn find_indexes(&self, identities: &[IdentityDigest]) -> Vec<Option<RecordIndex>> {
+        let mut indexes = vec![None; identities.len()];
+        for (level, level_index) in self.0.iter().zip(0..) {
+            for (index, found) in indexes.iter_mut().zip(level.records.find_indexes(identities)) {
+                if let Some(item_index) = found.filter(|&found| !level.removed[found]) {
+                    *index = Some(RecordIndex { level_index, item_index: item_index as u32 });
+                }
+            }
+        }
+        indexes
     }
 
-    /// Returns `None` if the record has been removed.
-    pub fn get_record(&self, index: RecordIndex) -> Option<&PendingRecord> {
-        let (level, item_index) = (&self.0[index.level_index as usize], index.item_index as usize);
-        (!level.removed[item_index]).then(|| &level.records.items()[item_index])
+    pub fn get_record(&self, index: RecordIndex) -> &PendingRecord {
+        &self.0[index.level_index as usize].records.items()[index.item_index as usize]
     }
 
     pub fn remove_record(&mut self, index: RecordIndex) {

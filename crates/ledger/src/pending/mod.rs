@@ -14,8 +14,7 @@ use hinterland_types::{Batch, Hash, Height, IdentityDigest, QuarterHour, append_
 
 pub(crate) use self::entry::{PendingEntry, PendingRecord};
 use self::level::{Levels, RecordIndex};
-use crate::request::Request;
-use crate::table::{Identified, IdentityTable};
+use crate::request::{Request, ResolvedBatch};
 use crate::trie::Trie;
 
 /// An immutable set of pending confirmations with distinct identities.
@@ -37,20 +36,21 @@ impl PendingSet {
     }
 
     pub fn find_entry(&self, identity: IdentityDigest) -> Option<&PendingEntry> {
-        self.trie.find_entry(self.levels.get_record(self.levels.find_index(identity)?)?.get_key())
+        let index = self.levels.find_indexes(&[identity])[0]?;
+        self.trie.find_entry(self.levels.get_record(index).get_key())
     }
 
-    pub fn create_query(&self, identity: IdentityDigest) -> PendingQuery {
-        PendingQuery { identity, stored: self.levels.find_index(identity) }
+    pub fn find_indexes(&self, identities: &[IdentityDigest]) -> Vec<Option<PendingIndex>> {
+        let indexes = self.levels.find_indexes(identities).into_iter();
+        indexes.map(|index| index.map(PendingIndex::Inherited)).collect()
     }
 }
 
-/// An identity that has been looked up in the parent of a [`PendingDraft`]. Consecutive lookups
-/// overlap their cache misses, so those of a batch precede its execution.
+/// Where a [`PendingDraft`] holds a confirmation.
 #[derive(Clone, Copy)]
-pub(crate) struct PendingQuery {
-    pub identity: IdentityDigest,
-    stored: Option<RecordIndex>,
+pub(crate) enum PendingIndex {
+    Inherited(RecordIndex),
+    Added(u32),
 }
 
 /// What the rules read of a pending confirmation.
@@ -63,7 +63,6 @@ pub(crate) struct PendingRef<'a> {
 
 /// A confirmation of the draft's block.
 struct NewPending<'a> {
-    identity: IdentityDigest,
     batch: &'a Batch,
     trade_index: u32,
     confirmation_index: u32,
@@ -72,22 +71,16 @@ struct NewPending<'a> {
     is_removed: bool,
 }
 
-impl Identified for NewPending<'_> {
-    fn identity(&self) -> IdentityDigest {
-        self.identity
-    }
-}
-
 impl NewPending<'_> {
     fn get_trade_digest(&self) -> &Hash {
         &self.batch.get_digests().trades[self.trade_index as usize]
     }
 
     fn to_entry(&self, height: Height, buffer: &mut Vec<u8>) -> PendingEntry {
-        let &Self { identity, confirmation_index, submitter, delivery_start, .. } = self;
+        let &Self { confirmation_index, submitter, delivery_start, .. } = self;
         let trade_digest = *self.get_trade_digest();
         let record = PendingRecord {
-            identity,
+            identity: self.batch.get_digests().identities[self.trade_index as usize],
             height,
             confirmation_index,
             submitter,
@@ -104,56 +97,70 @@ impl NewPending<'_> {
 pub(crate) struct PendingDraft<'a> {
     parent: &'a PendingSet,
     levels: Levels,
-    added: IdentityTable<NewPending<'a>>,
+    added: Vec<NewPending<'a>>,
+    /// The pending confirmation of each identity of the block, by identity index.
+    current: Vec<Option<PendingIndex>>,
 }
 
 impl<'a> PendingDraft<'a> {
-    pub fn new(parent: &'a PendingSet, confirmation_count: usize) -> Self {
-        let added = IdentityTable::with_capacity(confirmation_count * 3 / 4);
-        Self { parent, levels: parent.levels.clone(), added }
+    pub fn new(parent: &'a PendingSet, capacity: usize) -> Self {
+        let (added, current) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
+        Self { parent, levels: parent.levels.clone(), added, current }
     }
 
-    /// Loads the block's confirmations of `identities` into the processor's cache.
-    pub fn prefetch_identities(&self, identities: &[IdentityDigest]) {
-        let added: Vec<_> = identities.iter().filter_map(|&i| self.added.find_item(i)).collect();
-        for added in added {
-            black_box(*added.get_trade_digest());
+    pub fn add_identities(&mut self, inherited: &[Option<PendingIndex>]) {
+        self.current.extend_from_slice(inherited);
+    }
+
+    /// Adds the new identities of `batch`, and loads the confirmations that it can match into the
+    /// processor's cache. The misses overlap here, whereas execution would wait for each.
+    pub fn prepare_batch(&mut self, batch: &ResolvedBatch) {
+        self.add_identities(&batch.inherited_pending);
+        for &identity_index in &batch.identity_indexes {
+            black_box(self.current[identity_index as usize]);
+        }
+        for &identity_index in &batch.identity_indexes {
+            black_box(self.find_confirmation(identity_index as usize).map(|p| *p.trade_digest));
         }
     }
 
-    fn find_stored(&self, query: PendingQuery) -> Option<&PendingRecord> {
-        self.levels.get_record(query.stored?)
-    }
-
-    pub fn find_confirmation(&self, query: PendingQuery) -> Option<PendingRef<'_>> {
-        if let Some(record) = self.find_stored(query) {
-            let &PendingRecord { submitter, delivery_start, ref trade_digest, .. } = record;
-            return Some(PendingRef {
-                submitter: submitter as usize,
-                delivery_start,
-                trade_digest,
-            });
-        }
-        let added = self.added.find_item(query.identity).filter(|added| !added.is_removed)?;
-        let (submitter, delivery_start) = (added.submitter as usize, added.delivery_start);
-        Some(PendingRef { submitter, delivery_start, trade_digest: added.get_trade_digest() })
+    #[inline]
+    pub fn find_confirmation(&self, identity_index: usize) -> Option<PendingRef<'_>> {
+        let (submitter, delivery_start, trade_digest) = match self.current[identity_index]? {
+            PendingIndex::Inherited(index) => {
+                let record = self.levels.get_record(index);
+                (record.submitter, record.delivery_start, &record.trade_digest)
+            }
+            PendingIndex::Added(index) => {
+                let added = &self.added[index as usize];
+                (added.submitter, added.delivery_start, added.get_trade_digest())
+            }
+        };
+        Some(PendingRef { submitter: submitter as usize, delivery_start, trade_digest })
     }
 
     /// Returns the participant index of the signer of the confirmation that it removes.
-    pub fn remove_confirmation(&mut self, query: PendingQuery) -> Option<usize> {
-        if let Some(&PendingRecord { submitter, .. }) = self.find_stored(query) {
-            self.levels.remove_record(query.stored?);
-            return Some(submitter as usize);
-        }
-        let added = self.added.find_item_mut(query.identity).filter(|added| !added.is_removed)?;
-        added.is_removed = true;
-        Some(added.submitter as usize)
+    #[inline]
+    pub fn remove_confirmation(&mut self, identity_index: usize) -> Option<usize> {
+        let submitter = match self.current[identity_index].take()? {
+            PendingIndex::Inherited(index) => {
+                self.levels.remove_record(index);
+                self.levels.get_record(index).submitter
+            }
+            PendingIndex::Added(index) => {
+                let added = &mut self.added[index as usize];
+                added.is_removed = true;
+                added.submitter
+            }
+        };
+        Some(submitter as usize)
     }
 
     /// Adds the block's confirmation at `confirmation_index`, whose identity has none pending.
+    #[inline]
     pub fn add_confirmation(&mut self, request: &Request<'a>, confirmation_index: usize) {
-        self.added.push_item(NewPending {
-            identity: request.query.identity,
+        self.current[request.identity_index] = Some(PendingIndex::Added(self.added.len() as u32));
+        self.added.push(NewPending {
             batch: request.batch,
             trade_index: request.trade_index as u32,
             confirmation_index: confirmation_index as u32,
@@ -164,17 +171,18 @@ impl<'a> PendingDraft<'a> {
     }
 
     /// Returns the set after the block at `height`.
-    pub fn commit(mut self, hasher: &mut LeafHasher, height: Height) -> PendingSet {
+    pub fn commit(&self, hasher: &mut LeafHasher, height: Height) -> PendingSet {
         let removed = self.levels.iter_removed(&self.parent.levels);
         let removals: Vec<_> = removed.map(|record| (record.get_key(), ())).collect();
         let retained = self.parent.trie.update(hasher, &removals, &|_, ()| None);
 
-        let added: Vec<_> = self.added.items().iter().filter(|added| !added.is_removed).collect();
+        let added: Vec<_> = self.added.iter().filter(|added| !added.is_removed).collect();
         let mut buffer = Vec::new();
         let entries: Vec<_> =
             added.iter().map(|added| added.to_entry(height, &mut buffer)).collect();
-        self.levels.append_records(entries.iter().map(|entry| entry.record));
+        let mut levels = self.levels.clone();
+        levels.append_records(entries.iter().map(|entry| entry.record));
         let appended = Trie::from_sorted(hasher, entries);
-        PendingSet { trie: Trie::join(hasher, retained, appended), levels: self.levels }
+        PendingSet { trie: Trie::join(hasher, retained, appended), levels }
     }
 }

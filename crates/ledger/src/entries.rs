@@ -1,0 +1,59 @@
+//! The final results under the identities of one block.
+
+use std::hint::black_box;
+
+use hinterland_types::IndexEntry;
+
+use crate::request::ResolvedBatch;
+
+#[derive(Clone, Copy)]
+enum EntryIndex {
+    Inherited(u32),
+    Added(u32),
+}
+
+pub(crate) struct BlockEntries {
+    /// The entries that the block adds, ordered by location.
+    pub added: Vec<IndexEntry>,
+    inherited: Vec<IndexEntry>,
+    /// By identity index.
+    latest: Vec<Option<EntryIndex>>,
+}
+
+impl BlockEntries {
+    pub fn with_capacity(capacity: usize) -> Self {
+        let (added, latest) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
+        Self { added, inherited: Vec::new(), latest }
+    }
+
+    pub fn add_identities(&mut self, count: usize) {
+        self.latest.resize(self.latest.len() + count, None);
+    }
+
+    /// Adds the new identities of `batch`, and loads all of its identities into the cache.
+    pub fn prepare_batch(&mut self, batch: &ResolvedBatch) {
+        self.add_identities(batch.inherited_pending.len());
+        for &(identity_index, entry) in &batch.inherited_entries {
+            self.latest[identity_index] = Some(EntryIndex::Inherited(self.inherited.len() as u32));
+            self.inherited.push(entry);
+        }
+        for &identity_index in &batch.identity_indexes {
+            black_box(self.latest[identity_index as usize]);
+        }
+    }
+
+    /// Returns the latest final result of the identity, in this block or in an ancestor.
+    #[inline]
+    pub fn find_entry(&self, identity_index: usize) -> Option<&IndexEntry> {
+        self.latest[identity_index].map(|entry_index| match entry_index {
+            EntryIndex::Inherited(index) => &self.inherited[index as usize],
+            EntryIndex::Added(index) => &self.added[index as usize],
+        })
+    }
+
+    #[inline]
+    pub fn add_entry(&mut self, identity_index: usize, entry: IndexEntry) {
+        self.latest[identity_index] = Some(EntryIndex::Added(self.added.len() as u32));
+        self.added.push(entry);
+    }
+}
