@@ -60,6 +60,8 @@ pub struct ClusterConfig {
     /// The nodes that a test controls by intercepting or injecting their messages.
     pub scripted_nodes: Vec<NodeId>,
     pub link: LinkQuality,
+    /// The rate at which each host sends bulk messages. With `None`, they take no time.
+    pub uplink_bytes_per_s: Option<u32>,
     pub load: Load,
     pub max_fsync_time: Duration,
     /// The lag from which a node loads a snapshot, and the interval between checkpoints, in blocks.
@@ -82,6 +84,7 @@ impl Default for ClusterConfig {
             twins: Vec::new(),
             scripted_nodes: Vec::new(),
             link: LinkQuality::with_delay_ms(1, 5),
+            uplink_bytes_per_s: None,
             load: Load { interval: Duration::from_millis(200), trade_count: 2 },
             max_fsync_time: Duration::from_millis(5),
             snapshot_threshold: None,

@@ -48,6 +48,13 @@ struct Endpoint {
     lane_busy_until: [Duration; 2],
 }
 
+/// The queue that all bulk messages of a host share, if `uplink_bytes_per_s` is set.
+#[derive(Clone, Default)]
+struct Uplink {
+    busy_until: Duration,
+    sent_bytes: u64,
+}
+
 pub enum NetworkEvent {
     Send { sender: usize, recipient: usize, incarnation: u32, message: Message },
     Arrive { sender: usize, recipient: usize, generation: u32, message: Message },
@@ -58,6 +65,7 @@ pub enum NetworkEvent {
 pub struct Network {
     host_count: usize,
     endpoints: Vec<Endpoint>,
+    uplinks: Vec<Uplink>,
     pub link: LinkQuality,
     pub interceptor: Option<Interceptor>,
     /// Since when every message has arrived within the delay that the timers allow for.
@@ -67,7 +75,8 @@ pub struct Network {
 impl Network {
     pub fn new(host_count: usize, link: LinkQuality) -> Self {
         let endpoints = vec![Endpoint::default(); host_count * host_count];
-        Self { host_count, endpoints, link, interceptor: None, timely_since: None }
+        let uplinks = vec![Uplink::default(); host_count];
+        Self { host_count, endpoints, uplinks, link, interceptor: None, timely_since: None }
     }
 
     fn get_endpoint(&mut self, host: usize, peer: usize) -> &mut Endpoint {
@@ -135,6 +144,11 @@ impl Cluster {
         self.find_hosts(recipient).for_each(|host| self.transmit_message(sender, host, &message));
     }
 
+    /// Returns the bytes of the bulk messages that `host` has sent, if `uplink_bytes_per_s` is set.
+    pub fn get_sent_bytes(&self, host: impl Into<HostId>) -> u64 {
+        self.network.uplinks[self.find_host(host.into())].sent_bytes
+    }
+
     pub(crate) fn update_timeliness(&mut self) {
         let (now, network) = (self.now(), &mut self.network);
         let is_timely = network.link.max_delay <= self.fixture.chain.parameters().network_delay()
@@ -163,6 +177,7 @@ impl Cluster {
 
     /// Closes the ends of a stopped host. Its peers notice after `detection_time`.
     pub(crate) fn drop_connections(&mut self, host: usize, detection_time: Duration) {
+        self.network.uplinks[host].busy_until = Duration::ZERO;
         for peer in 0..self.hosts.len() {
             self.network.get_endpoint(host, peer).is_open = false;
             let delay = detection_time + self.sample_delay();
@@ -192,7 +207,7 @@ impl Cluster {
             return;
         }
         for _ in 0..1 + u32::from(self.sample_event(link.duplication_probability)) {
-            let mut arrival = self.now() + self.sample_delay();
+            let mut arrival = self.reserve_uplink(sender, message) + self.sample_delay();
             let is_ordered = !self.sample_event(link.reordering_probability);
             let endpoint = self.network.get_endpoint(sender, recipient);
             let busy_until = &mut endpoint.lane_busy_until[usize::from(message.is_bulk())];
@@ -204,6 +219,19 @@ impl Cluster {
             let event = NetworkEvent::Arrive { sender, recipient, generation, message };
             self.queue.schedule_event(arrival, Scheduled::Network(event));
         }
+    }
+
+    /// Returns when `message` has left `sender`. Control messages do not wait.
+    fn reserve_uplink(&mut self, sender: usize, message: &Message) -> Duration {
+        let now = self.now();
+        let Some(rate) = self.config.uplink_bytes_per_s.filter(|_| message.is_bulk()) else {
+            return now;
+        };
+        let length = borsh::object_length(message).expect("a message encodes") as u64;
+        let uplink = &mut self.network.uplinks[sender];
+        uplink.sent_bytes += length;
+        uplink.busy_until = uplink.busy_until.max(now) + Duration::from_secs(length) / rate;
+        uplink.busy_until
     }
 
     pub(crate) fn handle_network_event(&mut self, event: NetworkEvent) -> Result<(), Violation> {
