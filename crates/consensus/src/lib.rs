@@ -13,6 +13,7 @@
 //! | `producer` | Queues batches and builds blocks |
 //! | `epochs` | Passes epoch proofs on, and drops the messages of other epochs |
 //! | `compaction` | Sends a block as the digests of batches that peers already hold |
+//! | `relay` | Passes the producers' batches through validators in a large network |
 //!
 //! A message handler only records what it has learned. After every event each component's
 //! `advance` method compares that state with the clock and acts, so no behaviour depends on the
@@ -35,6 +36,7 @@ mod message;
 mod node;
 mod producer;
 mod rate_limiter;
+mod relay;
 mod replica;
 mod safety_rules;
 mod snapshot;
@@ -48,5 +50,6 @@ pub use fault::*;
 pub use interface::*;
 pub use message::*;
 pub use node::Node;
+pub use relay::{RelayedBatches, Shard};
 pub use snapshot::*;
 pub use timing::Timing;

@@ -1,5 +1,6 @@
 //! The messages between nodes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,12 +11,14 @@ use hinterland_types::{
     Term, TimeoutCertificate, Timestamp, View, Vote,
 };
 
-use crate::{SnapshotPart, SnapshotRequest};
+use crate::{RelayedBatches, Shard, SnapshotPart, SnapshotRequest};
 
 /// Changes whenever nodes of the previous version could not decode a [`Message`].
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 /// The size at which a [`Message::FinalizedBlocks`] takes no further block.
 pub const SYNC_RESPONSE_BYTES: usize = 4 * 1024 * 1024;
+/// The size at which a [`Message::Batches`] of the stream takes no further batch.
+pub const MAX_STREAM_MESSAGE_BYTES: usize = 1024 * 1024;
 pub const MAX_CONTROL_MESSAGE_BYTES: usize = 256 * 1024;
 /// The largest block with its results, after a full sync response of other blocks.
 pub const MAX_BULK_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + 32 * 1024 * 1024;
@@ -89,6 +92,18 @@ pub enum Message {
     EpochProof(Arc<EpochProof>),
     /// Asks for the proof that ends the epoch.
     EpochRequest(Epoch),
+    /// From the producer that accepted the batch and cannot stream it yet, to the other producers.
+    Backlog(Arc<Batch>),
+    /// From a producer to one validator of a relay group, and from that one to the others.
+    RelayedBatches(Arc<RelayedBatches>),
+    /// From a producer to each validator, and from that one to the others of its relay group.
+    Shard(Arc<Shard>),
+    /// Asks for the batches at `indexes` of an unfinalized block.
+    BatchRequest {
+        height: Height,
+        block_id: BlockId,
+        indexes: BTreeSet<u32>,
+    },
 }
 
 impl Message {
@@ -98,6 +113,9 @@ impl Message {
         matches!(
             self,
             Self::Batches(_)
+                | Self::Backlog(_)
+                | Self::RelayedBatches(_)
+                | Self::Shard(_)
                 | Self::CompactBlock(_)
                 | Self::Block(_)
                 | Self::FinalizedBlocks(_)

@@ -226,9 +226,11 @@ impl Components {
         }
         match (message, &mut self.producer) {
             (Message::Batches(batches), Some(producer)) if sender.role == Role::Producer => {
-                for batch in batches {
-                    producer.handle_forwarded_batch(context, replica, batch);
-                }
+                producer.handle_streamed_batches(context, replica, &batches);
+                Ok(())
+            }
+            (Message::Backlog(batch), Some(producer)) if sender.role == Role::Producer => {
+                producer.handle_backlog(context, replica, batch);
                 Ok(())
             }
             (Message::BuildRequest(request), Some(producer)) => {

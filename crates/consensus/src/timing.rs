@@ -53,7 +53,10 @@ pub struct Timing {
     pub build_interval: Duration,
     /// On average a validator votes 8 times per block interval, of which an honest leader needs 2.
     pub vote_interval: Duration,
-    /// 20 µs per 100 validators for a producer to send a confirmation to all of them.
+    /// The size up to which a block is sent whole to every validator during a stall. It is
+    /// `base_block_size`, divided by the size of a relay group.
+    pub stall_block_size: u32,
+    /// 20 µs per 100 copies for a producer to send a confirmation, and as long again for a relay.
     transfer_time_per_confirmation: Duration,
     /// The leader sizes blocks so that a quorum replays one within 300 ms. The rest of the slot is
     /// for building it, and for receiving and storing its batches.
@@ -65,7 +68,10 @@ pub struct Timing {
 impl Timing {
     pub fn new(chain: &Chain) -> Self {
         let (parameters, producer_count) = (chain.parameters(), chain.count_nodes(Role::Producer));
-        let copy_count = chain.count_nodes(Role::Validator).max(MIN_COPY_COUNT);
+        let (group_count, hop_count) =
+            (chain.count_relay_groups(), 1 + usize::from(chain.has_relays()));
+        let group_size = chain.count_nodes(Role::Validator).div_ceil(group_count);
+        let copy_count = group_count.max(MIN_COPY_COUNT) * hop_count;
         let delay = parameters.network_delay();
         let interval = parameters.block_interval().max(ms(500));
         // The failure timeouts leave room for at least the default delay.
@@ -89,6 +95,7 @@ impl Timing {
             progress_poll_age: interval + 10 * margin,
             build_interval: parameters.block_interval() / 2,
             vote_interval: parameters.block_interval() / 8,
+            stall_block_size: parameters.base_block_size / group_size as u32,
             transfer_time_per_confirmation: TRANSFER_TIME_PER_COPY * copy_count as u32,
             replay_budget: interval * 3 / 5,
             announcement_delay: (parameters.block_interval() / 50).min(ms(10)),

@@ -100,14 +100,23 @@ fn decode_message(
     if get_lane(&message) != lane {
         return Err(FrameError::WrongLane { lane });
     }
-    if let Message::Batches(batches) = &mut message
-        && let Err(error) = Batch::verify_all(chain, directory, batches.iter().map(Arc::as_ref))
-    {
-        // An honest sender may have accepted one of them before a key was rotated.
-        batches.retain(|batch| batch.verify(chain, directory).is_ok());
-        if batches.is_empty() {
-            return Err(error.into());
+    let verify_all = |batches: &[Arc<Batch>]| {
+        Batch::verify_all(chain, directory, batches.iter().map(Arc::as_ref))
+    };
+    match &mut message {
+        Message::Batches(batches) => {
+            if let Err(error) = verify_all(batches) {
+                // An honest sender may have accepted one of them before a key was rotated.
+                batches.retain(|batch| batch.verify(chain, directory).is_ok());
+                if batches.is_empty() {
+                    return Err(error.into());
+                }
+            }
         }
+        Message::Backlog(batch) => batch.verify(chain, directory)?,
+        // The producer's signature covers them all, so an invalid one stays until a replay needs it.
+        Message::RelayedBatches(relayed) => drop(verify_all(&relayed.batches)),
+        _ => {}
     }
     Ok(message)
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hinterland_consensus::Fault;
 use hinterland_types::testing::{Fixture, FixtureConfig};
-use hinterland_types::{Chain, NodeId, Role};
+use hinterland_types::{Chain, NodeId, Parameters, Role};
 
 use crate::scheme::InsecureScheme;
 
@@ -52,6 +52,7 @@ pub struct ClusterConfig {
     pub producer_count: u16,
     pub leader_count: u16,
     pub archive_count: u16,
+    pub relay_group_count: u16,
     /// The number of further hosts of each role but archives, which a change can add.
     pub spare_count: u16,
     pub faults: BTreeMap<NodeId, Fault>,
@@ -79,6 +80,7 @@ impl Default for ClusterConfig {
             producer_count: 3,
             leader_count: 2,
             archive_count: 0,
+            relay_group_count: Parameters::default().relay_group_count,
             spare_count: 0,
             faults: BTreeMap::new(),
             twins: Vec::new(),
@@ -94,8 +96,8 @@ impl Default for ClusterConfig {
     }
 }
 
-/// The node count of each role, and whether signatures are real.
-type FixtureKey = ([u16; 4], bool);
+/// The node count of each role, `relay_group_count`, and whether signatures are real.
+type FixtureKey = ([u16; 5], bool);
 
 thread_local! {
     /// Deriving keys takes longer than a whole schedule, so each thread does it once per topology.
@@ -124,6 +126,7 @@ impl ClusterConfig {
 
     pub(crate) fn get_fixture(&self) -> Rc<Fixture> {
         let Self { validator_count, producer_count, leader_count, archive_count, .. } = *self;
+        let relay_group_count = self.relay_group_count;
         let create_fixture = || {
             let mut fixture = Fixture::new(&FixtureConfig {
                 validator_count,
@@ -131,6 +134,7 @@ impl ClusterConfig {
                 leader_count,
                 archive_count,
                 participant_count: PARTICIPANT_COUNT,
+                parameters: Parameters { relay_group_count, ..Parameters::default() },
                 ..FixtureConfig::default()
             });
             if !self.uses_real_signatures {
@@ -141,7 +145,8 @@ impl ClusterConfig {
             }
             Rc::new(fixture)
         };
-        let topology = [validator_count, producer_count, leader_count, archive_count];
+        let topology =
+            [validator_count, producer_count, leader_count, archive_count, relay_group_count];
         let key = (topology, self.uses_real_signatures);
         FIXTURES.with_borrow_mut(|cache| cache.entry(key).or_insert_with(create_fixture).clone())
     }

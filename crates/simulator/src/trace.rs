@@ -85,6 +85,9 @@ fn describe_message(message: &Message) -> Option<String> {
     Some(match message {
         Message::Heartbeat | Message::LeaderHeartbeat { handover_term: None, .. } => return None,
         Message::Batches(batches) => format!("Batches ({})", batches.len()),
+        Message::RelayedBatches(relayed) => {
+            format!("RelayedBatches ({}) of producer {}", relayed.batches.len(), relayed.source)
+        }
         Message::CompactBlock(compact) => {
             format!("CompactBlock {:?}", compact.header.header.compute_id())
         }

@@ -56,6 +56,13 @@ pub struct Parameters {
     pub delivery_horizon_days: u32,
     /// The number of unmatched confirmations that one participant may have.
     pub pending_quota: u32,
+    /// The number of validators to which a producer sends a batch itself. They relay it to any
+    /// others. The chain id omits it, as it omits the addresses.
+    #[borsh(skip)]
+    pub relay_group_count: u16,
+    /// Relays erasure-coded shards instead of whole messages.
+    #[borsh(skip)]
+    pub relay_coding: bool,
 }
 
 impl Default for Parameters {
@@ -70,6 +77,8 @@ impl Default for Parameters {
             gate_closure_min: 0,
             delivery_horizon_days: 7,
             pending_quota: 500_000,
+            relay_group_count: 100,
+            relay_coding: false,
         }
     }
 }
@@ -107,6 +116,7 @@ impl Parameters {
         check_range("quantity_limit in kWh", self.quantity_limit.0, 1..=10i128.pow(10))?;
         check_range("gate_closure_min", self.gate_closure_min, 0..=24 * 60)?;
         check_range("delivery_horizon_days", self.delivery_horizon_days, 1..=366)?;
+        check_range("relay_group_count", self.relay_group_count, 1..=u16::MAX.into())?;
         check_range("pending_quota", self.pending_quota, 1..=u32::MAX.into())
     }
 }

@@ -18,14 +18,16 @@ use hinterland_types::{
 
 use self::pool::{BatchPool, compute_digest};
 use crate::{
-    Action, CompactBlock, Event, ExecutionReport, ImportTask, Instant, Message, Output, Protocol,
-    Task, Time, Timing,
+    Action, CompactBlock, Event, ExecutionReport, ImportTask, Instant, MAX_STREAM_MESSAGE_BYTES,
+    Message, Output, Protocol, Task, Time, Timing,
 };
 
-/// How long a producer sends whole those blocks that hold other producers' batches, after peers had
-/// to fetch one. It limits the delay from a producer that streams to only some nodes.
-const WHOLE_BLOCK_DURATION: Duration = Duration::from_secs(10);
+/// How long a producer streams the other producers' batches of its blocks again, after peers had to
+/// fetch one. It limits the delay from a producer that streams to only some nodes.
+const DISTRUST_DURATION: Duration = Duration::from_secs(10);
 const MAX_INCOMPLETE_BLOCKS_PER_PRODUCER: usize = 4;
+/// Keeps a request within the size of a control message.
+const MAX_REQUESTED_BATCHES: usize = 50_000;
 
 /// A compact block that names a batch which has not arrived.
 struct IncompleteBlock {
@@ -34,6 +36,8 @@ struct IncompleteBlock {
     /// `usize::MAX` once assembly has failed.
     found_count: usize,
     fetch_at: Instant,
+    /// Whether the node has requested the missing batches. It then waits until `fetch_at` again.
+    is_repairing: bool,
 }
 
 pub(crate) struct CompactionLayer {
@@ -49,7 +53,7 @@ pub(crate) struct CompactionLayer {
     finalized_height: Height,
     /// The last block that this node sent in compact form, and the peers that fetched it anyway.
     last_compacted: (BlockId, BTreeSet<NodeId>),
-    whole_blocks_until: Instant,
+    distrusts_others_until: Instant,
     /// When the next final block is late.
     late_at: Instant,
 }
@@ -67,7 +71,7 @@ impl CompactionLayer {
             executed_blocks: BTreeMap::new(),
             finalized_height: Height(0),
             last_compacted: (BlockId::ZERO, BTreeSet::new()),
-            whole_blocks_until: Instant::default(),
+            distrusts_others_until: Instant::default(),
             late_at: Instant::default(),
         }
     }
@@ -85,20 +89,30 @@ impl CompactionLayer {
             }
             // The protocol may drop a block that another peer sends.
             (Message::Block(block), Some(producer)) if block.header().producer == producer => {
-                let is_other =
-                    |held: &IncompleteBlock| held.compact.header != *block.signed_header();
-                self.incomplete_blocks.retain(is_other);
+                self.cancel_fetch(block);
             }
             (Message::BlockRequest { block_id, .. }, _) if *block_id == self.last_compacted.0 => {
                 let requesters = &mut self.last_compacted.1;
                 requesters.insert(sender);
-                if sender.role == Role::Leader || requesters.len() > self.chain.fault_threshold() {
-                    self.whole_blocks_until = now + WHOLE_BLOCK_DURATION;
+                // Validators may lack a batch because of their relays, which is no producer's fault.
+                let is_unrelayed = !self.chain.has_relays();
+                if sender.role == Role::Leader
+                    || (is_unrelayed && requesters.len() > self.chain.fault_threshold())
+                {
+                    self.distrusts_others_until = now + DISTRUST_DURATION;
                 }
             }
             _ => {}
         }
         true
+    }
+
+    fn cancel_fetch(&mut self, block: &Block) {
+        self.incomplete_blocks.retain(|held| held.compact.header != *block.signed_header());
+    }
+
+    fn is_served_by_relays(&self) -> bool {
+        self.node.role == Role::Validator && self.chain.has_relays()
     }
 
     fn insert_compact_block(
@@ -115,9 +129,15 @@ impl CompactionLayer {
             && self.incomplete_blocks.iter().filter(is_from_sender).count()
                 < MAX_INCOMPLETE_BLOCKS_PER_PRODUCER
         {
-            let fetch_at = now + self.timing.get_fetch_delay(header.confirmation_count);
-            let compact = compact.clone();
-            self.incomplete_blocks.push(IncompleteBlock { compact, found_count: 0, fetch_at });
+            let relay_delay = self.timing.network_delay * u32::from(self.is_served_by_relays());
+            self.incomplete_blocks.push(IncompleteBlock {
+                compact: compact.clone(),
+                found_count: 0,
+                fetch_at: now
+                    + relay_delay
+                    + self.timing.get_fetch_delay(header.confirmation_count),
+                is_repairing: false,
+            });
         }
     }
 
@@ -149,14 +169,33 @@ impl CompactionLayer {
             if let Some(block) = self.assemble_block(&mut held) {
                 let message = Message::Block(Arc::new(block));
                 self.deliver_event(now, Event::MessageReceived { sender, message }, actions);
-            } else if now.monotonic >= held.fetch_at {
-                let (height, block_id) = (header.height, header.compute_id());
-                let message = Message::BlockRequest { height, block_id };
-                actions.push(Action::Send { recipients: vec![sender], message });
-            } else {
+            } else if now.monotonic < held.fetch_at {
                 self.incomplete_blocks.push(held);
+            } else if !held.is_repairing {
+                let message = self.create_request(&held);
+                if let Message::BatchRequest { .. } = message {
+                    let fetch_at = now.monotonic + self.timing.max_block_age;
+                    self.incomplete_blocks.push(IncompleteBlock {
+                        fetch_at,
+                        is_repairing: true,
+                        ..held
+                    });
+                }
+                actions.push(Action::Send { recipients: vec![sender], message });
             }
         }
+    }
+
+    /// A faulty relay makes a whole group miss a few batches, so its members request only those.
+    fn create_request(&self, held: &IncompleteBlock) -> Message {
+        let CompactBlock { header, batch_digests } = &*held.compact;
+        let (height, block_id) = (header.header.height, header.header.compute_id());
+        if !self.is_served_by_relays() || held.found_count == usize::MAX {
+            return Message::BlockRequest { height, block_id };
+        }
+        let missing = (0..).zip(batch_digests).filter(|(_, d)| self.pool.get_batch(d).is_none());
+        let indexes = missing.map(|(index, _)| index).take(MAX_REQUESTED_BATCHES).collect();
+        Message::BatchRequest { height, block_id, indexes }
     }
 
     fn deliver_event(&mut self, now: Time, event: Event, actions: &mut Vec<Action>) {
@@ -169,60 +208,68 @@ impl CompactionLayer {
             }
             _ => {}
         }
-        let mut output = self.inner.handle_event(now, event);
+        let output = self.inner.handle_event(now, event);
         self.inner_wake_at = output.wake_at;
-        for action in &mut output.actions {
-            match action {
-                Action::Send { recipients, message } => {
-                    self.compact_message(now, recipients, message)
+        for mut action in output.actions {
+            match &mut action {
+                // A message for one peer answers a request.
+                Action::Send { recipients, message } if recipients.len() > 1 => {
+                    let unsent = self.compact_message(now.monotonic, message);
+                    actions.extend(split_batches(unsent).map(|batches| Action::Send {
+                        recipients: recipients.clone(),
+                        message: Message::Batches(batches),
+                    }));
                 }
                 Action::Execute(task) => self.observe_task(now.monotonic, task),
                 Action::Import(ImportTask::Verify(..)) => self.pool.shrink_for_import(),
+                Action::EnterEpoch(chain) => {
+                    (self.chain, self.timing) = (chain.clone(), Timing::new(chain));
+                }
                 _ => {}
             }
+            actions.push(action);
         }
-        actions.append(&mut output.actions);
     }
 
-    fn compact_message(&mut self, now: Time, recipients: &[NodeId], message: &mut Message) {
-        let Some(own_index) = self.node.as_producer() else { return };
+    /// Returns the batches that have to be streamed ahead of `message`.
+    fn compact_message(&mut self, now: Instant, message: &mut Message) -> Vec<Arc<Batch>> {
+        let Some(own_index) = self.node.as_producer() else { return Vec::new() };
         match message {
             Message::Batches(batches) => self.pool.insert_batches(own_index, batches),
-            // A block for one peer answers a request.
             Message::Block(block)
-                if block.header().producer == own_index && recipients.len() > 1 =>
+                if block.header().producer == own_index && self.may_compact(now, block) =>
             {
-                if let Some(compact) = self.compact_block(now.monotonic, block) {
-                    self.last_compacted = (block.id(), BTreeSet::new());
-                    *message = Message::CompactBlock(Arc::new(compact));
-                }
+                let trusts_others = now >= self.distrusts_others_until;
+                let is_streamed = |digest| {
+                    let pooled = self.pool.get_batch(digest);
+                    pooled.is_some_and(|pooled| trusts_others || pooled.source == own_index)
+                };
+                let batch_digests: Vec<_> =
+                    block.batches().iter().map(|b| compute_digest(b)).collect();
+                let entries = block.batches().iter().zip(&batch_digests);
+                let unsent: Vec<_> =
+                    entries.filter(|(_, d)| !is_streamed(d)).map(|(b, _)| b.clone()).collect();
+                self.pool.insert_batches(own_index, &unsent);
+                self.last_compacted = (block.id(), BTreeSet::new());
+                let header = block.signed_header().clone();
+                *message = Message::CompactBlock(Arc::new(CompactBlock { header, batch_digests }));
+                return unsent;
             }
             _ => {}
         }
+        Vec::new()
     }
 
-    /// Returns `None` if this node's `block` has to be sent whole.
-    fn compact_block(&self, now: Instant, block: &Block) -> Option<CompactBlock> {
-        let (header, parameters) = (block.header(), self.chain.parameters());
-        // A standby may propose a small block during a stall, which leaves no time for a fetch.
-        if (now >= self.late_at && header.confirmation_count <= parameters.base_block_size)
-            || block.batches().len() > parameters.max_block_size as usize
-        {
-            return None;
-        }
-        let trusts_others = now >= self.whole_blocks_until;
-        let find_digest = |batch: &Arc<Batch>| {
-            let digest = compute_digest(batch);
-            let source = self.pool.get_batch(&digest)?.source;
-            (trusts_others || source == header.producer).then_some(digest)
-        };
-        let batch_digests = block.batches().iter().map(find_digest).collect::<Option<_>>()?;
-        Some(CompactBlock { header: block.signed_header().clone(), batch_digests })
+    /// A standby may propose a small block during a stall, which leaves no time for a fetch.
+    fn may_compact(&self, now: Instant, block: &Block) -> bool {
+        (now < self.late_at || block.header().confirmation_count > self.timing.stall_block_size)
+            && block.batches().len() <= self.chain.parameters().max_block_size as usize
     }
 
     fn observe_task(&mut self, now: Instant, task: &Task) {
         match task {
             Task::Replay(block) | Task::Apply { block, .. } => {
+                self.cancel_fetch(block);
                 self.executed_blocks.insert((block.header().height, block.id()), block.clone());
             }
             Task::Discard(block_id) => self.executed_blocks.retain(|key, _| key.1 != *block_id),
@@ -237,6 +284,21 @@ impl CompactionLayer {
             _ => {}
         }
     }
+}
+
+/// Divides `batches` into the messages of a stream.
+fn split_batches(batches: Vec<Arc<Batch>>) -> impl Iterator<Item = Vec<Arc<Batch>>> {
+    let mut batches = batches.into_iter();
+    std::iter::from_fn(move || {
+        let (mut message, mut byte_count) = (Vec::new(), 0);
+        while byte_count < MAX_STREAM_MESSAGE_BYTES
+            && let Some(batch) = batches.next()
+        {
+            byte_count += batch.encoded_length();
+            message.push(batch);
+        }
+        (!message.is_empty()).then_some(message)
+    })
 }
 
 impl Protocol for CompactionLayer {

@@ -12,7 +12,9 @@ impl Behaviour for Censor {
                 context.actions.push(Action::AnswerSubmission { request_id, result: Ok(()) });
                 None
             }
-            Event::MessageReceived { message: Message::Batches(_), .. } => None,
+            Event::MessageReceived {
+                message: Message::Batches(_) | Message::Backlog(_), ..
+            } => None,
             event => Some(event),
         }
     }

@@ -5,13 +5,18 @@ mod equivocate;
 mod invalid;
 mod mode;
 mod mute;
+mod relay;
 mod slow;
 mod withhold;
 mod wrapper;
 
+use std::sync::Arc;
+
+use hinterland_types::Role;
 pub use mode::{Fault, FaultError};
 
 use crate::compaction::CompactionLayer;
+use crate::relay::RelayLayer;
 use crate::{Node, NodeSetup, Protocol, Time};
 use wrapper::{Behaviour, FaultyNode};
 
@@ -24,12 +29,19 @@ pub fn create_node(
     if let Some(fault) = fault {
         fault.check_node(&setup.chain, setup.node)?;
     }
-    let (chain, node) = (setup.chain.clone(), setup.node);
     let protocol: Box<dyn Protocol> = match fault.and_then(create_behaviour) {
-        Some(behaviour) => Box::new(FaultyNode::new(setup, behaviour, now)),
-        None => Box::new(Node::new(setup, now)),
+        Some(behaviour) => Box::new(FaultyNode::new(setup.clone(), behaviour, now)),
+        None => Box::new(Node::new(setup.clone(), now)),
     };
-    Ok(Box::new(CompactionLayer::new(protocol, chain, node)))
+    let chain = Arc::new(setup.chain.get_latest_epoch());
+    let protocol = Box::new(CompactionLayer::new(protocol, chain, setup.node));
+    let protocol = Box::new(RelayLayer::new(protocol, &setup));
+    Ok(match fault {
+        Some(fault) if setup.node.role == Role::Validator => {
+            Box::new(relay::FaultyRelay { inner: protocol, fault })
+        }
+        _ => protocol,
+    })
 }
 
 fn create_behaviour(fault: Fault) -> Option<Box<dyn Behaviour>> {

@@ -27,7 +27,7 @@ impl Behaviour for Withhold {
                     _ => receives_data(peer),
                 })
             }
-            Message::Batches(_) | Message::Block(_) => {
+            Message::Batches(_) | Message::Backlog(_) | Message::Block(_) => {
                 recipients.retain(|&peer| receives_data(peer))
             }
             _ => {}

@@ -12,7 +12,7 @@ use crate::Instant;
 /// Sizes are counted in confirmations, and every 128 bytes count as at least one.
 const BYTES_PER_CONFIRMATION: usize = 128;
 
-fn get_size(batch: &Batch) -> usize {
+pub fn get_size(batch: &Batch) -> usize {
     batch.trade_count().max(batch.encoded_length().div_ceil(BYTES_PER_CONFIRMATION))
 }
 
@@ -38,6 +38,10 @@ pub(super) struct Mempool {
 impl Mempool {
     pub fn is_known(&self, batch: &Batch) -> bool {
         self.known_batches.contains(&get_key(batch))
+    }
+
+    pub fn size(&self) -> usize {
+        self.size
     }
 
     pub fn get_queued_size(&self, signer: Name) -> usize {

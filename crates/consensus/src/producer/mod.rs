@@ -20,6 +20,8 @@ use crate::{BuildRequest, Instant, Message};
 
 /// The mempool holds this many blocks of the leader's current size limit.
 const MEMPOOL_BLOCK_COUNT: usize = 4;
+/// The stream runs this many blocks ahead: the one that awaits finality, and the next.
+const STREAM_WINDOW_BLOCK_COUNT: usize = 2;
 /// The limit on the capacity, in confirmations of at most 128 bytes.
 const MAX_MEMPOOL_CAPACITY: usize = 1_000_000;
 /// The size beyond which even a participant below its share is refused.
@@ -86,33 +88,59 @@ impl Producer {
             let queued_count = self.mempool.get_queued_size(signer);
             return Err(SubmissionError::Overloaded { signer, queued_count });
         }
+        let excess_size = self.get_excess_size(context, replica);
         self.mempool.insert_batch(batch.clone(), context.now.monotonic);
-        self.stream.push_batch(context, batch);
+        self.stream.push_batch(context, batch, excess_size);
         Ok(())
     }
 
-    /// Queues a forwarded batch. Its sender has acknowledged it, so the limits are looser. An
-    /// invalid batch is dropped without a penalty, because its sender may have another directory.
-    pub fn handle_forwarded_batch(
+    /// Returns by how much the mempool exceeds the window of the stream.
+    fn get_excess_size(&self, context: &Context, replica: &Replica) -> usize {
+        let window = STREAM_WINDOW_BLOCK_COUNT * get_size_limit(context, replica);
+        self.mempool.size().saturating_sub(window)
+    }
+
+    pub fn handle_streamed_batches(
         &mut self,
         context: &Context,
         replica: &Replica,
-        batch: Arc<Batch>,
+        batches: &[Arc<Batch>],
     ) {
+        self.stream.remove_batches(batches);
+        for batch in batches {
+            self.insert_forwarded_batch(context, replica, batch);
+        }
+    }
+
+    pub fn handle_backlog(&mut self, context: &Context, replica: &Replica, batch: Arc<Batch>) {
+        if self.insert_forwarded_batch(context, replica, &batch) {
+            self.stream.push_backlog(batch, false);
+        }
+    }
+
+    /// Returns whether `batch` was queued. Its sender has acknowledged it, so the limits are looser.
+    /// An invalid batch is dropped without a penalty, because its sender may have another directory.
+    fn insert_forwarded_batch(
+        &mut self,
+        context: &Context,
+        replica: &Replica,
+        batch: &Arc<Batch>,
+    ) -> bool {
         let chain = context.chain;
         let expiry_check =
-            check_expiry(chain, replica, &batch, context.now.wall + context.timing.max_block_age);
-        if !self.mempool.is_known(&batch)
+            check_expiry(chain, replica, batch, context.now.wall + context.timing.max_block_age);
+        let is_admitted = !self.mempool.is_known(batch)
             && expiry_check.is_ok()
             && self.mempool.has_room(
                 batch.signer(),
                 2 * get_mempool_capacity(context, replica),
                 2 * MAX_MEMPOOL_SIZE,
             )
-            && batch.verify(chain, &replica.directory).is_ok()
-        {
-            self.mempool.insert_batch(batch, context.now.monotonic);
+            && batch.verify(chain, &replica.directory).is_ok();
+        if is_admitted {
+            self.mempool.insert_batch(batch.clone(), context.now.monotonic);
         }
+        is_admitted
     }
 
     /// Drops the batches of each participant whose key has been rotated.
@@ -144,6 +172,8 @@ impl Producer {
     pub fn handle_built_block(&mut self, context: &mut Context, block: Option<&Arc<Block>>) {
         self.is_building = false;
         if let Some(block) = block {
+            self.stream.remove_batches(block.batches());
+            self.stream.flush_batches(context);
             let recipients = context.connected_peers.iter().copied().chain([context.node]);
             context.multicast(recipients, Message::Block(block.clone()));
         }
@@ -151,12 +181,13 @@ impl Producer {
 
     /// Passes on the accepted batches, since this node may be leaving, and keeps them itself.
     pub fn end_epoch(&mut self, context: &mut Context) {
-        self.stream.flush_batches(context);
+        self.stream.flush_backlog(context);
         (self.request, self.inclusion.1) = (None, context.now.monotonic);
     }
 
     pub fn handle_final_block(&mut self, context: &Context, block: &Block) {
         self.mempool.remove_final_batches(block);
+        self.stream.remove_final_batches(block);
         if block.header().producer == self.index {
             self.inclusion.1 = context.now.monotonic;
         }
@@ -165,7 +196,7 @@ impl Producer {
     /// Builds the requested block once its slot has started. Returns the parent that it needs
     /// executed first.
     pub fn advance(&mut self, context: &mut Context, replica: &mut Replica) -> Option<BlockRef> {
-        self.stream.advance(context);
+        self.stream.advance(context, self.get_excess_size(context, replica));
         self.complain_if_omitted(context, replica);
         let finalized = replica.tree.finalized();
         self.request.take_if(|request| {
@@ -255,9 +286,12 @@ fn check_expiry(
     batch.check_expiry(chain, chain.get_slot_at(now).min(batch.expiry_slot()).max(next_slot))
 }
 
+fn get_size_limit(context: &Context, replica: &Replica) -> usize {
+    let size_limit = replica.get_announced_size_limit();
+    size_limit.unwrap_or(context.chain.parameters().base_block_size) as usize
+}
+
 fn get_mempool_capacity(context: &Context, replica: &Replica) -> usize {
-    let parameters = context.chain.parameters();
-    let size_limit = replica.get_announced_size_limit().unwrap_or(parameters.base_block_size);
-    let capacity = (MEMPOOL_BLOCK_COUNT * size_limit as usize).min(MAX_MEMPOOL_CAPACITY);
-    capacity.max(parameters.base_block_size as usize)
+    let capacity = MEMPOOL_BLOCK_COUNT * get_size_limit(context, replica);
+    capacity.min(MAX_MEMPOOL_CAPACITY).max(context.chain.parameters().base_block_size as usize)
 }

@@ -3,18 +3,21 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hinterland_types::{Hash, NodeId};
+use hinterland_types::{Hash, NodeId, Role};
 
 use super::block_tree::BlockKey;
 use crate::context::Context;
 use crate::{Instant, Message};
 
 const MAX_FAN_OUT: usize = 8;
+/// After this many refusals, a request no longer goes to a validator first.
+const MAX_VALIDATOR_REFUSALS: u32 = 4;
 
 /// The retry schedule of one request.
 #[derive(Debug, Default)]
 pub(super) struct Request {
     attempt_count: u32,
+    refusal_count: u32,
     next_at: Instant,
     /// The wait before the first attempt, which reflects the expected size of the answer.
     delay: Duration,
@@ -29,6 +32,9 @@ impl Request {
 
     /// Sends `message` if an attempt is due: first to `preferred` or one random peer, then to twice
     /// as many random peers each time, because a third of them may never answer.
+    ///
+    /// In a network with relays a validator is asked before those, unless the answer is small. All
+    /// validators may need the same data, and the leaders and producers could not send it to each.
     pub fn send_if_due(
         &mut self,
         context: &mut Context,
@@ -39,10 +45,20 @@ impl Request {
             return;
         }
         let preferred = preferred.filter(|peer| context.connected_peers.contains(peer));
-        self.recipients = match preferred {
-            Some(peer) if self.attempt_count == 0 => vec![peer],
-            _ => select_random_peers(context, MAX_FAN_OUT.min(1 << self.attempt_count.min(8))),
-        };
+        let small_delay = context.timing.get_fetch_delay(context.timing.stall_block_size);
+        let starts_at_validator = context.chain.has_relays()
+            && self.refusal_count < MAX_VALIDATOR_REFUSALS
+            && (preferred.is_none() || self.delay > small_delay);
+        self.recipients =
+            match (self.attempt_count.checked_sub(starts_at_validator.into()), preferred) {
+                (None, _) => select_random_peers(context, 1, Some(Role::Validator)),
+                (Some(0), Some(peer)) => vec![peer],
+                _ => select_random_peers(
+                    context,
+                    MAX_FAN_OUT.min(1 << self.attempt_count.min(8)),
+                    None,
+                ),
+            };
         context.multicast(self.recipients.iter().copied(), message());
         self.attempt_count = self.attempt_count.saturating_add(1);
         let timeout =
@@ -54,6 +70,7 @@ impl Request {
     /// Notes that `peer` lacks the data. Once every recipient has said so, others are asked soon.
     pub fn handle_refusal(&mut self, context: &Context, peer: NodeId) {
         if self.recipients == [peer] {
+            self.refusal_count = self.refusal_count.saturating_add(1);
             (self.attempt_count, self.next_at) =
                 (0, context.now.monotonic + Duration::from_millis(10));
         }
@@ -61,9 +78,15 @@ impl Request {
     }
 }
 
-/// Returns up to `count` peers, drawn from the node's name and clock so that simulations repeat.
-pub(super) fn select_random_peers(context: &Context, count: usize) -> Vec<NodeId> {
-    let mut peers: Vec<NodeId> = context.connected_peers.iter().copied().collect();
+/// Returns up to `count` peers of `role` or of any role. They are drawn from the node's name and
+/// clock, so that simulations repeat.
+pub(super) fn select_random_peers(
+    context: &Context,
+    count: usize,
+    role: Option<Role>,
+) -> Vec<NodeId> {
+    let has_role = |peer: &NodeId| role.is_none_or(|role| peer.role == role);
+    let mut peers: Vec<NodeId> = context.connected_peers.iter().copied().filter(has_role).collect();
     let seed = Hash::of_value("peers", &(context.node, context.now.monotonic.0.as_nanos()));
     let draws = seed.0.as_chunks().0.iter().map(|&bytes| usize::from(u16::from_le_bytes(bytes)));
     let count = count.min(peers.len());

@@ -235,7 +235,15 @@ impl Replica {
                 self.handle_recovery_certificate(context, &certificate)?;
             }
             Message::BlockRequest { height, block_id } => {
-                self.handle_block_request(context, sender, height, block_id);
+                if let Some(block) = self.admit_request(context, sender, height, block_id) {
+                    context.send(sender, Message::Block(block.clone()));
+                }
+            }
+            Message::BatchRequest { height, block_id, indexes } => {
+                if let Some(block) = self.admit_request(context, sender, height, block_id) {
+                    let batches = indexes.iter().map_while(|&i| block.batches().get(i as usize));
+                    context.send(sender, Message::Batches(batches.cloned().collect()));
+                }
             }
             Message::SyncRequest { first_height, max_count } => {
                 self.handle_sync_request(context, sender, first_height, max_count);
@@ -304,24 +312,27 @@ impl Replica {
         self.proposal = Some(proposal);
     }
 
-    fn handle_block_request(
+    /// Returns the block that `peer` asks about, if this node holds it and may answer now.
+    fn admit_request(
         &mut self,
         context: &mut Context,
         peer: NodeId,
         height: Height,
         block_id: BlockId,
-    ) {
+    ) -> Option<&Arc<Block>> {
         match self.tree.get_entry((height, block_id)) {
             Some(Entry { block, .. }) => {
                 // An honest peer waits this long before each request.
                 let cost = context.timing.get_fetch_delay(block.header().confirmation_count);
-                if self.block_request_limiter.try_acquire(context, peer, cost) {
-                    context.send(peer, Message::Block(block.clone()));
-                }
+                return self
+                    .block_request_limiter
+                    .try_acquire(context, peer, cost)
+                    .then_some(block);
             }
             None if height <= self.tree.finalized().height => self.send_progress(context, peer),
             None => {}
         }
+        None
     }
 
     pub fn create_progress_message(&self) -> Message {

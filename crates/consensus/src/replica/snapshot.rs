@@ -154,7 +154,7 @@ impl Attempt {
         };
         let preferred = self.preferred_peers.iter().copied().find(is_idle);
         let select_random =
-            || select_random_peers(context, self.fetches.len()).into_iter().find(is_idle);
+            || select_random_peers(context, self.fetches.len(), None).into_iter().find(is_idle);
         preferred.or_else(select_random)
     }
 

@@ -170,7 +170,7 @@ impl Replica {
             && self.sync.progress_poll.poll_tick(context, context.timing.resend_interval)
         {
             let message = Message::ProgressRequest { finalized_height: target.height };
-            context.multicast(select_random_peers(context, 3), message);
+            context.multicast(select_random_peers(context, 3, None), message);
         }
     }
 }
