@@ -86,9 +86,7 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn fetch_rows(chain: &Chain, reader: &ChainReader) -> Vec<Row> {
-    reader.refresh_epochs(REQUEST_TIMEOUT).await;
-    let chain = chain.get_latest_epoch();
+async fn fetch_statuses(reader: &ChainReader, nodes: impl Iterator<Item = NodeId>) -> Vec<Row> {
     let fetch_row = |node| async move {
         let result = match timeout(REQUEST_TIMEOUT, reader.get_node_status(node)).await {
             Ok(result) => result.map_err(|error| error.to_string()),
@@ -96,10 +94,14 @@ async fn fetch_rows(chain: &Chain, reader: &ChainReader) -> Vec<Row> {
         };
         Row { node, status: result.clone().ok(), lag: None, error: result.err() }
     };
+    stream::iter(nodes).map(fetch_row).buffer_unordered(MAX_CONCURRENT_REQUESTS).collect().await
+}
+
+async fn fetch_rows(chain: &Chain, reader: &ChainReader) -> Vec<Row> {
+    reader.refresh_epochs(REQUEST_TIMEOUT).await;
+    let chain = chain.get_latest_epoch();
     let nodes = Role::ALL.into_iter().flat_map(|role| chain.iter_node_ids(role));
-    let requests = stream::iter(nodes).map(fetch_row).buffer_unordered(MAX_CONCURRENT_REQUESTS);
-    let mut rows: Vec<Row> = requests.collect().await;
-    rows.sort_by_key(|row| row.node);
+    let mut rows = fetch_statuses(reader, nodes).await;
 
     // Statuses carry no proof. A height that f + 1 validators have reached is final.
     let statuses = rows.iter().filter(|row| row.node.role == Role::Validator);
@@ -107,6 +109,14 @@ async fn fetch_rows(chain: &Chain, reader: &ChainReader) -> Vec<Row> {
         statuses.filter_map(|row| Some(row.status.as_ref()?.finalized_height.0)).collect();
     heights.sort_unstable();
     let chain_height = heights.iter().rev().nth(chain.fault_threshold()).copied().unwrap_or(0);
+
+    // A node may have answered seconds before the others, so only a later answer shows a lag.
+    let is_below = |row: &mut Row| {
+        row.status.as_ref().is_some_and(|status| status.finalized_height.0 < chain_height)
+    };
+    let new_rows = fetch_statuses(reader, rows.extract_if(.., is_below).map(|row| row.node)).await;
+    rows.extend(new_rows);
+    rows.sort_by_key(|row| row.node);
     for row in &mut rows {
         row.lag = row.status.as_ref().map(|status| {
             chain_height.max(status.known_height.0).saturating_sub(status.finalized_height.0)
