@@ -309,7 +309,7 @@ impl Leader {
         let first_term_end =
             replica.progress_at() + timing.stall_timeout + timing.first_finality_timeout;
         let is_first_standby = context.now.monotonic < first_term_end;
-        let max_size = if is_first_standby { chain.parameters().base_block_size } else { 0 };
+        let max_size = if is_first_standby { timing.stall_block_size } else { 0 };
         let waiting_block = replica.tree.iter_children(parent).find(|entry| {
             let header = entry.block.header();
             entry.state == BlockState::Executed
@@ -334,7 +334,7 @@ fn push_block(context: &mut Context, replica: &Replica, justify: &VerifiedQc, bl
     let Some(Entry { block, .. }) = replica.tree.get_entry(get_key(block)) else { return };
     let header = block.header();
     if context.node != header.producer.into()
-        && header.confirmation_count <= context.chain.parameters().base_block_size
+        && header.confirmation_count <= context.timing.stall_block_size
     {
         let has_voted = |node: &NodeId| {
             justify.block().id == block.id()
