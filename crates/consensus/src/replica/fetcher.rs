@@ -19,15 +19,16 @@ pub(super) struct Request {
     attempt_count: u32,
     refusal_count: u32,
     next_at: Instant,
-    /// The wait before the first attempt, which reflects the expected size of the answer.
-    delay: Duration,
+    /// The time that an answer of the expected size takes, which each attempt's timeout allows for.
+    transfer_time: Duration,
     /// The peers that the latest attempt asked.
     recipients: Vec<NodeId>,
 }
 
 impl Request {
-    pub fn with_delay(context: &Context, delay: Duration) -> Self {
-        Self { next_at: context.now.monotonic + delay, delay, ..Self::default() }
+    /// Returns a request whose first attempt waits for `delay`.
+    pub fn new(context: &Context, delay: Duration, transfer_time: Duration) -> Self {
+        Self { next_at: context.now.monotonic + delay, transfer_time, ..Self::default() }
     }
 
     /// Sends `message` if an attempt is due: first to `preferred` or one random peer, then to twice
@@ -45,10 +46,10 @@ impl Request {
             return;
         }
         let preferred = preferred.filter(|peer| context.connected_peers.contains(peer));
-        let small_delay = context.timing.get_fetch_delay(context.timing.stall_block_size);
+        let small_block_time = context.timing.get_fetch_delay(context.timing.stall_block_size);
         let starts_at_validator = context.chain.has_relays()
             && self.refusal_count < MAX_VALIDATOR_REFUSALS
-            && (preferred.is_none() || self.delay > small_delay);
+            && (preferred.is_none() || self.transfer_time > small_block_time);
         self.recipients =
             match (self.attempt_count.checked_sub(starts_at_validator.into()), preferred) {
                 (None, _) => select_random_peers(context, 1, Some(Role::Validator)),
@@ -61,8 +62,8 @@ impl Request {
             };
         context.multicast(self.recipients.iter().copied(), message());
         self.attempt_count = self.attempt_count.saturating_add(1);
-        let timeout =
-            (context.timing.first_proposal_timeout + self.delay) * self.attempt_count.min(4);
+        let timeout = (context.timing.first_proposal_timeout + self.transfer_time)
+            * self.attempt_count.min(4);
         self.next_at = context.now.monotonic + timeout;
         context.has_passed(self.next_at);
     }
@@ -116,7 +117,7 @@ impl BlockFetcher {
         self.requests.retain(|key, _| missing.contains(key));
         for &(height, block_id) in missing {
             let request = self.requests.entry((height, block_id));
-            let request = request.or_insert_with(|| Request::with_delay(context, delay));
+            let request = request.or_insert_with(|| Request::new(context, delay, delay));
             request
                 .send_if_due(context, Some(leader), || Message::BlockRequest { height, block_id });
         }

@@ -14,6 +14,8 @@ use crate::context::{Context, PeerError, Ticker};
 use crate::{Action, Instant, Message};
 
 const MAX_BLOCKS_PER_RESPONSE: u32 = 64;
+/// The least size that a missing block is assumed to have, in confirmations.
+const TYPICAL_BLOCK_SIZE: u32 = 3_000;
 /// A fetched proof is stored and copied into receipts, and any later certificate would give a valid
 /// one. An honest proof spans only the blocks that its author held at one time.
 const MAX_PROOF_HEADERS: usize = 1_024;
@@ -152,12 +154,17 @@ impl Replica {
             self.sync.request = None;
         } else if self.sync.queue.is_empty() && self.applying.is_none() {
             // A block that has just become final may still be on its way from its producer.
-            let is_recent = target.height.0 <= finalized.height.0 + 2;
-            let delay = self.get_fetch_delay(context) * u32::from(is_recent);
+            let lag = target.height.0.saturating_sub(finalized.height.0);
+            let delay = self.get_fetch_delay(context) * u32::from(lag <= 2);
+            // A request that is repeated too early fetches the same megabytes from many peers.
+            let block_count = lag.min(MAX_BLOCKS_PER_RESPONSE.into()) as u32;
+            let block_size = self.finalized_block_size.max(TYPICAL_BLOCK_SIZE);
+            let transfer_time =
+                context.timing.get_fetch_delay(block_size.saturating_mul(block_count));
             let request = self.sync.request.get_or_insert_with(|| {
                 self.sync.request_deadline =
                     context.now.monotonic + delay + context.timing.resend_interval;
-                Request::with_delay(context, delay)
+                Request::new(context, delay, transfer_time)
             });
             request.send_if_due(context, None, || Message::SyncRequest {
                 first_height: finalized.height.next(),
