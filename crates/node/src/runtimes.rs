@@ -7,8 +7,9 @@ use hinterland_network::Lanes;
 use hinterland_types::Role;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-/// A producer encrypts each block once per node, and verifies the batches of every client.
-const MAX_PRODUCER_WORKERS: usize = 4;
+/// A producer encrypts each batch many times, and verifies those of every client. After a start, a
+/// leader has to accept two TLS connections from every validator before they replace it.
+const MAX_WORKERS: usize = 4;
 
 pub(crate) struct Runtimes {
     /// Has no thread of its own. A control message reaches the protocol without a thread switch.
@@ -20,8 +21,8 @@ pub(crate) struct Runtimes {
 impl Runtimes {
     pub fn new(role: Role) -> io::Result<Self> {
         let worker_count = match role {
-            Role::Producer => available_parallelism()?.get().min(MAX_PRODUCER_WORKERS),
-            Role::Leader | Role::Validator | Role::Archive => 1,
+            Role::Leader | Role::Producer => available_parallelism()?.get().min(MAX_WORKERS),
+            Role::Validator | Role::Archive => 1,
         };
         let create_pool = |name: &str| {
             let mut builder = Builder::new_multi_thread();

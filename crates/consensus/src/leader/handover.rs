@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hinterland_types::{Role, Term};
+use hinterland_types::{Role, Slot, Term};
 
 use super::liveness::Liveness;
 use crate::Instant;
@@ -18,15 +18,21 @@ pub(super) struct Handover {
     term: Term,
     term_started_at: Instant,
     backoff_exponent: u32,
+    /// The slot in which this node started.
+    first_slot: Option<Slot>,
 }
 
 impl Handover {
-    pub fn observe_term(&mut self, context: &Context, term: Term) {
+    /// Until a block of this node's lifetime is final, the whole network may be starting. A term
+    /// that ends then says nothing about its leader.
+    pub fn observe_term(&mut self, context: &Context, term: Term, final_slot: Slot) {
+        let first_slot =
+            *self.first_slot.get_or_insert(context.chain.get_slot_at(context.now.wall));
         if term == self.term {
             return;
         }
         let now = context.now.monotonic;
-        if context.chain.get_leader(self.term).role == Role::Leader {
+        if final_slot > first_slot && context.chain.get_leader(self.term).role == Role::Leader {
             self.backoff_exponent = match now >= self.term_started_at + STABLE_TERM_DURATION {
                 true => 0,
                 false => (self.backoff_exponent + 1).min(MAX_BACKOFF_EXPONENT),

@@ -144,7 +144,7 @@ impl Leader {
 
     fn follow_term(&mut self, context: &mut Context, replica: &Replica) {
         let term = replica.certificates.term();
-        self.handover.observe_term(context, term);
+        self.handover.observe_term(context, term, replica.certificates.final_block().slot);
         if self.proposer.take_if(|proposer| proposer.term != term).is_some() {
             self.scheduler.end_term();
         }
