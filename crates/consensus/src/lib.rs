@@ -50,6 +50,5 @@ pub use fault::*;
 pub use interface::*;
 pub use message::*;
 pub use node::Node;
-pub use relay::{RelayedBatches, Shard};
 pub use snapshot::*;
 pub use timing::Timing;

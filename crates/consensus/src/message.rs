@@ -7,11 +7,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::{
     AggregateSignature, Batch, Block, BlockHeader, BlockId, BlockRef, Epoch, EpochProof, Evidence,
     FinalizedBlock, Hash, Height, MAX_BATCH_CONFIRMATIONS, MAX_BLOCK_BYTES, NodeId, Nonce,
-    QuorumCertificate, Signable, Signature, SignatureShare, SignedHeader, SignedProposal, Slot,
-    Term, TimeoutCertificate, Timestamp, View, Vote,
+    ProducerIndex, QuorumCertificate, Signable, Signature, SignatureShare, SignedHeader,
+    SignedProposal, Slot, Term, TimeoutCertificate, Timestamp, View, Vote,
 };
 
-use crate::{RelayedBatches, Shard, SnapshotPart, SnapshotRequest};
+use crate::{SnapshotPart, SnapshotRequest};
 
 /// Changes whenever nodes of the previous version could not decode a [`Message`].
 pub const PROTOCOL_VERSION: u32 = 2;
@@ -33,7 +33,7 @@ pub enum Message {
     },
     /// From a producer or a dedicated leader that has caught up, to every leader.
     Heartbeat,
-    /// From the producer that accepted the batches to every node.
+    /// From the producer that accepted the batches to every node, or after a `BatchRequest`.
     Batches(Vec<Arc<Batch>>),
     /// From the leader to a producer.
     BuildRequest(BuildRequest),
@@ -96,8 +96,6 @@ pub enum Message {
     Backlog(Arc<Batch>),
     /// From a producer to one validator of a relay group, and from that one to the others.
     RelayedBatches(Arc<RelayedBatches>),
-    /// From a producer to each validator, and from that one to the others of its relay group.
-    Shard(Arc<Shard>),
     /// Asks for the batches at `indexes` of an unfinalized block.
     BatchRequest {
         height: Height,
@@ -115,7 +113,6 @@ impl Message {
             Self::Batches(_)
                 | Self::Backlog(_)
                 | Self::RelayedBatches(_)
-                | Self::Shard(_)
                 | Self::CompactBlock(_)
                 | Self::Block(_)
                 | Self::FinalizedBlocks(_)
@@ -130,6 +127,16 @@ pub struct CompactBlock {
     pub header: SignedHeader,
     /// Each covers the id and the signature of a batch.
     pub batch_digests: Vec<Hash>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RelayedBatches {
+    pub source: ProducerIndex,
+    /// The finalized height of `source` when it sent the message.
+    pub finalized_height: Height,
+    pub batches: Vec<Arc<Batch>>,
+    /// Covers `finalized_height` and `batches`, under the `network_key` of `source`.
+    pub signature: Signature,
 }
 
 /// Asks a producer to seal a child of `parent` once `slot` has started.

@@ -60,9 +60,6 @@ pub struct Parameters {
     /// others. The chain id omits it, as it omits the addresses.
     #[borsh(skip)]
     pub relay_group_count: u16,
-    /// Relays erasure-coded shards instead of whole messages.
-    #[borsh(skip)]
-    pub relay_coding: bool,
 }
 
 impl Default for Parameters {
@@ -78,7 +75,6 @@ impl Default for Parameters {
             delivery_horizon_days: 7,
             pending_quota: 500_000,
             relay_group_count: 100,
-            relay_coding: false,
         }
     }
 }

@@ -89,6 +89,11 @@ def _validate_unencoded_string(value: Json) -> bytes:
     return b""
 
 
+def _validate_unencoded_u16(value: Json) -> bytes:
+    encode_u16(value)
+    return b""
+
+
 _encode_nodes = create_list_encoder(
     create_struct_encoder(
         address=_validate_unencoded_string, api_url=_validate_unencoded_string, keys=_encode_node_keys
@@ -109,6 +114,7 @@ encode_genesis = create_struct_encoder(
         gate_closure_min=encode_u32,
         delivery_horizon_days=encode_u32,
         pending_quota=encode_u32,
+        relay_group_count=_validate_unencoded_u16,
     ),
     zones=encode_names,
     participants=create_list_encoder(

@@ -1,5 +1,3 @@
-use std::sync::Mutex;
-
 use hinterland_ledger::ExecutionError;
 
 use super::*;
@@ -10,26 +8,6 @@ const OTHER_PRODUCER: NodeId = NodeId::new(Role::Producer, 1);
 /// Longer than the fetch delay of a small block.
 const FETCH_DELAY_MS: u64 = 30;
 
-/// Records the messages that it receives, and outputs the actions that the test has queued.
-#[derive(Clone, Default)]
-struct MockProtocol {
-    received: Arc<Mutex<Vec<Message>>>,
-    actions: Arc<Mutex<Vec<Action>>>,
-}
-
-impl Protocol for MockProtocol {
-    fn handle_event(&mut self, _: Time, event: Event) -> Output {
-        if let Event::MessageReceived { message, .. } = event {
-            self.received.lock().unwrap().push(message);
-        }
-        Output { actions: std::mem::take(&mut self.actions.lock().unwrap()), wake_at: None }
-    }
-
-    fn get_status(&self, _: Time) -> NodeStatus {
-        unreachable!("no test reads the status")
-    }
-}
-
 struct TestLayer {
     layer: CompactionLayer,
     inner: MockProtocol,
@@ -39,8 +17,12 @@ struct TestLayer {
 impl TestLayer {
     /// Returns a layer that has just finalized height 1.
     fn new(node: NodeId) -> Self {
+        Self::with_chain(&FIXTURE.chain, node)
+    }
+
+    fn with_chain(chain: &Arc<Chain>, node: NodeId) -> Self {
         let inner = MockProtocol::default();
-        let layer = CompactionLayer::new(Box::new(inner.clone()), FIXTURE.chain.clone(), node);
+        let layer = CompactionLayer::new(Box::new(inner.clone()), chain.clone(), node);
         let mut layer = Self { layer, inner, elapsed: Duration::ZERO };
         layer.finalize_block(&create_block(1, &[]));
         layer
@@ -68,21 +50,30 @@ impl TestLayer {
         self.deliver_event(Event::Tick).actions.iter().filter(is_request).count()
     }
 
-    fn output_action(&mut self, action: Action) -> Action {
+    fn output_action(&mut self, action: Action) -> Vec<Action> {
         self.inner.actions.lock().unwrap().push(action);
-        self.deliver_event(Event::Tick).actions.remove(0)
+        self.deliver_event(Event::Tick).actions
     }
 
-    /// Returns the form in which `message` leaves the layer.
-    fn broadcast_message(&mut self, message: Message) -> Message {
-        match self.output_action(Action::Send { recipients: vec![LEADER, VALIDATOR], message }) {
+    /// Returns the messages that leave the layer in place of `message`.
+    fn broadcast_message(&mut self, message: Message) -> Vec<Message> {
+        let get_message = |action| match action {
             Action::Send { message, .. } => message,
             action => panic!("the layer has replaced a message with {action:?}"),
-        }
+        };
+        let actions =
+            self.output_action(Action::Send { recipients: vec![LEADER, VALIDATOR], message });
+        actions.into_iter().map(get_message).collect()
     }
 
-    fn is_compacted(&mut self, block: &Arc<Block>) -> bool {
-        matches!(self.broadcast_message(Message::Block(block.clone())), Message::CompactBlock(_))
+    /// Returns the batches that are streamed ahead of `block`, or `None` if it is sent whole.
+    fn broadcast_block(&mut self, block: &Arc<Block>) -> Option<Vec<Arc<Batch>>> {
+        match &self.broadcast_message(Message::Block(block.clone()))[..] {
+            [Message::Block(_)] => None,
+            [Message::CompactBlock(_)] => Some(Vec::new()),
+            [Message::Batches(batches), Message::CompactBlock(_)] => Some(batches.clone()),
+            messages => panic!("the layer has replaced a block with {messages:?}"),
+        }
     }
 
     fn finalize_block(&mut self, block: &Arc<Block>) {
@@ -129,7 +120,7 @@ fn create_block(height: u64, batches: &[Arc<Batch>]) -> Arc<Block> {
 fn compact_block(block: &Arc<Block>) -> Message {
     let mut producer = TestLayer::new(PRODUCER);
     producer.broadcast_message(Message::Batches(block.batches().to_vec()));
-    let message = producer.broadcast_message(Message::Block(block.clone()));
+    let message = producer.broadcast_message(Message::Block(block.clone())).remove(0);
     assert!(matches!(message, Message::CompactBlock(_)), "{message:?}");
     message
 }
@@ -195,26 +186,44 @@ fn only_the_whole_block_from_its_producer_cancels_the_fetch() {
 }
 
 #[test]
-fn batches_of_other_producers_are_sent_whole_for_10_s_after_a_leader_or_f_plus_1_peers_fetch() {
-    let validator_1 = ValidatorIndex(1).into();
-    for (requesters, is_whole) in
-        [(&[LEADER][..], true), (&[VALIDATOR, validator_1], true), (&[VALIDATOR; 2], false)]
-    {
-        let mut producer = TestLayer::new(PRODUCER);
-        let [own, mixed] = [0, 1].map(|index| create_block(9, &[create_batch(index, 99)]));
-        producer.broadcast_message(Message::Batches(own.batches().to_vec()));
-        producer.deliver_batches(OTHER_PRODUCER, mixed.batches());
-        assert!(producer.is_compacted(&mixed));
+fn batches_of_other_producers_are_streamed_again_for_10_s_after_peers_fetch() {
+    let validators: Vec<_> = RELAY_FIXTURE.chain.iter_node_ids(Role::Validator).collect();
+    for (fixture, requesters, is_distrusting) in [
+        (&FIXTURE, &[LEADER][..], true),
+        (&FIXTURE, &validators[..2], true),
+        (&FIXTURE, &[VALIDATOR; 2], false),
+        (&RELAY_FIXTURE, &[LEADER], true),
+        (&RELAY_FIXTURE, &validators, false),
+    ] {
+        let mut producer = TestLayer::with_chain(&fixture.chain, PRODUCER);
+        let batches = [0, 1].map(|index| create_batch(index, 99));
+        let block = create_block(9, &batches);
+        producer.broadcast_message(Message::Batches(batches[..1].to_vec()));
+        producer.deliver_batches(OTHER_PRODUCER, &batches[1..]);
+        assert_eq!(producer.broadcast_block(&block), Some(vec![]));
         for &requester in requesters {
-            let request = Message::BlockRequest { height: Height(9), block_id: mixed.id() };
+            let request = Message::BlockRequest { height: Height(9), block_id: block.id() };
             producer.deliver_message(requester, request);
         }
-        assert_eq!(producer.is_compacted(&mixed), !is_whole, "requesters are {requesters:?}");
-        assert!(producer.is_compacted(&own));
+        let expected = if is_distrusting { batches[1..].to_vec() } else { vec![] };
+        assert_eq!(
+            producer.broadcast_block(&block),
+            Some(expected),
+            "requesters are {requesters:?}"
+        );
         producer.advance_time_ms(10_000);
         producer.finalize_block(&create_block(2, &[]));
-        assert!(producer.is_compacted(&mixed));
+        assert_eq!(producer.broadcast_block(&block), Some(vec![]));
     }
+}
+
+#[test]
+fn batch_that_nobody_has_streamed_leaves_once_ahead_of_its_block() {
+    let batches = [0, 1].map(|index| create_batch(index, 9));
+    let (mut producer, block) = (TestLayer::new(PRODUCER), create_block(2, &batches));
+    producer.deliver_batches(OTHER_PRODUCER, &batches[..1]);
+    assert_eq!(producer.broadcast_block(&block), Some(batches[1..].to_vec()));
+    assert_eq!(producer.broadcast_block(&block), Some(vec![]));
 }
 
 #[test]
@@ -222,9 +231,29 @@ fn small_block_is_sent_whole_while_a_final_block_is_late() {
     let (mut producer, block) = (TestLayer::new(PRODUCER), create_block(9, &[create_batch(0, 9)]));
     producer.deliver_batches(OTHER_PRODUCER, block.batches());
     producer.advance_time_ms(1_250);
-    assert!(!producer.is_compacted(&block));
+    assert_eq!(producer.broadcast_block(&block), None);
     producer.finalize_block(&create_block(2, &[]));
-    assert!(producer.is_compacted(&block));
+    assert_eq!(producer.broadcast_block(&block), Some(vec![]));
+}
+
+#[test]
+fn member_of_a_relay_group_requests_only_the_missing_batches() {
+    let batches = [0, 1, 2].map(|index| create_batch(index, 9));
+    let block = create_block(2, &batches);
+    let mut validator = TestLayer::with_chain(&RELAY_FIXTURE.chain, VALIDATOR);
+    validator.deliver_batches(OTHER_PRODUCER, &batches[1..2]);
+    validator.elapsed =
+        validator.deliver_message(PRODUCER, compact_block(&block)).wake_at.unwrap().0;
+    let actions = validator.deliver_event(Event::Tick).actions;
+    let expected =
+        Message::BatchRequest { height: Height(2), block_id: block.id(), indexes: [0, 2].into() };
+    assert!(
+        matches!(&actions[..], [Action::Send { recipients, message }]
+            if *recipients == [PRODUCER] && *message == expected),
+        "{actions:?}"
+    );
+    validator.deliver_batches(PRODUCER, &[batches[0].clone(), batches[2].clone()]);
+    assert_eq!(validator.take_received(), [Message::Block(block)]);
 }
 
 #[test]

@@ -19,14 +19,13 @@ impl Protocol for FaultyRelay {
         for action in &mut output.actions {
             let Action::Send { recipients, message } = action else { continue };
             match (self.fault, message) {
-                (Fault::Mute, Message::RelayedBatches(_) | Message::Shard(_)) => recipients.clear(),
-                (Fault::Equivocate, Message::RelayedBatches(_) | Message::Shard(_)) => {
+                (Fault::Mute, Message::RelayedBatches(_)) => recipients.clear(),
+                (Fault::Equivocate, Message::RelayedBatches(_)) => {
                     *recipients = recipients.iter().copied().step_by(2).collect();
                 }
                 (Fault::Invalid, Message::RelayedBatches(relayed)) => {
                     Arc::make_mut(relayed).batches.pop();
                 }
-                (Fault::Invalid, Message::Shard(shard)) => Arc::make_mut(shard).bytes.reverse(),
                 _ => {}
             }
         }

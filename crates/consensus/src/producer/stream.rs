@@ -13,9 +13,9 @@ use super::mempool::get_size;
 use crate::context::Context;
 use crate::{Instant, MAX_STREAM_MESSAGE_BYTES, Message};
 
-/// Batches wait this long per copy for others to share their message: 4 ms with 100 copies. That
+/// Batches wait this long per peer for others to share their message: 4 ms with 100 peers. That
 /// bounds the share of a core that sending takes, and lets a peer verify signatures in bulk.
-const DELAY_PER_COPY: Duration = Duration::from_micros(40);
+const DELAY_PER_PEER: Duration = Duration::from_micros(40);
 
 struct BacklogEntry {
     batch: Arc<Batch>,
@@ -90,11 +90,8 @@ impl BatchStream {
 
     fn append_to_message(&mut self, context: &mut Context, batch: Arc<Batch>) {
         if self.batches.is_empty() {
-            let chain = context.chain;
-            let is_tree = chain.has_relays() && !chain.parameters().relay_coding;
-            let copy_count =
-                if is_tree { chain.count_relay_groups() } else { context.connected_peers.len() };
-            self.flush_at = context.now.monotonic + DELAY_PER_COPY * copy_count as u32;
+            self.flush_at =
+                context.now.monotonic + DELAY_PER_PEER * context.connected_peers.len() as u32;
         }
         self.byte_count += batch.encoded_length();
         self.batches.push(batch);

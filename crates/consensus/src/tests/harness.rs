@@ -1,12 +1,12 @@
 //! A node with its executor, and constructors of valid messages.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Mutex};
 pub use std::time::Duration;
 
 use hinterland_ledger::{BlockTemplate, Ledger, MemoryIndex};
 use hinterland_types::merkle::MerkleTree;
-use hinterland_types::testing::{FIXTURE_GENESIS_TIME, Fixture};
+use hinterland_types::testing::{FIXTURE_GENESIS_TIME, Fixture, FixtureConfig};
 pub use hinterland_types::*;
 
 use crate::context::Context;
@@ -15,6 +15,11 @@ pub use crate::*;
 
 /// Four validators, three producers and two leaders.
 pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(Fixture::default);
+/// Nine validators in the relay groups {0, 3, 6}, {1, 4, 7} and {2, 5, 8}.
+pub static RELAY_FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
+    let parameters = Parameters { relay_group_count: 3, ..Parameters::default() };
+    Fixture::new(&FixtureConfig { validator_count: 9, parameters, ..FixtureConfig::default() })
+});
 pub const LEADER: NodeId = NodeId::new(Role::Leader, 0);
 pub const PRODUCER: NodeId = NodeId::new(Role::Producer, 0);
 pub const VALIDATOR: NodeId = NodeId::new(Role::Validator, 0);
@@ -115,6 +120,41 @@ pub fn create_recovery_certificate(
     }
 }
 
+/// Records the messages that it receives, and outputs the actions that the test has queued.
+#[derive(Clone, Default)]
+pub struct MockProtocol {
+    pub received: Arc<Mutex<Vec<Message>>>,
+    pub actions: Arc<Mutex<Vec<Action>>>,
+}
+
+impl Protocol for MockProtocol {
+    fn handle_event(&mut self, _: Time, event: Event) -> Output {
+        if let Event::MessageReceived { message, .. } = event {
+            self.received.lock().unwrap().push(message);
+        }
+        Output { actions: std::mem::take(&mut self.actions.lock().unwrap()), wake_at: None }
+    }
+
+    fn get_status(&self, _: Time) -> api::NodeStatus {
+        unreachable!("no test reads the status")
+    }
+}
+
+pub fn create_setup(fixture: &Fixture, node: NodeId) -> NodeSetup {
+    let chain = &fixture.chain;
+    NodeSetup {
+        chain: chain.clone(),
+        node,
+        keys: fixture.node_keys[&node].clone(),
+        recovery_nonce: NONCE,
+        finalized: None,
+        directory: chain.genesis_directory().clone(),
+        safety_record: node.as_validator().map(|_| SafetyRecord::for_genesis(chain)),
+        unfinalized_blocks: Vec::new(),
+        snapshot_threshold: None,
+    }
+}
+
 /// A node that is connected to every other node. Its tasks complete at once.
 pub struct TestNode {
     node: Node,
@@ -129,19 +169,8 @@ pub struct TestNode {
 
 impl TestNode {
     pub fn start(id: NodeId, edit_setup: impl FnOnce(&mut NodeSetup)) -> Self {
-        let keys = FIXTURE.node_keys[&id].clone();
-        let executor = Executor::new(create_ledger(), keys.producer_key.clone());
-        let mut setup = NodeSetup {
-            chain: FIXTURE.chain.clone(),
-            node: id,
-            keys,
-            recovery_nonce: NONCE,
-            finalized: None,
-            directory: FIXTURE.chain.genesis_directory().clone(),
-            safety_record: id.as_validator().map(|_| SafetyRecord::for_genesis(&FIXTURE.chain)),
-            unfinalized_blocks: Vec::new(),
-            snapshot_threshold: None,
-        };
+        let mut setup = create_setup(&FIXTURE, id);
+        let executor = Executor::new(create_ledger(), setup.keys.producer_key.clone());
         edit_setup(&mut setup);
         let mut node = Self {
             node: Node::new(setup, read_time(Duration::ZERO)),

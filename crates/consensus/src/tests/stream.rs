@@ -1,12 +1,29 @@
 //! A producer's stream of accepted batches.
 
+use std::sync::Arc;
+
 use super::harness::*;
+
+const OTHER_PRODUCER: NodeId = NodeId::new(Role::Producer, 1);
+
+fn create_batch(batch_index: u64, trade_count: usize) -> Arc<Batch> {
+    let create_trade = |index| FIXTURE.create_trade(&format!("{batch_index}-{index}"), 0, 1);
+    let trades = (0..trade_count).map(create_trade).collect();
+    FIXTURE.sign_batch(testing::get_utility_name(0), Slot(9), trades)
+}
+
+fn announce_size_limit(producer: &mut TestNode, round: u64, size_limit: u32) {
+    let justify = create_genesis_qc();
+    let mut message = create_proposal(round, justify.block(), &justify);
+    if let Message::Proposal(proposal) = &mut message {
+        Arc::make_mut(proposal).size_limit = size_limit;
+    }
+    producer.deliver_message(LEADER, message);
+}
 
 /// Submits a batch that is unique to `batch_index`, and returns its encoded length.
 fn submit_batch(producer: &mut TestNode, batch_index: u64, trade_count: usize) -> usize {
-    let create_trade = |index| FIXTURE.create_trade(&format!("{batch_index}-{index}"), 0, 1);
-    let trades = (0..trade_count).map(create_trade).collect();
-    let batch = FIXTURE.sign_batch(testing::get_utility_name(0), Slot(9), trades);
+    let batch = create_batch(batch_index, trade_count);
     let length = batch.encoded_length();
     producer.deliver_event(Event::BatchSubmitted { request_id: batch_index, batch });
     length
@@ -36,12 +53,7 @@ fn batches_share_one_message_to_every_peer_and_a_repeated_one_is_omitted() {
 fn message_leaves_at_once_when_it_reaches_1_mib() {
     let (mut producer, mut byte_count) = (TestNode::start_recovered(PRODUCER), 0);
     // The mempool needs room for 1 MiB.
-    let justify = create_genesis_qc();
-    let mut message = create_proposal(1, justify.block(), &justify);
-    if let Message::Proposal(proposal) = &mut message {
-        std::sync::Arc::make_mut(proposal).size_limit = FIXTURE.chain.parameters().max_block_size;
-    }
-    producer.deliver_message(LEADER, message);
+    announce_size_limit(&mut producer, 1, FIXTURE.chain.parameters().max_block_size);
     for batch_index in 0.. {
         byte_count += submit_batch(&mut producer, batch_index, MAX_BATCH_CONFIRMATIONS);
         assert_eq!(list_messages(&producer).len(), byte_count >> 20);
@@ -65,4 +77,46 @@ fn batch_leaves_before_the_block_that_includes_it() {
             if block.batches() == batches),
         "{messages:?}"
     );
+}
+
+/// Returns the batches that `producer` has streamed since the last call.
+fn take_streamed_batches(producer: &mut TestNode) -> Vec<Arc<Batch>> {
+    producer.advance_time_ms(1);
+    let get_batches = |(_, message)| match message {
+        Message::Batches(batches) => batches,
+        _ => Vec::new(),
+    };
+    producer.sent_messages.drain(..).flat_map(get_batches).collect()
+}
+
+/// Returns a producer whose window of 190 confirmations is full, and three further batches.
+fn fill_window() -> (TestNode, [Arc<Batch>; 3]) {
+    let mut producer = TestNode::start_recovered(PRODUCER);
+    announce_size_limit(&mut producer, 1, 95);
+    submit_batch(&mut producer, 0, 100);
+    submit_batch(&mut producer, 1, 100);
+    assert_eq!(take_streamed_batches(&mut producer).len(), 2);
+    (producer, [2, 3, 4].map(|batch_index| create_batch(batch_index, 100)))
+}
+
+#[test]
+fn batches_beyond_the_window_reach_only_the_producers_until_it_has_room() {
+    let (mut producer, batches) = fill_window();
+    batches.iter().for_each(|batch| producer.submit_batch(batch.clone()).unwrap());
+    let producers = vec![OTHER_PRODUCER, NodeId::new(Role::Producer, 2)];
+    let expected = batches.clone().map(|batch| (producers.clone(), Message::Backlog(batch)));
+    assert_eq!(producer.sent_messages, expected);
+    assert_eq!(take_streamed_batches(&mut producer), []);
+    announce_size_limit(&mut producer, 2, 200);
+    assert_eq!(take_streamed_batches(&mut producer), batches[..2]);
+}
+
+#[test]
+fn batch_that_another_producer_has_accepted_or_streamed_is_not_streamed_again() {
+    let (mut producer, batches) = fill_window();
+    producer.deliver_message(OTHER_PRODUCER, Message::Backlog(batches[0].clone()));
+    batches.iter().for_each(|batch| producer.submit_batch(batch.clone()).unwrap());
+    producer.deliver_message(OTHER_PRODUCER, Message::Batches(batches[1..2].to_vec()));
+    announce_size_limit(&mut producer, 2, 1_000);
+    assert_eq!(take_streamed_batches(&mut producer), batches[2..]);
 }

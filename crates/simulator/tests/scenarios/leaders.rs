@@ -145,3 +145,14 @@ fn leader_that_starts_late_but_before_genesis_keeps_its_term() -> TestResult {
     assert_eq!(cluster.final_blocks()[0].term, Term(0));
     Ok(())
 }
+
+#[test]
+fn leaders_that_were_replaced_before_the_first_block_lead_again_within_5_s() -> TestResult {
+    let mut cluster = Cluster::new(create_config(4));
+    let leaders = list_nodes(0..3, 0..0, 0..0);
+    leaders.iter().for_each(|&node| cluster.kill_process(node));
+    assert!(cluster.run_until(3 * SECOND, |cluster| cluster.get_final_height() > Height(0))?);
+    cluster.heal_cluster();
+    assert!(cluster.run_until(5 * SECOND, |cluster| leaders.contains(&cluster.get_leader()))?);
+    Ok(())
+}

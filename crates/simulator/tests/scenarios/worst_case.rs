@@ -44,6 +44,18 @@ fn gap_stays_under_5_s_when_they_are_mute_or_lie() -> TestResult {
     Ok(())
 }
 
+#[test]
+fn gap_stays_under_5_s_when_they_are_mute_or_lie_as_relays_too() -> TestResult {
+    for fault in [Fault::Mute, Fault::Equivocate, Fault::Invalid] {
+        let config = ClusterConfig { relay_group_count: 10, ..create_worst_config(Vec::new()) };
+        let mut cluster = start_cluster(config.with_fault(list_faulty_nodes(), fault))?;
+        cluster.run_for_ms(15_000)?;
+        report_gap(&fault.to_string(), &cluster, Duration::ZERO);
+        cluster.run_until_converged()?;
+    }
+    Ok(())
+}
+
 /// Each faulty leader sends heartbeats and proposes `proposal_delay` late, but withholds every
 /// certificate that would finalize a new block. The faulty validators send nothing.
 /// `leader-0` stops its heartbeats after `heartbeat_time`, so that `leader-1` starts a term.
