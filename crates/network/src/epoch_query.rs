@@ -17,7 +17,7 @@ use crate::socket;
 /// The first byte of a request. That of a TLS handshake is 0x16.
 const REQUEST_TAG: u8 = b'E';
 const MAX_RESPONSE_BYTES: u64 = 256 * 1024;
-pub(crate) const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Asks the node at `address` for the proof that ends the epoch of `chain`. It is not verified.
 pub async fn fetch_epoch_proof(

@@ -11,10 +11,6 @@ pub(crate) enum ConnectionError {
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error(transparent)]
-    Connect(#[from] quinn::ConnectError),
-    #[error(transparent)]
-    Quic(#[from] quinn::ConnectionError),
-    #[error(transparent)]
     Timeout(#[from] tokio::time::error::Elapsed),
     #[error("the peer has protocol_version {actual}; expected {expected}")]
     WrongVersion { actual: u32, expected: u32 },
@@ -35,7 +31,6 @@ impl ConnectionError {
     pub fn is_protocol_violation(&self) -> bool {
         match self {
             Self::Io(error) => error.kind() == io::ErrorKind::InvalidData,
-            Self::Quic(error) => matches!(error, quinn::ConnectionError::TransportError(_)),
             Self::WrongVersion { .. } | Self::WrongChain { .. } | Self::FrameTooLarge { .. } => {
                 true
             }

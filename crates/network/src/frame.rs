@@ -1,12 +1,10 @@
 //! Reads and writes frames: a little-endian `u32` length, then that many bytes.
 
 use std::convert::Infallible;
-use std::io;
+use std::io::{self, IoSlice};
 use std::sync::Arc;
 
-use bytes::Bytes;
-use quinn::SendStream;
-use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::error::ConnectionError;
@@ -19,7 +17,7 @@ const RECEIVE_WINDOW_FRAMES: u32 = 16;
 /// A frame's buffer starts at this size and grows by `BUFFER_GROWTH_FACTOR` when it is full.
 const INITIAL_BUFFER_BYTES: usize = 16 * 1024;
 const BUFFER_GROWTH_FACTOR: usize = 8;
-/// The number of queued frames that share packets and system calls.
+/// The number of queued frames that share TLS records and system calls.
 const MAX_FRAMES_PER_WRITE: usize = 64;
 
 /// A part of a peer's receive window. Hold it until the event has been processed: the peer's
@@ -84,17 +82,21 @@ async fn read_body(reader: impl AsyncRead + Unpin, length: usize) -> io::Result<
 }
 
 pub(crate) async fn write_frames(
-    mut writer: SendStream,
+    mut writer: impl AsyncWrite + Unpin,
     mut queue: FrameQueue,
 ) -> Result<Infallible, ConnectionError> {
     let mut frames = Vec::new();
     while queue.recv_many(&mut frames, MAX_FRAMES_PER_WRITE).await > 0 {
-        // quinn keeps a reference to each body until it is acknowledged, and makes no copy.
-        let parts = frames
-            .iter()
-            .flat_map(|frame| [Bytes::copy_from_slice(&frame.header), frame.body.clone()]);
-        let mut chunks: Vec<_> = parts.collect();
-        writer.write_all_chunks(&mut chunks).await.map_err(io::Error::from)?;
+        let parts = frames.iter().flat_map(|frame| [&frame.header[..], &frame.body]);
+        let mut slices: Vec<_> = parts.map(IoSlice::new).collect();
+        let mut unwritten = &mut slices[..];
+        while !unwritten.is_empty() {
+            match writer.write_vectored(unwritten).await? {
+                0 => return Err(io::Error::from(io::ErrorKind::WriteZero).into()),
+                byte_count => IoSlice::advance_slices(&mut unwritten, byte_count),
+            }
+        }
+        writer.flush().await?;
         frames.clear();
     }
     Err(ConnectionError::SendLimitExceeded)

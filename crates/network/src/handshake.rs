@@ -1,4 +1,4 @@
-//! Turns a QUIC connection into a session: TLS, then a [`Hello`] in each direction of each lane.
+//! Turns a TCP connection into an authenticated lane: TLS, then one [`Hello`] in each direction.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -6,35 +6,38 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_types::{ChainId, NodeId, PublicKey, encode};
-use quinn::{ClientConfig, Incoming, RecvStream, SendStream};
-use rustls::pki_types::CertificateDer;
-use tokio::io::AsyncReadExt;
-use tokio::net::lookup_host;
+use hinterland_types::{ChainId, NodeId, PublicKey, Role, encode};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::error::ConnectionError;
-use crate::quic::{QuicSocket, create_transport_config};
 use crate::tls::{Identity, PinnedKeys};
-use crate::{Lanes, NetworkConfig};
+use crate::{Lane, Lanes, NetworkConfig, epoch_query, socket};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The number of one-way network delays that is added to `HANDSHAKE_TIMEOUT`.
 const DELAY_ALLOWANCE: u32 = 8;
-/// quinn sends the data of a stream before that of any stream with a lower priority.
-const CONTROL_PRIORITY: i32 = 1;
+/// rustls reads 4 KiB per system call. Only producers send enough data to justify a buffer.
+const PRODUCER_READ_BUFFER_BYTES: usize = 64 * 1024;
+/// The least capacity of a `BufReader`. Every read bypasses it, so it never holds a byte.
+const UNBUFFERED: usize = 1;
 
-/// The connection closes when the streams of both lanes are dropped.
-pub(crate) type Stream = (SendStream, RecvStream);
+/// Boxed, because the TLS state has over 1 KiB and passes through channels and futures.
+pub(crate) type Stream = Box<TlsStream<BufReader<TcpStream>>>;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Hello {
     protocol_version: u32,
     chain_id: ChainId,
+    lane: Lane,
+    /// Chosen by the dialler. It pairs the two connections of a session.
+    session_id: u64,
 }
 
 impl Hello {
-    const ENCODED_LENGTH: usize = 4 + 32;
+    const ENCODED_LENGTH: usize = 4 + 32 + 1 + 8;
 }
 
 /// What a session depends on. It ends when a new epoch changes that.
@@ -45,11 +48,13 @@ pub(crate) struct Link {
     address: String,
 }
 
-/// An accepted session.
+/// One accepted lane of a session.
 pub(crate) struct Connection {
     pub peer: NodeId,
     pub link: Link,
-    pub streams: Lanes<Stream>,
+    pub lane: Lane,
+    pub session_id: u64,
+    pub stream: Stream,
 }
 
 /// The local side of every handshake.
@@ -58,12 +63,12 @@ pub(crate) struct Endpoint {
     pub links: BTreeMap<NodeId, Link>,
     identity: Identity,
     diallers: Arc<PinnedKeys>,
-    pub socket: QuicSocket,
+    acceptor: TlsAcceptor,
 }
 
 impl Endpoint {
     /// With `keeps_departing`, the nodes that left when the epoch started are peers too.
-    pub fn new(config: NetworkConfig, socket: QuicSocket, keeps_departing: bool) -> Self {
+    pub fn new(config: NetworkConfig, keeps_departing: bool) -> Self {
         let (chain, own_key) = (&*config.chain, config.network_key.public_key());
         let previous = chain.start_proof().and_then(|proof| chain.find_epoch(proof.change.epoch));
         let previous = previous.filter(|_| keeps_departing);
@@ -85,73 +90,71 @@ impl Endpoint {
         let diallers = links.iter().filter(|&(&peer, _)| config.is_dialled_by(peer));
         let diallers =
             Arc::new(PinnedKeys::new(diallers.map(|(&peer, link)| (peer, link.peer_key))));
-        let mut acceptor = identity.create_acceptor(diallers.clone());
-        acceptor.transport_config(create_transport_config(chain.parameters().network_delay()));
-        socket.endpoint.set_server_config(Some(acceptor));
-        Self { config, links, identity, diallers, socket }
+        let acceptor = identity.create_acceptor(diallers.clone());
+        Self { config, links, identity, diallers, acceptor }
     }
 
-    pub fn create_connector(&self, peer: NodeId) -> ClientConfig {
-        let key = PinnedKeys::new([(peer, self.links[&peer].peer_key)]);
-        let mut connector = self.identity.create_connector(key);
-        connector.transport_config(create_transport_config(self.get_network_delay()));
-        connector
+    pub fn create_connector(&self, peer: NodeId) -> TlsConnector {
+        self.identity.create_connector(PinnedKeys::new([(peer, self.links[&peer].peer_key)]))
     }
 
     /// Opens both lanes to `peer`, whose key `connector` pins.
     pub async fn dial_session(
         &self,
         peer: NodeId,
-        connector: &ClientConfig,
+        connector: &TlsConnector,
     ) -> Result<Lanes<Stream>, ConnectionError> {
-        self.limit_duration(async {
-            let address = lookup_host(&self.links[&peer].address).await?.next();
-            let address = address.ok_or(io::Error::from(io::ErrorKind::AddrNotAvailable))?;
-            let connecting = {
-                let _context = self.socket.runtime.enter();
-                self.socket.endpoint.connect_with(connector.clone(), address, "peer")?
-            };
-            let connection = connecting.await?;
-            self.exchange_hellos(connection.open_bi().await?, connection.open_bi().await?).await
-        })
-        .await
-    }
-
-    pub async fn accept_session(&self, incoming: Incoming) -> Result<Connection, ConnectionError> {
-        self.limit_duration(async {
-            let connecting = {
-                let _context = self.socket.runtime.enter();
-                incoming.accept()?
-            };
-            let connection = connecting.await?;
-            let keys = connection
-                .peer_identity()
-                .and_then(|keys| keys.downcast::<Vec<CertificateDer>>().ok());
-            let peer = keys.and_then(|keys| self.diallers.find_node(keys.first()?).ok());
-            // The handshake may have used the keys of a newer epoch than `self`.
-            let peer = peer.ok_or(ConnectionError::Replaced)?;
-            let (control, bulk) = (connection.accept_bi().await?, connection.accept_bi().await?);
-            let streams = self.exchange_hellos(control, bulk).await?;
-            Ok(Connection { peer, link: self.links[&peer].clone(), streams })
-        })
-        .await
-    }
-
-    async fn exchange_hellos(
-        &self,
-        mut control: Stream,
-        mut bulk: Stream,
-    ) -> Result<Lanes<Stream>, ConnectionError> {
-        control.0.set_priority(CONTROL_PRIORITY).map_err(io::Error::from)?;
-        let (protocol_version, chain_id) = (self.config.protocol_version, self.config.chain.id());
-        let hello = encode(&Hello { protocol_version, chain_id });
-        for writer in [&mut control.0, &mut bulk.0] {
-            writer.write_all(&hello).await.map_err(io::Error::from)?;
-        }
-        for reader in [&mut control.1, &mut bulk.1] {
-            self.check_hello(&read_hello(reader).await?)?;
-        }
+        let session_id = rand::random();
+        let dial_lane =
+            |lane| self.limit_duration(self.dial_lane(peer, connector, lane, session_id));
+        let (control, bulk) = tokio::try_join!(dial_lane(Lane::Control), dial_lane(Lane::Bulk))?;
         Ok(Lanes { control, bulk })
+    }
+
+    async fn dial_lane(
+        &self,
+        peer: NodeId,
+        connector: &TlsConnector,
+        lane: Lane,
+        session_id: u64,
+    ) -> Result<Stream, ConnectionError> {
+        let address = &self.links[&peer].address;
+        let socket = socket::connect_host(address, self.get_network_delay()).await?;
+        let server_name = socket.peer_addr()?.ip().into();
+        let stream = connector.connect(server_name, prepare_socket(socket)?).await?;
+        let mut stream = Stream::new(stream.into());
+        self.write_hello(&mut stream, lane, session_id).await?;
+        self.check_hello(&read_hello(&mut stream).await?)?;
+        Ok(self.adopt_stream(stream, peer, lane)?)
+    }
+
+    /// Returns `None` if the connection was a request for an epoch proof.
+    pub async fn accept_lane(
+        &self,
+        mut socket: TcpStream,
+    ) -> Result<Option<Connection>, ConnectionError> {
+        self.limit_duration(async {
+            if epoch_query::answer_query(&mut socket, &self.config.chain).await? {
+                return Ok(None);
+            }
+            let stream = self.acceptor.accept(prepare_socket(socket)?).await?;
+            let mut stream = Stream::new(stream.into());
+            let key = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+            let peer = key.and_then(|key| self.diallers.find_node(key).ok());
+            let peer = peer.expect("the TLS handshake requires a pinned key");
+            let hello @ Hello { lane, session_id, .. } = read_hello(&mut stream).await?;
+            // The reply precedes the check, so that the dialler can report a mismatch too.
+            self.write_hello(&mut stream, lane, session_id).await?;
+            self.check_hello(&hello)?;
+            Ok(Some(Connection {
+                peer,
+                link: self.links[&peer].clone(),
+                lane,
+                session_id,
+                stream: self.adopt_stream(stream, peer, lane)?,
+            }))
+        })
+        .await
     }
 
     async fn limit_duration<T>(
@@ -159,6 +162,17 @@ impl Endpoint {
         handshake: impl Future<Output = Result<T, ConnectionError>>,
     ) -> Result<T, ConnectionError> {
         timeout(HANDSHAKE_TIMEOUT + DELAY_ALLOWANCE * self.get_network_delay(), handshake).await?
+    }
+
+    async fn write_hello(
+        &self,
+        stream: &mut Stream,
+        lane: Lane,
+        session_id: u64,
+    ) -> io::Result<()> {
+        let (protocol_version, chain_id) = (self.config.protocol_version, self.config.chain.id());
+        stream.write_all(&encode(&Hello { protocol_version, chain_id, lane, session_id })).await?;
+        stream.flush().await
     }
 
     fn check_hello(&self, hello: &Hello) -> Result<(), ConnectionError> {
@@ -173,13 +187,31 @@ impl Endpoint {
         Ok(())
     }
 
+    /// Moves an authenticated stream to the runtime of `lane`.
+    fn adopt_stream(&self, mut stream: Stream, peer: NodeId, lane: Lane) -> io::Result<Stream> {
+        let (reader, _) = stream.get_mut();
+        let runtime = &self.config.runtimes[lane];
+        let socket =
+            socket::adopt_stream(reader.get_ref(), lane, self.get_network_delay(), runtime)?;
+        let is_buffered = lane == Lane::Bulk && peer.role == Role::Producer;
+        let capacity = if is_buffered { PRODUCER_READ_BUFFER_BYTES } else { UNBUFFERED };
+        *reader = BufReader::with_capacity(capacity, socket);
+        Ok(stream)
+    }
+
     fn get_network_delay(&self) -> Duration {
         self.config.chain.parameters().network_delay()
     }
 }
 
-async fn read_hello(reader: &mut RecvStream) -> io::Result<Hello> {
+/// The reader has no buffer, so [`Endpoint::adopt_stream`] loses no bytes when it replaces it.
+fn prepare_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    Ok(BufReader::with_capacity(UNBUFFERED, socket))
+}
+
+async fn read_hello(stream: &mut Stream) -> io::Result<Hello> {
     let mut bytes = [0; Hello::ENCODED_LENGTH];
-    AsyncReadExt::read_exact(reader, &mut bytes).await?;
+    stream.read_exact(&mut bytes).await?;
     borsh::from_slice(&bytes)
 }

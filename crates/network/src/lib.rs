@@ -1,9 +1,8 @@
 //! Authenticated byte frames between the peers of [`Chain::are_peers`].
 //!
-//! Two peers share one session, which consists of one QUIC connection with a stream per
-//! [`Lane`]. The node with the greater [`NodeId`] dials. Frames of one lane arrive in order and
-//! without loss while the session lasts. Any failure ends the whole session, so that the
-//! [`Handler`] learns of every loss.
+//! Two peers share one session, which consists of one TCP connection per [`Lane`]. The node with
+//! the greater [`NodeId`] dials. Frames of one lane arrive in order and without loss while the
+//! session lasts. Any failure ends the whole session, so that the [`Handler`] learns of every loss.
 
 mod epoch_query;
 mod error;
@@ -11,7 +10,6 @@ mod frame;
 mod handshake;
 mod listener;
 mod outbox;
-mod quic;
 mod session;
 mod socket;
 mod tls;
@@ -33,7 +31,6 @@ pub use crate::epoch_query::fetch_epoch_proof;
 pub use crate::frame::Credit;
 use crate::handshake::{Connection, Endpoint};
 use crate::outbox::Outbox;
-use crate::quic::QuicSocket;
 use crate::session::Peer;
 pub use crate::socket::register_listener;
 
@@ -87,7 +84,7 @@ pub struct NetworkConfig {
     /// Peers with another version are refused.
     pub protocol_version: u32,
     pub limits: Lanes<LaneLimits>,
-    /// The runtime that serves each lane. All packets pass through the control runtime.
+    /// The runtime that serves each lane. Handshakes run on the bulk runtime.
     pub runtimes: Lanes<Handle>,
 }
 
@@ -134,32 +131,23 @@ impl Network {
         handler: Arc<dyn Handler>,
     ) -> io::Result<Self> {
         let runtime = config.runtimes.bulk.clone();
-        let socket = QuicSocket::bind(listener.local_addr()?, config.runtimes.control.clone())?;
         let listener = register_listener(listener, &runtime)?;
-        let endpoint = Arc::new(Endpoint::new(config, socket.clone(), false));
+        let endpoint = Arc::new(Endpoint::new(config, false));
         let peers =
             Peers { endpoint: watch::Sender::new(endpoint.clone()), handles: RwLock::default() };
         let network = Self { peers: Arc::new(peers), handler, tasks: Mutex::default() };
         network.spawn_peers(&endpoint);
-        let mut tasks = network.tasks.lock().unwrap_or_else(PoisonError::into_inner);
-        tasks.spawn_on(
-            listener::accept_connections(socket.endpoint, network.peers.clone()),
-            &runtime,
-        );
-        tasks.spawn_on(listener::accept_queries(listener, network.peers.clone()), &runtime);
-        drop(tasks);
+        let accept = listener::accept_connections(listener, network.peers.clone());
+        network.tasks.lock().unwrap_or_else(PoisonError::into_inner).spawn_on(accept, &runtime);
         Ok(network)
     }
 
     /// Switches to the peers of the epoch of `chain`, and with `keeps_departing` also to the nodes
     /// that left when it started. A session continues unless a key or an address of it changes.
     pub fn set_epoch(&self, chain: Arc<Chain>, network_key: SigningKey, keeps_departing: bool) {
-        let previous = self.peers.endpoint.borrow().clone();
-        let endpoint = Endpoint::new(
-            NetworkConfig { chain, network_key, ..previous.config.clone() },
-            previous.socket.clone(),
-            keeps_departing,
-        );
+        let config = self.peers.endpoint.borrow().config.clone();
+        let endpoint =
+            Endpoint::new(NetworkConfig { chain, network_key, ..config }, keeps_departing);
         self.spawn_peers(&endpoint);
         self.peers.endpoint.send_replace(Arc::new(endpoint));
     }

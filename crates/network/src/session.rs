@@ -72,13 +72,22 @@ impl Peer {
 
     /// The peer dials only when it has no session, so a new connection replaces the current one.
     pub async fn accept_sessions(self, mut connections: mpsc::Receiver<Connection>) {
-        let mut replacement = None;
-        loop {
-            if replacement.is_none() {
-                replacement = connections.recv().await;
-            }
-            let Some(Connection { streams, link, .. }) = replacement.take() else { return };
-            self.run_session(streams, &link, async { replacement = connections.recv().await })
+        let mut unpaired: Option<Connection> = None;
+        while let Some(second) = connections.recv().await {
+            let is_pair = |first: &Connection| {
+                first.session_id == second.session_id
+                    && first.link == second.link
+                    && first.lane != second.lane
+            };
+            let Some(first) = unpaired.take().filter(is_pair) else {
+                unpaired = Some(second);
+                continue;
+            };
+            let streams = match first.lane {
+                Lane::Control => Lanes { control: first.stream, bulk: second.stream },
+                Lane::Bulk => Lanes { control: second.stream, bulk: first.stream },
+            };
+            self.run_session(streams, &first.link, async { unpaired = connections.recv().await })
                 .await;
         }
     }
@@ -128,7 +137,7 @@ impl Peer {
         queue: FrameQueue,
     ) -> impl Future<Output = ConnectionError> + use<> {
         let (peer, window, handler) = (self.id, self.windows[lane].clone(), self.handler.clone());
-        let (writer, reader) = stream;
+        let (reader, writer) = tokio::io::split(stream);
         async move {
             let handle_frame = |frame, credit| handler.handle_frame(peer, lane, frame, credit);
             let Err(error) = tokio::select! {

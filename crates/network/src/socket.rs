@@ -1,18 +1,32 @@
-//! TCP options for the API listener and for epoch queries.
+//! TCP options.
+//!
+//! The kernel detects dead connections, not the application: a peer's kernel acknowledges data and
+//! keepalive probes while its process is busy or paused, and an idle connection wakes no thread.
 
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use socket2::SockRef;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
+
+use crate::Lane;
 
 /// Every validator dials a restarted producer within one reconnect backoff.
 const LISTEN_BACKLOG: i32 = 4096;
 /// Shorter than the kernel's first SYN retransmission, so that SYNs never back off.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+/// The least that the kernel supports.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// How long control data may stay unacknowledged. It allows for two keepalive probes or three
+/// retransmissions, and ends the session before their backoff exceeds 1.3 s. See
+/// `journal/dead-connections.md`.
+const CONTROL_USER_TIMEOUT: Duration = Duration::from_millis(2_300);
+/// The timeout also runs while the receive window is closed, which is normal on the bulk lane of a
+/// busy peer. A partition ends the session through the control lane.
+const BULK_USER_TIMEOUT: Duration = Duration::from_secs(30);
 /// The number of one-way network delays that is added to each timeout.
 const DELAY_ALLOWANCE: u32 = 4;
 
@@ -45,4 +59,39 @@ async fn connect_address(address: SocketAddr, network_delay: Duration) -> io::Re
     // again only if both sockets have SO_REUSEADDR.
     socket.set_reuseaddr(true)?;
     timeout(CONNECT_TIMEOUT + DELAY_ALLOWANCE * network_delay, socket.connect(address)).await?
+}
+
+/// Returns a duplicate of `stream` that has the options of `lane` and is polled by `runtime`.
+pub(crate) fn adopt_stream(
+    stream: &TcpStream,
+    lane: Lane,
+    network_delay: Duration,
+    runtime: &Handle,
+) -> io::Result<TcpStream> {
+    let socket = SockRef::from(stream).try_clone()?;
+    // Closing resets the connection, so the peer notices it even behind a full receive window.
+    socket.set_linger(Some(Duration::ZERO))?;
+    let user_timeout = match lane {
+        Lane::Control => {
+            let keepalive =
+                TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL);
+            socket.set_tcp_keepalive(&keepalive)?;
+            CONTROL_USER_TIMEOUT
+        }
+        Lane::Bulk => BULK_USER_TIMEOUT,
+    };
+    set_user_timeout(&socket, user_timeout + DELAY_ALLOWANCE * network_delay)?;
+    let _context = runtime.enter();
+    TcpStream::from_std(socket.into())
+}
+
+#[cfg(target_os = "linux")]
+fn set_user_timeout(socket: &socket2::Socket, user_timeout: Duration) -> io::Result<()> {
+    socket.set_tcp_user_timeout(Some(user_timeout))
+}
+
+/// Other systems lack TCP_USER_TIMEOUT, and rely on keepalive probes alone.
+#[cfg(not(target_os = "linux"))]
+fn set_user_timeout(_socket: &socket2::Socket, _user_timeout: Duration) -> io::Result<()> {
+    Ok(())
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hinterland_types::{NodeId, PublicKey, SigningKey};
-use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, ring, verify_tls13_signature_with_raw_key};
@@ -17,6 +16,7 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error,
     PeerIncompatible, ServerConfig, SignatureScheme,
 };
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 /// The DER that precedes the 32 bytes of an Ed25519 key (RFC 8410, sections 4 and 7).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -34,7 +34,7 @@ impl Identity {
         Self(Arc::new(CertifiedKey::new(vec![public_key.into()], signer)))
     }
 
-    pub fn create_connector(&self, server: PinnedKeys) -> quinn::ClientConfig {
+    pub fn create_connector(&self, server: PinnedKeys) -> TlsConnector {
         let mut config = ClientConfig::builder_with_provider(server.provider.clone())
             .with_protocol_versions(&[&TLS13])
             .expect("ring supports TLS 1.3")
@@ -44,11 +44,10 @@ impl Identity {
                 self.0.clone(),
             )));
         config.resumption = Resumption::disabled();
-        let config = QuicClientConfig::try_from(config).expect("ring has AES-128-GCM");
-        quinn::ClientConfig::new(Arc::new(config))
+        Arc::new(config).into()
     }
 
-    pub fn create_acceptor(&self, clients: Arc<PinnedKeys>) -> quinn::ServerConfig {
+    pub fn create_acceptor(&self, clients: Arc<PinnedKeys>) -> TlsAcceptor {
         let mut config = ServerConfig::builder_with_provider(clients.provider.clone())
             .with_protocol_versions(&[&TLS13])
             .expect("ring supports TLS 1.3")
@@ -56,8 +55,7 @@ impl Identity {
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(self.0.clone())));
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
-        let config = QuicServerConfig::try_from(config).expect("ring has AES-128-GCM");
-        quinn::ServerConfig::with_crypto(Arc::new(config))
+        Arc::new(config).into()
     }
 }
 
