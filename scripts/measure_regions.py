@@ -3,7 +3,8 @@
 
 Loopback relays delay the bytes between regions, and add two round trips to a new connection, as
 TCP and TLS do. They imitate no congestion window. The client is in the second region, and the first
-leader in the first. Each CLIENT_BINARY runs in turn, REPEAT_COUNT times.
+leader in the first. Each CLIENT_BINARY runs in turn, REPEAT_COUNT times. The environment
+variable BENCH_ARGUMENTS replaces the load.
 
 Usage: measure_regions.py NODE_BINARY ROUND_TRIP_MS REPEAT_COUNT CLIENT_BINARY...
 """
@@ -12,6 +13,7 @@ import asyncio
 import copy
 import json
 import multiprocessing
+import os
 import pathlib
 import re
 import socket
@@ -21,7 +23,7 @@ import tempfile
 
 REGION_COUNT = 4
 CLIENT_REGION = 1
-BENCH_ARGUMENTS = "--rate 3000 --duration-s 17 --warm-up-s 2".split()
+BENCH_ARGUMENTS = os.environ.get("BENCH_ARGUMENTS", "--rate 3000 --duration-s 17 --warm-up-s 2").split()
 
 
 async def copy_delayed(reader, writer, delay_s):

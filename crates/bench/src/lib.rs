@@ -11,6 +11,7 @@ mod history;
 mod latency;
 mod merge;
 mod monitor;
+mod node_times;
 mod pacer;
 mod report;
 mod run;

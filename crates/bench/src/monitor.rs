@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::latency::Distribution;
+use crate::node_times::{MetricsSnapshot, NodeTimes};
 use crate::{BlockReport, Percentiles};
 
 const HEIGHT_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -39,20 +40,21 @@ impl Monitor {
     }
 
     /// Reports on the blocks that become final until the run ends, and returns the timings
-    /// of those that are sealed from `measurement_start` on.
+    /// of those that are sealed from `measurement_start` on, and the nodes' times since then.
     pub async fn observe_chain(
         self,
         measurement_start: Timestamp,
-    ) -> (BlockReport, Vec<TimingRecord>) {
+    ) -> (BlockReport, Vec<TimingRecord>, NodeTimes) {
         let start_height = self.get_verified_height();
         let mut counter = BlockCounter::default();
-        let (_, longest_gap, timings) = tokio::join!(
+        let (_, longest_gap, timings, node_times) = tokio::join!(
             self.follow_headers(start_height, &mut counter),
             self.measure_longest_gap(start_height),
-            self.collect_timings(start_height, measurement_start)
+            self.collect_timings(start_height, measurement_start),
+            self.measure_node_times(measurement_start)
         );
         let longest_gap_ms = longest_gap.as_millis() as u64;
-        (BlockReport { longest_gap_ms, ..counter.report }, timings)
+        (BlockReport { longest_gap_ms, ..counter.report }, timings, node_times)
     }
 
     /// Sleeps for `interval` and returns true, or returns false as soon as the run has ended or
@@ -60,6 +62,13 @@ impl Monitor {
     async fn wait_for_next_poll(&self, interval: Duration) -> bool {
         let mut has_ended = self.has_ended.clone();
         timeout(interval, has_ended.wait_for(|has_ended| *has_ended)).await.is_err()
+    }
+
+    async fn measure_node_times(&self, start: Timestamp) -> NodeTimes {
+        self.wait_for_next_poll(start.duration_since(Timestamp::now())).await;
+        let earlier = MetricsSnapshot::read(&self.chain, &self.reader).await;
+        self.wait_for_next_poll(Duration::MAX).await;
+        MetricsSnapshot::read(&self.chain, &self.reader).await.compute_times_since(&earlier)
     }
 
     async fn measure_longest_gap(&self, mut height: Height) -> Duration {

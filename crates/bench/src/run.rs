@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use hinterland_client::{
-    ChainReader, Client, ClientOptions, ConfigError, Credentials, ReadError, Updates, Verified,
+    BatchTiming, ChainReader, Client, ClientOptions, ConfigError, Credentials, ReadError, Updates,
+    Verified,
 };
 use hinterland_types::{Amount, Chain, Height, Name, Receipt, SigningKey, Timestamp};
 use tokio::sync::{mpsc, watch};
@@ -91,11 +92,11 @@ pub async fn run_bench(
     let observation = tokio::spawn(monitor.clone().observe_chain(start + options.warm_up));
     let unsent = load.send_schedule(&members, schedule, on_event).await;
     end_sender.send_replace(true);
-    let (blocks, timings) = observation.await.expect("the monitor does not panic");
+    let (blocks, timings, node_times) = observation.await.expect("the monitor does not panic");
 
     let result_height = load.tracker.get_progress(time_limit, trade_count).height;
     let end_height = result_height.max(monitor.get_verified_height());
-    let mean_stage_ms = load.tracker.trade_times.attribute_latency(start, &timings);
+    let mean_stage_ms = load.tracker.trade_times.attribute_latency(start, &timings, node_times);
     let (mut report, balances) = load.tracker.into_report(unsent);
     (report.blocks, report.seal_to_final_ms) = (blocks, summarize_seal_to_final(&timings));
     report.mean_stage_ms = mean_stage_ms;
@@ -256,6 +257,10 @@ impl Load {
     fn add_updates(&mut self, updates: Updates) {
         self.sample.offer_receipt(&updates);
         let offset = updates.verified_at.duration_since(self.start);
+        for &BatchTiming { height, confirmation_count, sent_at, accepted_at } in &updates.batches {
+            let [sent, accepted] = [sent_at, accepted_at].map(|at| at.duration_since(self.start));
+            self.tracker.trade_times.add_batch(height, confirmation_count, sent, accepted);
+        }
         let resolved = updates.resolutions.iter().map(|(tag, resolution)| {
             let (outcome, result) = (resolution.outcome(), resolution.result());
             let (height, block_id) = (result.height(), result.block_id());

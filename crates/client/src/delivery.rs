@@ -7,7 +7,7 @@ use std::time::Instant;
 use hinterland_types::Trade;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{Resolution, Updates};
+use crate::{BatchTiming, Resolution, Updates};
 
 /// The `Arc` identifies a submitter, and keeps the reference counts of clients that share a
 /// channel on separate cache lines.
@@ -36,11 +36,19 @@ pub(crate) struct Delivery {
     groups: Vec<(UpdateSender, Updates)>,
     futures: Vec<(oneshot::Sender<Resolution>, Resolution)>,
     released_bytes: usize,
+    /// They are added before any resolution.
+    pub batches: Vec<BatchTiming>,
 }
 
 impl Delivery {
     pub fn new(verified_at: Instant) -> Self {
-        Self { verified_at, groups: Vec::new(), futures: Vec::new(), released_bytes: 0 }
+        Self {
+            verified_at,
+            groups: Vec::new(),
+            futures: Vec::new(),
+            released_bytes: 0,
+            batches: Vec::new(),
+        }
     }
 
     pub fn add_resolution(&mut self, queued: QueuedTrade, resolution: Resolution) {
@@ -76,8 +84,10 @@ impl Delivery {
     fn get_group(&mut self, sender: &UpdateSender) -> &mut Updates {
         let index = self.groups.iter().rposition(|(other, _)| Arc::ptr_eq(other, sender));
         let index = index.unwrap_or_else(|| {
-            let (verified_at, resolutions, pending_tags) = (self.verified_at, vec![], vec![]);
-            self.groups.push((sender.clone(), Updates { verified_at, resolutions, pending_tags }));
+            let (verified_at, batches) = (self.verified_at, self.batches.clone());
+            let updates =
+                Updates { verified_at, resolutions: vec![], pending_tags: vec![], batches };
+            self.groups.push((sender.clone(), updates));
             self.groups.len() - 1
         });
         &mut self.groups[index].1

@@ -17,6 +17,7 @@ use hinterland_types::{
     Name, ProducerIndex, SigningKey, Slot, Timestamp, VerifiedResults, encode,
 };
 
+use crate::BatchTiming;
 use crate::clock::{Now, get_slot_time};
 use crate::delivery::{Delivery, QueuedTrade};
 use crate::router::{Reply, Router};
@@ -56,6 +57,9 @@ struct SignedBatch {
     body: Bytes,
     expiry_slot: Slot,
     keys: Vec<EntryKey>,
+    signed_at: Instant,
+    /// When the first acknowledgement left its producer.
+    accepted_at: Option<Instant>,
     /// The producers that are being sent the batch or have acknowledged it.
     recipients: Vec<ProducerIndex>,
     /// The chain time of the first acknowledgement since the batch was last queued.
@@ -171,6 +175,7 @@ impl Dispatcher {
         let Some(batch) = self.batches.get_mut(&sequence) else { return };
         if reply == Reply::Accepted {
             let age = now.instant.saturating_duration_since(received_at);
+            batch.accepted_at.get_or_insert(received_at - self.router.get_one_way_delay(producer));
             let producer_time = now.estimate + self.router.get_clock_offset(producer);
             batch.acknowledged_at.get_or_insert(producer_time.saturating_sub(age));
             return;
@@ -206,6 +211,12 @@ impl Dispatcher {
                 expired.extend(batch.keys);
                 continue;
             }
+            delivery.batches.push(BatchTiming {
+                height: header.height,
+                confirmation_count: batch.keys.len() as u32,
+                sent_at: batch.signed_at,
+                accepted_at: batch.accepted_at.unwrap_or(batch.signed_at),
+            });
             executed.extend(batch.keys);
             last_executed = Some(sequence);
             is_primary_mute |= header.producer != primary
@@ -372,6 +383,8 @@ impl Dispatcher {
             body: encode(&batch).into(),
             expiry_slot,
             keys,
+            signed_at: now.instant,
+            accepted_at: None,
             recipients: Vec::new(),
             acknowledged_at: None,
             omission_count: 0,

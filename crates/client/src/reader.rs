@@ -195,6 +195,17 @@ impl ChainReader {
         convert_answer(&path, (producer, response.map(|body: TimingsResponse| body.timings)))
     }
 
+    /// Asks `node` once for its metrics, in the OpenMetrics text format. They have no proof.
+    pub async fn get_metrics(&self, node: NodeId) -> Result<String, ReadError> {
+        const PATH: &str = "/metrics";
+        let request = async {
+            let body = self.transport().send_request(node, PATH, None, Payload::None).await?;
+            String::from_utf8(read_body(body, MAX_READ_BYTES).await?.into())
+                .map_err(NodeError::from_malformed)
+        };
+        convert_answer(PATH, (node, request.await))
+    }
+
     pub(crate) fn chain(&self) -> &Arc<Chain> {
         &self.0.chain
     }

@@ -75,4 +75,19 @@ pub struct Updates {
     pub resolutions: Vec<(u64, Resolution)>,
     /// The tags whose confirmations have executed and await the other party's.
     pub pending_tags: Vec<u64>,
+    /// The client's batches that the block executed, whichever submitter their trades came from.
+    pub batches: Vec<BatchTiming>,
+}
+
+/// How a batch reached the producers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct BatchTiming {
+    /// The height of the block that executed the batch.
+    pub height: Height,
+    pub confirmation_count: u32,
+    /// When the batch was first sent.
+    pub sent_at: Instant,
+    /// When its first acknowledgement left a producer, estimated from the round trip. It equals
+    /// `sent_at` if the block arrived first.
+    pub accepted_at: Instant,
 }

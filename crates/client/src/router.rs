@@ -137,6 +137,10 @@ impl Router {
         median - minimum / 2 + FLUSH_MARGIN + self.get_clock_offset(producer)
     }
 
+    pub fn get_one_way_delay(&self, producer: ProducerIndex) -> Duration {
+        self.get_round_trips(producer).0 / 2
+    }
+
     pub fn get_clock_offset(&self, producer: ProducerIndex) -> Duration {
         self.get_state(producer).probe.map_or(Duration::ZERO, |probe| probe.clock_offset)
     }

@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_consensus::{Action, Event, Protocol, Time};
+use hinterland_consensus::{Action, Event, Message, Protocol, Time};
 use hinterland_types::{Chain, Timestamp};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
@@ -96,6 +96,7 @@ impl Driver {
         let start = Instant::now();
         let now = self.clock.read_time();
         self.dispatcher.block_timer.record_event(&event);
+        let is_vote = matches!(event, Event::MessageReceived { message: Message::Vote(_), .. });
         let output = self.protocol.handle_event(now, event);
         let has_sent = output.actions.iter().any(|action| matches!(action, Action::Send { .. }));
         for action in output.actions {
@@ -105,6 +106,9 @@ impl Driver {
         self.dispatcher.epochs.advance(status.known_height);
         self.handle.set_status(status);
         self.dispatcher.metrics.event_seconds.observe(start.elapsed().as_secs_f64());
+        if has_sent && is_vote {
+            self.dispatcher.metrics.aggregation_seconds.observe(start.elapsed().as_secs_f64());
+        }
         if has_sent {
             // The control lane shares this thread. It writes before the next event is handled.
             tokio::task::yield_now().await;

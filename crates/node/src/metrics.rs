@@ -33,6 +33,7 @@ pub(crate) struct Metrics {
     pub finalized_trades: Counter,
     pub evidence: Counter,
     pub event_seconds: Histogram,
+    pub aggregation_seconds: Histogram,
     pub replay_seconds: Histogram,
     pub build_seconds: Histogram,
     pub fsync_seconds: Histogram,
@@ -62,6 +63,10 @@ impl Metrics {
             finalized_trades: builder.add("finalized_trades", "Trades with a final result"),
             evidence: builder.add("evidence", "Stored proofs of misbehaviour"),
             event_seconds: builder.add_histogram("event_seconds", "Handling of a protocol event"),
+            aggregation_seconds: builder.add_histogram(
+                "aggregation_seconds",
+                "Handling of a vote that completes a certificate",
+            ),
             replay_seconds: builder.add_histogram("replay_seconds", "Replay of a block"),
             build_seconds: builder.add_histogram("build_seconds", "Build of a block"),
             fsync_seconds: builder.add_histogram("fsync_seconds", "Sync of the log"),
