@@ -23,7 +23,7 @@ enum Step {
     Shared,
     /// Sends most of the slot's trades, early enough to resend them if the producer is silent.
     Early,
-    /// Limits the cost of a last flush that misses the slot to the trades of [`MIDDLE_MARGIN`].
+    /// Limits the cost of a last flush that misses the slot to the trades of a short margin.
     Middle,
     /// As late as the acknowledgement time allows.
     Last,
@@ -90,11 +90,13 @@ impl Schedule {
         let primary = self.chain.get_latest_epoch().get_producer(self.slot, 0);
         let producer = router.select_producer(now.instant, self.slot, |_| false).unwrap_or(primary);
         let last_lead = router.get_flush_lead(producer);
-        let early_lead = last_lead + RESEND_MARGIN + router.get_acknowledgement_timeout(producer);
+        let timeout = router.get_acknowledgement_timeout(producer);
+        let early_lead = last_lead + RESEND_MARGIN + timeout;
         let lead = match step {
             Step::Shared if self.is_network_large() => early_lead + SHARED_MARGIN,
             Step::Shared | Step::Early => early_lead,
-            Step::Middle => last_lead + MIDDLE_MARGIN,
+            // The longer the time since the early flush, the more a late middle flush costs.
+            Step::Middle => last_lead + MIDDLE_MARGIN.max(timeout / 4),
             Step::Last => last_lead,
         };
         get_slot_time(&self.chain, self.slot).saturating_sub(now.estimate + lead)
