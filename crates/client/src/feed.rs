@@ -36,6 +36,7 @@ const RECONNECT_DELAY_STEP: Duration = Duration::from_millis(5);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// A first block that is older than this may come from a stale node.
 const MAX_START_AGE: Duration = Duration::from_secs(2);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const START_TIMEOUT: Duration = Duration::from_secs(1);
 /// The feed moves to a producer whose round trip is shorter by this much.
 const MIN_ROUND_TRIP_GAIN: Duration = Duration::from_millis(10);
@@ -248,9 +249,13 @@ impl Feed {
         loop {
             sleep(LAG_CHECK_INTERVAL).await;
             let index = rand::random_range(0..self.nodes.len());
+            let (reader, node) = (self.reader.clone(), self.nodes[index]);
+            let request = async move { timeout(STATUS_TIMEOUT, reader.fetch_status(node)).await };
+            // The task outlives this future, because cancelling a request closes its connection,
+            // which a later flush would have to open again.
             if index != node_index
-                && let Ok(Ok(status)) =
-                    timeout(SILENCE_TIMEOUT, self.reader.fetch_status(self.nodes[index])).await
+                && let Ok(Ok(Ok(Ok(status)))) =
+                    timeout(SILENCE_TIMEOUT, tokio::spawn(request)).await
                 && status.state.may_answer_reads()
                 && status.finalized_height >= self.next_height
             {

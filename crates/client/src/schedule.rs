@@ -89,7 +89,8 @@ impl Schedule {
     fn get_delay(&self, step: Step, now: Now, router: &Router) -> Duration {
         let primary = self.chain.get_latest_epoch().get_producer(self.slot, 0);
         let producer = router.select_producer(now.instant, self.slot, |_| false).unwrap_or(primary);
-        let last_lead = router.get_flush_lead(producer);
+        // Another recipient has to pass the batch on to the primary.
+        let last_lead = router.get_flush_lead(producer).max(router.get_flush_lead(primary));
         let timeout = router.get_acknowledgement_timeout(producer);
         let early_lead = last_lead + RESEND_MARGIN + timeout;
         let lead = match step {
