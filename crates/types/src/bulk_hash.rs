@@ -112,43 +112,38 @@ pub(crate) fn hash_values<T>(
 }
 
 /// Hashes the consecutive messages of `lengths` in `buffer`. SIMD lanes need equal lengths.
-fn hash_group(key_byte: u8, mut buffer: &[u8], lengths: &[usize]) -> Vec<Hash> {
-    let (mut short, mut medium) = (Lanes::<64>::default(), Lanes::<128>::default());
-    let (mut long, mut digests) = (Lanes::<192>::default(), vec![Hash::ZERO; lengths.len()]);
+fn hash_group(key_byte: u8, buffer: &[u8], lengths: &[usize]) -> Vec<Hash> {
+    // Indexing by the number of blocks avoids a branch, which would be mispredicted.
+    let (mut classes, mut start) = (<[LengthClass; 4]>::default(), 0);
     for (index, &length) in lengths.iter().enumerate() {
-        let message = buffer.split_off(..length).expect("buffer holds every message");
-        if !(short.try_push(index, message)
-            || medium.try_push(index, message)
-            || long.try_push(index, message))
-        {
-            digests[index] = Hash(blake3::keyed_hash(&[key_byte; 32], message).into());
-        }
+        classes[(length / BLOCK_LEN - 1).min(3)].push((index as u16, start as u16));
+        start += length;
     }
-    short.write_digests(key_byte, &mut digests);
-    medium.write_digests(key_byte, &mut digests);
-    long.write_digests(key_byte, &mut digests);
+    let mut digests = vec![Hash::ZERO; lengths.len()];
+    hash_class::<64>(key_byte, buffer, &classes[0], &mut digests);
+    hash_class::<128>(key_byte, buffer, &classes[1], &mut digests);
+    hash_class::<192>(key_byte, buffer, &classes[2], &mut digests);
+    for &(index, start) in &classes[3] {
+        let message = &buffer[start.into()..][..lengths[usize::from(index)]];
+        digests[usize::from(index)] = Hash(blake3::keyed_hash(&[key_byte; 32], message).into());
+    }
     digests
 }
 
-/// The messages of one length, with their indexes in a group.
-#[derive(Default)]
-struct Lanes<'a, const LENGTH: usize> {
-    indexes: ArrayVec<u8, GROUP_SIZE>,
-    messages: ArrayVec<&'a [u8; LENGTH], GROUP_SIZE>,
-}
+/// The messages of one length: for each, its index in the group and its offset in the buffer.
+type LengthClass = ArrayVec<(u16, u16), GROUP_SIZE>;
 
-impl<'a, const LENGTH: usize> Lanes<'a, LENGTH> {
-    /// Returns whether `message` has `LENGTH` bytes and was added.
-    fn try_push(&mut self, index: usize, message: &'a [u8]) -> bool {
-        let Ok(message) = message.try_into() else { return false };
-        self.indexes.push(index as u8);
-        self.messages.push(message);
-        true
-    }
-
-    fn write_digests(&self, key_byte: u8, digests: &mut [Hash]) {
-        for (&index, digest) in self.indexes.iter().zip(hash_messages(key_byte, &self.messages)) {
-            digests[usize::from(index)] = Hash(digest);
-        }
+fn hash_class<const LENGTH: usize>(
+    key_byte: u8,
+    buffer: &[u8],
+    class: &LengthClass,
+    digests: &mut [Hash],
+) {
+    let get_message = |&(_, start): &(u16, u16)| {
+        buffer[start.into()..].first_chunk::<LENGTH>().expect("buffer holds every message")
+    };
+    let messages: ArrayVec<_, GROUP_SIZE> = class.iter().map(get_message).collect();
+    for (&(index, _), digest) in class.iter().zip(hash_messages(key_byte, &messages)) {
+        digests[usize::from(index)] = Hash(digest);
     }
 }

@@ -37,7 +37,8 @@ impl TradeId {
             |chunk: &[u8]| chunk.iter().fold(true, |all, byte| all & (b' '..=b'~').contains(byte));
         let is_printable = match bytes.last_chunk::<16>() {
             Some(last) => {
-                bytes.as_chunks::<16>().0.iter().chain([last]).all(|c| is_printable_chunk(c))
+                is_printable_chunk(last)
+                    & bytes.as_chunks::<16>().0.iter().all(|c| is_printable_chunk(c))
             }
             None => is_printable_chunk(bytes),
         };
