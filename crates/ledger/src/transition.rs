@@ -140,7 +140,12 @@ impl<'a> Transition<'a> {
     #[inline]
     pub fn apply_outcome(&mut self, request: &Request<'a>, outcome: Outcome) {
         let &Request { ref trade, identity, identity_index, trade_digest, submitter, .. } = request;
-        self.outcomes.push(outcome);
+        // A copy of `outcome` would wait for the narrower store that has just written it.
+        match outcome {
+            Outcome::Pending => self.outcomes.push(Outcome::Pending),
+            Outcome::Settled => self.outcomes.push(Outcome::Settled),
+            _ => self.outcomes.push(outcome),
+        }
         if outcome == Outcome::Pending {
             self.remove_pending(identity_index);
             self.edit_account(submitter).pending_count += 1;

@@ -63,6 +63,8 @@ pub(crate) struct PendingRef<'a> {
 
 /// A confirmation of the draft's block.
 struct NewPending<'a> {
+    /// A copy, so that a match takes one cache miss.
+    trade_digest: Hash,
     batch: &'a Batch,
     trade_index: u32,
     confirmation_index: u32,
@@ -72,13 +74,8 @@ struct NewPending<'a> {
 }
 
 impl NewPending<'_> {
-    fn get_trade_digest(&self) -> &Hash {
-        &self.batch.get_digests().trades[self.trade_index as usize]
-    }
-
     fn to_entry(&self, height: Height, buffer: &mut Vec<u8>) -> PendingEntry {
-        let &Self { confirmation_index, submitter, delivery_start, .. } = self;
-        let trade_digest = *self.get_trade_digest();
+        let &Self { trade_digest, confirmation_index, submitter, delivery_start, .. } = self;
         let record = PendingRecord {
             identity: self.batch.get_digests().identities[self.trade_index as usize],
             height,
@@ -116,27 +113,31 @@ impl<'a> PendingDraft<'a> {
     /// processor's cache. The misses overlap here, whereas execution would wait for each.
     pub fn prepare_batch(&mut self, batch: &ResolvedBatch) {
         self.add_identities(&batch.inherited_pending);
-        for &identity_index in &batch.identity_indexes {
-            black_box(self.current[identity_index as usize]);
-        }
-        for &identity_index in &batch.identity_indexes {
-            black_box(self.find_confirmation(identity_index as usize).map(|p| *p.trade_digest));
-        }
+        let indexes: Vec<_> =
+            batch.identity_indexes.iter().map(|&i| self.current[i as usize]).collect();
+        let get_digest = |&index| self.get_confirmation(index).trade_digest;
+        let digests: Vec<_> = indexes.iter().flatten().map(get_digest).collect();
+        black_box(digests.iter().fold(0, |sum, digest| sum ^ digest.0[0]));
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find_confirmation(&self, identity_index: usize) -> Option<PendingRef<'_>> {
-        let (submitter, delivery_start, trade_digest) = match self.current[identity_index]? {
+        self.current[identity_index].map(|index| self.get_confirmation(index))
+    }
+
+    #[inline(always)]
+    fn get_confirmation(&self, index: PendingIndex) -> PendingRef<'_> {
+        let (submitter, delivery_start, trade_digest) = match index {
             PendingIndex::Inherited(index) => {
                 let record = self.levels.get_record(index);
                 (record.submitter, record.delivery_start, &record.trade_digest)
             }
             PendingIndex::Added(index) => {
                 let added = &self.added[index as usize];
-                (added.submitter, added.delivery_start, added.get_trade_digest())
+                (added.submitter, added.delivery_start, &added.trade_digest)
             }
         };
-        Some(PendingRef { submitter: submitter as usize, delivery_start, trade_digest })
+        PendingRef { submitter: submitter as usize, delivery_start, trade_digest }
     }
 
     /// Returns the participant index of the signer of the confirmation that it removes.
@@ -161,6 +162,7 @@ impl<'a> PendingDraft<'a> {
     pub fn add_confirmation(&mut self, request: &Request<'a>, confirmation_index: usize) {
         self.current[request.identity_index] = Some(PendingIndex::Added(self.added.len() as u32));
         self.added.push(NewPending {
+            trade_digest: *request.trade_digest,
             batch: request.batch,
             trade_index: request.trade_index as u32,
             confirmation_index: confirmation_index as u32,
