@@ -33,7 +33,8 @@ impl OriginalFetcher {
     ) {
         duplicates.sort_by_key(|duplicate| duplicate.location);
         while let Some(last) = duplicates.last() {
-            let start = duplicates.partition_point(|d| d.location.height < last.location.height);
+            let start =
+                duplicates.partition_point(|d| d.location.height() < last.location.height());
             let start = start.max(duplicates.len().saturating_sub(MAX_LEAF_INDEXES));
             tasks.spawn(self.clone().resolve_duplicates(duplicates.drain(start..).collect()));
         }

@@ -26,15 +26,16 @@ pub(crate) struct History<'a> {
 }
 
 impl History<'_> {
-    pub fn find_entries(&self, identities: &[IdentityDigest]) -> Vec<Option<IndexEntry>> {
+    /// Returns entries with their indexes in `identities`. The last one of an index is the latest.
+    pub fn find_entries(&self, identities: &[IdentityDigest]) -> Vec<(usize, IndexEntry)> {
         let mut entries = self.finalized.find_entries(identities);
         for ancestor in self.ancestors.iter().rev() {
-            let indexes = ancestor.identities.find_indexes(identities);
-            for (entry, index) in entries.iter_mut().zip(indexes) {
-                if let Some(newer) = index.and_then(|index| ancestor.entries.find_entry(index)) {
-                    *entry = Some(*newer);
-                }
-            }
+            let find_entry = |(index, found): (_, Option<_>)| {
+                Some((index, *ancestor.entries.find_entry(found?)?))
+            };
+            entries.extend(
+                ancestor.identities.find_indexes(identities).enumerate().filter_map(find_entry),
+            );
         }
         entries
     }

@@ -33,7 +33,7 @@ pub(crate) struct ResolvedBatch<'a> {
     pub identity_indexes: Vec<u32>,
     /// The parent's pending confirmation under each identity that this batch adds to the block.
     pub inherited_pending: Vec<Option<PendingIndex>>,
-    /// The ancestors' final results under those identities, by identity index.
+    /// The ancestors' final results under those identities, by identity index, oldest first.
     pub inherited_entries: Vec<(usize, IndexEntry)>,
 }
 
@@ -52,14 +52,16 @@ impl<'a> ResolvedBatch<'a> {
         let identity_indexes = identities.intern_identities(&batch.get_digests().identities);
         let new_identities = &identities.items()[first_new_index..];
         let entries = history.map(|history| history.find_entries(new_identities));
-        let entries = (first_new_index..).zip(entries.iter().flatten());
+        let entries = entries.into_iter().flatten();
         Ok(Self {
             batch,
             submitter,
             indexes: batch.check_trades(directory)?,
             identity_indexes,
             inherited_pending: parent.pending.find_indexes(new_identities),
-            inherited_entries: entries.filter_map(|(i, entry)| entry.map(|e| (i, e))).collect(),
+            inherited_entries: entries
+                .map(|(index, entry)| (first_new_index + index, entry))
+                .collect(),
         })
     }
 

@@ -91,16 +91,14 @@ impl LedgerView {
         if let Some(entry) = self.state.pending.find_entry(digest) {
             return TradeStatus::Pending(entry.to_confirmation(self.directory()));
         }
-        let entry = self.find_entries(&[digest]).remove(0);
-        entry.map_or(TradeStatus::Unknown, |entry| TradeStatus::Final(entry.location))
+        let entry = self.find_entries(&[digest]).pop();
+        entry.map_or(TradeStatus::Unknown, |(_, entry)| TradeStatus::Final(entry.location))
     }
 
     /// Looks `identities` up in the index, which may be ahead of this view.
-    pub(crate) fn find_entries(&self, identities: &[IdentityDigest]) -> Vec<Option<IndexEntry>> {
+    pub(crate) fn find_entries(&self, identities: &[IdentityDigest]) -> Vec<(usize, IndexEntry)> {
         let mut entries = self.index.find_entries(identities);
-        for entry in &mut entries {
-            entry.take_if(|entry| entry.location.height > self.block.height);
-        }
+        entries.retain(|(_, entry)| entry.location.height() <= self.block.height);
         entries
     }
 

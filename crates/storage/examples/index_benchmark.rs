@@ -58,7 +58,7 @@ fn main() {
         for start in (entry_count..).step_by(1_000).take(3_000) {
             let identities: Vec<_> =
                 (start..).take(1_000).map(|n| create_entry(n).identity).collect();
-            assert!(index.find_entries(&identities).iter().all(Option::is_none));
+            assert!(index.find_entries(&identities).is_empty());
         }
     });
     measure("hit", 100_000, || {

@@ -99,7 +99,9 @@ fn index_matches_a_model_across_expiry_reopen_and_rollback() {
             let oldest = get_oldest_retained(blocks.len());
             let is_retained = |entry: &IndexEntry| entry.delivery_start >= oldest;
             let identities: Vec<_> = (0..IDENTITY_COUNT.into()).map(IdentityDigest).collect();
-            for (identity, batched) in identities.iter().zip(index.find_entries(&identities)) {
+            let mut found = index.find_entries(&identities).into_iter().peekable();
+            for (position, identity) in identities.iter().enumerate() {
+                let batched = found.next_if(|found| found.0 == position).map(|found| found.1);
                 let actual = [index.find_entry(*identity), batched].map(|e| e.filter(is_retained));
                 assert_eq!(actual, [model.get(identity).copied(); 2], "seed {seed}");
             }

@@ -82,10 +82,11 @@ pub trait TradeIndex: Send + Sync {
     /// Returns the entry of `identity` with the greatest height. It may have expired.
     fn find_entry(&self, identity: IdentityDigest) -> Option<IndexEntry>;
 
-    /// Returns the result of `find_entry` for each of `identities`. It is faster than separate
-    /// calls in an index that overlaps their cache misses.
-    fn find_entries(&self, identities: &[IdentityDigest]) -> Vec<Option<IndexEntry>> {
-        identities.iter().map(|&identity| self.find_entry(identity)).collect()
+    /// Returns what `find_entry` finds for `identities`, each with its index in them, in order. It is
+    /// faster than separate calls in an index that overlaps their cache misses.
+    fn find_entries(&self, identities: &[IdentityDigest]) -> Vec<(usize, IndexEntry)> {
+        let find_entry = |(index, &identity)| Some((index, self.find_entry(identity)?));
+        identities.iter().enumerate().filter_map(find_entry).collect()
     }
 
     /// Adds the entries of the final block at `height`. Heights arrive in increasing order, and a

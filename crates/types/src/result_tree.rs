@@ -6,8 +6,10 @@
 use std::iter;
 use std::sync::{Arc, OnceLock};
 
+use foldhash::HashMap;
+
 use crate::merkle::{LeafHasher, MerkleTree, compute_root};
-use crate::results::{hash_result_leaves, iter_recipients};
+use crate::results::{flag_recipients, hash_result_leaves};
 use crate::transaction_receipt::hash_transaction_leaf;
 use crate::{
     Batch, BatchResults, BlockResults, CompactResults, Confirmation, Directory, FinalityProof,
@@ -33,7 +35,7 @@ pub struct ResultTree {
     results: Arc<BlockResults>,
     summaries: Vec<ParticipantSummary>,
     /// For each participant, the leaf indexes of the results that it receives.
-    leaves_by_participant: Vec<Vec<u32>>,
+    leaves_by_participant: OnceLock<Vec<Vec<u32>>>,
     leaf_count: u32,
     root: Hash,
     proof_data: OnceLock<ProofData>,
@@ -50,11 +52,42 @@ struct ProofData {
 impl ResultTree {
     /// `directory` is that of the block's parent or of any descendant of it.
     pub fn new(directory: &Directory, batches: &[Arc<Batch>], results: Arc<BlockResults>) -> Self {
-        let (leaves_by_participant, leaf_count) = assign_leaves(directory, batches, &results);
-        let summaries = create_summaries(directory, batches, &results, &leaves_by_participant);
+        let mut result_counts = vec![0; results.participant_count as usize];
+        let find_index = |name| directory.find_participant_index(name);
+        let leaf_count = visit_recipients(
+            batches,
+            &results,
+            find_index,
+            &mut result_counts,
+            |count, is_recipient, _| {
+                *count += u32::from(is_recipient);
+            },
+        );
+        let summaries = create_summaries(directory, batches, &results, &result_counts);
         let root = with_leaves(batches, &results, &summaries, |leaves| compute_root(leaves));
-        let (batches, proof_data) = (batches.to_vec(), OnceLock::new());
+        let (batches, (leaves_by_participant, proof_data)) = (batches.to_vec(), Default::default());
         Self { batches, results, summaries, leaves_by_participant, leaf_count, root, proof_data }
+    }
+
+    fn get_participant_leaves(&self, participant_index: usize) -> &[u32] {
+        let list_leaves = || {
+            let indexes: HashMap<_, _> =
+                self.summaries.iter().map(|s| s.participant).zip(0..).collect();
+            let create_list = |s: &ParticipantSummary| Vec::with_capacity(s.result_count as usize);
+            let mut lists: Vec<_> = self.summaries.iter().map(create_list).collect();
+            let find_index = |name| indexes.get(&name).copied();
+            visit_recipients(
+                &self.batches,
+                &self.results,
+                find_index,
+                &mut lists,
+                |list, is_recipient, leaf_index| {
+                    list.extend(is_recipient.then_some(leaf_index));
+                },
+            );
+            lists
+        };
+        &self.leaves_by_participant.get_or_init(list_leaves)[participant_index]
     }
 
     fn get_proof_data(&self) -> &ProofData {
@@ -139,7 +172,7 @@ impl ResultTree {
         proof: FinalityProof,
     ) -> ProvenResults {
         let summary = self.get_summary(participant_index);
-        self.prove_leaves(Some(summary), &self.leaves_by_participant[participant_index], proof)
+        self.prove_leaves(Some(summary), self.get_participant_leaves(participant_index), proof)
     }
 
     /// Proves the summary of the participant at `participant_index` and the results of its batches
@@ -169,7 +202,7 @@ impl ResultTree {
             }
         }
         let other_results = is_complete.then(|| {
-            let all_indexes = &self.leaves_by_participant[participant_index];
+            let all_indexes = self.get_participant_leaves(participant_index);
             let mut session_indexes = indexes.split_off(1).into_iter().peekable();
             indexes.extend(all_indexes);
             let others = all_indexes.iter().filter(|&i| session_indexes.next_if_eq(i).is_none());
@@ -265,22 +298,24 @@ fn with_leaves<T>(
     consume(&mut leaves.into_iter().chain(hash_result_leaves(salts.zip(expired.chain(executed)))))
 }
 
-/// Returns the leaf indexes of the results that each participant receives, and the leaf count.
-fn assign_leaves(
-    directory: &Directory,
+/// For the submitter and the parties of each result, calls `visit` with that participant's item of
+/// `states`, whether it receives the result, and the leaf index. Returns the number of leaves.
+fn visit_recipients<T>(
     batches: &[Arc<Batch>],
     results: &BlockResults,
-) -> (Vec<Vec<u32>>, u32) {
-    let mut leaves_by_participant = vec![Vec::new(); results.participant_count as usize];
+    find_participant_index: impl Fn(Name) -> Option<usize>,
+    states: &mut [T],
+    visit: impl Fn(&mut T, bool, u32),
+) -> u32 {
     let mut leaf_count = results.participant_count + results.transaction_outcomes.len() as u32;
     // A name without a summary receives nothing.
-    let find_index = |&name: &Name| directory.find_participant_index(name).unwrap_or(usize::MAX);
+    let find_index = |&name: &Name| find_participant_index(name).unwrap_or(usize::MAX);
     let mut add_leaf = |submitter: usize, outcome, parties| {
-        iter_recipients(submitter, outcome, parties).for_each(|index| {
-            if let Some(leaf_indexes) = leaves_by_participant.get_mut(index) {
-                leaf_indexes.push(leaf_count);
+        for (index, is_recipient) in flag_recipients(submitter, outcome, parties) {
+            if let Some(state) = states.get_mut(index) {
+                visit(state, is_recipient, leaf_count);
             }
-        });
+        }
         leaf_count += 1;
     };
     for Confirmation { submitter, trade } in &results.expired {
@@ -297,7 +332,7 @@ fn assign_leaves(
             }
         }
     }
-    (leaves_by_participant, leaf_count)
+    leaf_count
 }
 
 /// Lists the sources of the leaves in the order of [`BlockResults::iter_results`].
@@ -320,13 +355,13 @@ fn create_summaries(
     directory: &Directory,
     batches: &[Arc<Batch>],
     results: &BlockResults,
-    leaves_by_participant: &[Vec<u32>],
+    result_counts: &[u32],
 ) -> Vec<ParticipantSummary> {
-    let participants = directory.participants().iter().zip(leaves_by_participant);
+    let participants = directory.participants().iter().zip(result_counts);
     let mut summaries: Vec<_> = participants
-        .map(|(participant, leaves)| ParticipantSummary {
+        .map(|(participant, &result_count)| ParticipantSummary {
             participant: participant.name,
-            result_count: leaves.len() as u32,
+            result_count,
             batch_ids: Vec::new(),
             transactions: Vec::new(),
         })

@@ -1,5 +1,6 @@
 //! The results of a block, and the leaves that commit to them.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -26,14 +27,28 @@ use crate::{
     std::hash::Hash,
     Serialize,
     Deserialize,
-    BorshSerialize,
     BorshDeserialize,
     ToSchema,
 )]
 #[serde(deny_unknown_fields)]
+// Without padding an `IndexEntry` takes 48 bytes instead of 64, and an `Outcome` 16 instead of 24.
+#[repr(Rust, packed(4))]
 pub struct ResultLocation {
     pub height: Height,
     pub leaf_index: u32,
+}
+
+impl ResultLocation {
+    /// A comparison needs this copy, because a packed field cannot be borrowed.
+    pub fn height(self) -> Height {
+        self.height
+    }
+}
+
+impl BorshSerialize for ResultLocation {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(self.height, self.leaf_index), writer)
+    }
 }
 
 /// What the ledger decided about a confirmation.
@@ -131,18 +146,21 @@ impl ResultRef<'_> {
     /// Iterates over the participants that receive this result: its submitter and, if it is
     /// final, both parties.
     pub fn iter_recipients(&self) -> impl Iterator<Item = Name> + use<> {
-        iter_recipients(self.submitter, self.outcome, [*self.trade.buyer, *self.trade.seller])
+        let parties = [*self.trade.buyer, *self.trade.seller];
+        let candidates = flag_recipients(self.submitter, self.outcome, parties).into_iter();
+        candidates.filter_map(|(name, is_recipient)| is_recipient.then_some(name))
     }
 }
 
-/// Applies [`ResultRef::iter_recipients`] to participants that are identified by any `T`.
-pub(crate) fn iter_recipients<T: Copy + Eq>(
+/// Pairs both `parties` and the `submitter` with whether they receive the result in that role.
+#[inline]
+pub(crate) fn flag_recipients<T: Copy + Eq>(
     submitter: T,
     outcome: Outcome,
     parties: [T; 2],
-) -> impl Iterator<Item = T> {
-    let is_recipient = move |party: &T| outcome.is_final() && *party != submitter;
-    parties.into_iter().filter(is_recipient).chain([submitter])
+) -> [(T, bool); 3] {
+    let [buyer, seller] = parties.map(|party| (party, outcome.is_final() & (party != submitter)));
+    [buyer, seller, (submitter, true)]
 }
 
 /// Returns the digests of the leaves of `results`.

@@ -54,7 +54,7 @@ impl IndexChunk {
     /// Returns whether a node whose index holds `indexed_height` needs no earlier chunk.
     pub(super) fn is_last(&self, indexed_height: Height) -> bool {
         self.previous_head == Hash::ZERO
-            || self.entries.first().is_some_and(|entry| entry.location.height <= indexed_height)
+            || self.entries.first().is_some_and(|entry| entry.location.height() <= indexed_height)
     }
 
     pub(super) fn has_requested_size(&self, indexed_height: Height) -> bool {

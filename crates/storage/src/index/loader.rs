@@ -96,7 +96,7 @@ impl IndexLoader {
     /// Ignores the entries of the heights that the index already holds.
     pub fn insert_entries(&mut self, entries: &[IndexEntry]) -> Result<()> {
         let indexed_height = self.get_indexed_height();
-        for entry in entries.iter().filter(|entry| entry.location.height > indexed_height) {
+        for entry in entries.iter().filter(|entry| entry.location.height() > indexed_height) {
             let hash = self.salt.hash_identity(entry.identity);
             let partition =
                 &mut self.partitions[(hash >> (u64::BITS - PARTITION_COUNT.ilog2())) as usize];

@@ -1,63 +1,84 @@
 //! The newest entries, in memory.
 
+use std::sync::OnceLock;
+
 use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
 use hinterland_types::{IdentityDigest, IndexEntry};
 
 use super::page::{EncodedEntry, HashedEntry, IndexSalt, decode_identity};
-use super::sort::{COPY_ENTRY_COUNT, copy_entries, sort_keys};
+use super::sort::{COPY_ENTRY_COUNT, copy_entries, skip_older_entries, sort_keys};
+
+/// A block with this many entries fills a memtable by itself.
+const MIN_LARGE_BLOCK_ENTRY_COUNT: usize = *super::MEMTABLE_CAPACITIES.end();
 
 #[derive(Default)]
 pub struct Memtable {
-    /// An encoded entry takes 48 bytes, and an `IndexEntry` 64.
+    /// In order of insertion. An entry replaces the earlier ones of its identity.
     pub entries: Vec<EncodedEntry>,
-    /// Indexes into `entries`. The table is small enough to stay in the processor's cache.
-    table: HashTable<u32>,
+    /// Indexes into `entries`. It is built on first use, because a large block is usually flushed
+    /// before the next lookup.
+    table: OnceLock<HashTable<u32>>,
 }
 
 impl Memtable {
     /// Keeps the allocations, because the first write to a new page costs more than its entries.
     pub fn clear(&mut self) {
         self.entries.clear();
-        self.table.clear();
+        self.table.get_mut().into_iter().for_each(HashTable::clear);
     }
 
     #[inline]
-    pub fn find_entry(&self, hash: u64, identity: IdentityDigest) -> Option<IndexEntry> {
-        // After a large block the table is empty but large, and a probe would be a cache miss.
-        if self.entries.is_empty() {
-            return None;
-        }
+    pub fn find_entry(
+        &self,
+        salt: IndexSalt,
+        hash: u64,
+        identity: IdentityDigest,
+    ) -> Option<IndexEntry> {
+        let table = self.table.get_or_init(|| {
+            let mut table = HashTable::new();
+            index_entries(&mut table, salt, &self.entries, 0);
+            table
+        });
         let is_match = |&index: &u32| decode_identity(&self.entries[index as usize]) == identity;
-        Some(IndexEntry::from_bytes(&self.entries[*self.table.find(hash, is_match)? as usize]))
+        Some(IndexEntry::from_bytes(&self.entries[*table.find(hash, is_match)? as usize]))
     }
 
     pub fn insert_entries(&mut self, salt: IndexSalt, new_entries: &[IndexEntry]) {
-        let Self { entries, table } = self;
-        entries.reserve(new_entries.len());
-        table.reserve(new_entries.len(), |&i| salt.hash_entry(&entries[i as usize]));
-        for entry in new_entries {
-            match table.entry(
-                salt.hash_identity(entry.identity),
-                |&i| decode_identity(&entries[i as usize]) == entry.identity,
-                |&i| salt.hash_entry(&entries[i as usize]),
-            ) {
-                Entry::Occupied(bucket) => entries[*bucket.get() as usize] = entry.to_bytes(),
-                Entry::Vacant(bucket) => {
-                    bucket.insert(entries.len() as u32);
-                    entries.push(entry.to_bytes());
-                }
-            }
+        if new_entries.len() >= MIN_LARGE_BLOCK_ENTRY_COUNT {
+            self.table.take();
+        }
+        let first_index = self.entries.len();
+        self.entries.extend(new_entries.iter().map(IndexEntry::to_bytes));
+        if let Some(table) = self.table.get_mut() {
+            index_entries(table, salt, &self.entries, first_index);
         }
     }
 
-    /// Iterates over the entries in the order of a run. `keys` is a reusable buffer.
+    /// Iterates over the newest entry of each identity, in the order of a run. `keys` is a reusable
+    /// buffer.
     pub fn iter_sorted(
         &self,
         salt: IndexSalt,
         keys: &mut Vec<u64>,
     ) -> impl Iterator<Item = HashedEntry> {
         sort_keys(&self.entries, salt, keys);
-        keys.chunks(COPY_ENTRY_COUNT).flat_map(move |keys| copy_entries(&self.entries, salt, keys))
+        let groups = keys.chunks(COPY_ENTRY_COUNT);
+        skip_older_entries(groups.flat_map(move |keys| copy_entries(&self.entries, salt, keys)))
+    }
+}
+
+/// Adds the `entries` from `first_index` on to `table`.
+fn index_entries(
+    table: &mut HashTable<u32>,
+    salt: IndexSalt,
+    entries: &[EncodedEntry],
+    first_index: usize,
+) {
+    let get_identity = |&index: &u32| decode_identity(&entries[index as usize]);
+    let hash_index = |index: &u32| salt.hash_identity(get_identity(index));
+    table.reserve(entries.len() - first_index, hash_index);
+    for index in first_index as u32..entries.len() as u32 {
+        let is_match = |other: &u32| get_identity(other) == get_identity(&index);
+        table.entry(hash_index(&index), is_match, hash_index).insert(index);
     }
 }

@@ -98,10 +98,6 @@ impl State {
         self.filter[get_shard_index(hash)].contains(hash)
     }
 
-    fn find_in_memtables(&self, hash: u64, identity: IdentityDigest) -> Option<IndexEntry> {
-        self.iter_memtables_newest_first().find_map(|memtable| memtable.find_entry(hash, identity))
-    }
-
     fn iter_memtables_newest_first(&self) -> impl Iterator<Item = &Memtable> {
         [&self.memtable].into_iter().chain(self.frozen_memtables.iter().rev().map(Arc::as_ref))
     }
@@ -180,35 +176,34 @@ impl DiskTradeIndex {
 
 impl TradeIndex for DiskTradeIndex {
     fn find_entry(&self, identity: IdentityDigest) -> Option<IndexEntry> {
-        let hash = self.shared.salt.hash_identity(identity);
-        let state = self.shared.read_state();
-        // The filter comes first so that its cache miss overlaps with the other probes.
-        let may_be_in_runs = state.may_be_in_runs(hash);
-        let entry = state.find_in_memtables(hash, identity);
-        if entry.is_some() || !may_be_in_runs {
-            return entry;
-        }
-        let runs = state.runs.clone();
-        drop(state);
-        find_in_runs(&runs, hash, identity)
+        self.find_entries(&[identity]).pop().map(|(_, entry)| entry)
     }
 
-    fn find_entries(&self, identities: &[IdentityDigest]) -> Vec<Option<IndexEntry>> {
-        let hashes: Vec<_> =
-            identities.iter().map(|&i| self.shared.salt.hash_identity(i)).collect();
-        let keys = || hashes.iter().copied().zip(identities.iter().copied());
+    fn find_entries(&self, identities: &[IdentityDigest]) -> Vec<(usize, IndexEntry)> {
+        let salt = self.shared.salt;
+        let hashes: Vec<_> = identities.iter().map(|&i| salt.hash_identity(i)).collect();
         let state = self.shared.read_state();
         // This loop has no branch on loaded data, so the processor overlaps its cache misses.
-        let may_be_in_runs: Vec<_> =
+        let mut may_be_in_runs: Vec<_> =
             hashes.iter().map(|&hash| state.may_be_in_runs(hash)).collect();
-        let mut entries: Vec<_> = keys().map(|(h, i)| state.find_in_memtables(h, i)).collect();
-        let runs = state.runs.clone();
-        drop(state);
-        for (index, (hash, identity)) in keys().enumerate() {
-            if may_be_in_runs[index] && entries[index].is_none() {
-                entries[index] = find_in_runs(&runs, hash, identity);
+        let mut entries = Vec::new();
+        for memtable in state.iter_memtables_newest_first().filter(|m| !m.entries.is_empty()) {
+            for (index, (&hash, &identity)) in hashes.iter().zip(identities).enumerate() {
+                if let Some(entry) = memtable.find_entry(salt, hash, identity) {
+                    entries.push((index, entry));
+                    may_be_in_runs[index] = false;
+                }
             }
         }
+        let runs = state.runs.clone();
+        drop(state);
+        for index in (0..identities.len()).filter(|&index| may_be_in_runs[index]) {
+            entries
+                .extend(find_in_runs(&runs, hashes[index], identities[index]).map(|e| (index, e)));
+        }
+        // The sort is stable, so the entry of the newest memtable remains.
+        entries.sort_by_key(|&(index, _)| index);
+        entries.dedup_by_key(|&mut (index, _)| index);
         entries
     }
 
