@@ -16,6 +16,9 @@ use tokio::sync::Semaphore;
 use crate::Limits;
 use crate::error::{ApiError, ApiResult};
 
+/// A larger block is proven off the async threads, so that keep-alives and the acknowledgements of
+/// batches do not wait for it.
+pub const MAX_INLINE_LEAF_COUNT: u32 = 20_000;
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
 const MAX_CONCURRENT_REBUILDS: usize = 2;
 /// A node that publishes this many blocks without a read or an open feed caches no further block.

@@ -19,6 +19,7 @@ mod state;
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::thread;
 
 use hinterland_ledger::LedgerView;
 use hinterland_storage::StoreReader;
@@ -86,6 +87,16 @@ impl Api {
     /// Provides the restored state, once. `store` holds the block of `view`, unless it is genesis.
     pub fn restore(&self, store: StoreReader, view: LedgerView) {
         self.state.restore(store, view);
+    }
+
+    /// Starts to prepare the proofs of an executed block, so that the feeds need not once it is
+    /// final. It does nothing if the block is small or no feed is open.
+    pub fn prepare_proofs(&self, tree: &Arc<ResultTree>) {
+        if tree.leaf_count() > blocks::MAX_INLINE_LEAF_COUNT && self.state.has_open_feed() {
+            let (tree, builder) = (tree.clone(), thread::Builder::new().name("proofs".into()));
+            // Without the thread, the first feed prepares them.
+            let _ = builder.spawn(move || tree.prepare_proofs());
+        }
     }
 
     /// Makes a durable final block readable and wakes the feeds, without blocking. It follows

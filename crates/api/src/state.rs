@@ -98,13 +98,13 @@ impl ServerState {
         self.blocks.insert_published(ProvableBlock::new(finalized, tree));
         self.view.send_replace(Some(view));
         // Freeing a large block takes milliseconds, so it follows the notification.
-        let has_open_feed = self
-            .feed_permits
-            .lock()
-            .expect("no thread panics under the lock")
-            .values()
-            .any(|permits| permits.available_permits() < self.limits.max_feeds_per_participant);
-        self.blocks.evict_published(has_open_feed);
+        self.blocks.evict_published(self.has_open_feed());
+    }
+
+    pub fn has_open_feed(&self) -> bool {
+        let permits = self.feed_permits.lock().expect("no thread panics under the lock");
+        let limit = self.limits.max_feeds_per_participant;
+        permits.values().any(|permits| permits.available_permits() < limit)
     }
 
     /// Returns `None` if `participant` has the greatest number of open feeds.

@@ -17,13 +17,13 @@ const MAX_GROUP_SIZE: usize = 256;
 const MAX_SLEEP: Duration = Duration::from_millis(50);
 const QUEUE_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
-/// Returns the row index and the signer index of the confirmation that was submitted under `tag`.
+/// Returns the sequence number of the row and the signer index of the confirmation with `tag`.
 pub(crate) fn decode_tag(tag: u64) -> (u64, usize) {
     (tag / 2, (tag % 2) as usize)
 }
 
-fn encode_tag(row_index: u64, signer_index: usize) -> u64 {
-    row_index * 2 + signer_index as u64
+fn encode_tag(sequence: u64, signer_index: usize) -> u64 {
+    sequence * 2 + signer_index as u64
 }
 
 pub(crate) struct Pacer {
@@ -38,7 +38,7 @@ pub(crate) struct Pacer {
 impl Pacer {
     /// Submits `schedule`. Returns the rows that did not reach `row_sender`.
     pub fn submit_schedule(&self, schedule: Schedule) -> Schedule {
-        let mut schedule = schedule.peekable();
+        let (mut schedule, mut sequence) = (schedule.peekable(), 0);
         while let Some(offset) = schedule.peek().map(|row| row.offset) {
             let rows = std::iter::from_fn(|| schedule.next_if(|row| row.offset == offset));
             let group: Vec<_> = rows.take(MAX_GROUP_SIZE).collect();
@@ -47,12 +47,13 @@ impl Pacer {
             if self.row_sender.send(tracked_rows).is_err() {
                 return Box::new(group.into_iter().chain(schedule));
             }
-            for ScheduledTrade { row_index, trade, .. } in group {
+            for ScheduledTrade { trade, .. } in group {
                 let parties = [trade.buyer, trade.seller];
                 let signers = if self.agent.is_some() { self.agent.as_slice() } else { &parties };
                 for (signer_index, &signer) in signers.iter().enumerate() {
-                    self.submit_confirmation(signer, &trade, encode_tag(row_index, signer_index));
+                    self.submit_confirmation(signer, &trade, encode_tag(sequence, signer_index));
                 }
+                sequence += 1;
             }
         }
         Box::new(schedule)

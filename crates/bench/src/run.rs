@@ -268,8 +268,8 @@ impl Load {
         });
         let pending = updates.pending_tags.iter().map(|&tag| (tag, Answer::Pending));
         for (tag, answer) in pending.chain(resolved) {
-            let (row_index, signer_index) = decode_tag(tag);
-            self.tracker.add_answer(row_index, signer_index, answer, offset);
+            let (sequence, signer_index) = decode_tag(tag);
+            self.tracker.add_answer(sequence, signer_index, answer, offset);
         }
     }
 }

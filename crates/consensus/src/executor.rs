@@ -70,6 +70,17 @@ impl Executor {
         self.ledger.get_view()
     }
 
+    /// Returns the results of the block that `report` says is ready for votes.
+    pub fn find_result_tree(&self, report: &ExecutionReport) -> Option<&Arc<ResultTree>> {
+        match report {
+            ExecutionReport::Replayed { block, result: Ok(()) }
+            | ExecutionReport::Built { result: Ok(block), .. } => {
+                self.ledger.find_result_tree(block.id())
+            }
+            _ => None,
+        }
+    }
+
     /// Applies the next final block from the node's own store, before the protocol starts.
     pub fn restore_block(&mut self, stored: FinalizedBlock) -> Result<Publication, ExecutionError> {
         self.ledger.apply_block(&stored.block, stored.results)?;

@@ -153,6 +153,11 @@ impl Ledger {
         self.finalized.clone()
     }
 
+    /// Returns `None` unless the block is executed and not yet finalized.
+    pub fn find_result_tree(&self, block_id: BlockId) -> Option<&Arc<ResultTree>> {
+        self.executed.get(&block_id).map(|(_, execution)| &execution.tree)
+    }
+
     fn get_parent(&self, parent_id: BlockId) -> Result<(BlockRef, &State), ExecutionError> {
         match self.executed.get(&parent_id) {
             Some((block, execution)) => Ok((block.to_ref(), &execution.state)),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
+use hinterland_api::Api;
 use hinterland_consensus::{Event, Executor, Fault, ImportOutput, ImportTask, Task, TaskOutput};
 use hinterland_storage::StorageError;
 use hinterland_types::api::BlockTiming;
@@ -38,6 +39,7 @@ pub(crate) enum Job {
 
 pub(crate) struct ExecutorThread {
     pub executor: Executor,
+    pub api: Api,
     pub snapshots: DiskSnapshotStore,
     pub fault: Option<Fault>,
     pub inbox: Inbox,
@@ -72,7 +74,11 @@ impl ExecutorThread {
                 histogram.observe(start.elapsed().as_secs_f64());
             }
             match output {
-                Some(TaskOutput::Report(report)) => self.inbox.push_event(Event::Executed(report)),
+                Some(TaskOutput::Report(report)) => {
+                    let tree = self.executor.find_result_tree(&report);
+                    self.inbox.push_event(Event::Executed(report));
+                    tree.inspect(|tree| self.api.prepare_proofs(tree));
+                }
                 Some(TaskOutput::Finalized(publication)) => {
                     self.writes.push_write(Write::Publication(publication, timing));
                 }

@@ -150,7 +150,7 @@ impl<'a> Startup<'a> {
 
         let storage = StorageThread {
             store,
-            api,
+            api: api.clone(),
             checkpoint_jobs,
             pruner,
             is_archive: config.is_archive(),
@@ -163,6 +163,7 @@ impl<'a> Startup<'a> {
         let (_stop_on_drop, stop) = StopSignal::new();
         let execution = ExecutorThread {
             executor,
+            api,
             snapshots: DiskSnapshotStore { state, writer: None },
             fault: config.fault,
             inbox,

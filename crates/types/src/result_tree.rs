@@ -100,6 +100,11 @@ impl ResultTree {
         })
     }
 
+    /// Does the hashing that the first proof would otherwise do.
+    pub fn prepare_proofs(&self) {
+        self.get_proof_data();
+    }
+
     /// Builds the tree of a final block, and checks its write set against `results_root`.
     pub fn rebuild(directory: &Directory, finalized: &FinalizedBlock) -> Result<Self, ProofError> {
         let FinalizedBlock { block, results, .. } = finalized;

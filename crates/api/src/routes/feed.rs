@@ -15,14 +15,10 @@ use hinterland_types::{DirectoryEntry, Height, PublicKey, SessionId, Timestamp};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{SharedState, create_binary_response};
-use crate::blocks::ProvableBlock;
+use crate::blocks::{MAX_INLINE_LEAF_COUNT, ProvableBlock};
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Caller, QueryParameters};
 use crate::state::ServerState;
-
-/// A larger block is proven on a blocking thread, so that keep-alives and the acknowledgements of
-/// batches do not wait for it.
-const MAX_INLINE_LEAF_COUNT: u32 = 20_000;
 
 /// Streams a participant's results, with proofs.
 #[utoipa::path(

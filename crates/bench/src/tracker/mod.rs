@@ -4,7 +4,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::hash_map::Entry;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use derive_more::Display;
@@ -55,8 +55,9 @@ pub(crate) struct TrackerConfig {
 
 pub(crate) struct Tracker {
     config: TrackerConfig,
-    /// Boxed, so that the table stays in the cache and grows without copying the rows.
-    open_rows: HashMap<u64, Box<OpenRow>>,
+    /// The rows from the oldest open one on, in the order in which they were added. Answers come
+    /// in nearly that order, so unlike in a hash table few lookups miss the cache.
+    open_rows: VecDeque<Option<Box<OpenRow>>>,
     first_results: HashMap<TradeIdentity, (Trade, ProvenOutcome)>,
     balances: ExpectedBalances,
     history: Option<HistoryWriter>,
@@ -79,7 +80,7 @@ impl Tracker {
     ) -> Self {
         Self {
             config,
-            open_rows: HashMap::default(),
+            open_rows: VecDeque::new(),
             first_results: HashMap::default(),
             balances,
             history,
@@ -99,19 +100,22 @@ impl Tracker {
         self.progress.submitted_count += 1;
         self.timeline.add_trade(scheduled.offset);
         let row = OpenRow { scheduled, answers: [None; 2], answer_offset: Duration::ZERO };
-        self.open_rows.insert(row.scheduled.row_index, Box::new(row));
+        self.open_rows.push_back(Some(Box::new(row)));
     }
 
-    /// Records an answer that was verified at `offset`.
+    /// Records an answer that was verified at `offset`, for the row that was added after
+    /// `sequence` others.
     pub fn add_answer(
         &mut self,
-        row_index: u64,
+        sequence: u64,
         signer_index: usize,
         answer: Answer,
         offset: Duration,
     ) {
-        let Entry::Occupied(mut entry) = self.open_rows.entry(row_index) else { return };
-        let row = entry.get_mut();
+        let first_sequence = self.progress.submitted_count - self.open_rows.len() as u64;
+        let Some(index) = sequence.checked_sub(first_sequence) else { return };
+        let entry = &mut self.open_rows[index as usize];
+        let Some(row) = entry else { return };
         if !matches!(row.answers[signer_index], Some(Answer::Resolved(_))) {
             row.answers[signer_index] = Some(answer);
             row.answer_offset = row.answer_offset.max(offset);
@@ -120,7 +124,8 @@ impl Tracker {
         else {
             return;
         };
-        let OpenRow { scheduled, answer_offset, .. } = *entry.remove();
+        let OpenRow { scheduled, answer_offset, .. } = *entry.take().expect("the row is open");
+        while self.open_rows.pop_front_if(|row| row.is_none()).is_some() {}
         if let Some(other) = disagreement {
             self.add_failure(
                 &scheduled.trade,
@@ -148,7 +153,7 @@ impl Tracker {
         mut self,
         unsent: impl Iterator<Item = ScheduledTrade>,
     ) -> (Report, ExpectedBalances) {
-        for row in std::mem::take(&mut self.open_rows).into_values() {
+        for row in std::mem::take(&mut self.open_rows).into_iter().flatten() {
             self.close_row(row.scheduled, None);
         }
         let mut trade_count = self.progress.submitted_count;

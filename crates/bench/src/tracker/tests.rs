@@ -35,9 +35,9 @@ fn create_answer(outcome: Outcome, height: u8) -> Answer {
 }
 
 /// Gives the row the buyer's and the seller's answers, both verified at `offset_ms`.
-fn add_answers(tracker: &mut Tracker, row_index: u64, answers: [Answer; 2], offset_ms: u64) {
+fn add_answers(tracker: &mut Tracker, sequence: u64, answers: [Answer; 2], offset_ms: u64) {
     for (signer_index, answer) in answers.into_iter().enumerate() {
-        tracker.add_answer(row_index, signer_index, answer, Duration::from_millis(offset_ms));
+        tracker.add_answer(sequence, signer_index, answer, Duration::from_millis(offset_ms));
     }
 }
 
@@ -164,7 +164,7 @@ fn writes_history_in_row_order_with_nulls_for_a_missing_result() {
     let mut tracker = create_tracker(0, Some(HistoryWriter::new(file.reopen().unwrap())));
     tracker.add_row(create_row(1, 5, &create_trade("b")));
     tracker.add_row(create_row(0, 7, &create_trade("a")));
-    add_answers(&mut tracker, 1, [create_answer(Outcome::Settled, 17); 2], 300);
+    add_answers(&mut tracker, 0, [create_answer(Outcome::Settled, 17); 2], 300);
     tracker.into_report(std::iter::empty());
 
     let text = std::fs::read_to_string(file.path()).unwrap();
