@@ -4,7 +4,7 @@
 //! the feed has proven that it never executes. No reply from a producer ends a batch.
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -403,7 +403,7 @@ impl Dispatcher {
         batch_sequence: u64,
     ) -> Request {
         let id = self.allocate_sequence();
-        let deadline = Some(now + self.router.get_acknowledgement_timeout(producer));
+        let deadline = Some(now + self.router.get_request_timeout(producer));
         self.router.record_request(producer);
         self.requests.insert(id, OpenRequest { producer, batch_sequence, sent_at: now, deadline });
         let batch = self.batches.get_mut(&batch_sequence).expect("the batch exists");

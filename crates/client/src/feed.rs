@@ -1,5 +1,8 @@
 //! Follows the participant's results height by height, and changes node when one fails or lags.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -3,7 +3,7 @@
 //!
 //! The decisions are in modules without I/O: `tracker` matches results to submissions,
 //! `dispatcher` signs and resends batches, `router` selects producers and `schedule` times the
-//! flushes. `driver` connects them to `transport` and `feed`.
+//! flushes. `driver` connects them to `transport`, `probe` and `feed`.
 
 mod administration;
 mod client;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures_util::future::try_join;
+use futures_util::future::try_join_all;
 use hinterland_types::api::StatusResponse;
 use hinterland_types::{NodeId, ProducerIndex};
 use tokio::time::timeout;
@@ -10,6 +10,8 @@ use tokio::time::timeout;
 use crate::ChainReader;
 use crate::transport::{MAX_SMALL_BODY_BYTES, NodeError};
 
+/// The last flush leaves before a distant producer has acknowledged the middle one.
+pub(crate) const CONNECTION_COUNT: usize = 2;
 const SAMPLE_COUNT: usize = 2;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Limits the delay that a producer with a wrong clock adds to the trades of its slots.
@@ -31,9 +33,8 @@ pub(crate) async fn probe_producer(
 ) -> (ProducerIndex, Option<Probe>) {
     let probing = async {
         let take_sample = || take_sample(&reader, producer.into());
-        // The last flush leaves before a distant producer has acknowledged the middle one.
-        let (first, second) = try_join(take_sample(), take_sample()).await.ok()?;
-        let mut probe = first.min(second);
+        let requests = (0..CONNECTION_COUNT).map(|_| take_sample());
+        let mut probe = try_join_all(requests).await.ok()?.into_iter().min()?;
         for _ in 0..SAMPLE_COUNT {
             probe = probe.min(take_sample().await.ok()?);
         }

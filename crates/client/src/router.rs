@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use hinterland_types::{Chain, ProducerIndex, Role, Slot};
 
-use crate::probe::Probe;
+use crate::probe::{CONNECTION_COUNT, Probe};
 
 /// The limit on unanswered requests to one producer. Each occupies a connection.
 const MAX_WINDOW: usize = 64;
@@ -125,9 +125,17 @@ impl Router {
         self.producers.values().filter_map(|state| state.retry_at).filter(|&at| at > now).min()
     }
 
-    /// Allows a second round trip, which a new connection needs.
+    /// Allows a second round trip, which a new TCP connection needs.
     pub fn get_acknowledgement_timeout(&self, producer: ProducerIndex) -> Duration {
         2 * self.get_round_trips(producer).1 + ACKNOWLEDGEMENT_MARGIN
+    }
+
+    /// Returns the timeout of a request that leaves now. If the connections that a probe opens are
+    /// all busy, it allows a third round trip for a TLS handshake.
+    pub fn get_request_timeout(&self, producer: ProducerIndex) -> Duration {
+        let may_connect = self.get_state(producer).request_count >= CONNECTION_COUNT;
+        let handshake_time = self.get_round_trips(producer).0 * u32::from(may_connect);
+        self.get_acknowledgement_timeout(producer) + handshake_time
     }
 
     /// Returns how long before its slot a batch must leave: the usual acknowledgement time, less

@@ -1,6 +1,6 @@
 //! The dispatcher and the tracker in virtual time, against the real ledger.
 
 mod cost;
-mod harness;
+pub mod harness;
 mod resolutions;
 mod retries;

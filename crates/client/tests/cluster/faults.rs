@@ -60,6 +60,17 @@ async fn settles_when_six_producers_call_the_batch_invalid() {
 }
 
 #[tokio::test]
+async fn a_pending_confirmation_resolves_after_the_feed_changes_node() {
+    let cluster = Cluster::start();
+    let [buyer, seller] = ["utility-000", "utility-001"].map(|name| cluster.create_client(name));
+    let mut submission = buyer.submit(cluster.create_trade("a")).unwrap();
+    assert!(wait_for(submission.wait_until_pending()).await);
+    (0..6).for_each(|index| cluster.kill_node(get_producer(index)));
+    assert_settles(&cluster, &seller, "a").await;
+    assert_eq!(wait_for(submission).await.unwrap().outcome(), Outcome::Settled);
+}
+
+#[tokio::test]
 async fn settles_after_overload_ends() {
     let cluster = Cluster::start();
     let refusal = SubmissionError::Overloaded { signer: parse_name("exchange"), queued_count: 1 };

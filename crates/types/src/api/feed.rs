@@ -3,7 +3,8 @@
 //! The response is a stream of frames: a little-endian `u32` length, then that many bytes with the
 //! Borsh encoding of a [`FeedFrame`]. It has the participant's results for every height from `H`,
 //! or from the node's latest final block. The node ends it when the token expires or when it can no
-//! longer answer reads, and the client then reconnects from its next height.
+//! longer answer reads, and the client then reconnects from its next height. With `session`, the
+//! results are [`CompactResults`].
 
 use std::io;
 use std::time::Duration;

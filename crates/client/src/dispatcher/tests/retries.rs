@@ -173,6 +173,17 @@ fn a_probe_times_the_first_flushes_to_a_distant_producer_whose_clock_is_ahead() 
 }
 
 #[test]
+fn a_request_that_needs_a_further_connection_has_time_for_a_tls_handshake() {
+    let mut harness = Harness::with_parameters(500, 1);
+    let probe = Probe { round_trip: Duration::from_millis(80), clock_offset: Duration::ZERO };
+    harness.dispatcher.router.record_probe(ProducerIndex(2), probe);
+    harness.replies[2] = None;
+    harness.submit_trades(0..3);
+    harness.run_until(1_000);
+    assert_eq!(harness.list_sent()[3..], [(720, 3, 1), (720, 3, 1), (800, 3, 1)]);
+}
+
+#[test]
 fn a_backlog_behind_full_blocks_is_not_resent() {
     let mut harness = Harness::with_parameters(500, 1);
     harness.submit_trades(0..3);
