@@ -8,9 +8,8 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use anyhow::{Context, Result, ensure};
 use hinterland_types::{
-    Chain, CompressedSignature, Hash, Receipt, Signature, SignatureClaim, SignatureScheme,
-    SignatureShare, SigningKey, Trade, TransactionReceipt, ValidatorIndex, VotingKey,
-    VotingPublicKey,
+    Chain, Hash, Receipt, Signature, SignatureClaim, SignatureScheme, SignatureShare, SigningKey,
+    Trade, TransactionReceipt, ValidatorIndex, VotingKey, VotingPublicKey,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -95,7 +94,7 @@ impl ReceiptVerifier {
 }
 
 /// Every input of [`SignatureScheme::verify_aggregate`].
-type AggregateClaim = (Vec<ValidatorIndex>, Hash, CompressedSignature);
+type AggregateClaim = (Vec<ValidatorIndex>, Hash, Vec<SignatureShare>);
 
 /// A scheme with a cache of its verdicts on aggregate signatures.
 struct CachingScheme {
@@ -126,7 +125,7 @@ impl SignatureScheme for CachingScheme {
         self.scheme.sign_share(key, digest)
     }
 
-    fn aggregate_shares(&self, shares: &[SignatureShare]) -> Option<CompressedSignature> {
+    fn aggregate_shares(&self, shares: &[SignatureShare]) -> Option<Vec<SignatureShare>> {
         self.scheme.aggregate_shares(shares)
     }
 
@@ -134,9 +133,9 @@ impl SignatureScheme for CachingScheme {
         &self,
         signers: &[ValidatorIndex],
         digest: &Hash,
-        signature: &CompressedSignature,
+        signature: &[SignatureShare],
     ) -> bool {
-        let claim = (signers.to_vec(), *digest, *signature);
+        let claim = (signers.to_vec(), *digest, signature.to_vec());
         let mut verdicts = self.verdicts.lock().expect("no thread panics with the lock");
         let verdict = Arc::clone(verdicts.entry(claim).or_default());
         drop(verdicts);
