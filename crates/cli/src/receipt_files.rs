@@ -8,8 +8,9 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use anyhow::{Context, Result, ensure};
 use hinterland_types::{
-    Chain, Hash, Receipt, Signature, SignatureClaim, SignatureScheme, SignatureShare, SigningKey,
-    Trade, TransactionReceipt, ValidatorIndex, VotingKey, VotingPublicKey,
+    Chain, CompressedSignature, Hash, Receipt, Signature, SignatureClaim, SignatureScheme,
+    SignatureShare, SigningKey, Trade, TransactionReceipt, ValidatorIndex, VotingKey,
+    VotingPublicKey,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -94,7 +95,7 @@ impl ReceiptVerifier {
 }
 
 /// Every input of [`SignatureScheme::verify_aggregate`].
-type AggregateClaim = (Vec<ValidatorIndex>, Hash, Vec<SignatureShare>);
+type AggregateClaim = (Vec<ValidatorIndex>, Hash, CompressedSignature);
 
 /// A scheme with a cache of its verdicts on aggregate signatures.
 struct CachingScheme {
@@ -125,7 +126,7 @@ impl SignatureScheme for CachingScheme {
         self.scheme.sign_share(key, digest)
     }
 
-    fn aggregate_shares(&self, shares: &[SignatureShare]) -> Option<Vec<SignatureShare>> {
+    fn aggregate_shares(&self, shares: &[SignatureShare]) -> Option<CompressedSignature> {
         self.scheme.aggregate_shares(shares)
     }
 
@@ -133,9 +134,9 @@ impl SignatureScheme for CachingScheme {
         &self,
         signers: &[ValidatorIndex],
         digest: &Hash,
-        signature: &[SignatureShare],
+        signature: &CompressedSignature,
     ) -> bool {
-        let claim = (signers.to_vec(), *digest, signature.to_vec());
+        let claim = (signers.to_vec(), *digest, *signature);
         let mut verdicts = self.verdicts.lock().expect("no thread panics with the lock");
         let verdict = Arc::clone(verdicts.entry(claim).or_default());
         drop(verdicts);

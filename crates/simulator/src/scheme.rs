@@ -1,12 +1,12 @@
 //! A forgeable signature scheme that costs a few nanoseconds per signature.
 
 use hinterland_types::{
-    Genesis, Hash, PublicKey, Signature, SignatureClaim, SignatureScheme, SignatureShare,
-    SigningKey, ValidatorIndex, VotingKey, VotingPublicKey,
+    CompressedSignature, Genesis, Hash, PublicKey, Signature, SignatureClaim, SignatureScheme,
+    SignatureShare, SigningKey, ValidatorIndex, VotingKey, VotingPublicKey,
 };
 
 /// A signature is the digest followed by the public key. A share is the product of the digest and
-/// the voting key modulo 2¹²⁸.
+/// the voting key modulo 2¹²⁸, so that shares add up as BLS signatures do.
 pub struct InsecureScheme {
     voting_keys: Vec<Option<u128>>,
 }
@@ -66,19 +66,23 @@ impl SignatureScheme for InsecureScheme {
         SignatureShare(encode_scalar(product))
     }
 
+    fn aggregate_shares(&self, shares: &[SignatureShare]) -> Option<CompressedSignature> {
+        let mut scalars = shares.iter().map(|share| decode_scalar(&share.0));
+        let first = scalars.next()??;
+        let sum = scalars.try_fold(first, |sum, scalar| Some(sum.wrapping_add(scalar?)))?;
+        Some(CompressedSignature(encode_scalar(sum)))
+    }
+
     fn verify_aggregate(
         &self,
         signers: &[ValidatorIndex],
         digest: &Hash,
-        signature: &[SignatureShare],
+        signature: &CompressedSignature,
     ) -> bool {
-        let is_valid = |(signer, share): (&ValidatorIndex, &SignatureShare)| {
-            let key = self.voting_keys.get(usize::from(signer.0)).copied().flatten();
-            let expected = key.map(|key| key.wrapping_mul(derive_scalar(&digest.0)));
-            expected.is_some() && expected == decode_scalar(&share.0)
-        };
-        !signers.is_empty()
-            && signers.len() == signature.len()
-            && signers.iter().zip(signature).all(is_valid)
+        let key_sum = signers.iter().try_fold(0u128, |sum, signer| {
+            Some(sum.wrapping_add((*self.voting_keys.get(usize::from(signer.0))?)?))
+        });
+        let expected = key_sum.map(|sum| sum.wrapping_mul(derive_scalar(&digest.0)));
+        !signers.is_empty() && expected.is_some() && expected == decode_scalar(&signature.0)
     }
 }

@@ -9,8 +9,8 @@ use utoipa::ToSchema;
 
 use crate::encoding::{decode_hex, impl_text_schema};
 use crate::{
-    BlockRef, Chain, Epoch, ParseError, Signable, Signature, SignatureShare, Term, ValidatorIndex,
-    View, impl_serde_as_text,
+    BlockRef, Chain, CompressedSignature, Epoch, ParseError, Signable, Signature, SignatureShare,
+    Term, ValidatorIndex, View, impl_serde_as_text,
 };
 
 /// A set of validators as a bitmap, least significant bit first. It cannot hold a signer twice.
@@ -72,7 +72,7 @@ pub enum CertificateError {
 #[serde(deny_unknown_fields)]
 pub struct AggregateSignature {
     pub signers: SignerSet,
-    pub signature: Vec<SignatureShare>,
+    pub signature: CompressedSignature,
 }
 
 impl AggregateSignature {
@@ -197,7 +197,10 @@ impl QuorumCertificate {
         let (epoch, view, block) = (chain.epoch(), View::default(), chain.start_block());
         Self {
             data: VoteData { epoch, view, block, justify_view: view, justify_block: block },
-            votes: AggregateSignature { signers: SignerSet::new(chain, []), signature: Vec::new() },
+            votes: AggregateSignature {
+                signers: SignerSet::new(chain, []),
+                signature: CompressedSignature::ZERO,
+            },
         }
     }
 

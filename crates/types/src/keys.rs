@@ -1,12 +1,15 @@
-//! Key material. Ed25519 signs everything.
+//! Key material. Ed25519 signs blocks, proposals, batches and tokens. BLS12-381, with signatures
+//! in G1, signs everything that a leader aggregates.
 
 use std::fmt;
 
+use blst::min_sig;
 use serde::{Deserialize, Serialize};
 
-use crate::ed25519::{decompress_key, verify_claims};
+use crate::Hash;
+use crate::bls::MessagePoint;
+use crate::ed25519::decompress_key;
 use crate::encoding::define_byte_string;
-use crate::{Hash, SignatureClaim};
 
 define_byte_string!(
     /// An Ed25519 public key.
@@ -17,12 +20,17 @@ define_byte_string!(
     Signature, 64
 );
 define_byte_string!(
-    /// A validator's Ed25519 public key.
-    VotingPublicKey, 32
+    /// A compressed BLS public key.
+    VotingPublicKey, 96
 );
 define_byte_string!(
-    /// One validator's Ed25519 signature.
-    SignatureShare, 64
+    /// One validator's BLS signature. It is uncompressed, which saves the leader a square root
+    /// per vote.
+    SignatureShare, 96
+);
+define_byte_string!(
+    /// A compressed BLS signature, of one signer or aggregated.
+    CompressedSignature, 48
 );
 
 impl PublicKey {
@@ -72,50 +80,59 @@ impl fmt::Debug for SigningKey {
     }
 }
 
-/// A validator's secret key. It is serialized as its seed.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct VotingKey(SigningKey);
+/// A validator's BLS secret key. It is serialized as its seed.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Hash", into = "Hash")]
+pub struct VotingKey {
+    seed: Hash,
+    secret_key: min_sig::SecretKey,
+    public_key: VotingPublicKey,
+}
 
 impl VotingKey {
     pub fn generate() -> Self {
-        Self(SigningKey::generate())
+        Hash(rand::random()).into()
     }
 
     pub fn public_key(&self) -> VotingPublicKey {
-        VotingPublicKey(self.0.public_key().0)
+        self.public_key
     }
 
-    pub fn prove_possession(&self) -> Signature {
-        self.0.sign_digest(&self.public_key().compute_possession_digest())
+    /// Signs the public key, which rules out keys crafted to cancel other keys in an aggregate.
+    pub fn prove_possession(&self) -> CompressedSignature {
+        let proof = MessagePoint::from_key(&self.public_key).sign(&self.secret_key);
+        CompressedSignature(proof.to_compressed())
     }
 
-    pub(crate) fn sign_digest(&self, digest: &Hash) -> SignatureShare {
-        SignatureShare(self.0.sign_digest(digest).0)
+    pub(crate) fn sign_point(&self, message: &MessagePoint) -> SignatureShare {
+        SignatureShare(message.sign(&self.secret_key).to_uncompressed())
     }
 }
 
 impl From<Hash> for VotingKey {
     fn from(seed: Hash) -> Self {
-        Self(seed.into())
+        let secret_key = min_sig::SecretKey::key_gen(&seed.0, &[]).expect("the seed has 32 bytes");
+        Self { seed, public_key: VotingPublicKey(secret_key.sk_to_pk().compress()), secret_key }
     }
 }
 
 impl From<VotingKey> for Hash {
     fn from(key: VotingKey) -> Self {
-        key.0.into()
+        key.seed
+    }
+}
+
+impl fmt::Debug for VotingKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("VotingKey").field(&self.public_key).finish()
     }
 }
 
 impl VotingPublicKey {
-    fn compute_possession_digest(&self) -> Hash {
-        Hash::of_value("hinterland/possession", self)
-    }
-
-    /// Checks that the key does not have small order, and signed `proof`.
-    pub fn verify_possession(&self, proof: &Signature) -> bool {
-        let (public_key, digest) = (PublicKey(self.0), self.compute_possession_digest());
-        !public_key.has_small_order()
-            && verify_claims(&[SignatureClaim { public_key, digest, signature: *proof }])
+    /// Checks that the key is in the prime-order subgroup, is not the identity, and signed `proof`.
+    pub fn verify_possession(&self, proof: &CompressedSignature) -> bool {
+        min_sig::PublicKey::key_validate(&self.0)
+            .is_ok_and(|key| MessagePoint::from_key(self).verify(key, proof))
     }
 }
 
@@ -187,7 +204,7 @@ pub struct NodePublicKeys {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub voting_key: Option<VotingPublicKey>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub proof_of_possession: Option<Signature>,
+    pub proof_of_possession: Option<CompressedSignature>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub producer_key: Option<PublicKey>,
     #[serde(skip_serializing_if = "Option::is_none")]

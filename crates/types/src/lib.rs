@@ -5,6 +5,7 @@ mod account;
 pub mod api;
 mod batch;
 mod block;
+mod bls;
 mod bounded_cache;
 mod bulk_hash;
 mod certificate;

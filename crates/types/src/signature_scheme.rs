@@ -3,10 +3,12 @@
 
 use borsh::BorshSerialize;
 
+use crate::bls::{KeySet, MessagePoint, sum_shares};
+use crate::bounded_cache::BoundedCache;
 use crate::ed25519::verify_claims;
 use crate::{
-    Hash, PublicKey, Signature, SignatureShare, SigningKey, ValidatorIndex, VotingKey,
-    VotingPublicKey,
+    CompressedSignature, Hash, PublicKey, Signature, SignatureShare, SigningKey, ValidatorIndex,
+    VotingKey, VotingPublicKey,
 };
 
 /// A message that is signed. Its digest covers `DOMAIN`, the chain id and the message's encoding.
@@ -30,17 +32,15 @@ pub trait SignatureScheme: Send + Sync {
 
     fn sign_share(&self, key: &VotingKey, digest: &Hash) -> SignatureShare;
 
-    /// Lists `shares` without verifying them. Returns `None` if there is none.
-    fn aggregate_shares(&self, shares: &[SignatureShare]) -> Option<Vec<SignatureShare>> {
-        (!shares.is_empty()).then(|| shares.to_vec())
-    }
+    /// Sums `shares` without verifying them. Returns `None` if there is none or one is malformed.
+    fn aggregate_shares(&self, shares: &[SignatureShare]) -> Option<CompressedSignature>;
 
-    /// Verifies one share of `signature` for each of `signers`, which are distinct validators.
+    /// Verifies `signature` under the sum of the keys of `signers`, which are distinct validators.
     fn verify_aggregate(
         &self,
         signers: &[ValidatorIndex],
         digest: &Hash,
-        signature: &[SignatureShare],
+        signature: &CompressedSignature,
     ) -> bool;
 
     /// Returns the scheme of another epoch, given its keys by validator index. Returns `None` if
@@ -53,15 +53,24 @@ pub trait SignatureScheme: Send + Sync {
     }
 }
 
-/// Ed25519 with the ZIP-215 validation rules.
+const MAX_CACHED_MESSAGE_POINTS: usize = 14;
+
+/// Ed25519 with the ZIP-215 validation rules, and BLS12-381 with proofs of possession.
 pub struct StandardScheme {
-    voting_keys: Vec<Option<VotingPublicKey>>,
+    voting_keys: KeySet,
+    /// A validator hashes a vote to the curve when it signs, and reuses the point to verify the
+    /// certificate.
+    message_points: BoundedCache<Hash, MessagePoint, MAX_CACHED_MESSAGE_POINTS>,
 }
 
 impl StandardScheme {
-    /// The caller checks the proofs of possession.
+    /// Returns `None` if a key is not a curve point. The caller checks the proofs of possession.
     pub fn new(voting_keys: impl Iterator<Item = Option<VotingPublicKey>>) -> Option<Self> {
-        Some(Self { voting_keys: voting_keys.collect() })
+        Some(Self { voting_keys: KeySet::new(voting_keys)?, message_points: BoundedCache::new() })
+    }
+
+    fn hash_to_curve(&self, digest: &Hash) -> MessagePoint {
+        self.message_points.get_or_compute(*digest, || MessagePoint::from_digest(digest))
     }
 }
 
@@ -75,22 +84,20 @@ impl SignatureScheme for StandardScheme {
     }
 
     fn sign_share(&self, key: &VotingKey, digest: &Hash) -> SignatureShare {
-        key.sign_digest(digest)
+        key.sign_point(&self.hash_to_curve(digest))
+    }
+
+    fn aggregate_shares(&self, shares: &[SignatureShare]) -> Option<CompressedSignature> {
+        sum_shares(shares)
     }
 
     fn verify_aggregate(
         &self,
         signers: &[ValidatorIndex],
         digest: &Hash,
-        signature: &[SignatureShare],
+        signature: &CompressedSignature,
     ) -> bool {
-        let create_claim = |(signer, share): (&ValidatorIndex, &SignatureShare)| {
-            let public_key = PublicKey((*self.voting_keys.get(usize::from(signer.0))?)?.0);
-            Some(SignatureClaim { public_key, digest: *digest, signature: Signature(share.0) })
-        };
-        let claims = signers.iter().zip(signature).map(create_claim).collect::<Option<Vec<_>>>();
-        !signers.is_empty()
-            && signers.len() == signature.len()
-            && claims.is_some_and(|claims| verify_claims(&claims))
+        let key = self.voting_keys.sum_keys(signers);
+        key.is_some_and(|key| self.hash_to_curve(digest).verify(key, signature))
     }
 }

@@ -1,5 +1,6 @@
 //! Keys in the genesis file, Ed25519 edge cases, and tokens.
 
+use blst::min_sig::{AggregatePublicKey, PublicKey as BlsKey};
 use hinterland_types::testing::{Fixture, FixtureConfig, get_utility_name, parse_name};
 use hinterland_types::*;
 
@@ -21,6 +22,36 @@ fn validate_genesis(mutate: impl FnOnce(&mut Genesis)) -> Option<GenesisError> {
     let mut genesis = Fixture::default().chain.genesis().clone();
     mutate(&mut genesis);
     Chain::new(genesis).err()
+}
+
+#[test]
+fn rogue_voting_key_is_refused_at_genesis() {
+    assert_eq!(validate_genesis(|_| {}), None);
+    let expected = Some(GenesisError::InvalidProofOfPossession { node: ValidatorIndex(3).into() });
+    let own_key = VotingKey::from(Hash([1; 32]));
+    let error = validate_genesis(|genesis| {
+        // Its own key minus two honest keys: the three would verify what `own_key` alone signs.
+        let mut keys = vec![BlsKey::uncompress(&own_key.public_key().0).unwrap()];
+        for validator in &genesis.validators[..2] {
+            let mut negated = validator.keys.voting_key.unwrap().0;
+            negated[0] ^= 0x20;
+            keys.push(BlsKey::uncompress(&negated).unwrap());
+        }
+        let sum = AggregatePublicKey::aggregate(&keys.iter().collect::<Vec<_>>(), true).unwrap();
+        genesis.validators[3].keys.voting_key =
+            Some(VotingPublicKey(sum.to_public_key().compress()));
+        genesis.validators[3].keys.proof_of_possession = Some(own_key.prove_possession());
+    });
+    assert_eq!(error, expected);
+
+    let error = validate_genesis(|genesis| {
+        let (mut identity_key, mut identity_proof) =
+            (VotingPublicKey::ZERO, CompressedSignature::ZERO);
+        (identity_key.0[0], identity_proof.0[0]) = (0xc0, 0xc0);
+        genesis.validators[3].keys.voting_key = Some(identity_key);
+        genesis.validators[3].keys.proof_of_possession = Some(identity_proof);
+    });
+    assert_eq!(error, expected);
 }
 
 #[test]
