@@ -35,7 +35,7 @@ every archive for each round. An archive that has lost its disk therefore stops 
 
 Disk use is the retained blocks plus the index and the journal. The last two stop growing only when deliveries expire,
 which is up to 7 days after a trade, so a one-day soak shows a flat total only if its deliveries are near.
-`journal_stays_flat_except_on_an_archive_which_finds_expired_trades` covers 15 hours of chain time. No long soak was run.
+`journal_stays_flat_except_on_an_archive_which_finds_expired_trades` covers 15 hours of chain time. `soak.md` has a long run.
 
 One run of 75 s at 20,000 trades/s with `retention_blocks = 30` and one archive (AMD EPYC, 32 vCPU, ext4 on a virtual disk),
 sampled about every 12 s:

@@ -40,6 +40,7 @@ merges (`trade-index.md`).
 
 AMD EPYC, 32 vCPU, ext4 on a virtual disk, at `nice -n 19` with a load average of 36 to 150 from other work.
 
+The figures of this section are from commit 9fe7931, which still has this example:
 `cargo run --release -p hinterland-storage --example snapshot_benchmark DIRECTORY create 52000000`, then `restore` and
 `import` three times each. Blocks have 1,500 trades over 500 deliveries. The directory took 4.7 GiB.
 
@@ -81,15 +82,6 @@ the disk: 2.1 s for 3 million entries (`snapshot_benchmark`, once), or 0.7 µs e
 
 ## What bounds the time to join
 
-The target is 2 minutes whatever the chain's length. The length no longer matters, but the number of retained identities
-does. At 1.2 to 1.8 µs each, 2 minutes cover 70 to 100 million. **260 million would take 5 to 8 minutes, which misses the
-target.** That is an extrapolation, and omits the network.
-
-A validator cannot vote before it has every retained identity, because it must detect a repeated trade. The 12.5 GB take
-100 s at 1 Gbit/s, so the target needs serving, transfer and verification to overlap on several cores. The chains of
-different deliveries are independent and could be fetched from several peers at once. Today one request is in flight.
-
-By calculation the import itself holds under 100 MiB: 12 MiB of partitions, one journal file, and one sorted partition. The rest is the
-index, which took 397 MiB at 260 million (`trade-index.md`). A validator should therefore stay just under 512 MiB, but this
-was not measured in a node. A node with a large but stale index holds two filters from the installation of a snapshot until
-its publication, and exceeds that.
+A validator cannot vote before it has every retained identity, because it must detect a repeated trade. With one request in
+flight and one thread, each took 1.2 to 1.8 µs, so 260 million missed the target of 2 minutes. `soak.md` has the parallel
+download that replaced it, and the start that no longer reads the index.
