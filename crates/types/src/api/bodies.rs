@@ -20,7 +20,8 @@ pub struct StatusResponse {
     /// Equal to `finalized_height`.
     pub height: Height,
     pub chain_id: ChainId,
-    /// The node's clock.
+    /// The node's clock. It is 0 for an older node, which a rolling upgrade still has to read.
+    #[serde(default)]
     pub time_ms: Timestamp,
     #[serde(flatten)]
     pub status: NodeStatus,
