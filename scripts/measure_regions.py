@@ -100,7 +100,9 @@ def main():
         directory = pathlib.Path(parent) / "devnet"
 
         def run_devnet(command, *arguments):
-            subprocess.run([node_binary, "devnet", command, "--dir", directory, *arguments], check=True, stdout=subprocess.DEVNULL)
+            subprocess.run(
+                [node_binary, "devnet", command, "--dir", directory, *arguments], check=True, stdout=subprocess.DEVNULL
+            )
 
         try:
             run_devnet("up", "--validators", "4")

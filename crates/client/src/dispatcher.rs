@@ -347,6 +347,8 @@ impl Dispatcher {
     /// Signs a batch only when it can leave, so that a backlog neither expires nor fragments.
     fn send_new_batches(&mut self, now: Now, slot: Slot, send: &mut impl FnMut(Request)) {
         let min_count = if self.is_flushing { 1 } else { self.max_batch_size };
+        let time_left =
+            get_slot_time(&self.chain, now.get_next_slot(&self.chain)).saturating_sub(now.estimate);
         while self.send_queue.is_empty() && self.tracker.count_unsigned() >= min_count {
             // A batch's first recipient sends it to every node. Full batches go to the producers in
             // turn, or else one primary's bandwidth would limit the throughput of the chain.
@@ -357,7 +359,10 @@ impl Dispatcher {
                 false if self.schedule.is_sharing() => Slot(rand::random::<u32>().into()),
                 false => slot,
             };
-            let producer = self.router.select_producer(now.instant, slot, |_| false);
+            let is_detour = |producer| is_full && self.router.is_detour(producer, time_left);
+            let producer = self.router.select_producer(now.instant, slot, is_detour);
+            let producer =
+                producer.or_else(|| self.router.select_producer(now.instant, slot, |_| false));
             let Some(producer) = producer.filter(|&index| self.router.has_capacity(index)) else {
                 return;
             };

@@ -20,6 +20,8 @@ const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(10);
 const ACKNOWLEDGEMENT_MARGIN: Duration = Duration::from_millis(50);
 /// Covers the timer's resolution of 1 ms and the path from a producer's API to its block.
 const FLUSH_MARGIN: Duration = Duration::from_millis(2);
+/// About the time that a producer takes to pass a batch on.
+const DETOUR_MARGIN: Duration = Duration::from_millis(10);
 /// The time for which a producer gets no request after it failed or refused one.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The time for which other producers are preferred after a failure or a timeout.
@@ -114,6 +116,17 @@ impl Router {
                 self.get_state(producer).is_available(now) && !is_excluded(producer)
             })
             .min_by_key(|&producer| self.get_state(producer).avoided_until > Some(now))
+    }
+
+    /// Returns whether a batch that leaves `time_left` before a slot may reach the primary too late
+    /// through `producer`, when it would be sooner through the nearest one.
+    pub fn is_detour(&self, producer: ProducerIndex, time_left: Duration) -> bool {
+        let delays = self.list_producers().into_iter().map(|other| self.get_one_way_delay(other));
+        let (minimum, maximum) = delays.fold((Duration::MAX, Duration::ZERO), |range, delay| {
+            (range.0.min(delay), range.1.max(delay))
+        });
+        let delay = self.get_one_way_delay(producer);
+        delay > minimum + DETOUR_MARGIN && time_left < delay + maximum + DETOUR_MARGIN
     }
 
     pub fn has_capacity(&self, producer: ProducerIndex) -> bool {

@@ -184,6 +184,21 @@ fn a_request_that_needs_a_further_connection_has_time_for_a_tls_handshake() {
 }
 
 #[test]
+fn full_batches_go_to_a_near_producer_only_just_before_a_slot() {
+    let mut harness = Harness::new();
+    for index in 0..7 {
+        let round_trip = Duration::from_millis(if index == 6 { 2 } else { 80 });
+        let probe = Probe { round_trip, clock_offset: Duration::ZERO };
+        harness.dispatcher.router.record_probe(ProducerIndex(index), probe);
+    }
+    for (time_ms, first_tag) in [(900, 0), (920, 1_000)] {
+        harness.run_until(time_ms);
+        harness.submit_trades(first_tag..first_tag + 1_000);
+    }
+    assert_eq!(harness.list_sent(), [(900, 2, 1_000), (920, 6, 1_000)]);
+}
+
+#[test]
 fn a_backlog_behind_full_blocks_is_not_resent() {
     let mut harness = Harness::with_parameters(500, 1);
     harness.submit_trades(0..3);
