@@ -38,9 +38,58 @@ The middle flush has since moved to 20 ms before the last; [the data path](data-
 With a mute primary, `producer-mute` had a p99 of 1.5 s in every rotation. The client blamed only a block's producer for an
 omission, and took the backup's block for a full one. It now blames a primary that alone had the batch. The run's p99 fell
 from 1,492 to 1,346 ms, and that of the 10 s after the fault only from 1,523 to 1,486 ms, because the first occurrences
-dominate it. Resending when a block is 500 ms overdue would reach the backup in time, and was not built.
+dominate it. The next section fixes those.
+
+## A mute primary
+
+The leader asks the backups 650 ms after the slot's start. The client now resends, at 550 ms, the batches that only the primary has.
+If the primary is merely slow, the second recipient knows them and drops them. A chain that is slow in every slot costs one more
+upload per batch at most. Resending all open batches was rejected for that case, by reasoning.
+
+    hinterland-scenarios run producer-mute --validators 7 --seed 2027
+
+| p99 in the 10 s after the fault (ms), on tmpfs, load average 100 | Before | After |
+|---|---|---|
+| `producer-mute` | 1,551, 999, 1,583 | 1,113, 1,053, 1,170 |
+| `producer-slow` | 985, 1,016, 1,011 | 972, 956, 986 |
+
+The run with 999 ms had no gap above 646 ms, so the leader never waited out its timeout. Three earlier runs of the old version
+did not pass, and their figures were not kept. With 100 validators the new version had 1,243 ms in one run, in which a load average
+of 127 also caused term changes and an overall p99 of 3,037 ms.
+
+## Across regions
+
+At 80 ms the p99 was [1,013 to 1,199 ms](many-machines.md) against a floor of about 850. Relays on loopback reproduce it, with 4
+validators on tmpfs and 3,000 trades/s. The clients ran alternately against one devnet, with `nice -n -10`. The load average
+fell from about 105 to 50 during the third round.
+
+    TMPDIR=/dev/shm scripts/measure_regions.py NODE_BINARY 80 3 CLIENT_BINARY...
+
+| Client | p99 (ms) | Maximum (ms) |
+|---|---|---|
+| Before | 1,393, 1,143, 968 | 1,517, 1,335, 1,327 |
+| Probes and a near feed | 1,225, 1,014, 825 | 1,481, 1,180, 1,046 |
+| And the middle flush 52 ms before the last, not 20 | 911, 940, 855 | 1,090, 1,106, 1,051 |
+| And lag checks keep their connections | 907, 843, 878 | 971, 900, 943 |
+
+1. A producer's round trip was unknown until its first batch, which therefore left too late, timed out and needed a connection.
+2. The middle flush carries 200 ms of trades at this distance, so 20 ms of jitter cost them a slot. A missed last flush costs its
+   trades only about 600 ms in all.
+3. We blamed the remaining misses on the loaded machine, wrongly. A log of each omitted batch showed acknowledgements after three
+   round trips. The feed's lag check was cancelled whenever the block arrived first, and cancelling an HTTP/1.1 request closes
+   its connection. The same commit gives a batch for another producer at least the primary's lead.
+
+The probe also measures the producer's clock, because the machines' clocks differed by up to 25 ms. Only a unit test covers that,
+and the longer timeout of a request that needs a new TLS connection.
+
+Sending the flushes to the nearest producer was only reasoned about: it adds the stream's delay and saves no distance. For full
+batches, which go to the producers in turn, it saves a crossing, and matters only in the last 90 ms before a slot. With 125,000 agent
+trades/s, ingress and slot wait together fell from 307, 320 and 334 ms to 289, 297 and 308 ms. Those batches, 18% of all, now share
+the near producers' links, and the relays cannot show what that costs.
 
 ## Cost per trade
+
+These figures predate the [compact feed](feed.md).
 
     cargo test --release -p hinterland-client --lib -- --ignored --nocapture
 
