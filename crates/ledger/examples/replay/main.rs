@@ -1,9 +1,9 @@
-//! Measures the CPU time that a validator spends from encoded batches to a finalized block:
+//! Measures the time that a validator spends from encoded batches to a finalized block:
 //! `cargo run --release -p hinterland-ledger --example replay [FILTER] [VALIDATOR_COUNT]`.
 //!
 //! Only the scenarios whose name contains `FILTER` run. The validators run at the same time, each
-//! with its own ledger and its own index in a temporary directory. `total` includes the threads of
-//! the index.
+//! with its own ledger and its own index in a temporary directory. `replay` is wall time, because a
+//! large block runs on several threads. `total` is the CPU time of all threads.
 
 mod traffic;
 
@@ -37,7 +37,7 @@ fn main() {
     let fixture =
         Fixture::new(&FixtureConfig { participant_count: 100, parameters, ..Default::default() });
     println!("µs per trade        decode  verify  replay  finalize   total  wire bytes");
-    for (trade_count, block_count) in [(1_500, 200), (100_000, 10)] {
+    for (trade_count, block_count) in [(1_500, 200), (100_000, 10), (250_000, 6)] {
         for signing in [Signing::Agent, Signing::TwoSided, Signing::Delayed] {
             let name = format!("{signing:?}/{trade_count}");
             if !name.contains(&filter) {
@@ -80,7 +80,7 @@ fn build_blocks(
     (1..=block_count).map(Slot).map(build_block).collect()
 }
 
-/// Returns the CPU time in µs of each stage and of the whole process.
+/// Returns the time in µs of each stage, and the CPU time of the whole process.
 fn run_validators(chain: &Arc<Chain>, blocks: &[EncodedBlock], count: usize) -> [f64; 5] {
     let (barrier, start_us) = (Barrier::new(count), read_clock_us(ClockId::ProcessCPUTime));
     let mut sums = [0.0; 5];
@@ -105,18 +105,20 @@ fn run_validator(chain: &Arc<Chain>, blocks: &[EncodedBlock], barrier: &Barrier)
     for encoded in blocks {
         barrier.wait();
         let batches: Vec<Arc<Batch>> =
-            measure_stage(&mut times_us[0], || borsh::from_slice(&encoded.batches).unwrap());
-        measure_stage(&mut times_us[1], || {
+            measure_stage(ClockId::ThreadCPUTime, &mut times_us[0], || {
+                borsh::from_slice(&encoded.batches).unwrap()
+            });
+        measure_stage(ClockId::ThreadCPUTime, &mut times_us[1], || {
             let batches = batches.iter().map(Arc::as_ref);
             Batch::verify_all(chain, chain.genesis_directory(), batches).unwrap();
         });
         barrier.wait();
-        let block = measure_stage(&mut times_us[2], || {
+        let block = measure_stage(ClockId::Monotonic, &mut times_us[2], || {
             let block = Arc::new(Block::new(encoded.header.clone(), batches).unwrap());
             ledger.replay_block(&block).unwrap();
             block
         });
-        measure_stage(&mut times_us[3], || {
+        measure_stage(ClockId::ThreadCPUTime, &mut times_us[3], || {
             let tree = ledger.finalize_block(block.id()).tree;
             black_box(encode(&(block, tree.results())));
             cache.push_front(tree);
@@ -126,10 +128,10 @@ fn run_validator(chain: &Arc<Chain>, blocks: &[EncodedBlock], barrier: &Barrier)
     times_us
 }
 
-fn measure_stage<T>(time_us: &mut f64, run_stage: impl FnOnce() -> T) -> T {
-    *time_us -= read_clock_us(ClockId::ThreadCPUTime);
+fn measure_stage<T>(clock: ClockId, time_us: &mut f64, run_stage: impl FnOnce() -> T) -> T {
+    *time_us -= read_clock_us(clock);
     let output = run_stage();
-    *time_us += read_clock_us(ClockId::ThreadCPUTime);
+    *time_us += read_clock_us(clock);
     output
 }
 
