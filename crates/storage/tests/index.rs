@@ -148,6 +148,24 @@ fn newest_entry_of_an_identity_survives_a_merge() {
 }
 
 #[test]
+fn large_block_replaces_an_entry_of_its_memtable_before_and_after_the_flush() {
+    let directory = TempDir::new().unwrap();
+    let mut index = open_index(&directory, 0);
+    index.set_memtable_capacity(40_002);
+    let old_entry = create_entry(7, 1, 0);
+    index.insert_entries(Height(1), &[old_entry], NO_EXPIRY);
+    assert_eq!(index.find_entry(old_entry.identity), Some(old_entry));
+    let mut entries: Vec<_> = (0..40_000).map(|identity| create_entry(identity, 2, 0)).collect();
+    index.insert_entries(Height(2), &entries, NO_EXPIRY);
+    assert!(entries.iter().all(|&entry| index.find_entry(entry.identity) == Some(entry)));
+
+    entries.push(create_entry(40_000, 3, 0));
+    index.insert_entries(Height(3), &entries[40_000..], NO_EXPIRY);
+    drop(index);
+    assert!(list_entries(&open_index(&directory, 3)) == entries);
+}
+
+#[test]
 fn encoded_entry_equals_the_borsh_encoding_of_its_fields() {
     let entry = create_entry(0x0102_0304_0506, 0x0708_090a_0b0c, 0x0d0e_0f10);
     let expected =

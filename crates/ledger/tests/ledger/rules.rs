@@ -142,6 +142,36 @@ fn expiries_run_first_and_carry_over_beyond_the_cap() {
 }
 
 #[test]
+fn block_on_several_threads_sees_its_own_results_and_those_of_all_ancestors() {
+    let parameters = Parameters { base_block_size: 50_000, ..Parameters::default() };
+    let mut harness = Harness::new(parameters, Amount(50_000 * TRADE_AMOUNT));
+    let [finalized, unfinalized, pending, new] =
+        ["f", "u", "p", "n"].map(|prefix| harness.create_trades(prefix, 4_000));
+    harness.append_block(1, &harness.sign_batches(AGENT, 9, &finalized));
+    let batches =
+        [(AGENT, &unfinalized), (0, &pending)].map(|(i, t)| harness.sign_batches(i, 9, t));
+    let parent = harness.build_block(harness.get_view().block(), 2, &batches.concat());
+    let groups =
+        [(1, &finalized), (1, &unfinalized), (0, &new), (1, &pending), (1, &new), (0, &new)];
+    let batches = groups.map(|(signer, trades)| harness.sign_batches(signer, 9, trades));
+    let block = harness.build_block(parent.to_ref(), 3, &batches.concat());
+
+    harness.finalize_block(&parent);
+    let tree = harness.finalize_block(&block).tree;
+    let list_duplicates = |trades: &[Trade]| {
+        let locate = |trade: &Trade| match harness.get_view().find_trade(&trade.to_identity()) {
+            TradeStatus::Final(location) => Duplicate(location),
+            status => panic!("{} is {status:?}", trade.trade_id),
+        };
+        Vec::from_iter(trades.iter().map(locate))
+    };
+    let [first, second, last] = [&finalized, &unfinalized, &new].map(|t| list_duplicates(t));
+    let expected = [first, second, vec![Pending; 4_000], vec![Settled; 8_000], last].concat();
+    assert!(tree.results().outcomes == expected);
+    assert_eq!(harness.get_balance(1), 16_000 * TRADE_AMOUNT);
+}
+
+#[test]
 fn confirmations_of_many_blocks_are_each_matched_once_and_only_in_their_fork() {
     let (mut harness, mut pending) = (Harness::default(), Vec::new());
     let sizes = [2_000, 300, 60, 10, 1, 1, 1, 5, 40, 0, 0, 700, 3, 0, 0, 0, 0, 0];

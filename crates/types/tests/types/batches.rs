@@ -68,6 +68,12 @@ fn malformed_packed_trade_is_refused() {
     {
         assert!(decode(trade_id, names, &[2]).is_err(), "{trade_id:?}");
     }
+    for index in 1..=40 {
+        let mut trade_id = [40; 41];
+        assert!(decode(&trade_id, names, &[2]).is_ok());
+        trade_id[index] = b'\n';
+        assert!(decode(&trade_id, names, &[2]).is_err(), "{trade_id:?}");
+    }
     assert!(decode(b"\x01t", b"\x00\x01a\x01\x01b\x03", &[2]).is_err());
     assert!(decode(b"\x01t", b"\x00\x01a\x01\x01 \x00", &[2]).is_err());
     assert!(decode(b"\x01t", names, &[&[0xff; 9][..], &[2]].concat()).is_err());
