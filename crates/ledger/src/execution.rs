@@ -78,8 +78,8 @@ pub(crate) fn execute_block(
         OutcomeSource::WriteSet(outcomes) => (None, outcomes.iter()),
     };
     let trade_batches = batches.iter().filter(|batch| batch.transaction().is_none());
-    let resolved_batches =
-        trade_batches.map(|batch| ResolvedBatch::new(parent, history, &mut identities, batch));
+    let resolved_batches = trade_batches
+        .map(|batch| ResolvedBatch::new(chain, parent, history, &mut identities, batch));
     let parallelism = Parallelism::for_block(confirmation_count);
     parallelism.run_pipeline(resolved_batches, |batch| {
         batch.map(|batch| {

@@ -4,7 +4,8 @@
 //! the parent's state, and what the block records under it is in arrays at that number.
 
 use hinterland_types::{
-    Batch, BatchError, Hash, IdentityDigest, IndexEntry, TradeIndexes, TradeRef,
+    Batch, BatchError, Chain, Hash, IdentityDigest, IndexEntry, ResolvedTrades, TradeIndexes,
+    TradeRef,
 };
 
 use crate::execution::History;
@@ -29,7 +30,7 @@ pub(crate) struct Request<'a> {
 pub(crate) struct ResolvedBatch<'a> {
     batch: &'a Batch,
     submitter: usize,
-    indexes: Vec<TradeIndexes>,
+    trades: ResolvedTrades<'a>,
     pub identity_indexes: Vec<u32>,
     /// The parent's pending confirmation under each identity that this batch adds to the block.
     pub inherited_pending: Vec<Option<PendingIndex>>,
@@ -40,6 +41,7 @@ pub(crate) struct ResolvedBatch<'a> {
 impl<'a> ResolvedBatch<'a> {
     /// Adds the identities of `batch` to `identities`. It depends on no outcome of the block.
     pub fn new(
+        chain: &Chain,
         parent: &State,
         history: Option<&History>,
         identities: &mut IdentityTable<IdentityDigest>,
@@ -56,7 +58,7 @@ impl<'a> ResolvedBatch<'a> {
         Ok(Self {
             batch,
             submitter,
-            indexes: batch.check_trades(directory)?,
+            trades: batch.resolve_trades(chain, directory)?,
             identity_indexes,
             inherited_pending: parent.pending.find_indexes(new_identities),
             inherited_entries: entries
@@ -76,7 +78,7 @@ impl<'a> ResolvedBatch<'a> {
             identity_index: self.identity_indexes[trade_index] as usize,
             trade_digest: &digests.trades[trade_index],
             submitter: self.submitter,
-            indexes: self.indexes[trade_index],
+            indexes: self.trades.get_indexes(trade_index),
         }
     }
 }

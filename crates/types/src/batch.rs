@@ -10,11 +10,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::packed_trades::{PackedTrades, append_packed_trades};
+use crate::packed_trades::{PackedTrades, ResolvedTrades, append_packed_trades};
 use crate::{
     BatchId, Chain, ChainId, Directory, Hash, Name, Nonce, PublicKey, SessionId, Signable,
     Signature, SignatureClaim, SignedTransaction, SigningKey, Slot, Trade, TradeDigests,
-    TradeError, TradeIndexes, TradeRef, Transaction, TransactionError, encode,
+    TradeError, TradeRef, Transaction, TransactionError, encode,
 };
 
 pub const MAX_BATCH_CONFIRMATIONS: usize = 1_000;
@@ -183,17 +183,34 @@ impl Batch {
     }
 
     /// Applies [`Directory::check_trade`] to each trade, with one lookup per distinct name.
-    pub fn check_trades(&self, directory: &Directory) -> Result<Vec<TradeIndexes>, BatchError> {
+    fn check_trades(&self, directory: &Directory) -> Result<(), BatchError> {
         let resolve_name = |&name| directory.resolve_name(self.signer, name);
         let names: Vec<_> = self.trades.names.iter().map(resolve_name).collect();
-        let mut indexes = Vec::with_capacity(self.trade_count());
         for (index, record) in self.trades.records.iter().enumerate() {
             let trade = self.trades.get_trade(&self.encoded_content, record);
             let names = record.name_indexes.map(|name_index| &names[name_index as usize]);
             let checked = directory.check_resolved_trade(&self.signer, &trade, names);
-            indexes.push(checked.map_err(|source| BatchError::InvalidTrade { index, source })?);
+            checked.map_err(|source| BatchError::InvalidTrade { index, source })?;
         }
-        Ok(indexes)
+        Ok(())
+    }
+
+    /// Looks the names of the trades up in `directory`. It checks the trades first, unless the batch
+    /// has been verified under that directory.
+    pub fn resolve_trades(
+        &self,
+        chain: &Chain,
+        directory: &Directory,
+    ) -> Result<ResolvedTrades<'_>, BatchError> {
+        if !self.is_verified(chain, directory) {
+            self.check_trades(directory)?;
+        }
+        Ok(ResolvedTrades::new(&self.trades, directory))
+    }
+
+    fn is_verified(&self, chain: &Chain, directory: &Directory) -> bool {
+        let expected = (chain.id(), directory.digest());
+        self.verdict.get().is_some_and(|v| (v.chain_id, v.directory_digest) == expected)
     }
 
     pub fn transaction(&self) -> Option<&Transaction> {
@@ -237,11 +254,8 @@ impl Batch {
     ) -> Result<(), BatchError> {
         let (chain_id, directory_digest) = (chain.id(), directory.digest());
         let (mut verdicts, mut signed_claims) = (Vec::new(), Vec::new());
-        for batch in batches {
+        for batch in batches.into_iter().filter(|batch| !batch.is_verified(chain, directory)) {
             let earlier = batch.verdict.get().filter(|verdict| verdict.chain_id == chain_id);
-            if earlier.is_some_and(|verdict| verdict.directory_digest == directory_digest) {
-                continue;
-            }
             let claims = batch.list_claims(chain, directory)?;
             let signer_key = directory.find_member_key(batch.signer());
             if earlier.is_none_or(|verdict| verdict.signer_key != signer_key) {

@@ -56,6 +56,7 @@ pub use identifiers::*;
 pub use index::*;
 pub use keys::*;
 pub use node_set::*;
+pub use packed_trades::ResolvedTrades;
 pub use position::*;
 pub use receipt::*;
 pub use result_tree::*;

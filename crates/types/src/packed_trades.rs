@@ -8,7 +8,10 @@ use borsh::BorshDeserialize;
 use foldhash::HashMap;
 
 use crate::encoding::{append_varint, decode_zigzag, encode_zigzag, read_varint};
-use crate::{Name, Price, Quantity, QuarterHour, Trade, TradeId, TradeRef, append_encoding};
+use crate::{
+    Directory, Name, Price, Quantity, QuarterHour, Trade, TradeId, TradeIndexes, TradeRef,
+    append_encoding,
+};
 
 /// A trade with a one-byte `trade_id` is encoded in this many bytes or more.
 const MIN_TRADE_BYTES: usize = 12;
@@ -94,6 +97,35 @@ impl PackedTrades {
             duration_min: record.duration_min,
             quantity_mwh: record.quantity_mwh,
             price_per_mwh: record.price_per_mwh,
+        }
+    }
+}
+
+/// The trades of a batch that are valid under a directory, with the indexes of their names in it.
+pub struct ResolvedTrades<'a> {
+    records: &'a [TradeRecord],
+    /// For each name, its participant index and its zone index.
+    name_indexes: Vec<(Option<usize>, Option<usize>)>,
+}
+
+impl<'a> ResolvedTrades<'a> {
+    pub(crate) fn new(trades: &'a PackedTrades, directory: &Directory) -> Self {
+        let find_indexes =
+            |&name| (directory.find_participant_index(name), directory.find_zone_index(name));
+        Self {
+            records: &trades.records,
+            name_indexes: trades.names.iter().map(find_indexes).collect(),
+        }
+    }
+
+    #[inline(always)]
+    pub fn get_indexes(&self, trade_index: usize) -> TradeIndexes {
+        const CHECKED: &str = "the names of a valid trade are in the directory";
+        let [buyer, seller, zone] = self.records[trade_index].name_indexes;
+        TradeIndexes {
+            buyer: self.name_indexes[buyer as usize].0.expect(CHECKED),
+            seller: self.name_indexes[seller as usize].0.expect(CHECKED),
+            zone: self.name_indexes[zone as usize].1.expect(CHECKED),
         }
     }
 }
