@@ -88,23 +88,27 @@ of a node's CPU time, and needs `unsafe`, CMake and a C++ compiler. Its safe int
 
 `2c56a55` replaces BLS with lists of Ed25519 votes that are verified in one batch, and the next commit removes it. It has every
 Ed25519 gain above. The devnet has 100 validators and its data on tmpfs. The load is
-`hinterland bench --rate 3000 --duration-s 13 --warm-up-s 2`, in six alternating rounds. Every run verified all its results.
+`hinterland bench --rate 3000 --duration-s 13 --warm-up-s 2`, in nine alternating rounds. Every run verified all its results.
 
 | | BLS before | BLS after | Ed25519 votes |
 |---|---|---|---|
-| Cores of all nodes | 3.90, 3.71, 4.14, 4.25, 4.61, 4.97 | 3.29, 3.76, 3.74, 3.89, 3.97, 4.26 | 3.22, 3.40, 3.81, 3.81, 3.92, 3.75 |
-| Mean CPU of a validator (ms/s) | 35.3 | 31.4 | 29.9 |
-| Seal to final p50 (ms) | 76, 71, 86, 67, 146, 130 | 84, 77, 93, 68, 93, 145 | 113, 94, 188, 96, 95, 130 |
+| Cores of all nodes: mean (range) | 4.37 (3.71 to 4.97) | 3.93 (3.29 to 4.26) | 3.82 (3.22 to 4.29) |
+| Mean CPU of a validator (ms/s) | 36.2 | 32.2 | 31.3 |
+| Seal to final p50 (ms): median (range) | 76 (42 to 146) | 93 (68 to 145) | 96 (94 to 188) |
 | Sign a vote (µs) | 128 | 121 | 14 |
 | Verify a certificate after voting, n = 100 (µs) | 1,026 | 783 | 629 |
 | The same, n = 1,000 | 1,702 | 1,024 | 4,859 |
 | Signature bytes per certificate, n = 100; 1,000 | 48 | 48 | 4,292; 42,692 |
 | Bytes of a JSON receipt, n = 100 | 1,658 | 1,658 | 10,336 |
 
-The times per operation are medians of the three runs. The other builds dominate seal to final, so that row shows no gain for
-either change, and cannot rule out one of a few milliseconds.
+The times per operation are medians of the three runs. "After" used less CPU than "before" in eight of the nine rounds.
 
-BLS stays. At 100 validators individual votes save about 4% of the CPU, which is within the spread of the runs, and make a receipt
+**Seal to final is not resolved**, because the other builds dominate it. "After" was slower than "before" in seven of these nine
+rounds. It was faster in all three rounds on disk (130 to 180 against 215 to 505 ms), in all three with 60 ms blocks (134 to 214
+against 164 to 974), and in four of six rounds with the three devnets running at once. Individual votes beat "after" in four of
+those twelve rounds. The comparison needs a quiet machine.
+
+BLS stays. At 100 validators individual votes save about 3% of the CPU, which is within the spread of the runs, and make a receipt
 six times as large. At 1,000 they take almost five times as long to verify, and a leader would send 43 MB per certificate. They
 have two advantages that were not measured: the leader could verify votes as they arrive, and it finds an invalid vote in 20 µs
 in place of 800.
