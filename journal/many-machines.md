@@ -49,7 +49,7 @@ With 100 validators on 10 machines latency was 361/856, 349/631 and 354/629, and
 377/695, both before these changes. The client's clock was about 25 ms off on these machines, so their stage means are skewed.
 
 At each start of 1,000 validators whose log we read, they replaced all three leaders before the first block. That doubles the
-handover delay three times, so a standby leads for the first 24 s. This is not fixed.
+handover delay three times, so a standby leads for the first 24 s. [This was fixed later](relaying.md#the-cold-start).
 
 ### Kills
 
@@ -58,7 +58,7 @@ A producer, the leader and 300 validators were killed together, twice. The slowe
 
 ### A restart of every node under load: not solved
 
-Every machine lost power for about 6 s while the load continued.
+Every machine lost power for about 6 s while the load continued. [Pacing and relaying](relaying.md) solved this later.
 
 | Version | Result |
 |---|---|
@@ -104,7 +104,7 @@ At 200,000 trades/s a trade is 50 bytes on the wire. Each producer sent 156 MB/s
 3. **Execution on the critical path.** 100,000 trades take 65 ms to build and 60 to 80 ms to replay at the leader. By
    extrapolation, 500,000 trades/s need about 350 ms for both, so p50 would exceed 750 ms on any network.
 
-Relaying through validators was not built. With 100 validators, 500,000 trades/s need 390 MB/s from each producer, which
+Relaying through validators was [built later](relaying.md). With 100 validators, 500,000 trades/s need 390 MB/s from each producer, which
 is 78% of the most that one sent, so it is not the first bound. With 1,000 validators the same links carry a tenth of that rate,
 and relaying is the remedy that gives a backlog room.
 
