@@ -77,8 +77,7 @@ pub(crate) async fn run_driver(
     let (block_sender, mut blocks) = mpsc::channel(1);
     let (mut tasks, mut requests) = (JoinSet::new(), JoinSet::new());
     let (session, round_trips) = (dispatcher.session.clone(), watch::Sender::default());
-    let feed =
-        Feed::new(reader.clone(), participant, session, round_trips.subscribe(), block_sender);
+    let feed = Feed::new(reader.clone(), participant, session, round_trips.clone(), block_sender);
     tasks.spawn(feed.run());
     let (mut probes, mut probe_candidates) = (JoinSet::new(), dispatcher.router.list_producers());
     let (mut trades, mut has_block) = (Vec::new(), false);

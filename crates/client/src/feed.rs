@@ -46,8 +46,8 @@ const MIN_ROUND_TRIP_GAIN: Duration = Duration::from_millis(10);
 /// The least time between such moves, since a near node may be one that the feed had to leave.
 const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(10);
 
-/// The round trips to the producers that have answered a probe.
-type RoundTrips = watch::Receiver<BTreeMap<NodeId, Duration>>;
+/// The round trips to the producers that have answered a probe since the feed last left them.
+type RoundTrips = watch::Sender<BTreeMap<NodeId, Duration>>;
 
 pub(crate) struct FeedBlock {
     pub results: Arc<VerifiedResults>,
@@ -110,14 +110,16 @@ impl Feed {
         self.next_height = start.height.max(entry.admission_height.next());
         loop {
             let first_height = self.next_height;
-            node_index = match self.follow_node(node_index).await {
+            let (node, result) = (self.nodes[node_index], self.follow_node(node_index).await);
+            self.round_trips.send_modify(|round_trips| _ = round_trips.remove(&node));
+            node_index = match result {
                 Ok(faster_index) => {
                     self.lag_tolerance = MAX_LAG_TOLERANCE.min(2 * self.lag_tolerance);
                     faster_index
                 }
                 Err(error) => {
-                    tracing::debug!(node = %self.nodes[node_index], %error, "the feed failed");
-                    let following = self.reader.follow_epochs(self.nodes[node_index], &error);
+                    tracing::debug!(%node, %error, "the feed failed");
+                    let following = self.reader.follow_epochs(node, &error);
                     let _ = timeout(SILENCE_TIMEOUT, following).await;
                     if self.is_key_rotated(&error).await {
                         return;
@@ -128,7 +130,7 @@ impl Feed {
                     }
                     self.failure_count = self.failure_count.saturating_add(1);
                     // After a fallback node has served the feed, the producers get another attempt.
-                    let is_fallback = self.nodes[node_index].role != Role::Producer;
+                    let is_fallback = node.role != Role::Producer;
                     if is_fallback && self.next_height > first_height {
                         0
                     } else {

@@ -10,7 +10,7 @@ fn create_feed(fixture: &Fixture, round_trips: BTreeMap<NodeId, Duration>) -> Fe
     let endpoints = nodes.into_iter().flatten().map(|node| (node, "http://unused.invalid".into()));
     let options = ClientOptions { endpoints: endpoints.collect(), ..Default::default() };
     let reader = ChainReader::new(fixture.chain.clone(), Credentials::Anonymous, &options).unwrap();
-    let (round_trips, sender) = (watch::channel(round_trips).1, mpsc::channel(1).0);
+    let (round_trips, sender) = (watch::Sender::new(round_trips), mpsc::channel(1).0);
     let feed = Feed::new(reader, get_utility_name(0), Session::new(), round_trips, sender);
     Feed { next_height: Height(1), ..feed }
 }
