@@ -255,11 +255,13 @@ impl Router {
         self.get_state_mut(producer).omission_count = 0;
     }
 
-    /// Returns the minimum and the median of the recent round trips and that of the probe.
+    /// Returns the minimum and the median of the recent round trips.
     fn get_round_trips(&self, producer: ProducerIndex) -> (Duration, Duration) {
         let state = self.get_state(producer);
         let mut samples = Vec::from(state.round_trips.clone());
-        samples.extend(state.probe.map(|probe| probe.round_trip));
+        // A probe is faster than a batch, so it only outweighs a single sample, which may be one
+        // of a new connection.
+        samples.extend(state.probe.map(|probe| probe.round_trip).filter(|_| samples.len() < 2));
         samples.sort();
         match samples.first() {
             Some(&minimum) => (minimum, samples[(samples.len() - 1) / 2]),

@@ -92,7 +92,9 @@ impl Schedule {
         // Another recipient has to pass the batch on to the primary.
         let last_lead = router.get_flush_lead(producer).max(router.get_flush_lead(primary));
         let timeout = router.get_acknowledgement_timeout(producer);
-        let early_lead = last_lead + RESEND_MARGIN + timeout;
+        let substitute = router.select_producer(now.instant, self.slot, |other| other == producer);
+        let resend_lead = last_lead.max(router.get_flush_lead(substitute.unwrap_or(producer)));
+        let early_lead = resend_lead + RESEND_MARGIN + timeout;
         let lead = match step {
             Step::Shared if self.is_network_large() => early_lead + SHARED_MARGIN,
             Step::Shared | Step::Early => early_lead,
