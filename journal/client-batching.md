@@ -71,6 +71,7 @@ fell from about 105 to 50 during the third round.
 | Probes and a near feed | 1,225, 1,014, 825 | 1,481, 1,180, 1,046 |
 | And the middle flush 52 ms before the last, not 20 | 911, 940, 855 | 1,090, 1,106, 1,051 |
 | And lag checks keep their connections | 907, 843, 878 | 971, 900, 943 |
+| The final version, in three later runs in a row | 821, 858, 888 | 884, 940, 972 |
 
 1. A producer's round trip was unknown until its first batch, which therefore left too late, timed out and needed a connection.
 2. The middle flush carries 200 ms of trades at this distance, so 20 ms of jitter cost them a slot. A missed last flush costs its
@@ -78,6 +79,11 @@ fell from about 105 to 50 during the third round.
 3. We blamed the remaining misses on the loaded machine, wrongly. A log of each omitted batch showed acknowledgements after three
    round trips. The feed's lag check was cancelled whenever the block arrived first, and cancelling an HTTP/1.1 request closes
    its connection. The same commit gives a batch for another producer at least the primary's lead.
+
+At first a probe counted among the five samples of the median, and the feed could return to a paused producer because of its old
+probe. `producer-paused` then had 1,061 to 1,215 ms after the fault, against 756 and 1,164 ms for the old client, at load averages of
+140 to 190. With both changed, and the early flush timed for the backup's distance, four simultaneous pairs gave 982, 686, 613 and 568 ms
+against 636, 744, 626 and 1,009 ms.
 
 The probe also measures the producer's clock, because the machines' clocks differed by up to 25 ms. Only a unit test covers that,
 and the longer timeout of a request that needs a new TLS connection.
