@@ -18,10 +18,10 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(8);
 const MAX_IDLE_TIME: Duration = Duration::from_secs(60);
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(10);
 const ACKNOWLEDGEMENT_MARGIN: Duration = Duration::from_millis(50);
-/// Covers the timer's resolution of 1 ms and the path from a producer's API to its block.
-const FLUSH_MARGIN: Duration = Duration::from_millis(2);
 /// About the time that a producer takes to pass a batch on.
 const DETOUR_MARGIN: Duration = Duration::from_millis(10);
+/// Covers the timer's resolution of 1 ms, and the queue that forms when every client flushes at once.
+const FLUSH_MARGIN: Duration = Duration::from_millis(4);
 /// The time for which a producer gets no request after it failed or refused one.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The time for which other producers are preferred after a failure or a timeout.
@@ -300,8 +300,8 @@ mod tests {
             );
         };
         exchange(&mut router, 0, 0, 2_000);
-        assert_eq!(router.get_flush_lead(ProducerIndex(0)), Duration::from_millis(37));
+        assert_eq!(router.get_flush_lead(ProducerIndex(0)), Duration::from_millis(39));
         exchange(&mut router, 1, 13_000, 13_002);
-        assert_eq!(router.get_flush_lead(ProducerIndex(0)), Duration::from_millis(3));
+        assert_eq!(router.get_flush_lead(ProducerIndex(0)), Duration::from_millis(5));
     }
 }

@@ -14,6 +14,8 @@ const RESEND_MARGIN: Duration = Duration::from_millis(12);
 const MIDDLE_MARGIN: Duration = Duration::from_millis(20);
 /// Long enough for another producer to pass the shared batches on to the primary.
 const SHARED_MARGIN: Duration = Duration::from_millis(100);
+/// With a shorter block interval a missed slot costs less than the signatures of further batches.
+const MIN_SPLIT_INTERVAL: Duration = Duration::from_millis(200);
 /// Up to this number of validators, the primary alone streams a slot's trades in time.
 const MAX_UNSHARED_VALIDATORS: usize = 300;
 
@@ -96,6 +98,7 @@ impl Schedule {
         let resend_lead = last_lead.max(router.get_flush_lead(substitute.unwrap_or(producer)));
         let early_lead = resend_lead + RESEND_MARGIN + timeout;
         let lead = match step {
+            _ if self.chain.parameters().block_interval() < MIN_SPLIT_INTERVAL => last_lead,
             Step::Shared if self.is_network_large() => early_lead + SHARED_MARGIN,
             Step::Shared | Step::Early => early_lead,
             // The longer the time since the early flush, the more a late middle flush costs.

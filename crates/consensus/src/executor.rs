@@ -9,7 +9,7 @@ use hinterland_types::{
 };
 
 use crate::snapshot::Import;
-use crate::{ImportOutput, ImportTask, SnapshotPart, SnapshotRequest, SnapshotStore};
+use crate::{Event, ImportOutput, ImportTask, SnapshotPart, SnapshotRequest, SnapshotStore};
 
 #[derive(Debug, Clone)]
 pub enum Task {
@@ -48,10 +48,21 @@ pub struct Publication {
     pub entries: Vec<IndexEntry>,
 }
 
+impl Publication {
+    /// Returns the event that reports this block as durable and readable.
+    pub fn create_event(&self) -> Event {
+        Event::Published {
+            height: self.view.block().height,
+            directory: self.view.directory().clone(),
+            pending_counts: self.view.list_pending_counts(),
+        }
+    }
+}
+
 pub enum TaskOutput {
-    /// To be delivered as [`crate::Event::Executed`].
+    /// To be delivered as [`Event::Executed`].
     Report(ExecutionReport),
-    /// To be stored, synced, shown to readers and reported as [`crate::Event::Published`].
+    /// To be stored, synced, shown to readers and reported as [`Event::Published`].
     Finalized(Box<Publication>),
 }
 

@@ -195,9 +195,10 @@ impl Components {
                     validator.handle_persisted(sequence);
                 }
             }
-            Event::Published { height, directory } => {
+            Event::Published { height, directory, pending_counts } => {
                 if let Some(producer) = &mut self.producer {
                     producer.handle_directory(&replica.directory, &directory);
+                    producer.surplus.record_pending_counts(context.now.monotonic, &pending_counts);
                 }
                 replica.directory = directory;
                 replica.handle_published(height);

@@ -58,8 +58,8 @@ pub struct Timing {
     pub stall_block_size: u32,
     /// 20 µs per 100 copies for a producer to send a confirmation, and as long again for a relay.
     transfer_time_per_confirmation: Duration,
-    /// The leader sizes blocks so that a quorum replays one within 300 ms. The rest of the slot is
-    /// for building it, and for receiving and storing its batches.
+    /// The leader sizes blocks so that a quorum replays one within 400 ms. The next block is
+    /// built meanwhile, so the rest of the slot is only a margin.
     pub replay_budget: Duration,
     /// Validators get a finalizing certificate 10 ms after the producers.
     pub announcement_delay: Duration,
@@ -97,7 +97,7 @@ impl Timing {
             vote_interval: parameters.block_interval() / 8,
             stall_block_size: parameters.base_block_size / group_size as u32,
             transfer_time_per_confirmation: TRANSFER_TIME_PER_COPY * copy_count as u32,
-            replay_budget: interval * 3 / 5,
+            replay_budget: interval * 4 / 5,
             announcement_delay: (parameters.block_interval() / 50).min(ms(10)),
         }
     }

@@ -156,6 +156,7 @@ impl StorageThread {
     }
 
     fn publish_block(&self, publication: Publication, timing: Option<BlockTiming>) {
+        let event = publication.create_event();
         let Publication { finalized, tree, view, entries } = publication;
         let header = finalized.block.header();
         let height = header.height;
@@ -165,12 +166,11 @@ impl StorageThread {
             self.metrics.seal_to_final_seconds.observe(duration.as_secs_f64());
         }
         tracing::debug!(%height, slot = %header.slot, header.trade_count, "finalized");
-        let directory = view.directory().clone();
         let job = CheckpointJob::Block(view.clone(), finalized.proof.clone(), entries);
         let timing =
             timing.map(|timing| BlockTiming { published_unix_us: read_unix_us(), ..timing });
         self.api.publish_block(finalized, tree, view, timing);
-        self.inbox.push_event(Event::Published { height, directory });
+        self.inbox.push_event(event);
         self.push_checkpoint_job(job);
     }
 

@@ -53,6 +53,7 @@ pub struct ClusterConfig {
     pub leader_count: u16,
     pub archive_count: u16,
     pub relay_group_count: u16,
+    pub block_interval_ms: u16,
     /// The number of further hosts of each role but archives, which a change can add.
     pub spare_count: u16,
     pub faults: BTreeMap<NodeId, Fault>,
@@ -81,6 +82,7 @@ impl Default for ClusterConfig {
             leader_count: 2,
             archive_count: 0,
             relay_group_count: Parameters::default().relay_group_count,
+            block_interval_ms: 500,
             spare_count: 0,
             faults: BTreeMap::new(),
             twins: Vec::new(),
@@ -96,8 +98,8 @@ impl Default for ClusterConfig {
     }
 }
 
-/// The node count of each role, `relay_group_count`, and whether signatures are real.
-type FixtureKey = ([u16; 5], bool);
+/// The node count of each role, `relay_group_count`, `block_interval_ms`, and whether signatures are real.
+type FixtureKey = ([u16; 6], bool);
 
 thread_local! {
     /// Deriving keys takes longer than a whole schedule, so each thread does it once per topology.
@@ -126,7 +128,7 @@ impl ClusterConfig {
 
     pub(crate) fn get_fixture(&self) -> Rc<Fixture> {
         let Self { validator_count, producer_count, leader_count, archive_count, .. } = *self;
-        let relay_group_count = self.relay_group_count;
+        let Self { relay_group_count, block_interval_ms, .. } = *self;
         let create_fixture = || {
             let mut fixture = Fixture::new(&FixtureConfig {
                 validator_count,
@@ -134,7 +136,11 @@ impl ClusterConfig {
                 leader_count,
                 archive_count,
                 participant_count: PARTICIPANT_COUNT,
-                parameters: Parameters { relay_group_count, ..Parameters::default() },
+                parameters: Parameters {
+                    relay_group_count,
+                    block_interval_ms: block_interval_ms.into(),
+                    ..Parameters::default()
+                },
                 ..FixtureConfig::default()
             });
             if !self.uses_real_signatures {
@@ -145,8 +151,14 @@ impl ClusterConfig {
             }
             Rc::new(fixture)
         };
-        let topology =
-            [validator_count, producer_count, leader_count, archive_count, relay_group_count];
+        let topology = [
+            validator_count,
+            producer_count,
+            leader_count,
+            archive_count,
+            relay_group_count,
+            block_interval_ms,
+        ];
         let key = (topology, self.uses_real_signatures);
         FIXTURES.with_borrow_mut(|cache| cache.entry(key).or_insert_with(create_fixture).clone())
     }

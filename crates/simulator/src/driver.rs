@@ -97,7 +97,7 @@ impl Cluster {
                 is_due.then_some(Event::Tick)
             }
             Input::Finalized(publication, checkpoint) => {
-                let height = publication.finalized.block.header().height;
+                let event = publication.create_event();
                 if host.is_honest {
                     self.checker.check_final_block(host.id.node, &publication.finalized)?;
                 }
@@ -105,8 +105,7 @@ impl Cluster {
                     host.disk.append_record(Record::Checkpoint(checkpoint));
                 }
                 host.disk.append_record(Record::Finalized(Arc::new(publication.finalized)));
-                let directory = publication.view.directory().clone();
-                self.sync_disk(index, Some(Event::Published { height, directory }));
+                self.sync_disk(index, Some(event));
                 None
             }
             Input::Synced { record_count, event } => {

@@ -1,6 +1,7 @@
 //! A dedicated or standby leader. In every term it aggregates timeouts and recovery statuses. In
 //! its own term it also assigns slots, proposes and aggregates votes.
 
+mod announcer;
 mod collector;
 mod handover;
 mod liveness;
@@ -17,6 +18,7 @@ use hinterland_types::{
     BlockRef, Chain, Evidence, NodeId, Role, SigningKey, Term, ValidatorIndex, Vote,
 };
 
+use self::announcer::Announcer;
 use self::collector::Suspects;
 use self::handover::Handover;
 use self::liveness::Liveness;
@@ -28,7 +30,7 @@ use self::timeouts::TimeoutAggregator;
 use crate::context::{Context, PeerError, Ticker};
 use crate::replica::{BlockState, Entry, Replica, VerifiedQc, get_key};
 use crate::validator::MAX_UNFINALIZED_HEIGHTS;
-use crate::{BuildRequest, Instant, Message};
+use crate::{BuildRequest, Message};
 
 pub(crate) struct Leader {
     leader_key: SigningKey,
@@ -46,8 +48,7 @@ pub(crate) struct Leader {
     statuses: StatusAggregator,
     suspects: Suspects,
     last_votes: BTreeMap<ValidatorIndex, Arc<Vote>>,
-    /// When the validators get the certificate that the producers already have.
-    announce_at: Option<Instant>,
+    announcer: Announcer,
     leader_heartbeat: Ticker,
     node_heartbeat: Ticker,
 }
@@ -67,7 +68,7 @@ impl Leader {
             statuses: StatusAggregator::default(),
             suspects: Suspects::new(),
             last_votes: BTreeMap::new(),
-            announce_at: None,
+            announcer: Announcer::default(),
             leader_heartbeat: Ticker::default(),
             node_heartbeat: Ticker::default(),
         }
@@ -168,29 +169,16 @@ impl Leader {
             self.executed_qc = Some(high_qc.clone());
         }
         self.size_limit.finish_measurement(context, replica);
+        if has_new_qc {
+            self.announcer.select_recipients(context, replica);
+        }
         let required_block = self.lead_term(context, replica);
-        self.announce_certificate(context, replica, has_new_qc);
+        let justify_view = self.proposer.as_ref().and_then(Proposer::get_open_justify_view);
+        let is_carried = justify_view == Some(replica.certificates.high_qc().view());
+        self.announcer.advance(context, replica, has_new_qc, is_carried);
         self.size_limit.start_measurement(context, replica);
         self.send_heartbeats(context, replica);
         required_block
-    }
-
-    /// Spreads a new certificate that no proposal carries as its justification. Receipts wait for
-    /// the producers only, so the validators get it a little later: their verification and fsync
-    /// then do not compete with a producer's on a shared host.
-    fn announce_certificate(&mut self, context: &mut Context, replica: &Replica, has_new_qc: bool) {
-        if self.proposer.as_ref().is_some_and(|proposer| proposer.get_open_block().is_some()) {
-            self.announce_at = None;
-        } else if has_new_qc {
-            context.send_to_leaders(replica.create_progress_message());
-            self.announce_at = Some(context.now.monotonic + context.timing.announcement_delay);
-        }
-        if self.announce_at.take_if(|at| context.has_passed(*at)).is_some() {
-            let chain = context.chain;
-            let recipients =
-                chain.iter_node_ids(Role::Validator).chain(chain.iter_node_ids(Role::Archive));
-            context.multicast(recipients, replica.create_progress_message());
-        }
     }
 
     fn send_heartbeats(&mut self, context: &mut Context, replica: &Replica) {
@@ -224,18 +212,22 @@ impl Leader {
         })?;
         let parent = justify.block();
         let is_parent_final = parent.height <= replica.certificates.final_block().height;
-        let must_confirm = !is_parent_final || !proposer.has_proposed();
+        let must_confirm = !is_parent_final || proposer.must_propose();
         let candidate = match (is_stalled, is_parent_final) {
             (true, true) => self.find_stall_block(context, replica, term, parent),
             (true, false) => None,
             (false, _) => self.find_next_block(context, replica, term, parent),
         };
         let height_limit = replica.tree.finalized().height.0 + MAX_UNFINALIZED_HEIGHTS / 2;
+        // Validators replay the block anyway, so the proposal need not wait for this node's replay.
+        // A producer can waste one round that way, and is then known by the evidence.
+        let is_ready = |Entry { block, state, .. }: &Entry| {
+            *state == BlockState::Executed
+                || !(must_confirm || replica.evidence.accuses(block.header().producer.into()))
+        };
         let block = match candidate {
-            Some(Entry { block, state: BlockState::Executed, .. })
-                if parent.height.0 < height_limit =>
-            {
-                block.to_ref()
+            Some(entry) if is_ready(entry) && parent.height.0 < height_limit => {
+                entry.block.to_ref()
             }
             _ if must_confirm && !(is_stalled && is_parent_final) => parent,
             _ => return candidate.map(|entry| entry.block.to_ref()),
@@ -246,6 +238,10 @@ impl Leader {
         if is_stalled && !proposer.has_proposed() {
             push_block(context, replica, &justify, block);
         }
+        // Every validator has verified the certificate that justified the confirmation round.
+        let known_qc = proposer.find_confirmed_qc(&justify);
+        let justify =
+            known_qc.filter(|_| block != parent && self.announcer.is_partial()).unwrap_or(justify);
         let proposal = (round, justify, block, self.size_limit.get_limit());
         proposer.propose_block(context, replica, &self.leader_key, proposal);
         self.prepare_next_block(context, replica, is_stalled)
@@ -264,6 +260,9 @@ impl Leader {
         let proposer =
             self.proposer.as_ref().filter(|_| !is_stalled && context.now.monotonic < stall_at)?;
         let (term, parent) = (proposer.term, proposer.get_open_block()?);
+        if !replica.tree.is_executed(parent) {
+            return None;
+        }
         self.find_next_block(context, replica, term, parent).map(|entry| entry.block.to_ref())
     }
 

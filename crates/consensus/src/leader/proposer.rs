@@ -10,12 +10,13 @@ use hinterland_types::{
 
 use super::collector::{SignatureCollector, Suspects};
 use crate::context::Context;
-use crate::replica::{Replica, VerifiedProposal, VerifiedQc};
+use crate::replica::{BlockState, Replica, VerifiedProposal, VerifiedQc, get_key};
 use crate::{Instant, Message, Proposal};
 
 /// A proposal that awaits its certificate.
 struct OpenProposal {
     proposal: Arc<Proposal>,
+    justify: VerifiedQc,
     votes: SignatureCollector,
     retry_at: Instant,
 }
@@ -26,15 +27,42 @@ pub(super) struct Proposer {
     last_round: Option<Round>,
     /// The number of proposals that were abandoned since the last certificate.
     abandoned_count: u32,
+    /// Whether the latest proposal names a block that has since failed replay.
+    has_invalid_proposal: bool,
+    /// The view of the latest proposal and its justification, once it is certified.
+    certified: Option<(View, VerifiedQc)>,
 }
 
 impl Proposer {
     pub fn new(term: Term) -> Self {
-        Self { term, open_proposal: None, last_round: None, abandoned_count: 0 }
+        Self {
+            term,
+            open_proposal: None,
+            last_round: None,
+            abandoned_count: 0,
+            has_invalid_proposal: false,
+            certified: None,
+        }
     }
 
     pub fn has_proposed(&self) -> bool {
         self.last_round.is_some()
+    }
+
+    /// Returns whether validators replace this leader unless it proposes, with or without a block.
+    pub fn must_propose(&self) -> bool {
+        !self.has_proposed() || self.has_invalid_proposal
+    }
+
+    /// If `qc` certifies the latest proposal and that was a confirmation round, returns the earlier
+    /// certificate for the same block. The round has locked validators on that one.
+    pub fn find_confirmed_qc(&self, qc: &VerifiedQc) -> Option<VerifiedQc> {
+        let (view, justify) = self.certified.as_ref()?;
+        (*view == qc.view() && justify.block() == qc.block()).then(|| justify.clone())
+    }
+
+    pub fn get_open_justify_view(&self) -> Option<View> {
+        self.open_proposal.as_ref().map(|open| open.justify.view())
     }
 
     /// Returns the block of the proposal that awaits its certificate.
@@ -66,12 +94,18 @@ impl Proposer {
     ) -> bool {
         let Some(open) = &mut self.open_proposal else { return false };
         let (chain, data) = (context.chain, open.proposal.signed.data);
+        let entry = replica.tree.get_entry(get_key(data.block));
+        if entry.is_some_and(|entry| entry.state == BlockState::Invalid) {
+            (self.open_proposal, self.has_invalid_proposal) = (None, true);
+            return false;
+        }
         let is_overdue = context.has_passed(open.retry_at);
         if is_overdue {
             open.votes.verify_suspects(chain, chain.quorum_threshold(), suspects);
         }
         if let Some(votes) = open.votes.try_aggregate(chain, chain.quorum_threshold(), suspects) {
             replica.certificates.insert_verified_qc(QuorumCertificate { data, votes });
+            self.certified = Some((data.view, open.justify.clone()));
             (self.open_proposal, self.abandoned_count) = (None, 0);
             return true;
         }
@@ -127,14 +161,17 @@ impl Proposer {
             size_limit,
         });
         context.broadcast(Message::Proposal(proposal.clone()));
-        replica.set_proposal(VerifiedProposal { proposal: proposal.clone(), justify });
+        replica.set_proposal(VerifiedProposal {
+            proposal: proposal.clone(),
+            justify: justify.clone(),
+        });
 
         let reply_time = context.timing.network_delay * 2 + Duration::from_millis(10);
         let retry_at = context.now.monotonic + reply_time * (1 << self.abandoned_count.min(4));
         context.has_passed(retry_at);
         let votes = SignatureCollector::new(chain, &data);
-        self.open_proposal = Some(OpenProposal { proposal, votes, retry_at });
-        self.last_round = Some(round);
+        self.open_proposal = Some(OpenProposal { proposal, justify, votes, retry_at });
+        (self.last_round, self.has_invalid_proposal, self.certified) = (Some(round), false, None);
     }
 
     /// A term's first round is the number of milliseconds since genesis. Rounds advance more slowly

@@ -2,17 +2,19 @@
 
 mod mempool;
 mod stream;
+mod surplus;
 
 use std::sync::Arc;
 
 use hinterland_ledger::BlockTemplate;
 use hinterland_types::{
-    Batch, BatchError, Block, BlockRef, Chain, Directory, NodeId, Nonce, ProducerIndex, Role,
+    Batch, BatchError, Block, BlockRef, Chain, Directory, Name, NodeId, Nonce, ProducerIndex, Role,
     SubmissionError, Term, Timestamp,
 };
 
 use self::mempool::Mempool;
 use self::stream::BatchStream;
+use self::surplus::PendingSurplus;
 use crate::context::{Context, Ticker};
 use crate::rate_limiter::RateLimiter;
 use crate::replica::{BlockState, Replica, get_key};
@@ -30,6 +32,7 @@ const MAX_MEMPOOL_SIZE: usize = 2 * MAX_MEMPOOL_CAPACITY;
 pub(crate) struct Producer {
     index: ProducerIndex,
     mempool: Mempool,
+    pub surplus: PendingSurplus,
     stream: BatchStream,
     /// The latest request that has not been answered.
     request: Option<BuildRequest>,
@@ -48,6 +51,7 @@ impl Producer {
         Self {
             index,
             mempool: Mempool::default(),
+            surplus: PendingSurplus::default(),
             stream: BatchStream::default(),
             request: None,
             is_building: false,
@@ -83,8 +87,8 @@ impl Producer {
             return Ok(());
         }
         let signer = batch.signer();
-        if !self.mempool.has_room(signer, get_mempool_capacity(context, replica), MAX_MEMPOOL_SIZE)
-        {
+        if !self.admits_signer(context, replica, signer) {
+            self.surplus.record_refusal(context.now.monotonic);
             let queued_count = self.mempool.get_queued_size(signer);
             return Err(SubmissionError::Overloaded { signer, queued_count });
         }
@@ -92,6 +96,17 @@ impl Producer {
         self.mempool.insert_batch(batch.clone(), context.now.monotonic);
         self.stream.push_batch(context, batch, excess_size);
         Ok(())
+    }
+
+    /// A signer that is ahead of its counterparties leaves the second half of the mempool to them.
+    fn admits_signer(&self, context: &Context, replica: &Replica, signer: Name) -> bool {
+        let capacity = get_mempool_capacity(context, replica);
+        let index = replica.directory.find_participant_index(signer);
+        let is_ahead = index.is_some_and(|index| self.surplus.is_ahead(index, capacity / 4));
+        if is_ahead && self.mempool.get_queued_size(signer) > 0 {
+            return self.mempool.size() < capacity / 2;
+        }
+        self.mempool.has_room(signer, capacity, MAX_MEMPOOL_SIZE)
     }
 
     /// Returns by how much the mempool exceeds the window of the stream.

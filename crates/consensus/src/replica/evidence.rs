@@ -25,6 +25,10 @@ impl EvidenceLog {
         Ok(())
     }
 
+    pub fn accuses(&self, node: NodeId) -> bool {
+        self.digests_by_offender.contains_key(&node)
+    }
+
     pub fn handle_evidence(
         &mut self,
         context: &mut Context,

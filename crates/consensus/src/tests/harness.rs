@@ -251,9 +251,7 @@ impl TestNode {
             Action::Execute(task) => match self.executor.run_task(task)? {
                 TaskOutput::Report(report) => return Some(Event::Executed(report)),
                 TaskOutput::Finalized(publication) => {
-                    let height = publication.finalized.block.header().height;
-                    let directory = publication.view.directory().clone();
-                    self.pending_writes.push(Event::Published { height, directory });
+                    self.pending_writes.push(publication.create_event());
                 }
             },
             _ => {}

@@ -66,8 +66,8 @@ struct TermState {
     started_at: Instant,
     heartbeat_at: Instant,
     has_proposal: bool,
-    /// Whether the leader has proposed an invalid block, which an honest one replays first.
-    has_misbehaved: bool,
+    /// Since when the latest proposal has been known to be invalid. An honest leader withdraws it.
+    invalid_since: Option<Instant>,
     /// The term that the leader, a standby, wants to hand back to.
     handover_term: Option<Term>,
 }
@@ -173,7 +173,9 @@ impl Pacemaker {
         if let Some(proposal) = replica.get_proposal() {
             let entry = replica.tree.get_entry(get_key(proposal.data().block));
             self.current.has_proposal = true;
-            self.current.has_misbehaved |= entry.is_some_and(|e| e.state == BlockState::Invalid);
+            let is_invalid = entry.is_some_and(|entry| entry.state == BlockState::Invalid);
+            self.current.invalid_since =
+                is_invalid.then(|| self.current.invalid_since.unwrap_or(now));
         }
         self.suspicion.record_certificate(context, replica.certificates.high_qc().view());
         let final_height = replica.certificates.final_block().height;
@@ -206,12 +208,14 @@ impl Pacemaker {
                 (_, true) => timing.first_finality_timeout * factor,
             };
             let has_failed = is_leader_dead
-                || current.has_misbehaved
+                || current.invalid_since.is_some()
                 || context.has_passed(current.started_at + timeout);
             let get_next_term = if is_retry { get_next_retry_term } else { get_next_standby_term };
             has_failed.then(|| get_next_term(chain, current.term))
         } else if is_leader_dead
-            || current.has_misbehaved
+            || current
+                .invalid_since
+                .is_some_and(|at| context.has_passed(at + timing.heartbeat_timeout))
             || self.suspicion.is_leader_suspect(context)
         {
             Some(get_next_leader_term(chain, current.term))

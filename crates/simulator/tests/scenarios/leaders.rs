@@ -1,5 +1,9 @@
 //! Slow, dead and lying leaders.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
 use crate::support::*;
 
 #[test]
@@ -23,6 +27,35 @@ fn standby_leads_while_the_dedicated_leaders_are_dead_and_then_hands_back() -> T
     assert_eq!(cluster.get_leader().role, Role::Producer);
     cluster.heal_cluster();
     assert!(cluster.run_until(60 * SECOND, |c| c.get_leader().role == Role::Leader)?);
+    cluster.run_until_converged()
+}
+
+#[test]
+fn validators_get_about_one_certificate_per_block_at_a_short_interval() -> TestResult {
+    let (link, max_fsync_time) = (LinkQuality::with_delay_ms(0, 1), Duration::from_millis(1));
+    let config = ClusterConfig { block_interval_ms: 25, link, max_fsync_time, ..create_config(16) };
+    let mut cluster = start_cluster(config)?;
+    let views = Rc::new(RefCell::new(BTreeSet::new()));
+    let shared_views = views.clone();
+    cluster.set_interceptor(move |Envelope { recipient, message, .. }| {
+        let view = match message {
+            Message::Proposal(proposal) => Some(proposal.justify.view()),
+            Message::Progress(progress) => Some(progress.high_qc.view()),
+            _ => None,
+        };
+        shared_views.borrow_mut().extend(view.filter(|_| recipient == validator(0)));
+        Some(Duration::ZERO)
+    });
+    let first_height = cluster.get_final_height();
+    cluster.run_for_ms(2_500)?;
+    assert!(cluster.get_final_height().0 - first_height.0 >= 99);
+    assert!((105..=120).contains(&views.borrow().len()), "{} certificates", views.borrow().len());
+    assert!(get_lag(&cluster, validator(0)) <= 10);
+
+    // Recovery locks a validator on a certificate that the next proposal may not carry.
+    (0..6).for_each(|index| cluster.kill_process(validator(index)));
+    cluster.run_for_ms(300)?;
+    cluster.heal_cluster();
     cluster.run_until_converged()
 }
 

@@ -99,6 +99,23 @@ fn trades_settle_through_one_honest_producer_while_six_lie() -> TestResult {
 }
 
 #[test]
+fn producer_of_invalid_blocks_wastes_one_round_and_no_term() -> TestResult {
+    let mut cluster = Cluster::new(create_config(4).with_fault([producer(3)], Fault::Invalid));
+    let log = record_messages(&mut cluster);
+    cluster.run_for_ms(15_000)?;
+    let is_final =
+        |block: &BlockRef| cluster.final_blocks().iter().any(|b| b.block.id() == block.id);
+    let blocks = log.take().proposals.into_iter().map(|proposal| proposal.signed.data.block);
+    let mut wasted_slots: Vec<_> =
+        (blocks.filter(|block| !is_final(block)).map(|block| block.slot.0))
+            .filter(|slot| (1..28).contains(slot))
+            .collect();
+    wasted_slots.dedup();
+    assert_eq!((wasted_slots, get_status(&cluster, validator(0)).term), (vec![3], Term(0)));
+    Ok(())
+}
+
+#[test]
 fn equivocation_and_invalid_blocks_leave_evidence() -> TestResult {
     let config = create_config(4).with_fault([producer(1)], Fault::Equivocate);
     let mut cluster = start_cluster(config.with_fault([producer(4)], Fault::Invalid))?;

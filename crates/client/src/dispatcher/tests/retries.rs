@@ -16,12 +16,12 @@ fn flushes_three_times_to_the_primary_just_before_its_slot() {
     harness.submit_trades(0..5);
     harness.run_until(950);
     harness.submit_trades(7..9);
-    harness.run_until(997);
+    harness.run_until(995);
     harness.submit_trades(5..6);
-    harness.run_until(999);
+    harness.run_until(997);
     harness.submit_trades(6..7);
     harness.run_until(1_500);
-    assert_eq!(harness.list_sent(), [(911, 2, 5), (978, 2, 2), (998, 2, 1), (1_436, 3, 1)]);
+    assert_eq!(harness.list_sent(), [(909, 2, 5), (976, 2, 2), (996, 2, 1), (1_434, 3, 1)]);
 }
 
 #[test]
@@ -54,7 +54,7 @@ fn flushes_before_every_slot_of_20_ms() {
     harness.run_until(45);
     harness.submit_trades(1..2);
     harness.run_until(60);
-    assert_eq!(harness.list_sent(), [(33, 2, 1), (58, 3, 1)]);
+    assert_eq!(harness.list_sent(), [(31, 2, 1), (56, 3, 1)]);
 }
 
 #[test]
@@ -69,7 +69,7 @@ fn sends_full_batches_to_the_producers_in_turn_and_the_remainder_to_the_primary(
     let mut harness = Harness::new();
     harness.submit_trades(0..3_001);
     harness.run_until(1_000);
-    let expected = [(510, 2, 1_000), (510, 3, 1_000), (510, 4, 1_000), (936, 2, 1)];
+    let expected = [(510, 2, 1_000), (510, 3, 1_000), (510, 4, 1_000), (934, 2, 1)];
     assert_eq!(harness.list_sent(), expected);
 }
 
@@ -96,7 +96,7 @@ fn a_silent_primary_is_replaced_before_its_slot() {
     harness.replies[2] = None;
     harness.submit_trades(0..1);
     harness.run_until(1_000);
-    assert_eq!(harness.list_sent(), [(911, 2, 1), (981, 3, 1)]);
+    assert_eq!(harness.list_sent(), [(909, 2, 1), (979, 3, 1)]);
 }
 
 #[test]
@@ -115,7 +115,7 @@ fn two_omissions_send_the_batch_to_every_producer() {
     let mut harness = Harness::new();
     harness.submit_trades(0..1);
     harness.finalize_block(2, &[]);
-    assert_eq!(harness.list_sent(), [(911, 2, 1), (1_010, 3, 1)]);
+    assert_eq!(harness.list_sent(), [(909, 2, 1), (1_010, 3, 1)]);
     harness.finalize_block(3, &[]);
     harness.finalize_block(4, &[]);
     let producers = Vec::from_iter(harness.sent.iter().map(|sent| sent.producer));
@@ -149,7 +149,7 @@ fn a_batch_of_an_overdue_primary_is_resent_once_before_the_backups_build() {
     let mut harness = Harness::new();
     harness.submit_trades(0..1);
     harness.run_until(3_000);
-    assert_eq!(harness.list_sent(), [(911, 2, 1), (1_550, 4, 1)]);
+    assert_eq!(harness.list_sent(), [(909, 2, 1), (1_550, 4, 1)]);
 }
 
 #[test]
@@ -169,7 +169,7 @@ fn a_probe_times_the_first_flushes_to_a_distant_producer_whose_clock_is_ahead() 
     harness.replies[2] = None;
     harness.submit_trades(0..1);
     harness.run_until(1_000);
-    assert_eq!(harness.list_sent(), [(711, 2, 1), (921, 3, 1)]);
+    assert_eq!(harness.list_sent(), [(709, 2, 1), (919, 3, 1)]);
 }
 
 #[test]

@@ -14,16 +14,16 @@ fn compute_next_limit(limit: u32, confirmation_count: u32, replay_ms: u64) -> u3
 
 #[test]
 fn one_full_block_sets_the_limit_to_what_a_quorum_replays_within_the_budget() {
-    // A quorum replays 5 confirmations per millisecond, and the budget is 300 ms.
+    // A quorum replays 5 confirmations per millisecond, and the budget is 400 ms.
     for limit in [500, 100_000] {
-        assert_eq!(compute_next_limit(limit, limit, (limit / 5).into()), 1_500);
+        assert_eq!(compute_next_limit(limit, limit, (limit / 5).into()), 2_000);
     }
 }
 
 #[test]
 fn small_block_raises_the_limit_no_further_than_it_proves() {
     assert_eq!(compute_next_limit(10_000, 400, 100), 10_000);
-    assert_eq!(compute_next_limit(1_000, 400, 100), 1_200);
+    assert_eq!(compute_next_limit(1_000, 400, 100), 1_600);
 }
 
 #[test]
@@ -36,14 +36,14 @@ fn limit_grows_by_an_eighth_per_block_only_while_two_overruns_are_recent() {
         }
         size_limit.get_limit()
     };
-    assert_eq!(measure_blocks(&[600, 30]), 30_000);
-    assert_eq!(measure_blocks(&[600, 750, 30]), 1_350);
-    assert_eq!(measure_blocks(&[&[600, 750], &[300; 14][..], &[30]].concat()), 12_000);
+    assert_eq!(measure_blocks(&[800, 40]), 30_000);
+    assert_eq!(measure_blocks(&[800, 1_000, 40]), 1_350);
+    assert_eq!(measure_blocks(&[&[800, 1_000], &[400; 14][..], &[40]].concat()), 12_000);
 }
 
 #[test]
 fn replay_counts_as_at_least_half_of_the_latency() {
-    assert_eq!(compute_next_limit(1_000, 1_000, 0), 6_000);
+    assert_eq!(compute_next_limit(1_000, 1_000, 0), 8_000);
 }
 
 #[test]
