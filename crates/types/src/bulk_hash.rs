@@ -11,13 +11,15 @@ use blake3::{BLOCK_LEN, IncrementCounter};
 use borsh::BorshSerialize;
 
 use crate::merkle::LeafKind;
-use crate::{Hash, Name};
+use crate::{Hash, Name, TradeId};
 
 /// The number of messages that are buffered, chosen to fit in the first-level cache.
 const GROUP_SIZE: usize = 128;
 const GROUP_BUFFER_LENGTH: usize = 2 * BLOCK_LEN * GROUP_SIZE;
-/// The longest message is the identity of a trade, with two names and 100 characters of UTF-8.
-const MAX_MESSAGE_LENGTH: usize = 512;
+/// The longest message is the identity of a trade, with two names and a `trade_id` in UTF-8.
+const MAX_MESSAGE_LENGTH: usize =
+    (2 * (1 + Name::MAX_LENGTH) + size_of::<u32>() + 4 * TradeId::MAX_CHARACTERS)
+        .next_multiple_of(BLOCK_LEN);
 
 // The domain flags of the BLAKE3 specification.
 const CHUNK_START: u8 = 1;

@@ -40,7 +40,9 @@ fn main() {
     for (trade_count, block_count) in [(1_500, 200), (100_000, 10), (250_000, 6)] {
         for signing in [Signing::Agent, Signing::TwoSided, Signing::Delayed] {
             let name = format!("{signing:?}/{trade_count}");
-            if !name.contains(&filter) {
+            // Delayed blocks vary in size, and some would exceed `max_block_size`.
+            let is_too_large = signing == Signing::Delayed && trade_count == 250_000;
+            if is_too_large || !name.contains(&filter) {
                 continue;
             }
             let blocks = build_blocks(&fixture, signing, trade_count, block_count);
