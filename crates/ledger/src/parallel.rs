@@ -3,8 +3,9 @@
 use std::sync::mpsc;
 use std::thread;
 
-/// Below this number of confirmations, starting a thread costs more than it saves.
-const MIN_PARALLEL_CONFIRMATION_COUNT: usize = 16_384;
+/// Threads nearly halve the wall time of a block, for 3 to 5% more of a node's CPU time. They are used
+/// from the size at which one thread takes about 50 ms. See `journal/trade-path.md`.
+const MIN_PARALLEL_CONFIRMATION_COUNT: usize = 1 << 17;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Parallelism {
@@ -14,11 +15,9 @@ pub(crate) enum Parallelism {
 
 impl Parallelism {
     pub fn for_block(confirmation_count: usize) -> Self {
-        if confirmation_count < MIN_PARALLEL_CONFIRMATION_COUNT {
-            Self::Sequential
-        } else {
-            Self::Threads
-        }
+        let is_parallel = confirmation_count >= MIN_PARALLEL_CONFIRMATION_COUNT
+            && thread::available_parallelism().is_ok_and(|core_count| core_count.get() > 1);
+        if is_parallel { Self::Threads } else { Self::Sequential }
     }
 
     pub fn run_both<A: Send, B>(

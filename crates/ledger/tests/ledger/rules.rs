@@ -143,10 +143,11 @@ fn expiries_run_first_and_carry_over_beyond_the_cap() {
 
 #[test]
 fn block_on_several_threads_sees_its_own_results_and_those_of_all_ancestors() {
-    let parameters = Parameters { base_block_size: 50_000, ..Parameters::default() };
-    let mut harness = Harness::new(parameters, Amount(50_000 * TRADE_AMOUNT));
+    const COUNT: usize = 22_000;
+    let parameters = Parameters { base_block_size: 200_000, ..Parameters::default() };
+    let mut harness = Harness::new(parameters, Amount(100_000 * TRADE_AMOUNT));
     let [finalized, unfinalized, pending, new] =
-        ["f", "u", "p", "n"].map(|prefix| harness.create_trades(prefix, 4_000));
+        ["f", "u", "p", "n"].map(|prefix| harness.create_trades(prefix, COUNT));
     harness.append_block(1, &harness.sign_batches(AGENT, 9, &finalized));
     let batches =
         [(AGENT, &unfinalized), (0, &pending)].map(|(i, t)| harness.sign_batches(i, 9, t));
@@ -166,9 +167,9 @@ fn block_on_several_threads_sees_its_own_results_and_those_of_all_ancestors() {
         Vec::from_iter(trades.iter().map(locate))
     };
     let [first, second, last] = [&finalized, &unfinalized, &new].map(|t| list_duplicates(t));
-    let expected = [first, second, vec![Pending; 4_000], vec![Settled; 8_000], last].concat();
+    let expected = [first, second, vec![Pending; COUNT], vec![Settled; 2 * COUNT], last].concat();
     assert!(tree.results().outcomes == expected);
-    assert_eq!(harness.get_balance(1), 16_000 * TRADE_AMOUNT);
+    assert_eq!(harness.get_balance(1), 4 * COUNT as i128 * TRADE_AMOUNT);
 }
 
 #[test]
