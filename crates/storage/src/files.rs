@@ -11,6 +11,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::error::{IoContext, Result, StorageError};
 
 pub const FORMAT_VERSION: u32 = 1;
+/// A large file is synced after each part of this length. A vote's `fdatasync` waits for the writes
+/// that the disk has queued, and would wait up to a second behind one sync of a whole run.
+pub const SYNC_INTERVAL_BYTES: u64 = 4 << 20;
 
 pub struct DirectoryLock(File);
 

@@ -25,13 +25,14 @@ pub struct TableWriter<K> {
     buffer: Vec<u8>,
     directory: Vec<(K, Extent)>,
     length: u64,
+    synced_length: u64,
 }
 
 impl<K: BorshSerialize> TableWriter<K> {
     pub fn create(path: PathBuf) -> Result<Self> {
         let file = File::create(path.with_added_extension("tmp")).context("create", &path)?;
         let buffer = Vec::with_capacity(2 * MIN_WRITE_LENGTH);
-        Ok(Self { path, file, buffer, directory: Vec::new(), length: 0 })
+        Ok(Self { path, file, buffer, directory: Vec::new(), length: 0, synced_length: 0 })
     }
 
     pub fn append_value(&mut self, key: K, value: &impl BorshSerialize) -> Result<()> {
@@ -43,6 +44,10 @@ impl<K: BorshSerialize> TableWriter<K> {
         if self.buffer.len() >= MIN_WRITE_LENGTH {
             self.file.write_all(&self.buffer).context("write", &self.path)?;
             self.buffer.clear();
+            if self.length - self.synced_length >= files::SYNC_INTERVAL_BYTES {
+                self.file.sync_data().context("sync", &self.path)?;
+                self.synced_length = self.length;
+            }
         }
         Ok(())
     }

@@ -43,7 +43,7 @@ pub fn flush_memtables(
         hashes.clear();
         let entries =
             memtable.iter_sorted(shared.salt, &mut keys).inspect(|entry| hashes.push(entry.hash));
-        let mut run = Run::create(&shared.directory, shared.salt, heights, entries)?;
+        let mut run = Run::create(&shared.directory, shared.salt, heights, false, entries)?;
         run.publish()?;
         for shard_hashes in hashes.chunk_by(|&a, &b| get_shard_index(a) == get_shard_index(b)) {
             let shard = &mut shared.write_state().filter[get_shard_index(shard_hashes[0])];

@@ -19,8 +19,6 @@ use crate::files;
 const MERGE_RATIO: usize = 3;
 /// Runs with fewer entries have a greater ratio, so that an entry is rewritten less often.
 const MIN_LARGE_ENTRY_COUNT: usize = 1 << 20;
-/// All runs are merged once one entry in this many has expired.
-const EXPIRY_RATIO: usize = 5;
 /// Smaller runs are quick to rebuild, and are usually merged before the kernel writes them back.
 pub const MIN_SYNCED_ENTRY_COUNT: usize = 1 << 21;
 /// The number of entries after which a merge checks for new runs and for cancellation.
@@ -58,7 +56,12 @@ fn merge_newest_runs(shared: &Shared, min_index: usize) -> Result<()> {
         let state = shared.read_state();
         (state.runs.clone(), state.oldest_retained, state.small_merge_ratio)
     };
-    let Some(inputs) = select_inputs(&runs[min_index..], oldest_retained, small_merge_ratio) else {
+    let Some(inputs) = select_inputs(
+        &runs[min_index..],
+        oldest_retained,
+        small_merge_ratio,
+        shared.max_expired_percent,
+    ) else {
         return Ok(());
     };
     let entries = iter_merged_entries(inputs).zip(1..).map_while(|(entry, entry_count)| {
@@ -73,11 +76,12 @@ fn merge_newest_runs(shared: &Shared, min_index: usize) -> Result<()> {
     let entries = entries.filter(|entry| decode_delivery_start(&entry.bytes) >= oldest_retained);
     let (first, last) = (inputs[0].heights.first, inputs[inputs.len() - 1].heights.last);
     let heights = RunHeights { first, last };
-    let mut output = Run::create(&shared.directory, shared.salt, heights, entries)?;
+    let is_synced = count_entries(inputs) >= shared.read_state().min_synced_entry_count;
+    let mut output = Run::create(&shared.directory, shared.salt, heights, is_synced, entries)?;
     if is_closing() {
         return output.remove_file();
     }
-    if count_entries(inputs) >= shared.read_state().min_synced_entry_count {
+    if is_synced {
         persist_run(shared, &output)?;
         output.publish()?;
         files::sync_directory(&shared.directory)?;
@@ -100,9 +104,10 @@ fn select_inputs(
     runs: &[Arc<Run>],
     oldest_retained: QuarterHour,
     small_merge_ratio: usize,
+    max_expired_percent: usize,
 ) -> Option<&[Arc<Run>]> {
     let expired_count: usize = runs.iter().map(|r| r.estimate_expired_count(oldest_retained)).sum();
-    let is_worth_expiring = expired_count * EXPIRY_RATIO > count_entries(runs);
+    let is_worth_expiring = expired_count * 100 > count_entries(runs) * max_expired_percent;
     (0..runs.len().saturating_sub(1)).map(|index| &runs[index..]).find(|inputs| {
         let entry_count = inputs[0].summary.entry_count;
         let ratio =

@@ -35,10 +35,12 @@ use self::summary::SUMMARY_EXTENSION;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, DirectoryLock};
 
-/// Each index draws a value from these two ranges, so that a quorum of nodes does not flush or merge
+/// Each index draws a value from these three ranges, so that a quorum of nodes does not flush or merge
 /// at the same block.
 const MEMTABLE_CAPACITIES: RangeInclusive<usize> = 16_384..=32_768;
 const SMALL_MERGE_RATIOS: RangeInclusive<usize> = 5..=10;
+/// All runs are merged once this share of their entries has expired.
+const MAX_EXPIRED_PERCENTS: RangeInclusive<usize> = 12..=28;
 /// `insert_entries` blocks when this many memtables wait for the one that is being flushed.
 const FLUSH_QUEUE_LENGTH: usize = 2;
 
@@ -61,6 +63,7 @@ pub struct DiskTradeIndex {
 struct Shared {
     directory: PathBuf,
     salt: IndexSalt,
+    max_expired_percent: usize,
     state: RwLock<State>,
     is_closing: AtomicBool,
 }
@@ -130,7 +133,14 @@ impl DiskTradeIndex {
             oldest_retained: QuarterHour(0),
         });
         let is_closing = AtomicBool::new(false);
-        let shared = Arc::new(Shared { directory: directory.into(), salt, state, is_closing });
+        let max_expired_percent = rand::random_range(MAX_EXPIRED_PERCENTS);
+        let shared = Arc::new(Shared {
+            directory: directory.into(),
+            salt,
+            max_expired_percent,
+            state,
+            is_closing,
+        });
 
         let (flush_queue, requests) = mpsc::sync_channel(FLUSH_QUEUE_LENGTH);
         let (merge_trigger, triggers) = mpsc::sync_channel(1);

@@ -57,11 +57,13 @@ impl Run {
         Self { heights, summary, path, file, salt, checksum_seed, is_summary_stored }
     }
 
-    /// Writes `entries`, which are sorted, to a temporary file.
+    /// Writes `entries`, which are sorted, to a temporary file. If the caller will sync the run,
+    /// `is_synced` spreads that work over the writes.
     pub fn create(
         directory: &Path,
         salt: IndexSalt,
         heights: RunHeights,
+        is_synced: bool,
         mut entries: impl Iterator<Item = HashedEntry>,
     ) -> Result<Self> {
         let path = directory.join(heights.format_file_name()).with_extension("tmp");
@@ -78,6 +80,10 @@ impl Run {
                 page_count += 1;
             }
             run.file.write_all(pages[..page_count].as_flattened()).context("write", &run.path)?;
+            let length = (run.summary.fences.len() * PAGE_LENGTH) as u64;
+            if is_synced && length.is_multiple_of(files::SYNC_INTERVAL_BYTES) {
+                run.file.sync_data().context("sync", &run.path)?;
+            }
         }
         Ok(run)
     }
