@@ -23,7 +23,7 @@ first two columns are the warm medians of three runs. The last is the median of 
 | Verify a certificate, n = 100 | 935, 1,050, 902 | 856, 820, 794 | 1,110 → 878 |
 | The same, after voting for it | 1,274, 1,026, 918 | 737, 783, 789 | 978 → 817 |
 | The same, n = 1,000 | 2,416, 1,677, 1,702 | 968, 1,083, 1,024 | 1,829 → 1,089 |
-| Sum 667 votes | 659, 554, 410 | 306, 310, 302 | 439 → 340 |
+| Sum 667 votes (since reverted) | 659, 554, 410 | 306, 310, 302 | 439 → 340 |
 
 The nodes of a devnet use 10% less CPU ([below](#aggregates-or-individual-votes)). That is less than the 17% that two quarters
 and these ratios predict. In a profile of the nodes and the load generator, BLS is now 16% and Ed25519 8%.
@@ -64,7 +64,7 @@ Of the 9.2 µs per signature in a batch of 40, 3.9 are the square root that deco
 | Sum of 67 keys; of 667 | 73; 715 | Batched affine addition | 50; 402 | Yes |
 | | | The same on the absent keys, which are subtracted from the total | 29; 202 | Yes |
 | Hash to the curve | 44 | Reuse the point from signing the vote | 0 | Yes |
-| Sum of 67 votes; of 667 | 26; 259 | Batched affine addition | 22; 148 | Yes |
+| Sum of 67 votes; of 667 | 26; 259 | Batched affine addition | 22; 148 | No: [wrong outside G1](assumption-audit.md#fixed) |
 | Decompression and subgroup check | 45 | | | |
 | Final exponentiation | 288 | | | |
 | The whole of `blst`'s `verify` | 774 | Without the `portable` feature | 788 | No |

@@ -2,7 +2,7 @@
 //! the IETF draft. It composes the primitives of `blst`, whose own `verify` hashes the message
 //! every time and runs two separate Miller loops.
 
-use blst::min_sig::{AggregatePublicKey, PublicKey, SecretKey, Signature};
+use blst::min_sig::{AggregatePublicKey, AggregateSignature, PublicKey, SecretKey, Signature};
 use blst::{MultiPoint, blst_fp12};
 use blstrs::{G1Affine, G1Projective, G2Affine, Scalar};
 use group::CurveAffine;
@@ -49,10 +49,13 @@ impl MessagePoint {
 }
 
 /// Returns `None` if `shares` is empty or one is not a curve point.
+///
+/// Shares may lie outside G1, so this must not use the batched addition of [`add_keys`], which
+/// adds the identity and a point of order 3 wrongly.
 pub(crate) fn sum_shares(shares: &[SignatureShare]) -> Option<CompressedSignature> {
-    let points = shares.iter().map(|share| Signature::deserialize(&share.0).ok());
-    let points = points.collect::<Option<Vec<_>>>()?;
-    (!points.is_empty()).then(|| CompressedSignature(points.add().to_signature().compress()))
+    let encodings = Vec::from_iter(shares.iter().map(|share| share.0.as_slice()));
+    let sum = AggregateSignature::aggregate_serialized(&encodings, false).ok()?;
+    Some(CompressedSignature(sum.to_signature().compress()))
 }
 
 /// The voting keys of one epoch, by validator index.
@@ -85,7 +88,7 @@ impl KeySet {
     }
 }
 
-/// Adds in affine coordinates with shared inversions. The empty sum is the identity.
+/// Adds points of G2 in affine coordinates with shared inversions. The empty sum is the identity.
 fn add_keys(keys: Vec<PublicKey>) -> AggregatePublicKey {
     if keys.is_empty() { blst::blst_p2::default().into() } else { keys.add() }
 }

@@ -58,20 +58,26 @@ fn compare_verdicts(
     expected
 }
 
-/// Returns a point other than the identity whose order divides the cofactor. A pairing ignores it.
-fn create_torsion_point() -> G1Projective {
-    let mut encodings = (1..=u8::MAX).map(|x| {
+/// Double and add by a big-endian integer. The library's multiplication assumes G1.
+fn multiply_point(point: G1Projective, bytes: &[u8]) -> G1Projective {
+    let bits = bytes.iter().flat_map(|byte| (0..8).rev().map(move |shift| byte >> shift & 1 == 1));
+    let identity = G1Affine::default().into();
+    bits.fold(identity, |sum, bit| if bit { sum + sum + point } else { sum + sum })
+}
+
+/// Iterates over points whose order divides the cofactor. A pairing ignores them.
+fn iter_torsion_points() -> impl Iterator<Item = G1Projective> {
+    let encodings = (1..=u8::MAX).map(|x| {
         let mut bytes = [0; 48];
         (bytes[0], bytes[47]) = (0x80, x);
         bytes
     });
-    let point = encodings.find_map(|x| G1Affine::from_compressed_unchecked(&x).into_option());
-    let point = G1Projective::from(point.unwrap());
-    // Double and add by the group order minus 1. The library's multiplication assumes G1.
-    let bytes = (-Scalar::from(1)).to_bytes_be();
-    let bits = bytes.iter().flat_map(|byte| (0..8).rev().map(move |shift| byte >> shift & 1 == 1));
-    let product = bits.skip_while(|&bit| !bit).skip(1);
-    product.fold(point, |sum, bit| if bit { sum + sum + point } else { sum + sum }) + point
+    let points = encodings.filter_map(|x| G1Affine::from_compressed_unchecked(&x).into_option());
+    points.map(|point| multiply_point(point.into(), &(-Scalar::from(1)).to_bytes_be()) + point)
+}
+
+fn create_torsion_point() -> G1Projective {
+    iter_torsion_points().next().unwrap()
 }
 
 #[test]
@@ -160,7 +166,7 @@ fn unreduced_coordinate_is_rejected() {
     assert!(!compare_verdicts(&keys, &[signer], signature));
 }
 
-/// Affine addition has special cases for equal points, opposite points and the identity.
+/// Addition has special cases for equal points, opposite points and the identity.
 #[test]
 fn sums_of_degenerate_and_malformed_shares_equal_the_reference() {
     let valid = G1Affine::from_uncompressed(&sign_shares(&[0], &DIGEST)[0].0).unwrap();
@@ -173,5 +179,26 @@ fn sums_of_degenerate_and_malformed_shares_equal_the_reference() {
         assert!(compare_sums(&shares).is_some());
         shares[count / 2].0[count / 8] ^= 1 << (count % 8);
         compare_sums(&shares);
+    }
+}
+
+/// The batched affine addition of `blst` encodes the identity as `(0, 0)`, and adds it wrongly to a
+/// point of order 3, which also has `x = 0`. A leader would then accept every group of these shares
+/// and reject their total, with no share to remove.
+#[test]
+fn shares_whose_partial_sums_are_the_identity_and_of_order_three_sum_exactly() {
+    const COFACTOR: u128 = 0x396c_8c00_5555_e156_8c00_aaab_0000_aaab;
+    let mut points =
+        iter_torsion_points().map(|p| multiply_point(p, &(COFACTOR / 3).to_be_bytes()));
+    let torsion = points.find(|&point| G1Affine::from(point) != G1Affine::default()).unwrap();
+    let signers = Vec::from_iter(0..64);
+    let mut shares = sign_shares(&signers, &DIGEST);
+    let valid = compare_sums(&shares[..5]).unwrap();
+    let valid = G1Projective::from_compressed(&valid.0).unwrap();
+    let colluding = [valid, -valid, valid, torsion - valid, valid - torsion];
+    shares.splice(..5, colluding.map(|point| SignatureShare(point.to_uncompressed())));
+    for count in [8, 64] {
+        let signature = compare_sums(&shares[..count]).unwrap();
+        assert!(compare_verdicts(&create_public_keys(64), &signers[..count], signature));
     }
 }
