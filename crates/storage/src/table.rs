@@ -52,6 +52,15 @@ impl<K: BorshSerialize> TableWriter<K> {
         Ok(())
     }
 
+    /// Repeats `key` under the checksum of `value`, for content that no later hash verifies. After a
+    /// lost write, an intact value of an earlier file then cannot pass for this one.
+    pub fn append_bound_value(&mut self, key: K, value: &impl BorshSerialize) -> Result<()>
+    where
+        K: Copy,
+    {
+        self.append_value(key, &(key, value))
+    }
+
     /// Creates or replaces the file durably. After a crash it is the old one or the new one.
     pub fn commit(self) -> Result<()> {
         let path = self.path.clone();
@@ -100,6 +109,15 @@ impl<K: BorshDeserialize> Table<K> {
     {
         let found = self.directory.iter().find(|(other, _)| *other == key);
         self.read_value(require_intact(Ok(found), &self.path)?.1)
+    }
+
+    /// Reads a value that [`TableWriter::append_bound_value`] wrote.
+    pub fn find_bound_value<V: BorshDeserialize>(&self, key: K) -> Result<V>
+    where
+        K: Copy + PartialEq,
+    {
+        let (stored_key, value): (K, V) = self.find_value(key)?;
+        require_intact(Ok((stored_key == key).then_some(value)), &self.path)
     }
 }
 

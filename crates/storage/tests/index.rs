@@ -274,6 +274,25 @@ fn damaged_summary_or_filter_loses_no_entry() {
     }
 }
 
+/// A lost write leaves the blocks of an earlier file, whose values have correct checksums.
+#[test]
+fn stale_part_of_an_earlier_filter_loses_no_entry() {
+    let directory = create_summarized_index();
+    let filter_path = directory.path().join("filter");
+    let old_filter = fs::read(&filter_path).unwrap();
+    let mut index = open_index(&directory, 5);
+    index.set_min_synced_entry_count(1);
+    // With this ratio, the next flush merges all runs.
+    index.set_small_merge_ratio(0);
+    insert_blocks(&index, 6);
+    wait_until(|| directory.path().join("000000000001-000000000006.run").exists());
+    drop(index);
+    let mut filter = fs::read(&filter_path).unwrap();
+    filter[4_096..65_536].copy_from_slice(&old_filter[4_096..65_536]);
+    fs::write(filter_path, filter).unwrap();
+    assert_holds_blocks(&open_index(&directory, 6), 6);
+}
+
 #[test]
 fn truncated_run_is_discarded_despite_its_summary() {
     let directory = create_summarized_index();

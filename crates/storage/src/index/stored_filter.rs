@@ -19,13 +19,15 @@ use crate::files;
 use crate::parallel::map_in_parallel;
 use crate::table::{Table, TableWriter};
 
-#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 enum FilterKey {
     /// The covered `Height`. A filter with another salt has no such key.
     Height {
         salt: IndexSalt,
     },
     Shard {
+        salt: IndexSalt,
+        height: Height,
         shard_index: usize,
     },
 }
@@ -36,11 +38,11 @@ fn get_filter_path(directory: &Path) -> PathBuf {
 
 /// Stores the current filter as covering `height`, up to which it holds every run.
 pub fn store_filter(shared: &Shared, height: Height) -> Result<()> {
-    let mut table = TableWriter::create(get_filter_path(&shared.directory))?;
-    table.append_value(FilterKey::Height { salt: shared.salt }, &height)?;
+    let (mut table, salt) = (TableWriter::create(get_filter_path(&shared.directory))?, shared.salt);
+    table.append_bound_value(FilterKey::Height { salt }, &height)?;
     for shard_index in 0..SHARD_COUNT {
         let content = shared.read_state().filter[shard_index].copy_content();
-        table.append_value(FilterKey::Shard { shard_index }, &content)?;
+        table.append_bound_value(FilterKey::Shard { salt, height, shard_index }, &content)?;
     }
     table.commit()
 }
@@ -68,10 +70,11 @@ pub fn load_filter(
 ) -> Result<(Vec<FilterShard>, Height)> {
     let stored = open_filter(&get_filter_path(directory), salt)?;
     let read_shard = |shard_index| {
-        let (table, height) = stored.as_ref()?;
-        let content = table.find_value(FilterKey::Shard { shard_index }).ok()?;
+        let &(ref table, height) = stored.as_ref()?;
+        let content =
+            table.find_bound_value(FilterKey::Shard { salt, height, shard_index }).ok()?;
         let mut shard = FilterShard::from_content(content)?;
-        for run in runs.iter().filter(|run| run.heights.last > *height) {
+        for run in runs.iter().filter(|run| run.heights.last > height) {
             run.iter_entries(get_shard_hashes(shard_index)).for_each(|e| shard.insert(e.hash));
         }
         Some(shard)
@@ -84,7 +87,7 @@ pub fn load_filter(
 /// Returns `None` if the file is absent or damaged.
 fn open_filter(path: &Path, salt: IndexSalt) -> Result<Option<(Table<FilterKey>, Height)>> {
     let read_height = |table: Table<FilterKey>| {
-        table.find_value(FilterKey::Height { salt }).map(|height| (table, height))
+        table.find_bound_value(FilterKey::Height { salt }).map(|height| (table, height))
     };
     match Table::open(path).and_then(read_height) {
         Err(StorageError::DamagedState { .. }) => Ok(None),
