@@ -2,6 +2,7 @@
 
 mod pacemaker;
 mod suspicion;
+mod terms;
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_types::{
-    Chain, Height, NodeId, Role, SignatureShare, Slot, Term, TimeoutCertificate, TimeoutData,
+    Height, NodeId, Role, SignatureShare, Slot, Term, TimeoutCertificate, TimeoutData,
 };
 
 use super::suspicion::Suspicion;
+use super::terms::{get_next_leader_term, get_next_retry_term, get_next_standby_term};
 use crate::context::{Context, PeerError, Ticker};
 use crate::replica::{BlockState, Replica, get_key};
 use crate::safety_rules::SafetyRules;
@@ -17,47 +18,6 @@ use crate::{Instant, Message, Timeout};
 
 /// A new leader's timeouts double after each rotation without a final block, up to this factor.
 const MAX_TIMEOUT_FACTOR: u32 = 4;
-
-/// Returns the term of the standby that follows `term`.
-///
-/// Standbys follow each other in order, so at most six faulty ones of seven precede an honest one.
-/// From a dedicated leader, the first standby differs in every rotation, so that a faulty standby
-/// cannot exclude the others by handing back to a faulty dedicated leader.
-fn get_next_standby_term(chain: &Chain, term: Term) -> Term {
-    let dedicated_count = chain.count_nodes(Role::Leader) as u64;
-    let (rotation, index) = (term.0 / chain.rotation_length(), term.0 % chain.rotation_length());
-    if index < dedicated_count {
-        let standby_index = rotation % chain.count_nodes(Role::Producer) as u64;
-        Term(term.0 - index + dedicated_count + standby_index)
-    } else if index + 1 < chain.rotation_length() {
-        term.next()
-    } else {
-        Term(term.0 + 1 + dedicated_count)
-    }
-}
-
-/// Returns the term that follows `term` once every standby has failed. The standbys keep their
-/// order, but a dedicated leader gets a term between the last and the first of them, because it
-/// may be the only leader that is not overloaded.
-fn get_next_retry_term(chain: &Chain, term: Term) -> Term {
-    let dedicated_count = chain.count_nodes(Role::Leader) as u64;
-    let (rotation, index) = (term.0 / chain.rotation_length(), term.0 % chain.rotation_length());
-    if index < dedicated_count {
-        Term(term.0 - index + dedicated_count)
-    } else if index + 1 < chain.rotation_length() {
-        term.next()
-    } else {
-        Term(term.0 + 1 + rotation % dedicated_count)
-    }
-}
-
-/// Returns the term of the next dedicated leader, or of a standby after the last of them.
-fn get_next_leader_term(chain: &Chain, term: Term) -> Term {
-    match chain.get_leader(term.next()).role {
-        Role::Leader => term.next(),
-        _ => get_next_standby_term(chain, term),
-    }
-}
 
 /// What the validator has observed in one term.
 #[derive(Default)]

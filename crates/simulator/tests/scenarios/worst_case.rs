@@ -1,5 +1,7 @@
 //! 3 leaders, 6 producers and 33 validators are faulty at once, at 50 ms one-way delay.
 
+use hinterland_consensus::Progress;
+
 use crate::support::*;
 
 fn create_worst_config(scripted_nodes: Vec<NodeId>) -> ClusterConfig {
@@ -56,18 +58,18 @@ fn gap_stays_under_5_s_when_they_are_mute_or_lie_as_relays_too() -> TestResult {
     Ok(())
 }
 
-/// Each faulty leader sends heartbeats and proposes `proposal_delay` late, but withholds every
+/// From now on, each faulty leader sends heartbeats and proposes `proposal_delay` late, but withholds every
 /// certificate that would finalize a new block. The faulty validators send nothing.
 /// `leader-0` stops its heartbeats after `heartbeat_time`, so that `leader-1` starts a term.
 /// The faulty producers stream their batches to the honest one only. With `withholds_blocks`, no
 /// new block is certified, so the honest standby has to build one.
-fn measure_stalling_gap(
+fn withhold_finality(
+    cluster: &mut Cluster,
+    faulty: Vec<NodeId>,
     proposal_delay: Duration,
     heartbeat_time: Duration,
     withholds_blocks: bool,
-) -> Result<Duration, Violation> {
-    let faulty = list_faulty_nodes();
-    let mut cluster = start_cluster(create_worst_config(faulty.clone()))?;
+) {
     let (start, height) = (cluster.now(), cluster.get_final_height().next());
     cluster.set_interceptor(move |Envelope { now, sender, recipient, message }| match message {
         _ if !faulty.contains(&sender) => Some(Duration::ZERO),
@@ -91,6 +93,17 @@ fn measure_stalling_gap(
         | Message::Block(_) => Some(Duration::ZERO),
         _ => None,
     });
+}
+
+fn measure_stalling_gap(
+    proposal_delay: Duration,
+    heartbeat_time: Duration,
+    withholds_blocks: bool,
+) -> Result<Duration, Violation> {
+    let faulty = list_faulty_nodes();
+    let mut cluster = start_cluster(create_worst_config(faulty.clone()))?;
+    let start = cluster.now();
+    withhold_finality(&mut cluster, faulty, proposal_delay, heartbeat_time, withholds_blocks);
     cluster.run_for_ms(6_000)?;
     Ok(cluster.get_longest_gap(start - SECOND))
 }
@@ -115,5 +128,62 @@ fn honest_standby_needs_no_fetch_of_batches_that_were_streamed_to_it_alone() -> 
     let gap = measure_stalling_gap(Duration::ZERO, 10 * SECOND, true)?;
     println!("longest gap {gap:.3?}");
     assert!(gap < Duration::from_millis(4_700), "gap is {gap:?}");
+    Ok(())
+}
+
+/// Makes `producer-0` lead, and ask one validator at a time to hand back to each dedicated leader.
+/// No honest leader sees f + 1 of those timeouts, so only the faulty nodes have the certificates.
+fn collect_handover_certificates(cluster: &mut Cluster) -> Result<[Message; 3], Violation> {
+    let (timeout_sender, timeouts) = std::sync::mpsc::channel();
+    cluster.set_interceptor(move |Envelope { sender, recipient, message, .. }| {
+        if let (Message::Timeout(timeout), true) = (message, recipient == producer(0)) {
+            timeout_sender.send((sender, timeout.clone())).expect("the receiver outlives the run");
+        }
+        (sender.role != Role::Leader).then_some(Duration::ZERO)
+    });
+    cluster.run_for_ms(5_000)?;
+    let (term, handover_terms) = (Term(3), [10, 11, 12].map(Term));
+    for node in (0..3).map(validator) {
+        for handover_term in handover_terms.map(Some) {
+            let request = Message::LeaderHeartbeat { term, handover_term };
+            cluster.inject_message(producer(0), node, request);
+        }
+        cluster.run_for_ms(1_500)?;
+    }
+    assert_eq!(get_status(cluster, producer(6)).term, term);
+    let (chain, timeouts) = (cluster.chain(), Vec::from_iter(timeouts.try_iter()));
+    Ok(handover_terms.map(|term| {
+        let (signers, shares): (Vec<_>, Vec<_>) = (timeouts.iter())
+            .filter(|(_, timeout)| timeout.term == term)
+            .map(|(signer, timeout)| (ValidatorIndex(signer.index), timeout.share))
+            .unzip();
+        let signature = chain.scheme().aggregate_shares(&shares).unwrap();
+        let timeouts = AggregateSignature { signers: SignerSet::new(chain, signers), signature };
+        let data = TimeoutData { epoch: Epoch(0), term };
+        let timeout_certificate = Some(TimeoutCertificate { data, timeouts });
+        let high_qc = QuorumCertificate::for_genesis(chain);
+        Message::Progress(Progress { high_qc, finalizing_qc: None, timeout_certificate }.into())
+    }))
+}
+
+#[test]
+fn gap_stays_under_5_s_when_a_standby_reveals_a_handover_during_the_stall() -> TestResult {
+    let faulty = list_nodes(0..3, 0..6, 0..0);
+    for delay_ms in (500..4_500).step_by(50) {
+        let config = ClusterConfig { validator_count: 4, ..create_worst_config(faulty.clone()) };
+        let mut cluster = start_cluster(config)?;
+        let certificates = collect_handover_certificates(&mut cluster)?;
+        let start = cluster.now();
+        withhold_finality(&mut cluster, faulty.clone(), Duration::ZERO, Duration::ZERO, true);
+        cluster.run_for_ms(delay_ms)?;
+        for certificate in certificates {
+            for node in (0..4).map(validator) {
+                cluster.inject_message(producer(0), node, certificate.clone());
+            }
+            cluster.run_for_ms(90)?;
+        }
+        cluster.run_for_ms(6_000)?;
+        report_gap(&format!("delay_ms {delay_ms}"), &cluster, start - SECOND);
+    }
     Ok(())
 }

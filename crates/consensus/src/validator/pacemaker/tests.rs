@@ -26,6 +26,12 @@ fn stall_reaches_every_standby_once_before_any_repeats() {
 }
 
 #[test]
+fn next_standby_does_not_depend_on_a_handover() {
+    let get_next = |term| get_next_standby_term(&FIXTURE.chain, Term(term));
+    assert_eq!([2, 5, 6].map(get_next), [Term(8); 3]);
+}
+
+#[test]
 fn first_standby_differs_in_each_rotation() {
     let terms = [0, 5, 10].map(|term| get_next_standby_term(&FIXTURE.chain, Term(term)));
     assert_eq!(collect_leaders(terms).len(), 3);
@@ -33,12 +39,12 @@ fn first_standby_differs_in_each_rotation() {
 
 #[test]
 fn dead_leaders_are_followed_by_the_dedicated_leaders_then_the_standbys() {
-    assert_eq!(list_terms(0, 7, get_next_leader_term), [1, 2, 3, 4, 5, 6, 8].map(Term));
+    assert_eq!(list_terms(0, 7, get_next_leader_term), [1, 2, 8, 14, 15, 16, 17].map(Term));
 }
 
 #[test]
 fn retry_gives_each_dedicated_leader_a_term_and_skips_no_standby() {
-    assert_eq!(list_terms(3, 9, get_next_retry_term), [4, 5, 7, 8, 9, 11, 12, 13, 14].map(Term));
+    assert_eq!(list_terms(2, 8, get_next_retry_term), [8, 14, 15, 17, 23, 29, 31, 32].map(Term));
 }
 
 #[test]
