@@ -243,6 +243,7 @@ impl Producer {
         request: BuildRequest,
     ) {
         let BuildRequest { term, slot, parent, size_limit } = request;
+        let size_limit = size_limit.min(context.chain.parameters().max_block_size);
         // A new leader may ask for a block that the previous one has already received.
         let existing = replica.tree.iter_children(parent).find(|entry| {
             let header = entry.block.header();

@@ -224,7 +224,12 @@ impl Replica {
     ) -> Result<(), PeerError> {
         match message {
             Message::Block(block) => self.handle_block(context, sender, block)?,
-            Message::Proposal(proposal) => self.handle_proposal(context, &proposal)?,
+            // The leader's signature covers neither `justify` nor `size_limit`.
+            Message::Proposal(proposal)
+                if sender == context.chain.get_leader(proposal.signed.data.view.term) =>
+            {
+                self.handle_proposal(context, &proposal)?;
+            }
             Message::Progress(progress) => self.certificates.merge(context.chain, &progress)?,
             Message::ProgressRequest { finalized_height }
                 if self.certificates.final_block().height > finalized_height =>

@@ -61,3 +61,29 @@ fn only_a_final_block_makes_a_producer_refuse_a_batch_as_expired() {
         Err(SubmissionError::Invalid(BatchError::ExpiryTooLate { .. }))
     ));
 }
+
+/// The leader's signature covers neither `justify` nor `size_limit`.
+#[test]
+fn copy_of_a_proposal_from_another_peer_does_not_displace_the_leaders() {
+    let (mut validator, block) = (TestNode::start_recovered(VALIDATOR), build_block(0));
+    let justify = FIXTURE.certify(create_vote_data(1, block.to_ref(), &create_genesis_qc()));
+    let message = create_proposal(2, block.to_ref(), &justify);
+    let Message::Proposal(proposal) = &message else { unreachable!() };
+    let altered = Proposal { justify: create_genesis_qc(), ..Proposal::clone(proposal) };
+    validator.deliver_message(PRODUCER, Message::Block(block));
+    validator.deliver_message(PRODUCER, Message::Proposal(altered.into()));
+    validator.deliver_message(LEADER, message);
+    assert_eq!(validator.count_sent(|message| matches!(message, Message::Vote(_))), 1);
+}
+
+/// A standby in a stall sends a block ahead of its proposal, since there is no time to fetch it.
+#[test]
+fn block_from_the_leader_is_admitted_before_its_proposal_despite_the_quota() {
+    let (mut validator, block) = (TestNode::start_recovered(VALIDATOR), build_block(0));
+    for attempt in 1..10 {
+        validator.deliver_message(PRODUCER, Message::Block(build_block(attempt)));
+    }
+    validator.deliver_message(LEADER, Message::Block(block.clone()));
+    validator.deliver_message(LEADER, create_proposal(1, block.to_ref(), &create_genesis_qc()));
+    assert_eq!(validator.count_sent(|message| matches!(message, Message::Vote(_))), 1);
+}

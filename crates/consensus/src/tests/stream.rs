@@ -120,3 +120,16 @@ fn batch_that_another_producer_has_accepted_or_streamed_is_not_streamed_again() 
     announce_size_limit(&mut producer, 2, 1_000);
     assert_eq!(take_streamed_batches(&mut producer), batches[2..]);
 }
+
+#[test]
+fn request_with_any_size_limit_is_answered() {
+    let base_block_size = FIXTURE.chain.parameters().base_block_size;
+    for size_limit in [u32::MAX - base_block_size + 1, u32::MAX] {
+        let (mut producer, parent) = (TestNode::start_recovered(PRODUCER), create_genesis_qc());
+        submit_batch(&mut producer, 0, 1);
+        let request =
+            BuildRequest { term: Term(0), slot: Slot(3), parent: parent.block(), size_limit };
+        producer.deliver_message(LEADER, Message::BuildRequest(request));
+        assert_eq!(producer.count_sent(|message| matches!(message, Message::Block(_))), 1);
+    }
+}

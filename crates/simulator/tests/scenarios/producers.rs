@@ -141,3 +141,32 @@ fn primary_that_was_late_once_regains_its_slots_from_a_backup_with_an_early_cloc
     assert!(recent_blocks.any(|recent| recent.block.header().producer == ProducerIndex(1)));
     Ok(())
 }
+
+/// The leaders' messages take 20 ms longer to the validators, which is within δ.
+#[test]
+fn producer_that_forwards_proposals_with_another_justification_delays_no_block() -> TestResult {
+    let config = ClusterConfig { scripted_nodes: vec![producer(6)], ..create_config(4) };
+    let mut cluster = start_cluster(config)?;
+    let (sender, proposals) = std::sync::mpsc::channel();
+    cluster.set_interceptor(move |Envelope { recipient, message, .. }| match message {
+        Message::Proposal(_) if recipient.role == Role::Validator => Some(SECOND / 50),
+        Message::Proposal(proposal) if recipient == producer(6) => {
+            sender.send(proposal.clone()).ok().map(|()| Duration::ZERO)
+        }
+        _ => Some(Duration::ZERO),
+    });
+    let mut old_qc = None;
+    while cluster.now() < 10 * SECOND {
+        cluster.run_for_ms(5)?;
+        for mut proposal in proposals.try_iter() {
+            let justify = &mut std::sync::Arc::make_mut(&mut proposal).justify;
+            *justify = old_qc.get_or_insert(justify.clone()).clone();
+            for node in (0..4).map(validator) {
+                cluster.inject_message(producer(6), node, Message::Proposal(proposal.clone()));
+            }
+        }
+    }
+    assert_eq!(cluster.get_leader(), leader(0));
+    assert_slots_filled(&cluster, &[]);
+    Ok(())
+}
