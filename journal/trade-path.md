@@ -63,10 +63,110 @@ These options were only reasoned about:
 | Commit to each block's pending confirmations with a bitmap | One live confirmation retains its whole group, in memory and in snapshots |
 | Directory indexes instead of a batch's own names | A signature would mean nothing without a directory, to save one lookup per name |
 
-## Where it stands
+## After the first round
 
 Before network and log, large blocks just meet the budget if two-sided, and exceed it by about 20% if delayed or signed by an
 agent. A block
 of 1,500 agent trades replays in 1.3 to 1.6 ms on the busy machine; the aim was 1 ms. In small two-sided blocks, verification on
 arrival is the largest stage (2.5 µs per trade), mostly for about 100 signatures. No other function exceeds 6% of the profile
 of small blocks.
+
+## Second round: the profile of a real node
+
+A validator cost 1.9 µs per agent trade, and a block of 250,000 trades took about 160 ms to build and again to replay. `perf`
+on the validators of a devnet showed a flat profile: the largest function had 4.5% of the samples, and the kernel 25%. Hash
+tables keyed by identity were the largest group, with about a fifth of the samples of two-sided traffic.
+
+All figures are ns per trade on the same machine, with thin LTO and tmpfs, **at a load average of 25 to 235 from other work**.
+Variants ran at the same time, three times. A node's CPU time is `utime` plus `stime` without the API thread, on
+`devnet up --validators 6 --producers 2 --leaders 1` under `bench --duration-s 12`. The sum over `/proc/PID/task` is wrong
+once threads exit, and at first showed a gain that did not exist.
+
+### Each change
+
+The total CPU time of `replay Agent/100000 2` and `replay TwoSided/100000 2`. Each row adds one change. Compare the values
+at one position of the lists, which ran together.
+
+| Change | Agent | Two-sided |
+|---|---|---|
+| Before | 1,254, 1,199, 1,103 | 1,963, 1,955, 2,351 |
+| 1. Names of constant length; hashed messages written in place | 1,214, 1,162, 1,010 | 2,143, 1,912, 2,203 |
+| 2. No probe of an empty memtable | 1,212, 1,124, 1,073 | 2,116, 1,921, 2,194 |
+| 3. One lookup per identity and block, then arrays by its number | 1,038, 875, 985 | 1,587, 1,881, 1,978 |
+| 4. Threads for large blocks | 1,035, 1,045, 1,004 | 1,787, 1,766, 2,138 |
+| 5. Messages grouped by length without a branch | 1,051, 1,020, 996 | 1,731, 1,751, 2,338 |
+| 6. The digest inside a pending confirmation; no stalled copy of an outcome | 1,057, 932, 981 | 1,657, 1,698, 2,169 |
+| 7. Entries of 48 bytes; sparse lookup results; lazy memtable table and leaf lists | 1,054, 938, 905 | 1,528, 1,594, 2,003 |
+| 8. No second check of a verified batch's trades | 1,031, 888, 935 | 1,422, 1,520, 1,939 |
+
+- Change 1 shows in its own stages: decoding and verifying an agent trade fell from 243, 241 and 233 to 190, 220 and 194.
+- Change 2 gains nothing here, because the benchmark does not wait for the flush. In a node the memtable's probe fell from 2.9%
+  of the samples to 0.5%.
+- Change 5 is within the noise. It stayed because its code is no longer than what it replaced.
+- Change 8 gained 3 to 96 ns in six of six pairs with 250,000 two-sided trades, and nothing for an agent.
+- The parts of changes 6 and 7 were not measured separately.
+
+### Threads: wall time against CPU time
+
+A second thread looks up the identities of each batch ahead of execution. Then the result tree, the accumulators and the
+accounts are computed on three threads. The wall time of one replay of 250,000 trades, in ms:
+
+| | Before | After change 3 | After change 4 | After change 8 |
+|---|---|---|---|---|
+| Agent | 138, 150, 167 | 109, 124, 132 | 78, 71, 79 | 66, 60, 57 |
+| Two-sided | 323, 340, 341 | 278, 204, 256 | 170, 185, 176 | 103, 116, 123 |
+
+Of an agent block, execution takes about 35 ms and the roots 19 ms, which the result tree determines. Threads are not free. On
+five validators, at 150,000 agent and at 80,000 two-sided trades/s:
+
+| | Agent, CPU | Agent, build (ms) | Two-sided, CPU | Two-sided, build (ms) |
+|---|---|---|---|---|
+| One thread | 1,267, 1,328, 1,311 | 31, 28, 31 | 2,148, 2,142, 2,212 | 29, 28, 42 |
+| Scoped threads | 1,302, 1,380, 1,350 | 21, 18, 18 | 2,270, 2,251, 2,308 | 18, 16, 26 |
+| A `rayon` pool (not kept) | 1,283, 1,363, 1,365 | 15, 15, 15 | 2,287, 2,229, 2,278 | 16, 16, 28 |
+
+The guess was that starting threads caused the extra CPU time, but a pool costs the same. The threshold was 16,384 confirmations
+(`1927288`) and is now 131,072, because a machine with many nodes is bound by CPU time and smaller blocks gain under 25 ms.
+
+### What did not work
+
+| Option | Result |
+|---|---|
+| Sum position changes per hour, without a branch | About 130 instructions per change. The function rose from under 1.9% of the samples to 2.5% |
+| Sum an account's changes in a hash table during execution | 879, 895, 882 against 869, 920, 890. The table's misses replaced those of the lists |
+| Decode varints without a branch | Measured with the previous row. Decoding took 72, 73, 80 against 76, 73, 76 |
+| `MIMALLOC_PURGE_DELAY=-1` | Half the page faults, but 1,320, 1,322, 1,419 against 1,359, 1,350, 1,451, for a quarter more memory |
+| `MIMALLOC_ALLOW_THP=1` | 1,444, 1,321, 1,446 in the same runs, for a third more memory |
+
+The log was left alone. It stores each batch once and one byte per outcome, and its thread takes 5% of a node's time. Publishing a
+block that nobody reads builds no proof, and does not appear in the profile.
+
+### Where it stands
+
+Real validators, before and after. The later binary also has unrelated changes to consensus.
+
+| Load | Before | After | Peak memory (MiB) |
+|---|---|---|---|
+| 250,000 agent trades/s | 1,610, 1,572, 1,621 | 1,228, 1,243, 1,228 | 269–278 → 221–227 |
+| 100,000 two-sided trades/s | 2,655, 2,653, 2,611 | 2,065, 2,076, 2,036 | 152–154 → 143–149 |
+
+With 110 nodes and 130,000 agent trades/s, alternating, a validator took 1,703 and 1,699 before and 1,252 and 1,560 after. Other
+work used a quarter to three quarters of the cores, so those runs say nothing about the rate that the chain sustains.
+
+The final profile of a validator, in percent of the samples:
+
+| Thread | Agent: user, kernel | Two-sided: user, kernel |
+|---|---|---|
+| Bulk lane: receive, decode, hash, verify | 19, 7 | 28, 8 |
+| Executor | 29, 2 | 27, 3 |
+| Index: flush and merge | 11, 11 | 6, 6 |
+| Journal | 5, 3 | 3, 2 |
+| Log | 1, 4 | 2, 5 |
+| Protocol | 5, 2 | 7, 2 |
+
+No function has more than 4.5%. Of an agent trade's 1.23 µs, the kernel takes 0.36, hash functions 0.11 and signatures 0.05. With
+these formats the floor is therefore about 0.5 µs, and 0.8 µs for a two-sided trade. The rest is mostly cache misses.
+
+110 nodes on 32 vCPU have 1.16 µs per trade at 250,000 trades/s and 2.9 µs at 100,000, before the load generator and the
+producers' sending. Two-sided traffic now fits in that budget, and agent traffic does not. The next step would be a change of
+format: the journal and the index each write 48 bytes per trade, merges write them again, and together they take 30%.
