@@ -196,7 +196,7 @@ impl Dispatcher {
         self.has_feed = true;
         let header = block.header();
         self.awaited_slot = Some(header.slot.next());
-        let primary = self.chain.get_latest_epoch().get_producer(header.slot, 0);
+        let primary = self.router.get_primary(header.slot);
         let summary = block.summary().expect("the feed checks the summary");
         let batch_ids: HashSet<&BatchId> = summary.batch_ids.iter().collect();
         let (mut executed, mut expired) = (Vec::new(), Vec::new());
@@ -251,7 +251,7 @@ impl Dispatcher {
             || header.confirmation_count as usize + MAX_BATCH_CONFIRMATIONS
                 > self.chain.parameters().base_block_size as usize
             || self.overloaded_until.is_some_and(|at| now.instant < at + CONGESTED_RESEND_INTERVAL);
-        let primary = self.chain.get_latest_epoch().get_producer(header.slot, 0);
+        let primary = self.router.get_primary(header.slot);
         let mut faulty_producer = None;
         for (&sequence, batch) in &mut self.batches {
             // Producers execute a signer's batches in order, so a full block omits only the latest.
@@ -295,7 +295,7 @@ impl Dispatcher {
     fn queue_stranded_batches(&mut self, now: Now) {
         let is_overdue = self.get_overdue_delay(now) == Some(Duration::ZERO);
         let Some(slot) = self.awaited_slot.take_if(|_| is_overdue) else { return };
-        let primary = self.chain.get_latest_epoch().get_producer(slot, 0);
+        let primary = self.router.get_primary(slot);
         for (&sequence, batch) in &mut self.batches {
             if batch.recipients == [primary] && batch.acknowledged_at.is_some() {
                 batch.was_stranded = true;

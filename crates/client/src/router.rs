@@ -98,6 +98,11 @@ impl Router {
         }
     }
 
+    /// Uses the router's epoch, because another task may add a later one between two calls.
+    pub fn get_primary(&self, slot: Slot) -> ProducerIndex {
+        self.chain.get_producer(slot, 0)
+    }
+
     pub fn list_producers(&self) -> Vec<ProducerIndex> {
         self.chain.iter_node_ids(Role::Producer).filter_map(|node| node.as_producer()).collect()
     }

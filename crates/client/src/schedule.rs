@@ -89,7 +89,7 @@ impl Schedule {
     }
 
     fn get_delay(&self, step: Step, now: Now, router: &Router) -> Duration {
-        let primary = self.chain.get_latest_epoch().get_producer(self.slot, 0);
+        let primary = router.get_primary(self.slot);
         let producer = router.select_producer(now.instant, self.slot, |_| false).unwrap_or(primary);
         // Another recipient has to pass the batch on to the primary.
         let last_lead = router.get_flush_lead(producer).max(router.get_flush_lead(primary));

@@ -198,7 +198,7 @@ impl Harness {
                 producer: request.producer.0,
                 batch,
             });
-            if let Some(reply) = self.replies[usize::from(request.producer.0)] {
+            if let Some(&Some(reply)) = self.replies.get(usize::from(request.producer.0)) {
                 self.dispatcher.handle_reply(now, request.id, reply, now.instant);
             }
         }
