@@ -72,7 +72,8 @@ impl Pacer {
     fn submit_confirmation(&self, signer: Name, trade: &Trade, tag: u64) {
         loop {
             match self.submitters[&signer].submit(trade.clone(), tag) {
-                Ok(()) => return,
+                // After a rotation the trade is reported as missing.
+                Ok(()) | Err(SubmitError::KeyRotated { .. }) => return,
                 Err(SubmitError::QueueFull { .. }) if self.row_sender.is_closed() => return,
                 Err(SubmitError::QueueFull { .. }) => thread::sleep(QUEUE_RETRY_INTERVAL),
                 Err(error) => panic!("the checked trade {trade:?} is invalid: {error}"),

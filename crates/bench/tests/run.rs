@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use harness::{Cluster, get_producer, resolve_trade, wait_for};
 use hinterland_bench::{Event, Options, Report, Signing, Workload, parse_workload, run_bench};
-use hinterland_types::{NodeId, QuarterHour, Role};
+use hinterland_types::testing::get_utility_name;
+use hinterland_types::{AdminAction, NodeId, QuarterHour, Role, SigningKey, Timestamp};
 use serde_json::{Value, json};
 
 const GENERATED: Workload = Workload::Generated { rate: 300, duration_s: 1, seed: 1 };
@@ -118,4 +119,23 @@ async fn fails_if_a_trade_outside_the_workload_changes_a_balance() {
     let report = run_workload(&cluster, GENERATED, Options::default(), settle_trade).await;
     assert_eq!(report.failures.len(), 2, "{report}");
     assert!(report.failures[0].starts_with("cash_balance of utility-000 is "), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fails_with_missing_results_if_a_key_is_rotated() {
+    let cluster = Cluster::start();
+    let observer = cluster.create_client("utility-000");
+    let (participant, public_key) = (get_utility_name(0), SigningKey::generate().public_key());
+    let rotate_key = async || {
+        let slot = cluster.fixture.chain.get_slot_at(Timestamp::now());
+        let action = AdminAction::RotateKey { participant, public_key };
+        let signed = cluster.fixture.sign_transaction(action, slot);
+        observer.reader().submit_transaction(&signed).await.unwrap();
+    };
+    let runtime = tokio::runtime::Handle::current();
+    let on_start = || tokio::task::block_in_place(|| runtime.block_on(rotate_key()));
+    let workload = Workload::Generated { rate: 300, duration_s: 2, seed: 1 };
+    let options = Options { drain_timeout: Duration::from_millis(100), ..Options::default() };
+    let report = run_workload(&cluster, workload, options, on_start).await;
+    assert!(report.missing_count > 0 && !report.failures.is_empty(), "{report}");
 }
