@@ -111,7 +111,8 @@ class Submission:
     def _send_batches(self, deadline: float) -> None:
         for batch in self._batches:
             if batch.signed is None:
-                expiry_slot = self._header["slot"] + _BATCH_LIFETIME_MS // self._chain.parameters["block_interval_ms"]
+                slot_count = max(1, _BATCH_LIFETIME_MS // self._chain.parameters["block_interval_ms"])
+                expiry_slot = self._header["slot"] + slot_count
                 batch.signed = self._signer.sign_batch(self._chain, batch.packed, secrets.token_bytes(16), expiry_slot)
             if batch.producer is None:
                 send = functools.partial(self._send_batch, batch.signed)
