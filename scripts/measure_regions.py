@@ -3,12 +3,11 @@
 
 Loopback relays delay the bytes between regions, and add two round trips to a new connection, as
 TCP and TLS do. They imitate no congestion window. The client is in the second region, and the first
-leader in the first. Each CLIENT_BINARY runs in turn, REPEAT_COUNT times. The environment
+leader in the first. Each of `client_binaries` runs in turn, `repeat_count` times. The environment
 variable BENCH_ARGUMENTS replaces the load.
-
-Usage: measure_regions.py NODE_BINARY ROUND_TRIP_MS REPEAT_COUNT CLIENT_BINARY...
 """
 
+import argparse
 import asyncio
 import copy
 import json
@@ -18,7 +17,6 @@ import pathlib
 import re
 import socket
 import subprocess
-import sys
 import tempfile
 
 REGION_COUNT = 4
@@ -95,25 +93,33 @@ def assign_regions(directory, round_trip_s):
 
 
 def main():
-    node_binary, round_trip_ms, repeat_count, *client_binaries = sys.argv[1:]
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("node_binary")
+    parser.add_argument("round_trip_ms", type=int)
+    parser.add_argument("repeat_count", type=int)
+    parser.add_argument("client_binaries", nargs="+")
+    options = parser.parse_args()
     with tempfile.TemporaryDirectory() as parent:
         directory = pathlib.Path(parent) / "devnet"
 
         def run_devnet(command, *arguments):
             subprocess.run(
-                [node_binary, "devnet", command, "--dir", directory, *arguments], check=True, stdout=subprocess.DEVNULL
+                [options.node_binary, "devnet", command, "--dir", directory, *arguments],
+                check=True,
+                stdout=subprocess.DEVNULL,
             )
 
         try:
             run_devnet("up", "--validators", "4")
             run_devnet("down")
-            run_devnet("start", *assign_regions(directory, int(round_trip_ms) / 1000))
+            run_devnet("start", *assign_regions(directory, options.round_trip_ms / 1000))
             network_arguments = ["--genesis", directory / f"genesis-{CLIENT_REGION}.json", "--keys", directory / "keys"]
-            for binary in client_binaries * int(repeat_count):
+            for binary in options.client_binaries * options.repeat_count:
                 print(binary, flush=True)
                 subprocess.run([binary, "bench", *network_arguments, *BENCH_ARGUMENTS], check=True)
         finally:
             run_devnet("down")
 
 
-main()
+if __name__ == "__main__":
+    main()

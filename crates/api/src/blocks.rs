@@ -1,9 +1,10 @@
 //! Final blocks with their result trees: from a cache, or rebuilt from the store.
 
-use std::collections::{BTreeMap, VecDeque};
+mod cache;
+mod pool;
+
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, OnceLock};
 
 use hinterland_storage::StoreReader;
 use hinterland_types::api::ErrorCode;
@@ -11,8 +12,9 @@ use hinterland_types::{
     Block, Chain, Directory, FinalityProof, FinalizedBlock, Height, ProvenResult,
     RECEIPT_FORMAT_VERSION, Receipt, ResultLocation, ResultTree,
 };
-use tokio::sync::Semaphore;
 
+use self::cache::BlockCache;
+use self::pool::BlockingPool;
 use crate::Limits;
 use crate::error::{ApiError, ApiResult};
 
@@ -70,94 +72,6 @@ impl ProvableBlock {
             epoch_proofs: chain.list_epoch_proofs(self.proof.get_epoch()),
             finality_proof: proven.finality_proof,
         })
-    }
-}
-
-/// A first-in, first-out cache that is bounded in bytes.
-struct BlockCache {
-    max_bytes: usize,
-    entries: Mutex<CacheEntries>,
-}
-
-#[derive(Default)]
-struct CacheEntries {
-    blocks: BTreeMap<Height, Arc<ProvableBlock>>,
-    insertion_order: VecDeque<Height>,
-    byte_count: usize,
-}
-
-impl BlockCache {
-    fn new(max_bytes: usize) -> Self {
-        Self { max_bytes, entries: Mutex::default() }
-    }
-
-    fn lock_entries(&self) -> MutexGuard<'_, CacheEntries> {
-        self.entries.lock().expect("no thread panics under the lock")
-    }
-
-    fn find_block(&self, height: Height) -> Option<Arc<ProvableBlock>> {
-        self.lock_entries().blocks.get(&height).cloned()
-    }
-
-    fn insert_block(&self, block: Arc<ProvableBlock>) {
-        let mut entries = self.lock_entries();
-        if !entries.blocks.contains_key(&block.height()) {
-            entries.insertion_order.push_back(block.height());
-            entries.byte_count += block.byte_count;
-            entries.blocks.insert(block.height(), block);
-        }
-    }
-
-    /// Evicts blocks until the cache is within its limit or only `min_count` remain.
-    fn evict_blocks(&self, min_count: usize) {
-        // Each block is freed after the lock has been released.
-        while self.pop_excess_block(min_count).is_some() {}
-    }
-
-    fn clear_blocks(&self) {
-        // The blocks are freed after the lock has been released.
-        let _entries = std::mem::take(&mut *self.lock_entries());
-    }
-
-    fn pop_excess_block(&self, min_count: usize) -> Option<Arc<ProvableBlock>> {
-        let mut entries = self.lock_entries();
-        if entries.byte_count <= self.max_bytes || entries.blocks.len() <= min_count {
-            return None;
-        }
-        let height = entries.insertion_order.pop_front()?;
-        let block = entries.blocks.remove(&height)?;
-        entries.byte_count -= block.byte_count;
-        Some(block)
-    }
-}
-
-/// Runs blocking tasks off the async threads, a bounded number at a time.
-pub struct BlockingPool {
-    permits: Arc<Semaphore>,
-    queue_timeout: Duration,
-}
-
-impl BlockingPool {
-    fn new(task_count: usize, queue_timeout: Duration) -> Self {
-        Self { permits: Arc::new(Semaphore::new(task_count)), queue_timeout }
-    }
-
-    pub async fn run_task<T: Send + 'static>(
-        &self,
-        task: impl FnOnce() -> ApiResult<T> + Send + 'static,
-    ) -> ApiResult<T> {
-        let timeout = self.queue_timeout;
-        let Ok(permit) = tokio::time::timeout(timeout, self.permits.clone().acquire_owned()).await
-        else {
-            let message = format_args!("the read from storage was queued for {timeout:?}");
-            return Err(ApiError::new(ErrorCode::Overloaded, message));
-        };
-        // The task holds the permit, because it keeps running if the client disconnects.
-        let handle = tokio::task::spawn_blocking(move || {
-            let _permit = permit;
-            task()
-        });
-        handle.await.map_err(|error| ApiError::new(ErrorCode::StorageUnavailable, error))?
     }
 }
 

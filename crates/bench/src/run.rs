@@ -5,28 +5,22 @@ use std::fs::File;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::future::join_all;
-use hinterland_client::{
-    BatchTiming, ChainReader, Client, ClientOptions, ConfigError, Credentials, ReadError, Updates,
-    Verified,
-};
-use hinterland_types::{Amount, Chain, Height, Name, Receipt, SigningKey, Timestamp};
+use hinterland_client::{BatchTiming, ChainReader, Credentials, Updates};
+use hinterland_types::{Chain, Name, SigningKey, Timestamp};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{MissedTickBehavior, interval, sleep, sleep_until, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep, sleep_until};
 
 use crate::balances::ExpectedBalances;
 use crate::history::HistoryWriter;
+use crate::members::Members;
 use crate::monitor::{Monitor, summarize_seal_to_final};
 use crate::pacer::{Pacer, decode_tag};
+use crate::receipt_sample::ReceiptSample;
 use crate::tracker::{Answer, ProvenOutcome, Tracker, TrackerConfig};
 use crate::workload::Schedule;
-use crate::{BenchError, Event, Options, Report, ScheduledTrade, Signing, Workload};
+use crate::{BenchError, Event, Options, Report, ScheduledTrade, Workload};
 
-/// How long the start waits for a recent block. On a stalled chain the run then starts anyway.
-const READY_TIMEOUT: Duration = Duration::from_secs(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
-/// Verifying one standalone receipt takes about 1 ms.
-const RECEIPT_SAMPLE_SIZE: usize = 200;
 
 /// Runs `workload` against `chain` as the participants in `keys`. Dropping the future ends the run.
 pub async fn run_bench(
@@ -110,85 +104,6 @@ pub async fn run_bench(
     Ok(report)
 }
 
-/// The participants of a run.
-struct Members {
-    /// One client per signer.
-    clients: BTreeMap<Name, Client>,
-    /// One reader per party, since an account is private.
-    readers: BTreeMap<Name, ChainReader>,
-    agent: Option<Name>,
-}
-
-impl Members {
-    async fn connect(
-        chain: &Arc<Chain>,
-        keys: &BTreeMap<Name, SigningKey>,
-        parties: &[Name],
-        options: &Options,
-    ) -> Result<Self, BenchError> {
-        let get_key = |name| keys.get(&name).cloned().ok_or(BenchError::MissingKey { name });
-        let is_agent = |name: &Name| {
-            parties.iter().all(|&party| chain.genesis_directory().may_confirm(*name, party, party))
-        };
-        let agent = match options.signing {
-            Signing::Agent => Some(keys.keys().copied().find(is_agent).ok_or(BenchError::NoAgent)?),
-            Signing::TwoSided | Signing::PerTrade => None,
-        };
-        let sign_each_confirmation = options.signing == Signing::PerTrade;
-        let options = ClientOptions { sign_each_confirmation, ..options.client.clone() };
-        let mut members = Self { clients: BTreeMap::new(), readers: BTreeMap::new(), agent };
-        for &name in if agent.is_some() { agent.as_slice() } else { parties } {
-            let client = match Client::new(chain.clone(), name, get_key(name)?, options.clone()) {
-                // Only a rotated key needs the current directory, and therefore a running chain.
-                Err(ConfigError::WrongKey { .. }) => {
-                    Client::connect(chain.clone(), name, get_key(name)?, options.clone()).await
-                }
-                result => result,
-            }?;
-            members.clients.insert(name, client);
-        }
-        for &name in parties {
-            let create_credentials = || get_key(name).map(|key| Credentials::Key { name, key });
-            let reader = match ChainReader::new(chain.clone(), create_credentials()?, &options) {
-                Err(ConfigError::WrongKey { .. }) => {
-                    ChainReader::connect(chain.clone(), create_credentials()?, &options).await
-                }
-                result => result,
-            }?;
-            members.readers.insert(name, reader);
-        }
-        let clients = members.clients.values();
-        timeout(READY_TIMEOUT, join_all(clients.map(Client::wait_until_ready))).await.ok();
-        Ok(members)
-    }
-
-    /// Reads every party's proven cash balance at or above `min_height`.
-    async fn read_balances(
-        &self,
-        min_height: Height,
-    ) -> Vec<(Name, Result<Verified<Amount>, ReadError>)> {
-        let reads = self.readers.iter().map(|(&party, reader)| async move {
-            reader.raise_verified_height(min_height);
-            let account = reader.get_account(party).await;
-            (party, account.map(|a| Verified { height: a.height, value: a.value.cash_balance }))
-        });
-        join_all(reads).await
-    }
-
-    async fn check_balances(&self, balances: &ExpectedBalances, end: Height, report: &mut Report) {
-        for (party, balance) in self.read_balances(end).await {
-            let Some(expected) = balances.get_balance(party) else { continue };
-            match balance {
-                Ok(balance) if balance.value == expected => report.checked_account_count += 1,
-                Ok(Verified { height, value }) => report.failures.push(format!(
-                    "cash_balance of {party} is {value} at height {height}; expected {expected}"
-                )),
-                Err(error) => report.failures.push(format!("no final balance of {party}: {error}")),
-            }
-        }
-    }
-}
-
 /// The part of a run in which the clock runs.
 struct Load {
     start: Instant,
@@ -270,41 +185,6 @@ impl Load {
         for (tag, answer) in pending.chain(resolved) {
             let (sequence, signer_index) = decode_tag(tag);
             self.tracker.add_answer(sequence, signer_index, answer, offset);
-        }
-    }
-}
-
-/// A reservoir sample of receipts from the whole run.
-#[derive(Default)]
-struct ReceiptSample {
-    offer_count: usize,
-    receipts: Vec<Receipt>,
-}
-
-impl ReceiptSample {
-    fn offer_receipt(&mut self, updates: &Updates) {
-        if updates.resolutions.is_empty() {
-            return;
-        }
-        self.offer_count += 1;
-        let (_, resolution) = &updates.resolutions[rand::random_range(..updates.resolutions.len())];
-        if self.receipts.len() < RECEIPT_SAMPLE_SIZE {
-            self.receipts.push(resolution.result().create_receipt());
-        } else if let Some(receipt) = self.receipts.get_mut(rand::random_range(..self.offer_count))
-        {
-            *receipt = resolution.result().create_receipt();
-        }
-    }
-
-    fn check_receipts(&self, chain: &Chain, report: &mut Report) {
-        for receipt in &self.receipts {
-            match receipt.verify(chain) {
-                Ok(()) => report.sampled_receipt_count += 1,
-                Err(error) => report.failures.push(format!(
-                    "the receipt of trade {} does not verify: {error}",
-                    receipt.trade.to_identity()
-                )),
-            }
         }
     }
 }

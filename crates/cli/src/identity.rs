@@ -83,19 +83,32 @@ impl IdentityArgs {
     }
 }
 
-#[derive(clap::Args)]
-pub struct ConnectionArgs {
-    /// Stops waiting after this long without a new result
-    #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_TIMEOUT_S)]
-    timeout_s: u32,
+#[derive(Default, clap::Args)]
+pub struct TlsArgs {
     /// The PEM certificates that https endpoints must chain to [default: the Mozilla roots]
     #[arg(long, value_name = "FILE")]
     tls_roots: Option<PathBuf>,
 }
 
+impl TlsArgs {
+    pub fn create_options(&self) -> Result<ClientOptions> {
+        let tls_roots_pem = self.tls_roots.as_deref().map(read_file).transpose()?;
+        Ok(ClientOptions { tls_roots_pem, ..ClientOptions::default() })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ConnectionArgs {
+    /// Stops waiting after this long without a new result
+    #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_TIMEOUT_S)]
+    timeout_s: u32,
+    #[command(flatten)]
+    tls: TlsArgs,
+}
+
 impl Default for ConnectionArgs {
     fn default() -> Self {
-        Self { timeout_s: DEFAULT_TIMEOUT_S, tls_roots: None }
+        Self { timeout_s: DEFAULT_TIMEOUT_S, tls: TlsArgs::default() }
     }
 }
 
@@ -105,12 +118,7 @@ impl ConnectionArgs {
     }
 
     pub fn create_options(&self) -> Result<ClientOptions> {
-        let tls_roots_pem = self.tls_roots.as_deref().map(read_file).transpose()?;
-        Ok(ClientOptions {
-            tls_roots_pem,
-            read_timeout: self.timeout(),
-            ..ClientOptions::default()
-        })
+        Ok(ClientOptions { read_timeout: self.timeout(), ..self.tls.create_options()? })
     }
 }
 

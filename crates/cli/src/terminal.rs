@@ -49,9 +49,9 @@ pub fn format_cell(value: Option<impl ToString>) -> String {
 }
 
 /// Returns a progress bar on standard error, which is hidden unless that is a terminal.
-pub fn create_progress_bar(trade_count: u64) -> ProgressBar {
+pub fn create_progress_bar(length: u64) -> ProgressBar {
     let style = ProgressStyle::with_template("{elapsed:>3} {bar:24} {pos}/{len} {wide_msg}");
-    ProgressBar::new(trade_count).with_style(style.expect("the template is valid"))
+    ProgressBar::new(length).with_style(style.expect("the template is valid"))
 }
 
 /// Makes the termination signals set the returned flag instead of ending the process.

@@ -3,6 +3,7 @@
 //! A batch executes at most once, so it is resent unchanged. Its trades are signed again only when
 //! the feed has proven that it never executes. No reply from a producer ends a batch.
 
+mod resends;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -13,8 +14,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use foldhash::HashSet;
 use hinterland_types::{
-    Batch, BatchContent, BatchId, BlockHeader, Chain, MAX_BATCH_CONFIRMATIONS, MAX_BATCH_LIFETIME,
-    Name, ProducerIndex, SigningKey, Slot, Timestamp, VerifiedResults, encode,
+    Batch, BatchContent, BatchId, Chain, MAX_BATCH_CONFIRMATIONS, MAX_BATCH_LIFETIME, Name,
+    ProducerIndex, SigningKey, Slot, Timestamp, VerifiedResults, encode,
 };
 
 use crate::BatchTiming;
@@ -27,13 +28,6 @@ use crate::tracker::{Duplicate, EntryKey, Tracker};
 
 /// The time for which nothing is sent after status 429.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(25);
-/// A batch that waits for space in a block is sent once more at this interval, in case its
-/// producers lost it or the congestion is feigned.
-const CONGESTED_RESEND_INTERVAL: Duration = Duration::from_secs(2);
-
-/// How long before the leader asks the backups a batch must leave to be in their blocks.
-const BACKUP_MARGIN: Duration = Duration::from_millis(100);
-
 pub(crate) type RequestId = u64;
 
 #[derive(Debug)]
@@ -66,7 +60,7 @@ struct SignedBatch {
     acknowledged_at: Option<Duration>,
     omission_count: u32,
     /// Whether the batch was resent because only the primary of an overdue block had it.
-    was_stranded: bool,
+    was_overdue: bool,
 }
 
 pub(crate) struct Dispatcher {
@@ -151,7 +145,7 @@ impl Dispatcher {
             return;
         }
         self.apply_timeouts(now.instant);
-        self.queue_stranded_batches(now);
+        self.queue_overdue_batches(now);
         self.is_flushing |= self.schedule.take_due_step(now, &self.router);
         let slot = self.schedule.get_target_slot(now);
         if self.overloaded_until <= Some(now.instant) {
@@ -160,7 +154,7 @@ impl Dispatcher {
         }
         self.is_flushing &= self.tracker.count_unsigned() > 0;
         if self.tracker.count_unsigned() > 0 && !self.is_flushing {
-            self.schedule.start(now, &self.router);
+            self.schedule.select_next_step(now, &self.router);
         }
     }
 
@@ -220,7 +214,7 @@ impl Dispatcher {
             executed.extend(batch.keys);
             last_executed = Some(sequence);
             is_primary_mute |= header.producer != primary
-                && batch.was_stranded
+                && batch.was_overdue
                 && batch.recipients.contains(&primary);
             if batch.recipients.contains(&header.producer) {
                 self.router.record_inclusion(header.producer);
@@ -233,115 +227,6 @@ impl Dispatcher {
         self.is_flushing |= !expired.is_empty();
         self.queue_omitted_batches(now, header, last_executed);
         self.tracker.apply_block(block, &executed, delivery)
-    }
-
-    /// Queues the batches that were acknowledged before the block was sealed and are not in it:
-    /// for one more producer the first time, and for all the others the second time.
-    fn queue_omitted_batches(
-        &mut self,
-        now: Now,
-        header: &BlockHeader,
-        last_executed: Option<u64>,
-    ) {
-        let sealed_at = get_slot_time(&self.chain, header.slot);
-        let producers = self.router.list_producers();
-        let producer_count = producers.len();
-        // The leader's size limit is not in the header, so a full block can only be inferred.
-        let may_be_full = last_executed.is_some()
-            || header.confirmation_count as usize + MAX_BATCH_CONFIRMATIONS
-                > self.chain.parameters().base_block_size as usize
-            || self.overloaded_until.is_some_and(|at| now.instant < at + CONGESTED_RESEND_INTERVAL);
-        let primary = self.router.get_primary(header.slot);
-        let mut faulty_producer = None;
-        for (&sequence, batch) in &mut self.batches {
-            // Producers execute a signer's batches in order, so a full block omits only the latest.
-            // A primary that has lost its slot may not have passed its batches on either.
-            let is_stranded = header.producer != primary && batch.recipients == [primary];
-            let is_congested = may_be_full && last_executed < Some(sequence) && !is_stranded;
-            batch.recipients.retain(|producer| producers.contains(producer));
-            let has_every_producer = batch.recipients.len() == producer_count;
-            let must_wait = is_congested || has_every_producer;
-            let delay = if must_wait { CONGESTED_RESEND_INTERVAL } else { Duration::ZERO };
-            if batch.acknowledged_at.take_if(|at| *at + delay < sealed_at).is_none() {
-                continue;
-            }
-            if !is_congested {
-                let suspect = if is_stranded { primary } else { header.producer };
-                faulty_producer =
-                    faulty_producer.or(batch.recipients.contains(&suspect).then_some(suspect));
-                batch.omission_count += 1;
-            }
-            if has_every_producer {
-                batch.recipients.clear();
-            }
-            let remaining_count = producer_count - batch.recipients.len();
-            let needs_all = batch.omission_count > 1 && !is_congested;
-            self.send_queue.insert(sequence, if needs_all { remaining_count } else { 1 });
-        }
-        if let Some(producer) = faulty_producer {
-            self.router.record_omission(producer, now.instant);
-        }
-    }
-
-    /// Returns the time until the awaited block is overdue, if a batch awaits a block.
-    fn get_overdue_delay(&self, now: Now) -> Option<Duration> {
-        let slot = self.awaited_slot.filter(|_| !self.batches.is_empty())?;
-        let timeout = self.chain.parameters().get_producer_timeout() - BACKUP_MARGIN;
-        Some((get_slot_time(&self.chain, slot) + timeout).saturating_sub(now.estimate))
-    }
-
-    /// Queues the batches that only the primary of an overdue block has acknowledged. If it is
-    /// merely slow, it has passed them on, and the second recipient drops them as known.
-    fn queue_stranded_batches(&mut self, now: Now) {
-        let is_overdue = self.get_overdue_delay(now) == Some(Duration::ZERO);
-        let Some(slot) = self.awaited_slot.take_if(|_| is_overdue) else { return };
-        let primary = self.router.get_primary(slot);
-        for (&sequence, batch) in &mut self.batches {
-            if batch.recipients == [primary] && batch.acknowledged_at.is_some() {
-                batch.was_stranded = true;
-                self.send_queue.entry(sequence).or_insert(1);
-            }
-        }
-    }
-
-    fn apply_timeouts(&mut self, now: Instant) {
-        for request in self.requests.values_mut() {
-            if request.deadline.take_if(|deadline| *deadline <= now).is_none() {
-                continue;
-            }
-            self.router.record_timeout(request.producer, now);
-            let sequence = request.batch_sequence;
-            if self.batches.get(&sequence).is_some_and(|batch| batch.acknowledged_at.is_none()) {
-                self.send_queue.entry(sequence).or_insert(1);
-            }
-        }
-    }
-
-    fn resend_batches(&mut self, now: Now, slot: Slot, send: &mut impl FnMut(Request)) {
-        while let Some(mut entry) = self.send_queue.first_entry() {
-            let sequence = *entry.key();
-            let batch = self.batches.get_mut(&sequence).expect("a queued batch exists");
-            let is_recipient = |producer| batch.recipients.contains(&producer);
-            let Some(producer) = self.router.select_producer(now.instant, slot, is_recipient)
-            else {
-                if self.router.select_producer(now.instant, slot, |_| false).is_none() {
-                    return;
-                }
-                // Every available producer has the batch. A later omission queues it again.
-                batch.acknowledged_at.get_or_insert(now.estimate);
-                batch.recipients = self.router.list_producers();
-                entry.remove();
-                continue;
-            };
-            if !self.router.has_capacity(producer) {
-                return;
-            }
-            *entry.get_mut() -= 1;
-            if *entry.get() == 0 {
-                entry.remove();
-            }
-            send(self.open_request(now.instant, producer, sequence));
-        }
     }
 
     /// Signs a batch only when it can leave, so that a backlog neither expires nor fragments.
@@ -359,8 +244,9 @@ impl Dispatcher {
                 false if self.schedule.is_sharing() => Slot(rand::random::<u32>().into()),
                 false => slot,
             };
-            let is_detour = |producer| is_full && self.router.is_detour(producer, time_left);
-            let producer = self.router.select_producer(now.instant, slot, is_detour);
+            let may_forward_late =
+                |producer| is_full && self.router.may_forward_late(producer, time_left);
+            let producer = self.router.select_producer(now.instant, slot, may_forward_late);
             let producer =
                 producer.or_else(|| self.router.select_producer(now.instant, slot, |_| false));
             let Some(producer) = producer.filter(|&index| self.router.has_capacity(index)) else {
@@ -393,7 +279,7 @@ impl Dispatcher {
             recipients: Vec::new(),
             acknowledged_at: None,
             omission_count: 0,
-            was_stranded: false,
+            was_overdue: false,
         };
         self.session.insert_batch(batch);
         let sequence = self.allocate_sequence();

@@ -1,5 +1,6 @@
 //! Follows the participant's results height by height, and changes node when one fails or lags.
 
+mod frames;
 #[cfg(test)]
 mod tests;
 
@@ -7,25 +8,21 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::{Buf, BytesMut};
 use futures_util::future::join_all;
-use hinterland_types::api::{ErrorCode, FeedFrame};
+use hinterland_types::api::{ErrorCode, StatusResponse};
 use hinterland_types::{
     BlockHeader, CompactResults, Height, Name, NodeId, ProofError, Role, Timestamp, VerifiedResults,
 };
-use http_body_util::BodyExt;
-use hyper::body::Incoming;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
+use self::frames::{FrameStream, SILENCE_TIMEOUT};
 use crate::ChainReader;
 use crate::clock::get_slot_time;
 use crate::failover::query_nodes;
 use crate::session::Session;
 use crate::transport::{NodeError, Payload};
 
-/// Two and a half keep-alive intervals.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 /// The time after a slot's start from which other nodes are asked whether they have its block, and
 /// the interval between those requests.
 const LAG_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -33,8 +30,6 @@ const LAG_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// change of node, so that blocks that take every node long to prove do arrive.
 const MIN_LAG_TOLERANCE: Duration = Duration::from_millis(50);
 const MAX_LAG_TOLERANCE: Duration = Duration::from_secs(2);
-/// Each byte of a frame extends the tolerance by this time, which requires 1 MB/s.
-const TOLERANCE_PER_BYTE: Duration = Duration::from_micros(1);
 const RECONNECT_DELAY_STEP: Duration = Duration::from_millis(5);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// A first block that is older than this may come from a stale node.
@@ -205,7 +200,7 @@ impl Feed {
         let request = reader.transport().send_request(node, &path, token.as_ref(), Payload::None);
         let connect_timeout = SILENCE_TIMEOUT + 4 * reader.chain().parameters().network_delay();
         let body = timeout(connect_timeout, request).await.map_err(|_| NodeError::Timeout)??;
-        let mut stream = FrameStream { body, buffer: BytesMut::new() };
+        let mut stream = FrameStream::new(body);
         loop {
             let proven = tokio::select! {
                 biased;
@@ -259,7 +254,7 @@ impl Feed {
             // The task outlives this future, because cancelling a request closes its connection,
             // which a later flush would have to open again.
             if index != node_index
-                && let Ok(Ok(Ok(Ok(status)))) =
+                && let Ok(Ok(Ok(Ok(StatusResponse { status, .. })))) =
                     timeout(SILENCE_TIMEOUT, tokio::spawn(request)).await
                 && status.state.may_answer_reads()
                 && status.finalized_height >= self.next_height
@@ -293,49 +288,5 @@ impl Feed {
         // The receiver is dropped only together with this task.
         let _ = self.sender.send(block).await;
         Ok(())
-    }
-}
-
-struct FrameStream {
-    body: Incoming,
-    buffer: BytesMut,
-}
-
-impl FrameStream {
-    /// Returns the next results. Cancellation loses no data.
-    async fn read_results(&mut self) -> Result<Box<CompactResults>, NodeError> {
-        loop {
-            let frame = FeedFrame::decode_prefixed(&self.buffer);
-            if let Some((frame, length)) = frame.map_err(NodeError::from_malformed)? {
-                self.buffer.advance(length);
-                match frame {
-                    FeedFrame::Compact(proven) => return Ok(proven),
-                    FeedFrame::Results(_) => {
-                        return Err(NodeError::from_malformed("the frame ignores session"));
-                    }
-                    FeedFrame::KeepAlive => continue,
-                }
-            }
-            let chunk = timeout(SILENCE_TIMEOUT, self.body.frame()).await;
-            let chunk = chunk.map_err(|_| NodeError::Timeout)?;
-            let chunk = chunk.ok_or_else(|| NodeError::from_transport("the feed ended"))?;
-            if let Some(data) = chunk.map_err(NodeError::from_transport)?.data_ref() {
-                self.buffer.extend_from_slice(data);
-            }
-        }
-    }
-
-    /// Returns `None` if no results arrive within `tolerance` and the allowance for their length.
-    async fn read_results_within(
-        &mut self,
-        tolerance: Duration,
-    ) -> Option<Result<Box<CompactResults>, NodeError>> {
-        let started_at = Instant::now();
-        while started_at.elapsed() < tolerance + TOLERANCE_PER_BYTE * self.buffer.len() as u32 {
-            if let Ok(results) = timeout(tolerance, self.read_results()).await {
-                return Some(results);
-            }
-        }
-        None
     }
 }

@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use hinterland_types::api::StatusResponse;
 use hinterland_types::{NodeId, ProducerIndex};
 use tokio::time::timeout;
 
 use crate::ChainReader;
-use crate::transport::{MAX_SMALL_BODY_BYTES, NodeError};
+use crate::transport::NodeError;
 
 /// The last flush leaves before a distant producer has acknowledged the middle one.
 pub(crate) const CONNECTION_COUNT: usize = 2;
@@ -45,8 +44,7 @@ pub(crate) async fn probe_producer(
 
 async fn take_sample(reader: &ChainReader, node: NodeId) -> Result<Probe, NodeError> {
     let sent = reader.read_clock();
-    let request = reader.transport().get_json(node, "/v1/status", None, MAX_SMALL_BODY_BYTES);
-    let StatusResponse { time_ms, .. } = request.await?;
+    let time_ms = reader.fetch_status(node).await?.time_ms;
     let round_trip = sent.instant.elapsed();
     let offset = Duration::from_millis(time_ms.0).saturating_sub(sent.estimate + round_trip / 2);
     Ok(Probe { round_trip, clock_offset: offset.min(MAX_CLOCK_OFFSET) })

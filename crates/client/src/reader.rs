@@ -1,14 +1,14 @@
 //! Verified reads.
 
 mod history;
+mod monitoring;
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use hinterland_types::api::{
-    AccountResponse, BlockResponse, ErrorCode, NodeStatus, PositionsResponse, ResultsRequest,
-    StatusResponse, TimingRecord, TimingsResponse, TradeResponse,
+    AccountResponse, BlockResponse, ErrorCode, PositionsResponse, ResultsRequest, TradeResponse,
 };
 use hinterland_types::{
     Account, BlockHeader, Chain, Directory, FinalityProof, Height, Name, NodeId, Position,
@@ -22,7 +22,7 @@ use tokio::sync::Notify;
 pub use self::history::*;
 use crate::clock::{ChainClock, Now, get_slot_time};
 use crate::failover::{Answer, query_nodes};
-use crate::transport::{MAX_SMALL_BODY_BYTES, NodeError, Payload, Transport, read_body};
+use crate::transport::{NodeError, Payload, Transport, read_body};
 use crate::{ClientOptions, ConfigError, ReadError};
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(300);
@@ -159,53 +159,6 @@ impl ChainReader {
         self.read_json(&format!("/v1/blocks/{height}"), verify).await
     }
 
-    /// Returns the report of a node that answers reads at the verified height. It has no proof.
-    pub async fn get_status(&self) -> Result<NodeStatus, ReadError> {
-        let verify = |StatusResponse { chain_id, status, .. }, min_height| {
-            ProofError::check_field("chain_id", chain_id, self.chain().id())?;
-            check_min_height(status.finalized_height, min_height)?;
-            if !status.state.may_answer_reads() {
-                return Err(NodeError::Transport(format!("the node is {}", status.state)));
-            }
-            Ok(status)
-        };
-        self.read_json("/v1/status", verify).await
-    }
-
-    /// Asks `node` once for its report, whatever its state. It has no proof.
-    pub async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus, ReadError> {
-        let path = "/v1/status";
-        let response = self.transport().get_json(node, path, None, MAX_SMALL_BODY_BYTES).await;
-        let verify = |StatusResponse { chain_id, status, .. }| {
-            ProofError::check_field("chain_id", chain_id, self.chain().id())?;
-            ProofError::check_field("name", status.name, node)?;
-            Ok(status)
-        };
-        convert_answer(path, (node, response.and_then(verify)))
-    }
-
-    /// Asks `producer` once for the timings of its own recent blocks. They have no proof.
-    pub async fn get_timings(
-        &self,
-        producer: NodeId,
-        from_height: Height,
-    ) -> Result<Vec<TimingRecord>, ReadError> {
-        let path = format!("/v1/timings?from_height={from_height}");
-        let response = self.transport().get_json(producer, &path, None, MAX_READ_BYTES).await;
-        convert_answer(&path, (producer, response.map(|body: TimingsResponse| body.timings)))
-    }
-
-    /// Asks `node` once for its metrics, in the OpenMetrics text format. They have no proof.
-    pub async fn get_metrics(&self, node: NodeId) -> Result<String, ReadError> {
-        const PATH: &str = "/metrics";
-        let request = async {
-            let body = self.transport().send_request(node, PATH, None, Payload::None).await?;
-            String::from_utf8(read_body(body, MAX_READ_BYTES).await?.into())
-                .map_err(NodeError::from_malformed)
-        };
-        convert_answer(PATH, (node, request.await))
-    }
-
     pub(crate) fn chain(&self) -> &Arc<Chain> {
         &self.0.chain
     }
@@ -262,14 +215,9 @@ impl ChainReader {
         }
     }
 
-    pub(crate) async fn fetch_status(&self, node: NodeId) -> Result<NodeStatus, NodeError> {
-        let response = self.transport().get_json(node, "/v1/status", None, MAX_SMALL_BODY_BYTES);
-        response.await.map(|response: StatusResponse| response.status)
-    }
-
     /// Returns the verified header of the block that `node` claims to be its latest.
     pub(crate) async fn fetch_latest_header(&self, node: NodeId) -> Result<BlockHeader, NodeError> {
-        let height = self.fetch_status(node).await?.finalized_height;
+        let height = self.fetch_status(node).await?.status.finalized_height;
         let path = format!("/v1/blocks/{height}");
         self.verify_block(
             &self.transport().get_json(node, &path, None, MAX_READ_BYTES).await?,

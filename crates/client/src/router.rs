@@ -19,7 +19,7 @@ const MAX_IDLE_TIME: Duration = Duration::from_secs(60);
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(10);
 const ACKNOWLEDGEMENT_MARGIN: Duration = Duration::from_millis(50);
 /// About the time that a producer takes to pass a batch on.
-const DETOUR_MARGIN: Duration = Duration::from_millis(10);
+const FORWARDING_MARGIN: Duration = Duration::from_millis(10);
 /// Covers the timer's resolution of 1 ms, and the queue that forms when every client flushes at once.
 const FLUSH_MARGIN: Duration = Duration::from_millis(4);
 /// The time for which a producer gets no request after it failed or refused one.
@@ -125,13 +125,13 @@ impl Router {
 
     /// Returns whether a batch that leaves `time_left` before a slot may reach the primary too late
     /// through `producer`, when it would be sooner through the nearest one.
-    pub fn is_detour(&self, producer: ProducerIndex, time_left: Duration) -> bool {
+    pub fn may_forward_late(&self, producer: ProducerIndex, time_left: Duration) -> bool {
         let delays = self.list_producers().into_iter().map(|other| self.get_one_way_delay(other));
         let (minimum, maximum) = delays.fold((Duration::MAX, Duration::ZERO), |range, delay| {
             (range.0.min(delay), range.1.max(delay))
         });
         let delay = self.get_one_way_delay(producer);
-        delay > minimum + DETOUR_MARGIN && time_left < delay + maximum + DETOUR_MARGIN
+        delay > minimum + FORWARDING_MARGIN && time_left < delay + maximum + FORWARDING_MARGIN
     }
 
     pub fn has_capacity(&self, producer: ProducerIndex) -> bool {

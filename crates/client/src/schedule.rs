@@ -59,7 +59,7 @@ impl Schedule {
     }
 
     /// Schedules the earliest step that is still ahead, unless one is scheduled.
-    pub fn start(&mut self, now: Now, router: &Router) {
+    pub fn select_next_step(&mut self, now: Now, router: &Router) {
         let mut slot = now.get_next_slot(&self.chain);
         while self.next_step.is_none() {
             self.slot = slot;

@@ -26,9 +26,7 @@ pub struct Manifest {
     pub parameters: Parameters,
     pub participants: Vec<ParticipantEntry>,
     pub auditors: Vec<AuditorEntry>,
-    #[serde(default)]
     pub operators: Vec<AuditorEntry>,
-    #[serde(default)]
     pub operator_threshold: u32,
     pub leaders: Vec<NodeEntry>,
     pub producers: Vec<NodeEntry>,
@@ -46,6 +44,7 @@ pub struct ParticipantEntry {
     pub agents: Vec<Name>,
 }
 
+/// An auditor or an operator.
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct AuditorEntry {

@@ -65,7 +65,7 @@ fn list_load_scenarios(_: &Topology) -> Vec<Scenario> {
 fn list_producer_scenarios(Topology { producers, .. }: &Topology) -> Vec<Scenario> {
     let first = || producers[..1].to_vec();
     let slow = [Slow(Duration::from_millis(450))];
-    let sweep_slot = |fault: fn(Nodes) -> Step, repair: fn(Nodes) -> Step| {
+    let list_slot_trials = |fault: fn(Nodes) -> Step, repair: fn(Nodes) -> Step| {
         let trials = producers.iter().zip(SLOT_OFFSETS_MS).flat_map(|(&producer, offset_ms)| {
             [
                 WaitForSlot { producer, offset_ms },
@@ -76,7 +76,7 @@ fn list_producer_scenarios(Topology { producers, .. }: &Topology) -> Vec<Scenari
         });
         [Run(2)].into_iter().chain(trials).chain([Run(3)]).collect::<Vec<_>>()
     };
-    let launch_six = |name: &str, faults: &[Fault], targets: &[Target]| {
+    let create_faulty_producers = |name: &str, faults: &[Fault], targets: &[Target]| {
         Scenario::new(format!("producers-{name}"), [Run(20)])
             .with_faults(assign_faults(&producers[..producers.len() - 1], faults))
             .with_targets([&[MaxLatency(10_000)], targets].concat())
@@ -95,21 +95,25 @@ fn list_producer_scenarios(Topology { producers, .. }: &Topology) -> Vec<Scenari
         Scenario::new("producer-paused", [Run(5), Pause(first()), Run(15)])
             .with_liveness(FilledSlots)
             .with_targets([P99AfterFault(1_000)]),
-        Scenario::new("producer-killed-in-slot", sweep_slot(Kill, Start))
+        Scenario::new("producer-killed-in-slot", list_slot_trials(Kill, Start))
             .with_liveness(FilledSlots),
-        Scenario::new("producer-paused-in-slot", sweep_slot(Pause, Resume))
+        Scenario::new("producer-paused-in-slot", list_slot_trials(Pause, Resume))
             .with_liveness(FilledSlots),
         Scenario::new(
             "producer-mute",
             [Run(5), InjectFaults(assign_faults(&first(), &[Mute])), Run(15)],
         )
         .with_targets([P99AfterFault(1_300)]),
-        launch_six("invalid", &[Invalid], &[EvidenceIsServed]),
-        launch_six("equivocate", &[Equivocate], &[]),
-        launch_six("withhold", &[Withhold], &[]),
-        launch_six("censor", &[Censor], &[]),
-        launch_six("mute", &[Mute], &[]),
-        launch_six("mixed", &[Invalid, Equivocate, Withhold, Censor, Mute], &[EvidenceIsServed]),
+        create_faulty_producers("invalid", &[Invalid], &[EvidenceIsServed]),
+        create_faulty_producers("equivocate", &[Equivocate], &[]),
+        create_faulty_producers("withhold", &[Withhold], &[]),
+        create_faulty_producers("censor", &[Censor], &[]),
+        create_faulty_producers("mute", &[Mute], &[]),
+        create_faulty_producers(
+            "mixed",
+            &[Invalid, Equivocate, Withhold, Censor, Mute],
+            &[EvidenceIsServed],
+        ),
     ]
 }
 
@@ -140,7 +144,7 @@ fn list_leader_scenarios(Topology { leaders, .. }: &Topology) -> Vec<Scenario> {
 fn list_validator_scenarios(topology: &Topology) -> Vec<Scenario> {
     let f = topology.fault_threshold;
     let select_first = |count| topology.select_validators(0..count);
-    let slow_down =
+    let assign_slow_replay =
         |count| assign_faults(&select_first(count), &[SlowReplay(Duration::from_millis(600))]);
     let overload_targets = [SmallerBlocks, FairService, MaxLag(10)];
     vec![
@@ -153,13 +157,13 @@ fn list_validator_scenarios(topology: &Topology) -> Vec<Scenario> {
             "minority-slow",
             [Run(600), Kill(topology.select_validators(f..f + 1)), Run(20)],
         )
-        .with_faults(slow_down(f))
+        .with_faults(assign_slow_replay(f))
         .with_targets([P99BeforeFault(1_000), MaxLag(10)]),
         Scenario::new("quorum-slow", [Run(30)])
-            .with_faults(slow_down(f + 1))
+            .with_faults(assign_slow_replay(f + 1))
             .with_targets(overload_targets),
         Scenario::new("all-slow", [Run(30)])
-            .with_faults(slow_down(topology.validators.len()))
+            .with_faults(assign_slow_replay(topology.validators.len()))
             .with_targets(overload_targets),
         Scenario::new(
             "quorum-killed",
@@ -208,7 +212,7 @@ fn list_partition_scenarios(topology: &Topology) -> Vec<Scenario> {
     let minority =
         [&leaders[..1], &producers[..producers.len() / 2], &validators[..*fault_threshold]]
             .concat();
-    let cut_off_minority = |name: &str, blocked| {
+    let isolate_minority = |name: &str, blocked| {
         Scenario::new(
             format!("partition-minority{name}"),
             [Run(4), Partition(blocked), Run(12), heal(), Run(8)],
@@ -219,7 +223,7 @@ fn list_partition_scenarios(topology: &Topology) -> Vec<Scenario> {
         Scenario::new("partition-halves", create_stall(Partition(BOTH_DIRECTIONS), heal()))
             .with_isolated_nodes(half)
             .with_targets(STALL_TARGETS),
-        cut_off_minority("", BOTH_DIRECTIONS),
+        isolate_minority("", BOTH_DIRECTIONS),
     ];
     for (direction, blocked) in ONE_WAY_PARTITIONS {
         scenarios.extend([
@@ -229,7 +233,7 @@ fn list_partition_scenarios(topology: &Topology) -> Vec<Scenario> {
             )
             .with_isolated_nodes(topology.select_validators(0..fault_threshold + 1))
             .with_targets(STALL_TARGETS),
-            cut_off_minority(&format!("-{direction}"), blocked),
+            isolate_minority(&format!("-{direction}"), blocked),
         ]);
     }
     scenarios

@@ -9,13 +9,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hinterland_bench::{Event, Options, Report, Signing, Workload, parse_workload, run_bench};
-use hinterland_client::ClientOptions;
 use hinterland_devnet::Devnet;
-use hinterland_devnet::files::read_file;
 use hinterland_devnet::key_files::{KeyFiles, read_member_secret_key};
 use hinterland_types::{Chain, Name, SigningKey, Timestamp};
 
-use crate::identity::load_chain;
+use crate::identity::{TlsArgs, load_chain};
 use crate::terminal::print_line;
 
 /// Sends open-loop load to a network, verifies every result, and measures latency and throughput.
@@ -34,9 +32,8 @@ pub struct Args {
     /// The directory with NAME.secret.json for each participant that is to trade.
     #[arg(long, value_name = "DIR", requires = "genesis")]
     keys: Option<PathBuf>,
-    /// The PEM certificates that the endpoints chain to. The default is the Mozilla roots.
-    #[arg(long, value_name = "FILE")]
-    tls_roots: Option<PathBuf>,
+    #[command(flatten)]
+    tls: TlsArgs,
     /// Trades only among every COUNT-th party from INDEX on, so that COUNT runs can share a network.
     #[arg(long, value_name = "INDEX/COUNT", value_parser = parse_shard, conflicts_with = "workload")]
     shard: Option<(usize, usize)>,
@@ -114,7 +111,6 @@ pub fn run(args: Args) -> Result<()> {
             keys.remove(&party);
         }
     }
-    let tls_roots_pem = args.tls_roots.as_deref().map(read_file).transpose()?;
     let options = Options {
         signing: match args.signing {
             SigningArg::TwoSided => Signing::TwoSided,
@@ -125,7 +121,7 @@ pub fn run(args: Args) -> Result<()> {
         warm_up: Duration::from_secs(args.warm_up_s.into()),
         history_file: args.history,
         start_time: args.start_unix_ms.map(Timestamp),
-        client: ClientOptions { tls_roots_pem, ..ClientOptions::default() },
+        client: args.tls.create_options()?,
     };
     // The file is created first, so that a wrong path does not cost a whole run.
     let report_file = create_report_file(args.report)?;

@@ -1,6 +1,5 @@
 use std::collections::BTreeMap;
 use std::env;
-use std::io::{self, Write};
 use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -84,9 +83,9 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// Prints without the panic of `println!` on a closed pipe, which would leave the nodes running.
+/// Ignores a failed write, because progress is printed from callbacks that cannot return an error.
 fn print_line(line: impl std::fmt::Display) {
-    writeln!(io::stdout(), "{line}").ok();
+    crate::terminal::print_line(line).ok();
 }
 
 /// Returns the default number of validators, or fewer if the cores or the memory require it.

@@ -4,14 +4,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
-use hinterland_client::{ChainReader, ClientOptions, Credentials};
-use hinterland_devnet::files::read_file;
+use hinterland_client::{ChainReader, Credentials};
 use hinterland_types::api::{NodeState, NodeStatus};
 use hinterland_types::{Chain, NodeId, Role};
 use serde::Serialize;
 use tokio::time::timeout;
 
-use crate::identity::load_chain;
+use crate::identity::{TlsArgs, load_chain};
 use crate::terminal::{format_cell, print_line};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -26,9 +25,8 @@ pub struct Args {
     /// The genesis file, which lists the endpoints
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
-    /// The PEM certificates that the endpoints chain to [default: the Mozilla roots]
-    #[arg(long, value_name = "FILE")]
-    tls_roots: Option<PathBuf>,
+    #[command(flatten)]
+    tls: TlsArgs,
     /// The greatest lag of a healthy node
     #[arg(long, value_name = "BLOCKS", default_value_t = 4)]
     max_lag: u64,
@@ -59,8 +57,7 @@ impl Row {
 
 pub fn run(args: Args) -> Result<()> {
     let chain = Arc::new(load_chain(&args.genesis)?);
-    let tls_roots_pem = args.tls_roots.as_deref().map(read_file).transpose()?;
-    let options = ClientOptions { tls_roots_pem, ..ClientOptions::default() };
+    let options = args.tls.create_options()?;
     let reader = ChainReader::new(chain.clone(), Credentials::Anonymous, &options)?;
     let runtime = tokio::runtime::Runtime::new()?;
     let deadline = Instant::now() + Duration::from_secs(args.wait_s.into());

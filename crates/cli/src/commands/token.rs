@@ -1,12 +1,10 @@
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hinterland_client::{ChainReader, ClientOptions, Credentials};
-use hinterland_devnet::files::read_file;
 use hinterland_types::{Timestamp, Token};
 
-use crate::identity::{DIRECTORY_TIMEOUT, Identity, IdentityArgs};
+use crate::identity::{DIRECTORY_TIMEOUT, Identity, IdentityArgs, TlsArgs};
 use crate::terminal::print_line;
 
 /// Prints a bearer token for the HTTP API.
@@ -20,20 +18,16 @@ pub struct Args {
     /// How long the token is valid
     #[arg(long, value_name = "SECONDS", default_value_t = 3_600)]
     lifetime_s: u32,
-    /// The PEM roots of https endpoints, which are asked only about a key that is newer than genesis
-    #[arg(long, value_name = "FILE")]
-    tls_roots: Option<PathBuf>,
+    #[command(flatten)]
+    tls: TlsArgs,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let Identity { chain, name, key } = args.identity.load()?;
     let public_key = key.public_key();
     if chain.genesis_directory().find_member_key(name) != Some(public_key) {
-        let options = ClientOptions {
-            read_timeout: DIRECTORY_TIMEOUT,
-            tls_roots_pem: args.tls_roots.as_deref().map(read_file).transpose()?,
-            ..ClientOptions::default()
-        };
+        let options =
+            ClientOptions { read_timeout: DIRECTORY_TIMEOUT, ..args.tls.create_options()? };
         let connection = ChainReader::connect(
             chain.clone(),
             Credentials::Key { name, key: key.clone() },

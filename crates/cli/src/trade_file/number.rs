@@ -48,8 +48,9 @@ impl NumberFormat {
     }
 
     pub fn parse_number<T: FromStr<Err = ParseError>>(self, text: &str) -> Result<T> {
-        let readings = (DecimalMark::Point.normalize(text), DecimalMark::Comma.normalize(text));
-        let normalized = match (self, readings) {
+        let interpretations =
+            (DecimalMark::Point.normalize(text), DecimalMark::Comma.normalize(text));
+        let normalized = match (self, interpretations) {
             (Self::Declared(mark), _) => mark.normalize(text),
             (Self::Implied(mark), (Some(with_point), Some(with_comma)))
                 if with_point != with_comma =>

@@ -45,7 +45,7 @@ pub fn parse_time(
     if let Ok(timestamp) = text.parse() {
         return Ok(timestamp);
     }
-    match (&list_readings(text, date_order)[..], time_zone) {
+    match (&list_interpretations(text, date_order)[..], time_zone) {
         ([], _) => bail!(ParseError::new(text, "a date and time, such as 2030-01-31T14:15:00Z")),
         (&[(time, Some(offset))], _) => Ok(offset.to_timestamp(time)?),
         (&[(time, None)], Some(time_zone)) => {
@@ -63,7 +63,10 @@ pub fn parse_time(
 }
 
 /// Returns the distinct interpretations of `text` under all formats.
-fn list_readings(text: &str, date_order: Option<DateOrder>) -> Vec<(DateTime, Option<Offset>)> {
+fn list_interpretations(
+    text: &str,
+    date_order: Option<DateOrder>,
+) -> Vec<(DateTime, Option<Offset>)> {
     if text.len() > MAX_TEXT_BYTES {
         return Vec::new();
     }
@@ -78,17 +81,21 @@ fn list_readings(text: &str, date_order: Option<DateOrder>) -> Vec<(DateTime, Op
     if date_order != Some(DateOrder::DayFirst) {
         date_formats.extend(MONTH_FIRST_FORMATS);
     }
-    let mut readings = Vec::new();
+    let mut interpretations = Vec::new();
     for date in date_formats {
         for (separator, time) in [" ", "T"].iter().flat_map(|s| TIME_FORMATS.map(|time| (s, time)))
         {
             for offset in OFFSET_FORMATS {
-                let reading = parse_with_format(&format!("{date}{separator}{time}{offset}"), &text);
-                readings.extend(reading.filter(|reading| !readings.contains(reading)));
+                let interpretation =
+                    parse_with_format(&format!("{date}{separator}{time}{offset}"), &text);
+                interpretations.extend(
+                    interpretation
+                        .filter(|interpretation| !interpretations.contains(interpretation)),
+                );
             }
         }
     }
-    readings
+    interpretations
 }
 
 fn parse_with_format(format: &str, text: &str) -> Option<(DateTime, Option<Offset>)> {

@@ -1,0 +1,38 @@
+//! Runs blocking tasks off the async threads, a bounded number at a time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hinterland_types::api::ErrorCode;
+use tokio::sync::Semaphore;
+
+use crate::error::{ApiError, ApiResult};
+
+pub struct BlockingPool {
+    permits: Arc<Semaphore>,
+    queue_timeout: Duration,
+}
+
+impl BlockingPool {
+    pub fn new(task_count: usize, queue_timeout: Duration) -> Self {
+        Self { permits: Arc::new(Semaphore::new(task_count)), queue_timeout }
+    }
+
+    pub async fn run_task<T: Send + 'static>(
+        &self,
+        task: impl FnOnce() -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let timeout = self.queue_timeout;
+        let Ok(permit) = tokio::time::timeout(timeout, self.permits.clone().acquire_owned()).await
+        else {
+            let message = format_args!("the read from storage was queued for {timeout:?}");
+            return Err(ApiError::new(ErrorCode::Overloaded, message));
+        };
+        // The task holds the permit, because it keeps running if the client disconnects.
+        let handle = tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            task()
+        });
+        handle.await.map_err(|error| ApiError::new(ErrorCode::StorageUnavailable, error))?
+    }
+}

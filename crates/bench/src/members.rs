@@ -1,0 +1,101 @@
+//! The clients and the readers of a run's participants.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use hinterland_client::{
+    ChainReader, Client, ClientOptions, ConfigError, Credentials, ReadError, Verified,
+};
+use hinterland_types::{Amount, Chain, Height, Name, SigningKey};
+use tokio::time::timeout;
+
+use crate::balances::ExpectedBalances;
+use crate::{BenchError, Options, Report, Signing};
+
+/// How long the start waits for a recent block. On a stalled chain the run then starts anyway.
+const READY_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) struct Members {
+    /// One client per signer.
+    pub clients: BTreeMap<Name, Client>,
+    /// One reader per party, since an account is private.
+    readers: BTreeMap<Name, ChainReader>,
+    pub agent: Option<Name>,
+}
+
+impl Members {
+    pub async fn connect(
+        chain: &Arc<Chain>,
+        keys: &BTreeMap<Name, SigningKey>,
+        parties: &[Name],
+        options: &Options,
+    ) -> Result<Self, BenchError> {
+        let get_key = |name| keys.get(&name).cloned().ok_or(BenchError::MissingKey { name });
+        let is_agent = |name: &Name| {
+            parties.iter().all(|&party| chain.genesis_directory().may_confirm(*name, party, party))
+        };
+        let agent = match options.signing {
+            Signing::Agent => Some(keys.keys().copied().find(is_agent).ok_or(BenchError::NoAgent)?),
+            Signing::TwoSided | Signing::PerTrade => None,
+        };
+        let sign_each_confirmation = options.signing == Signing::PerTrade;
+        let options = ClientOptions { sign_each_confirmation, ..options.client.clone() };
+        let mut members = Self { clients: BTreeMap::new(), readers: BTreeMap::new(), agent };
+        for &name in if agent.is_some() { agent.as_slice() } else { parties } {
+            let client = match Client::new(chain.clone(), name, get_key(name)?, options.clone()) {
+                // Only a rotated key needs the current directory, and therefore a running chain.
+                Err(ConfigError::WrongKey { .. }) => {
+                    Client::connect(chain.clone(), name, get_key(name)?, options.clone()).await
+                }
+                result => result,
+            }?;
+            members.clients.insert(name, client);
+        }
+        for &name in parties {
+            let create_credentials = || get_key(name).map(|key| Credentials::Key { name, key });
+            let reader = match ChainReader::new(chain.clone(), create_credentials()?, &options) {
+                Err(ConfigError::WrongKey { .. }) => {
+                    ChainReader::connect(chain.clone(), create_credentials()?, &options).await
+                }
+                result => result,
+            }?;
+            members.readers.insert(name, reader);
+        }
+        let clients = members.clients.values();
+        timeout(READY_TIMEOUT, join_all(clients.map(Client::wait_until_ready))).await.ok();
+        Ok(members)
+    }
+
+    /// Reads every party's proven cash balance at or above `min_height`.
+    pub async fn read_balances(
+        &self,
+        min_height: Height,
+    ) -> Vec<(Name, Result<Verified<Amount>, ReadError>)> {
+        let reads = self.readers.iter().map(|(&party, reader)| async move {
+            reader.raise_verified_height(min_height);
+            let account = reader.get_account(party).await;
+            (party, account.map(|a| Verified { height: a.height, value: a.value.cash_balance }))
+        });
+        join_all(reads).await
+    }
+
+    pub async fn check_balances(
+        &self,
+        balances: &ExpectedBalances,
+        end: Height,
+        report: &mut Report,
+    ) {
+        for (party, balance) in self.read_balances(end).await {
+            let Some(expected) = balances.get_balance(party) else { continue };
+            match balance {
+                Ok(balance) if balance.value == expected => report.checked_account_count += 1,
+                Ok(Verified { height, value }) => report.failures.push(format!(
+                    "cash_balance of {party} is {value} at height {height}; expected {expected}"
+                )),
+                Err(error) => report.failures.push(format!("no final balance of {party}: {error}")),
+            }
+        }
+    }
+}

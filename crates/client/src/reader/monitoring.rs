@@ -1,0 +1,61 @@
+//! What nodes report about themselves. None of it has a proof.
+
+use hinterland_types::api::{NodeStatus, StatusResponse, TimingRecord, TimingsResponse};
+use hinterland_types::{Height, NodeId, ProofError};
+
+use super::{ChainReader, MAX_READ_BYTES, check_min_height, convert_answer};
+use crate::ReadError;
+use crate::transport::{MAX_SMALL_BODY_BYTES, NodeError, Payload, read_body};
+
+const STATUS_PATH: &str = "/v1/status";
+
+impl ChainReader {
+    /// Returns the report of a node that answers reads at the verified height. It has no proof.
+    pub async fn get_status(&self) -> Result<NodeStatus, ReadError> {
+        let verify = |StatusResponse { chain_id, status, .. }, min_height| {
+            ProofError::check_field("chain_id", chain_id, self.chain().id())?;
+            check_min_height(status.finalized_height, min_height)?;
+            if !status.state.may_answer_reads() {
+                return Err(NodeError::Transport(format!("the node is {}", status.state)));
+            }
+            Ok(status)
+        };
+        self.read_json(STATUS_PATH, verify).await
+    }
+
+    /// Asks `node` once for its report, whatever its state. It has no proof.
+    pub async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus, ReadError> {
+        let verify = |StatusResponse { chain_id, status, .. }| {
+            ProofError::check_field("chain_id", chain_id, self.chain().id())?;
+            ProofError::check_field("name", status.name, node)?;
+            Ok(status)
+        };
+        convert_answer(STATUS_PATH, (node, self.fetch_status(node).await.and_then(verify)))
+    }
+
+    /// Asks `producer` once for the timings of its own recent blocks. They have no proof.
+    pub async fn get_timings(
+        &self,
+        producer: NodeId,
+        from_height: Height,
+    ) -> Result<Vec<TimingRecord>, ReadError> {
+        let path = format!("/v1/timings?from_height={from_height}");
+        let response = self.transport().get_json(producer, &path, None, MAX_READ_BYTES).await;
+        convert_answer(&path, (producer, response.map(|body: TimingsResponse| body.timings)))
+    }
+
+    /// Asks `node` once for its metrics, in the OpenMetrics text format. They have no proof.
+    pub async fn get_metrics(&self, node: NodeId) -> Result<String, ReadError> {
+        const PATH: &str = "/metrics";
+        let request = async {
+            let body = self.transport().send_request(node, PATH, None, Payload::None).await?;
+            String::from_utf8(read_body(body, MAX_READ_BYTES).await?.into())
+                .map_err(NodeError::from_malformed)
+        };
+        convert_answer(PATH, (node, request.await))
+    }
+
+    pub(crate) async fn fetch_status(&self, node: NodeId) -> Result<StatusResponse, NodeError> {
+        self.transport().get_json(node, STATUS_PATH, None, MAX_SMALL_BODY_BYTES).await
+    }
+}
