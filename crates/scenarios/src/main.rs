@@ -9,7 +9,7 @@ use std::{env, fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use clap::{CommandFactory, Parser, error::ErrorKind, value_parser};
-use hinterland_devnet::files::{read_file, read_json};
+use hinterland_devnet::files::{create_directory, read_file, read_json};
 use hinterland_devnet::key_files::read_member_secret_key;
 use hinterland_devnet::{DevnetOptions, raise_open_file_limit};
 use hinterland_scenarios::catalog::list_scenarios;
@@ -170,6 +170,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         }
         Command::Workload { genesis, rate, duration_s, seed, output_file } => {
             let chain = Chain::new(read_json(&genesis)?)?;
+            output_file.parent().map(create_directory).transpose()?;
             write_workload(&output_file, &chain, &[LoadPhase { rate, duration_s }], seed)?;
         }
     }
@@ -235,7 +236,7 @@ fn run_scenarios(args: RunArgs) -> Result<ExitCode> {
     let named_scenarios = args.names.iter().map(find_scenario).collect();
     let scenarios: Vec<_> = if args.all { catalog.iter().collect() } else { named_scenarios };
     let output_directory = args.output_directory.unwrap_or_else(env::temp_dir);
-    hinterland_devnet::files::create_directory(&output_directory)?;
+    create_directory(&output_directory)?;
 
     let (mut has_failure, mut has_miss) = (false, false);
     for scenario in scenarios {
