@@ -1,17 +1,23 @@
 //! Administrative transactions, and the directory that they change.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use hinterland_types::api::{DirectoryResponse, ErrorCode, ErrorResponse, TransactionResponse};
+use hinterland_types::api::{DirectoryResponse, ErrorCode, TransactionResponse};
 use hinterland_types::{
     Batch, BatchError, Chain, Directory, Height, ProofError, RECEIPT_FORMAT_VERSION, Role,
     SignedTransaction, Slot, Timestamp, Transaction, TransactionReceipt,
 };
+use tokio::time::timeout;
 
 use crate::failover::query_nodes;
 use crate::reader::{MAX_READ_BYTES, check_min_height, convert_answer};
 use crate::transport::{NodeError, Payload, read_body};
 use crate::{ChainReader, ClientOptions, ConfigError, Credentials, ReadError, TransactionFailure};
+
+const DIRECTORY_PATH: &str = "/v1/directory";
+/// How long after its slot the next block is waited for.
+const NEXT_BLOCK_MARGIN: Duration = Duration::from_secs(2);
 
 impl ChainReader {
     /// Like [`ChainReader::new`], but checks a key against the current directory, so it also
@@ -22,28 +28,44 @@ impl ChainReader {
         options: &ClientOptions,
     ) -> Result<Self, ConfigError> {
         let reader = Self::new_unchecked(chain, credentials, options)?;
-        let verify = |response, min_height| {
-            reader.accept_directory(response, min_height)?;
-            // A node may be behind, so a refusal counts only when f + 1 validators agree.
-            reader.check_credentials().map_err(|error| {
-                let (code, message) = (ErrorCode::Unauthenticated, error.to_string());
-                NodeError::Refused(ErrorResponse { code, message, height: None })
-            })
-        };
-        match reader.query_json("/v1/directory", verify).await {
-            (_, Err(NodeError::Refused(error))) if error.code == ErrorCode::Unauthenticated => {
-                reader.check_credentials()?;
-            }
-            answer => convert_answer("/v1/directory", answer)?,
-        }
+        reader.check_directory(|_| reader.check_credentials()).await??;
         Ok(reader)
     }
 
     /// Reads the directory at or above the verified height, and checks later trades against it.
     pub async fn refresh_directory(&self) -> Result<Arc<Directory>, ReadError> {
         let verify = |response, min_height| self.accept_directory(response, min_height);
-        self.read_json("/v1/directory", verify).await?;
+        self.read_json(DIRECTORY_PATH, verify).await?;
         Ok(self.get_directory())
+    }
+
+    /// Applies `check` to the current directory. A node may not have published a change that is
+    /// already final, so after a failure it asks f + 1 validators, waits for their next block and
+    /// applies `check` again.
+    pub async fn check_directory<T, E>(
+        &self,
+        check: impl Fn(&Directory) -> Result<T, E>,
+    ) -> Result<Result<T, E>, ReadError> {
+        if let Ok(value) = check(&*self.refresh_directory().await?) {
+            return Ok(Ok(value));
+        }
+        self.collect_directories(self.get_verified_height()).await?;
+        let next_block = self.collect_directories(self.get_verified_height().next());
+        // A stalled chain has no next block.
+        let _ = timeout(self.chain().parameters().block_interval() + NEXT_BLOCK_MARGIN, next_block)
+            .await;
+        Ok(check(&self.get_directory()))
+    }
+
+    /// Reads the directories of f + 1 validators at or above `min_height`, and keeps the latest.
+    async fn collect_directories(&self, min_height: Height) -> Result<(), ReadError> {
+        let verify = |response, min_height| {
+            self.accept_directory(response, min_height).and(Err(NodeError::MayBeStale))
+        };
+        match self.query_json_from(min_height, DIRECTORY_PATH, verify).await {
+            (_, Err(NodeError::MayBeStale)) => Ok(()),
+            answer => convert_answer(DIRECTORY_PATH, answer),
+        }
     }
 
     fn accept_directory(
@@ -66,8 +88,8 @@ impl ChainReader {
         signed: &SignedTransaction,
     ) -> Result<TransactionReceipt, TransactionFailure> {
         const PATH: &str = "/v1/transactions";
-        let directory = self.refresh_directory().await?;
-        if let Err(error) = check_transaction(self.chain(), &directory, signed) {
+        let check = |directory: &Directory| check_transaction(self.chain(), directory, signed);
+        if let Err(error) = self.check_directory(check).await? {
             // It may have executed before it expired, or before its signer's key was rotated.
             return self.find_transaction(&signed.transaction).await?.ok_or(error.into());
         }

@@ -48,12 +48,15 @@ pub(crate) async fn query_nodes<T, F: Future<Output = Result<T, NodeError>>>(
                     if may_be_archived(&error) {
                         unasked.make_contiguous().sort_by_key(|node| node.role != Role::Archive);
                     }
-                    let is_negative = node.role == Role::Validator && is_negative(&error);
-                    negative_count += usize::from(is_negative);
-                    if is_negative && negative_count > fault_threshold {
+                    let (is_negative, is_validator) =
+                        (is_negative(&error), node.role == Role::Validator);
+                    negative_count += usize::from(is_negative && is_validator);
+                    if !is_negative {
+                        last_failure = (node, error);
+                    } else if is_validator && negative_count > fault_threshold {
                         negative_answer = Some((node, error));
                     } else {
-                        last_failure = (node, error);
+                        last_failure = (node, NodeError::Unconfirmed(Box::new(error)));
                     }
                     let is_final = |(_, e): &mut _| archive_count == 0 || !may_be_archived(e);
                     if let Some((node, error)) = negative_answer.take_if(is_final) {
@@ -76,7 +79,7 @@ fn is_negative(error: &NodeError) -> bool {
         NodeError::Refused(response) => {
             !response.code.is_retryable() && response.code != ErrorCode::Pruned
         }
-        NodeError::Pending => true,
+        NodeError::Pending | NodeError::MayBeStale => true,
         _ => false,
     }
 }

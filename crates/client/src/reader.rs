@@ -263,8 +263,17 @@ impl ChainReader {
         path: &str,
         verify: impl Fn(R, Height) -> Result<T, NodeError>,
     ) -> Answer<T> {
-        let (min_height, token) = (self.get_verified_height(), self.create_token());
-        let (path, token, verify) = (&format!("{path}?min_height={min_height}"), &token, &verify);
+        self.query_json_from(self.get_verified_height(), path, verify).await
+    }
+
+    pub(crate) async fn query_json_from<R: DeserializeOwned, T>(
+        &self,
+        min_height: Height,
+        path: &str,
+        verify: impl Fn(R, Height) -> Result<T, NodeError>,
+    ) -> Answer<T> {
+        let path = &format!("{path}?min_height={min_height}");
+        let (token, verify) = (&self.create_token(), &verify);
         let query = |node| async move {
             let response = self.transport().get_json(node, path, token.as_ref(), MAX_READ_BYTES);
             verify(response.await?, min_height)

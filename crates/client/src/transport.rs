@@ -40,6 +40,11 @@ pub(crate) enum NodeError {
     Proof(#[from] ProofError),
     #[error("the trade is pending")]
     Pending,
+    #[error("the node may lack the latest block")]
+    MayBeStale,
+    /// A negative answer that f + 1 validators have not given.
+    #[error("{0} (unconfirmed)")]
+    Unconfirmed(Box<NodeError>),
 }
 
 impl NodeError {

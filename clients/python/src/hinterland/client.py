@@ -63,8 +63,12 @@ class Client:
         If any trade is invalid, raises `ValueError` and sends nothing. Submitting a trade again is always safe.
         """
         trade_list = list(trades)
-        header, directory = self._read_directory()
-        distinct_trades = self._validate_trades(trade_list, directory)
+
+        def check_trades(header: Json, directory: dict[str, Json]) -> tuple[Json, dict[Identity, Trade]]:
+            self._check_signer(header, directory)
+            return header, self._validate_trades(trade_list, directory)
+
+        header, distinct_trades = self._reader.check_directory(check_trades, self._compute_deadline())
         self._wait_for_earlier_terms(distinct_trades, timeout_s)
         submission = Submission(
             self._chain, self._signer, self._transport, self._reader, self._producers, header, trade_list
@@ -91,7 +95,7 @@ class Client:
 
     def read_feed(self, after_height: int = 0, *, follow: bool = False) -> Iterator[FeedBlock]:
         """Yields every block after the cursor `after_height`, up to the latest or, with `follow`, indefinitely."""
-        header, directory = self._read_directory()
+        header, directory = self._reader.check_directory(self._check_signer, self._compute_deadline())
         height = max(after_height, directory[self._signer.name]["admission_height"])
         while follow or height < header["height"]:
             for block, awaiting in self._reader.get_feed_page(self._signer.name, height + 1, self._compute_deadline()):
@@ -101,8 +105,7 @@ class Client:
     def _compute_deadline(self) -> float:
         return time.monotonic() + self._read_timeout_s
 
-    def _read_directory(self) -> tuple[Json, dict[str, Json]]:
-        header, directory = self._reader.get_directory(self._compute_deadline())
+    def _check_signer(self, header: Json, directory: dict[str, Json]) -> tuple[Json, dict[str, Json]]:
         name, public_key = self._signer.name, self._signer.public_key.hex()
         if name not in directory:
             raise ValueError(f"signer {name} is not a participant at height {header['height']}")

@@ -1,6 +1,10 @@
 """Verified reads at monotonic heights. Each `deadline` is a value of `time.monotonic`."""
 
+import time
+from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
+from typing import TypeVar
 from urllib.parse import quote
 
 from hinterland.accounts import Account, verify_account, verify_directory, verify_positions
@@ -10,6 +14,11 @@ from hinterland.errors import VerificationError, require_equal
 from hinterland.results import Confirmation, FinalResult, ProvenResults, TradeParser, verify_receipt
 from hinterland.trade import Identity, Trade
 from hinterland.transport import Failover, NodeError, Transport
+
+T = TypeVar("T")
+
+# The time that the nodes get to publish a block that one of them has reported as final.
+_PUBLICATION_DELAY_S = 0.5
 
 
 @dataclass(frozen=True)
@@ -26,6 +35,21 @@ class Reader:
         self._chain = chain
         self._transport = transport
         self._failover = Failover(chain, "validator", "archive")
+
+    def check_directory(self, check: Callable[[Json, dict[str, Json]], T], deadline: float) -> T:
+        """Applies `check` to the result of `get_directory`.
+
+        A node may not have published a change that is already final, so after a `ValueError` this waits briefly, asks
+        f + 1 further nodes and applies `check` again.
+        """
+        header, directory = self.get_directory(deadline)
+        with suppress(ValueError):
+            return check(header, directory)
+        time.sleep(_PUBLICATION_DELAY_S)
+        for _ in range(self._chain.node_sets[-1].get_fault_tolerance() + 1):
+            self._failover.demote_node(self._failover.list_nodes()[0])
+            header, directory = self.get_directory(deadline)
+        return check(header, directory)
 
     def get_directory(self, deadline: float) -> tuple[Json, dict[str, Json]]:
         """Returns a final header, and the entries of its directory by name."""

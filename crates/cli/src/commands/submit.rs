@@ -102,8 +102,8 @@ async fn check_file(args: &Args, Identity { chain, name, .. }: &Identity) -> Res
     let options =
         ClientOptions { read_timeout: DIRECTORY_TIMEOUT, ..args.connection.create_options()? };
     let reader = ChainReader::new(Arc::clone(chain), Credentials::Anonymous, &options)?;
-    match reader.refresh_directory().await {
-        Ok(directory) => read_rows(&directory),
+    match reader.check_directory(read_rows).await {
+        Ok(result) => result,
         Err(error) => {
             eprintln!("Names are checked against the genesis file only: {error}");
             Err(genesis_error)

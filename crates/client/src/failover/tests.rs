@@ -33,3 +33,17 @@ async fn trade_is_unknown_once_the_archive_agrees() {
     assert_eq!(node.role, Role::Validator);
     assert!(result.is_err_and(|error| is_negative(&error)));
 }
+
+#[tokio::test]
+async fn trade_is_not_unknown_if_one_validator_says_so_and_the_others_time_out() {
+    let nodes = Vec::from_iter((0..4).map(|index| NodeId::new(Role::Validator, index)));
+    let query = async |node: NodeId| {
+        if node.index > 0 {
+            return std::future::pending().await;
+        }
+        let (code, message) = (ErrorCode::UnknownTrade, String::new());
+        Err::<(), _>(NodeError::Refused(ErrorResponse { code, message, height: None }))
+    };
+    let (_, result) = query_nodes(&nodes, 1, Duration::from_millis(50), query).await;
+    assert!(result.is_err_and(|error| !is_negative(&error)));
+}

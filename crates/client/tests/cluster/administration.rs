@@ -58,3 +58,34 @@ async fn a_running_client_trades_with_an_admitted_participant_after_a_refresh() 
         Client::connect(cluster.fixture.chain.clone(), participant, key, cluster.options.clone());
     assert_eq!(resolve_trade(&newcomer.await.unwrap(), trade).await.outcome(), Outcome::Settled);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_participant_signs_and_connects_before_the_validators_publish_its_admission() {
+    let cluster = Cluster::start();
+    let (chain, options) = (&cluster.fixture.chain, &cluster.options);
+    let create_reader =
+        || ChainReader::new(chain.clone(), Credentials::Anonymous, options).unwrap();
+    cluster.wait_until(|cluster| cluster.get_height() >= Height(1)).await;
+    for validator in chain.iter_node_ids(Role::Validator) {
+        cluster.lock_behaviour(validator).is_stale = true;
+    }
+    let (participant, key) = (get_utility_name(9), SigningKey::generate());
+    let (public_key, credit_limit) = (key.public_key(), Amount(0));
+    let admission = AdminAction::AdmitParticipant { participant, public_key, credit_limit };
+    apply_action(&cluster, &create_reader(), admission).await;
+
+    let mut signed = SignedTransaction::new(Transaction {
+        chain_id: chain.id(),
+        nonce: Nonce::ZERO,
+        expires_at: DateTime(Timestamp::now() + std::time::Duration::from_secs(600)),
+        action: AdminAction::AuthoriseAgent { participant, agent: get_utility_name(0) },
+    });
+    signed.add_signature(chain, participant, &key);
+    let reader = create_reader();
+    let (receipt, client) = tokio::join!(
+        reader.submit_transaction(&signed),
+        Client::connect(chain.clone(), participant, key, options.clone())
+    );
+    assert_eq!(receipt.unwrap().result.outcome, TransactionOutcome::Applied);
+    assert_eq!(client.err().map(|error| error.to_string()), None);
+}

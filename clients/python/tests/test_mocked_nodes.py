@@ -1,10 +1,11 @@
-"""A submission whose nodes are mocks."""
+"""Cases that a devnet does not produce on demand."""
 
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
 
-from hinterland import Chain, Trade
+from hinterland import Chain, Client, Trade
+from hinterland.reader import Reader
 from hinterland.submission import Submission
 from test_vectors import GENESIS, SIGNER, SIGNING
 
@@ -18,3 +19,10 @@ def test_batch_expires_after_the_latest_block(block_interval_ms, expected_expiry
     with pytest.raises(InterruptedError):
         submission.wait_until_executed()
     assert signer.sign_batch.call_args.args[-1] == expected_expiry_slot
+
+
+def test_new_signer_is_accepted_although_the_first_nodes_lack_its_admission():
+    entry = {"public_key": SIGNER.public_key.hex(), "admission_height": 2}
+    directories = [({"height": 1}, {}), ({"height": 1}, {}), ({"height": 2}, {SIGNER.name: entry})]
+    with patch.object(Reader, "get_directory", side_effect=directories), Client(Chain(GENESIS), SIGNER) as client:
+        assert list(client.read_feed()) == []
