@@ -143,7 +143,7 @@ impl Chain {
     }
 
     /// Verifies `proofs`, which must lead from epoch 0 to that of `finality_proof`.
-    pub fn add_epochs(
+    pub(crate) fn add_epochs(
         &self,
         proofs: &[Arc<EpochProof>],
         finality_proof: &FinalityProof,

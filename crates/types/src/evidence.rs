@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Block, Chain, Epoch, NodeId, SignedHeader, SignedProposal, ValidatorIndex, Vote};
+use crate::{
+    Block, BlockHeader, Chain, Epoch, NodeId, SignedHeader, SignedProposal, ValidatorIndex, Vote,
+    VoteData,
+};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Evidence {
@@ -61,7 +64,7 @@ impl Evidence {
     }
 }
 
-impl crate::BlockHeader {
+impl BlockHeader {
     /// Returns whether a producer that signs both headers equivocates.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         let get_key = |h: &Self| (h.epoch, h.producer, h.slot, h.parent_id, h.attempt);
@@ -69,7 +72,7 @@ impl crate::BlockHeader {
     }
 }
 
-impl crate::VoteData {
+impl VoteData {
     fn conflicts_with(&self, other: &Self) -> bool {
         self != other && (self.epoch, self.view) == (other.epoch, other.view)
     }

@@ -99,14 +99,11 @@ pub struct View {
     ToSchema,
 )]
 #[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
 pub enum Role {
-    #[display("leader")]
     Leader,
-    #[display("producer")]
     Producer,
-    #[display("validator")]
     Validator,
-    #[display("archive")]
     Archive,
 }
 

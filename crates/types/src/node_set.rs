@@ -6,15 +6,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::genesis::{check_node_counts, reject_small_order_node_keys, verify_possession};
+use crate::genesis_validation::{
+    check_node_counts, reject_small_order_node_keys, verify_possession,
+};
 use crate::{
     Epoch, Genesis, GenesisError, GenesisNode, Hash, NodeId, NodePublicKeys, Role, VotingPublicKey,
 };
 
 /// Bounds the size of an epoch proof, and the proofs of possession that one block verifies.
 pub const MAX_CHANGED_NODE_COUNT: usize = 100;
-/// Bounds the bitmap of a certificate.
-pub const MAX_NODE_INDEX: u16 = 9_999;
+/// The greatest index of a node that joins. It bounds the bitmap of a certificate.
+pub const MAX_INDEX_IN_ROLE: u16 = 9_999;
 const MAX_ADDRESS_LENGTH: usize = 255;
 
 /// A node that joins, or the new keys and addresses of one that stays.
@@ -58,7 +60,7 @@ pub enum NodeChangeError {
     RepeatedNode { node: NodeId },
     #[error("removals names {node}, which is not in the epoch")]
     UnknownNode { node: NodeId },
-    #[error("the index of {node} exceeds {MAX_NODE_INDEX}")]
+    #[error("the index of {node} exceeds {MAX_INDEX_IN_ROLE}")]
     IndexTooLarge { node: NodeId },
     #[error("address or api_url of {node} has more than {MAX_ADDRESS_LENGTH} bytes")]
     AddressTooLong { node: NodeId },
@@ -150,7 +152,7 @@ fn check_change_structure(change: &NodeChange) -> Result<(), NodeChangeError> {
         return Err(NodeChangeError::RepeatedNode { node });
     }
     for &NodeUpdate { node, ref address, ref api_url, .. } in &change.updates {
-        if node.index > MAX_NODE_INDEX {
+        if node.index > MAX_INDEX_IN_ROLE {
             return Err(NodeChangeError::IndexTooLarge { node });
         }
         if address.len().max(api_url.len()) > MAX_ADDRESS_LENGTH {

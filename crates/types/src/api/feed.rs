@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{CompactResults, ProvenResults};
+use crate::{CompactResults, ProvenResults, append_encoding};
 
 /// The longest time for which a node sends no frame.
 pub const FEED_KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(100);
@@ -33,7 +33,7 @@ impl FeedFrame {
     /// Returns the frame with its length prefix.
     pub fn encode_prefixed(&self) -> Vec<u8> {
         let mut bytes = vec![0; PREFIX_BYTES];
-        self.serialize(&mut bytes).expect("writing to a Vec cannot fail");
+        append_encoding(&mut bytes, self);
         let length = u32::try_from(bytes.len() - PREFIX_BYTES).expect("a frame is below 4 GiB");
         bytes[..PREFIX_BYTES].copy_from_slice(&length.to_le_bytes());
         bytes

@@ -25,17 +25,14 @@ pub const BINARY_MEDIA_TYPE: &str = "application/octet-stream";
 
 #[derive(Debug, Display, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
 pub enum NodeState {
     /// The node is collecting statuses from validators after a start.
-    #[display("recovering")]
     Recovering,
     /// The node knows of final blocks well beyond its own.
-    #[display("syncing")]
     Syncing,
-    #[display("active")]
     Active,
     /// No block has been finalized for 5 s. The node answers reads and refuses writes.
-    #[display("stalled")]
     Stalled,
 }
 
