@@ -76,14 +76,8 @@ impl Endpoint {
         let links: BTreeMap<_, _> = (previous_nodes.chain(chain.nodes().iter()))
             .filter(|&(id, _)| chain.are_peers(config.node, id))
             .map(|(id, node)| {
-                (
-                    id,
-                    Link {
-                        own_key,
-                        peer_key: node.keys.network_key,
-                        address: node.address.clone(),
-                    },
-                )
+                let (peer_key, address) = (node.keys.network_key, node.address.clone());
+                (id, Link { own_key, peer_key, address })
             })
             .collect();
         let identity = Identity::new(&config.network_key);

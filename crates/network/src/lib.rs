@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::TcpListener;
 use std::ops::Index;
-use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use bytes::Bytes;
@@ -138,7 +138,7 @@ impl Network {
         let network = Self { peers: Arc::new(peers), handler, tasks: Mutex::default() };
         network.spawn_peers(&endpoint);
         let accept = listener::accept_connections(listener, network.peers.clone());
-        network.tasks.lock().unwrap_or_else(PoisonError::into_inner).spawn_on(accept, &runtime);
+        network.lock_tasks().spawn_on(accept, &runtime);
         Ok(network)
     }
 
@@ -152,8 +152,12 @@ impl Network {
         self.peers.endpoint.send_replace(Arc::new(endpoint));
     }
 
+    fn lock_tasks(&self) -> MutexGuard<'_, JoinSet<()>> {
+        self.tasks.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn spawn_peers(&self, Endpoint { config, links, .. }: &Endpoint) {
-        let mut tasks = self.tasks.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut tasks = self.lock_tasks();
         let mut handles = self.peers.handles.write().unwrap_or_else(PoisonError::into_inner);
         for &id in links.keys() {
             handles.entry(id).or_insert_with(|| {

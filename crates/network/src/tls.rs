@@ -70,7 +70,7 @@ impl PinnedKeys {
     pub fn new(nodes: impl IntoIterator<Item = (NodeId, PublicKey)>) -> Self {
         let entries =
             nodes.into_iter().map(|(node, key)| ([PUBLIC_KEY_PREFIX, &key.0].concat(), node));
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange")]
+        #[expect(deprecated, reason = "ring has no post-quantum key exchange")]
         let provider = Arc::new(ring::default_provider());
         Self { nodes_by_key: entries.collect(), provider }
     }

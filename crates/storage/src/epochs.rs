@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use hinterland_types::{Chain, EpochProof};
 
+use crate::envelope::{encode_envelope, read_envelope};
 use crate::error::{Result, StorageError};
-use crate::files::{create_file_atomically, encode_envelope, read_envelope};
+use crate::files::create_file_atomically;
 
 const FILE_NAME: &str = "epochs";
 

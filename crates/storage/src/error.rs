@@ -1,4 +1,4 @@
-//! The errors of the log and of the trade index.
+//! The errors of the log, the trade index and the checkpoints.
 
 use std::io;
 use std::path::{Path, PathBuf};

@@ -1,16 +1,12 @@
-//! File operations that the log and the index share.
+//! File operations that the log, the index and the checkpoints share.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use xxhash_rust::xxh3::xxh3_64;
-
 use crate::error::{IoContext, Result, StorageError};
 
-pub const FORMAT_VERSION: u32 = 1;
 /// A large file is synced after each part of this length. A vote's `fdatasync` waits for the writes
 /// that the disk has queued, and would wait up to a second behind one sync of a whole run.
 pub const SYNC_INTERVAL_BYTES: u64 = 4 << 20;
@@ -93,38 +89,4 @@ pub fn ignore_data_loss<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.raw_os_error() == Some(EIO) => Ok(None),
         result => result.map(Some),
     }
-}
-
-/// Encodes `value` between the format version and a checksum of both.
-pub fn encode_envelope(value: &impl BorshSerialize) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    append_envelope(&mut bytes, value);
-    bytes
-}
-
-/// Appends the result of [`encode_envelope`] to `output`.
-pub fn append_envelope(output: &mut Vec<u8>, value: &impl BorshSerialize) {
-    let start = output.len();
-    (FORMAT_VERSION, value).serialize(output).expect("writing to a Vec cannot fail");
-    output.extend(xxh3_64(&output[start..]).to_le_bytes());
-}
-
-/// Decodes the result of [`encode_envelope`], read from `path`. Returns `None` if it is damaged.
-pub fn decode_envelope<T: BorshDeserialize>(bytes: &[u8], path: &Path) -> Result<Option<T>> {
-    let content = bytes
-        .split_last_chunk()
-        .filter(|(content, checksum)| xxh3_64(content) == u64::from_le_bytes(**checksum))
-        .and_then(|(content, _)| content.split_first_chunk());
-    let Some((version, value)) = content else { return Ok(None) };
-    let (actual, expected) = (u32::from_le_bytes(*version), FORMAT_VERSION);
-    if actual != expected {
-        return Err(StorageError::UnsupportedVersion { path: path.into(), actual, expected });
-    }
-    Ok(borsh::from_slice(value).ok())
-}
-
-/// Returns the value in the file at `path`, or `None` if the file is absent or damaged.
-pub fn read_envelope<T: BorshDeserialize>(path: &Path) -> Result<Option<T>> {
-    let bytes = ignore_data_loss(fs::read(path)).context("read", path)?;
-    decode_envelope(&bytes.unwrap_or_default(), path)
 }

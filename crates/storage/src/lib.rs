@@ -1,6 +1,7 @@
 //! Durable storage: the log of blocks and voting state, the trade index, and checkpoints.
 //! `docs/storage.md` specifies the formats.
 
+mod envelope;
 mod epochs;
 mod error;
 mod files;

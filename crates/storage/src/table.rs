@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::envelope::{append_envelope, decode_envelope, encode_envelope};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files;
 
@@ -37,7 +38,7 @@ impl<K: BorshSerialize> TableWriter<K> {
 
     pub fn append_value(&mut self, key: K, value: &impl BorshSerialize) -> Result<()> {
         let start = self.buffer.len();
-        files::append_envelope(&mut self.buffer, value);
+        append_envelope(&mut self.buffer, value);
         let length = (self.buffer.len() - start) as u32;
         self.directory.push((key, Extent { offset: self.length, length }));
         self.length += u64::from(length);
@@ -69,7 +70,7 @@ impl<K: BorshSerialize> TableWriter<K> {
 
     /// Commits the file under another `path` in the same directory.
     pub fn commit_as(mut self, path: &Path) -> Result<()> {
-        let mut footer = files::encode_envelope(&self.directory);
+        let mut footer = encode_envelope(&self.directory);
         footer.extend((footer.len() as u32).to_le_bytes());
         self.buffer.extend(footer);
         (self.file.write_all(&self.buffer))
@@ -129,7 +130,7 @@ pub fn open_file(path: &Path) -> Result<File> {
 pub fn read_value<V: BorshDeserialize>(file: &File, path: &Path, extent: Extent) -> Result<V> {
     let mut bytes = vec![0; extent.length as usize];
     read_bytes(file, path, &mut bytes, extent.offset)?;
-    require_intact(Ok(files::decode_envelope(&bytes, path)?), path)
+    require_intact(Ok(decode_envelope(&bytes, path)?), path)
 }
 
 fn read_bytes(file: &File, path: &Path, bytes: &mut [u8], offset: u64) -> Result<()> {

@@ -12,10 +12,11 @@ use std::{mem, thread};
 
 use hinterland_types::{Height, IndexEntry};
 
+use super::DiskTradeIndex;
 use super::page::{ENTRY_LENGTH, EncodedEntry, HashedEntry, IndexSalt};
+use super::recovery::{load_runs, load_salt};
 use super::run::{Run, RunHeights};
 use super::sort::{COPY_ENTRY_COUNT, copy_entries, skip_older_entries, sort_keys};
-use super::{DiskTradeIndex, load_runs, load_salt};
 use crate::error::{IoContext, Result};
 use crate::files::{self, DirectoryLock};
 use crate::parallel::map_in_parallel;

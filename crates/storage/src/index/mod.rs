@@ -6,20 +6,20 @@ mod loader;
 mod memtable;
 mod merge;
 mod page;
+mod recovery;
 mod run;
 mod sort;
 mod stored_filter;
 mod summary;
 
-use std::cmp::Reverse;
 use std::collections::VecDeque;
+use std::mem;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::thread::{self, JoinHandle};
-use std::{fs, mem};
 
 use hinterland_types::{Height, IdentityDigest, IndexEntry, QuarterHour, TradeIndex};
 
@@ -30,10 +30,9 @@ use self::memtable::Memtable;
 use self::merge::{MIN_SYNCED_ENTRY_COUNT, merge_runs};
 use self::page::IndexSalt;
 use self::run::{Run, RunHeights};
-use self::stored_filter::{load_filter, remove_unusable_filter};
-use self::summary::SUMMARY_EXTENSION;
-use crate::error::{IoContext, Result, StorageError};
-use crate::files::{self, DirectoryLock};
+use self::stored_filter::load_filter;
+use crate::error::{IoContext, Result};
+use crate::files::DirectoryLock;
 
 /// Each index draws a value from these three ranges, so that a quorum of nodes does not flush or merge
 /// at the same block.
@@ -282,48 +281,4 @@ fn spawn_thread(
         .name(name.into())
         .spawn(move || panic_on_error(run(&thread_shared)))
         .context("start a thread for", &shared.directory)
-}
-
-/// Replaces a lost salt with a new one, under which no existing run verifies.
-fn load_salt(directory: &Path) -> Result<IndexSalt> {
-    let path = directory.join("salt");
-    if let Some(salt) = files::read_envelope(&path)? {
-        return Ok(salt);
-    }
-    let salt = IndexSalt(rand::random());
-    files::create_file_atomically(directory, &path, &files::encode_envelope(&salt))?;
-    Ok(salt)
-}
-
-/// Opens intact runs that cover the heights from 1 without a gap, and deletes all other runs.
-fn load_runs(directory: &Path, salt: IndexSalt, finalized_height: Height) -> Result<Vec<Arc<Run>>> {
-    let (summary_names, mut names): (Vec<_>, Vec<_>) = files::list_file_names(directory)?
-        .into_iter()
-        .partition(|name| name.ends_with(SUMMARY_EXTENSION));
-    names.retain(|name| name.ends_with(".run") || name.ends_with(".tmp"));
-    // The output of a merge sorts before any of its inputs that a crash left behind.
-    names.sort_by_key(|name| RunHeights::parse_file_name(name).map(|h| (h.first, Reverse(h.last))));
-    let (mut runs, mut next_height) = (Vec::new(), Height(1));
-    for name in names {
-        let heights = RunHeights::parse_file_name(&name)
-            .filter(|heights| heights.first == next_height && heights.last <= finalized_height);
-        match heights.map(|heights| Run::open(directory, salt, heights)) {
-            Some(Ok(run)) => {
-                next_height = run.heights.last.next();
-                runs.push(Arc::new(run));
-                continue;
-            }
-            Some(Err(error @ StorageError::UnsupportedVersion { .. })) => return Err(error),
-            Some(Err(error)) => tracing::warn!(%error, "discarding a run of the trade index"),
-            None => {}
-        }
-        files::remove_file(&directory.join(name))?;
-    }
-    for path in summary_names.iter().map(|name| directory.join(name)) {
-        if !path.with_extension("run").exists() {
-            fs::remove_file(path).ok();
-        }
-    }
-    remove_unusable_filter(directory, salt, Height(next_height.0 - 1))?;
-    Ok(runs)
 }

@@ -1,7 +1,7 @@
 //! The encoding of records, and the scan that finds the intact records among damaged bytes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_types::{ChainId, Height, NodeId, encode};
+use hinterland_types::{ChainId, Height, NodeId, append_encoding, encode};
 use memchr::memmem;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -85,7 +85,7 @@ impl RecordCodec {
     ) -> Result<()> {
         record.clear();
         record.resize(HEADER_LENGTH, 0);
-        payload.serialize(record).expect("writing to a Vec cannot fail");
+        append_encoding(record, payload);
         let length = record.len() - HEADER_LENGTH;
         if length > MAX_PAYLOAD_LENGTH {
             return Err(StorageError::RecordTooLong { length, limit: MAX_PAYLOAD_LENGTH });

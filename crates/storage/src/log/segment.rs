@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::{ChainId, Height, NodeId};
 
 use super::record::{Entry, HEADER_LENGTH, Position, RecordCodec, RecordKey};
+use crate::envelope::{decode_envelope, encode_envelope, read_envelope};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files;
 
@@ -54,7 +55,7 @@ impl LogLocation {
 
     pub fn create_segment(&self, sequence: u32) -> Result<Segment> {
         let segment = self.locate_segment(sequence, rand::random());
-        let header = files::encode_envelope(&(MAGIC, self.chain_id, self.node));
+        let header = encode_envelope(&(MAGIC, self.chain_id, self.node));
         files::create_file_atomically(&self.directory, &segment.path, &header)?;
         Ok(segment)
     }
@@ -101,7 +102,7 @@ impl Segment {
         let mut bytes = [0; SEGMENT_HEADER_LENGTH];
         let result = File::open(&self.path).and_then(|mut file| file.read_exact(&mut bytes));
         files::ignore_data_loss(result).context("read", &self.path)?;
-        let header = files::decode_envelope::<([u8; 8], ChainId, NodeId)>(&bytes, &self.path)?;
+        let header = decode_envelope::<([u8; 8], ChainId, NodeId)>(&bytes, &self.path)?;
         let path = self.path.clone();
         match header {
             Some((MAGIC, actual, _)) if actual != self.codec.chain_id => {
@@ -149,7 +150,7 @@ impl Segment {
     }
 
     pub fn read_summary(&self) -> Result<Option<Summary>> {
-        let summary = files::read_envelope::<Summary>(&self.get_summary_path())?;
+        let summary = read_envelope::<Summary>(&self.get_summary_path())?;
         Ok(summary.filter(|summary| summary.salt == self.codec.salt))
     }
 
@@ -162,6 +163,6 @@ impl Segment {
                 && (!is_safety(&entry) || Some((offset, entry)) == last_safety)
         });
         let path = self.get_summary_path();
-        fs::write(&path, files::encode_envelope(summary)).context("write", &path)
+        fs::write(&path, encode_envelope(summary)).context("write", &path)
     }
 }

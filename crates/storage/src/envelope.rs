@@ -1,0 +1,47 @@
+//! The encoding of a stored value with its format version and a checksum.
+
+use std::fs;
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_types::append_encoding;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::error::{IoContext, Result, StorageError};
+use crate::files::ignore_data_loss;
+
+const FORMAT_VERSION: u32 = 1;
+
+/// Encodes `value` between the format version and a checksum of both.
+pub fn encode_envelope(value: &impl BorshSerialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    append_envelope(&mut bytes, value);
+    bytes
+}
+
+/// Appends the result of [`encode_envelope`] to `output`.
+pub fn append_envelope(output: &mut Vec<u8>, value: &impl BorshSerialize) {
+    let start = output.len();
+    append_encoding(output, &(FORMAT_VERSION, value));
+    output.extend(xxh3_64(&output[start..]).to_le_bytes());
+}
+
+/// Decodes the result of [`encode_envelope`], read from `path`. Returns `None` if it is damaged.
+pub fn decode_envelope<T: BorshDeserialize>(bytes: &[u8], path: &Path) -> Result<Option<T>> {
+    let content = bytes
+        .split_last_chunk()
+        .filter(|(content, checksum)| xxh3_64(content) == u64::from_le_bytes(**checksum))
+        .and_then(|(content, _)| content.split_first_chunk());
+    let Some((version, value)) = content else { return Ok(None) };
+    let (actual, expected) = (u32::from_le_bytes(*version), FORMAT_VERSION);
+    if actual != expected {
+        return Err(StorageError::UnsupportedVersion { path: path.into(), actual, expected });
+    }
+    Ok(borsh::from_slice(value).ok())
+}
+
+/// Returns the value in the file at `path`, or `None` if the file is absent or damaged.
+pub fn read_envelope<T: BorshDeserialize>(path: &Path) -> Result<Option<T>> {
+    let bytes = ignore_data_loss(fs::read(path)).context("read", path)?;
+    decode_envelope(&bytes.unwrap_or_default(), path)
+}
