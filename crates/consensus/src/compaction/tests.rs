@@ -330,3 +330,14 @@ fn download_of_a_snapshot_releases_old_batches() {
     validator.output_action(Action::Import(ImportTask::Verify(request, part)));
     assert_eq!([&batches[0], &batches[2_999]].map(Arc::strong_count), [1, 2]);
 }
+
+#[test]
+fn batch_request_decodes_only_if_its_indexes_increase() {
+    let (height, block_id) = (Height(1), BlockId::ZERO);
+    let mut frame = encode(&Message::BatchRequest { height, block_id, indexes: [1, 2].into() });
+    let last_index_offset = frame.len() - size_of::<u32>();
+    for (last_index, expected) in [(0, false), (1, false), (2, true)] {
+        frame[last_index_offset] = last_index;
+        assert_eq!(borsh::from_slice::<Message>(&frame).is_ok(), expected, "index {last_index}");
+    }
+}
