@@ -18,10 +18,6 @@ use crate::state::ServerState;
 
 const CHUNK_BYTES: usize = 64 * 1024;
 const QUEUED_CHUNK_COUNT: usize = 4;
-/// A thread with this niceness gets a tenth of the CPU time of one that competes with it. A greater
-/// value would prolong the rare wait for a lock that a preempted scan holds.
-#[cfg(target_os = "linux")]
-const NICENESS_INCREMENT: i32 = 10;
 
 #[derive(Clone)]
 pub struct ChunkSender(mpsc::Sender<ApiResult<Bytes>>);
@@ -59,9 +55,7 @@ pub async fn stream_scan(
     let (sender, mut receiver) = mpsc::channel(QUEUED_CHUNK_COUNT);
     let run_scan = move || {
         let _permits = permits;
-        // Only Linux applies the niceness to one thread.
-        #[cfg(target_os = "linux")]
-        let _ = rustix::process::nice(NICENESS_INCREMENT);
+        hinterland_storage::lower_thread_priority();
         let mut output = BufWriter::with_capacity(CHUNK_BYTES, ChunkSender(sender));
         if let Err(error) = scan(&state, &mut output).and_then(|()| Ok(output.flush()?)) {
             let (ChunkSender(sender), _unsent_bytes) = output.into_parts();

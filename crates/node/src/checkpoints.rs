@@ -31,6 +31,7 @@ pub(crate) struct CheckpointThread {
 
 impl CheckpointThread {
     pub fn run_jobs(mut self, jobs: Receiver<CheckpointJob>) {
+        hinterland_storage::lower_thread_priority();
         for job in jobs {
             match job {
                 CheckpointJob::Writer(writer) => self.writer = *writer,

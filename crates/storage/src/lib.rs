@@ -8,6 +8,7 @@ mod files;
 mod index;
 mod log;
 mod parallel;
+mod priority;
 mod state;
 mod table;
 
@@ -15,4 +16,5 @@ pub use epochs::{load_epochs, store_epochs};
 pub use error::StorageError;
 pub use index::{DiskTradeIndex, open_trade_index};
 pub use log::{DEFAULT_SEGMENT_LENGTH, Store, StoreContents, StoreReader};
+pub use priority::lower_thread_priority;
 pub use state::{CheckpointWriter, RestoredState, SnapshotReader, SnapshotWriter, StateDirectory};

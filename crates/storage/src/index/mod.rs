@@ -279,6 +279,9 @@ fn spawn_thread(
     let thread_shared = shared.clone();
     thread::Builder::new()
         .name(name.into())
-        .spawn(move || panic_on_error(run(&thread_shared)))
+        .spawn(move || {
+            crate::lower_thread_priority();
+            panic_on_error(run(&thread_shared))
+        })
         .context("start a thread for", &shared.directory)
 }
