@@ -14,6 +14,8 @@ use crate::{
 
 /// The limit on the sum of the encoded lengths of a block's batches.
 pub const MAX_BLOCK_BYTES: usize = 64 * 1024 * 1024;
+/// The greatest `max_block_size` that a genesis file may set.
+pub(crate) const MAX_BLOCK_CONFIRMATIONS: u32 = 1_000_000;
 
 /// A block's id with its position. Certificates carry it, so a node can tell how far behind it is
 /// before it has the block.

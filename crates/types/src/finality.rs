@@ -1,5 +1,6 @@
 //! Proofs that a block is final.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -118,9 +119,24 @@ impl FinalityProof {
 }
 
 /// What a node stores and serves for each height.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize)]
 pub struct FinalizedBlock {
     pub block: Arc<Block>,
     pub results: Arc<BlockResults>,
     pub proof: FinalityProof,
+}
+
+/// Refuses more outcomes than confirmations, with which many small blocks would fill the memory.
+impl BorshDeserialize for FinalizedBlock {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (block, results, proof) = BorshDeserialize::deserialize_reader(reader)?;
+        let finalized = Self { block, results, proof };
+        let count = finalized.results.outcomes.len();
+        let limit: usize = finalized.block.batches().iter().map(|batch| batch.trade_count()).sum();
+        if count > limit {
+            let message = format!("outcomes has {count} entries for {limit} confirmations");
+            return Err(io::Error::other(message));
+        }
+        Ok(finalized)
+    }
 }

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 
 use crate::{
     ChainId, GENESIS_FORMAT_VERSION, Genesis, GenesisNode, MAX_BATCH_CONFIRMATIONS,
-    MAX_CREDIT_LIMIT, MAX_PARTICIPANT_COUNT, Name, NodeId, NodePublicKeys, Parameters, Participant,
-    PublicKey, Role,
+    MAX_BLOCK_CONFIRMATIONS, MAX_CREDIT_LIMIT, MAX_PARTICIPANT_COUNT, Name, NodeId, NodePublicKeys,
+    Parameters, Participant, PublicKey, Role,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -49,11 +49,12 @@ fn check_range(
 impl Parameters {
     fn validate(&self) -> Result<(), GenesisError> {
         let base_block_size = i128::from(self.base_block_size);
-        let batch_size = MAX_BATCH_CONFIRMATIONS as i128;
+        let (batch_size, max_size) =
+            (MAX_BATCH_CONFIRMATIONS as i128, MAX_BLOCK_CONFIRMATIONS.into());
         check_range("block_interval_ms", self.block_interval_ms, 10..=60_000)?;
         check_range("network_delay_ms", self.network_delay_ms, 1..=5_000)?;
-        check_range("base_block_size", base_block_size, batch_size..=1_000_000)?;
-        check_range("max_block_size", self.max_block_size, base_block_size..=1_000_000)?;
+        check_range("base_block_size", base_block_size, batch_size..=max_size)?;
+        check_range("max_block_size", self.max_block_size, base_block_size..=max_size)?;
         check_range("price_limit in hundredths", self.price_limit.0, 0..=10i128.pow(12))?;
         check_range("quantity_limit in kWh", self.quantity_limit.0, 1..=10i128.pow(10))?;
         check_range("gate_closure_min", self.gate_closure_min, 0..=24 * 60)?;

@@ -11,8 +11,8 @@ use utoipa::ToSchema;
 use crate::bulk_hash::hash_values;
 use crate::merkle::{LeafHasher, LeafKind};
 use crate::{
-    Batch, BatchId, Hash, Height, Name, Salt, Trade, TradeDigests, TradeRef, Transaction,
-    TransactionOutcome, iter_confirmations,
+    Batch, BatchId, Hash, Height, MAX_BLOCK_CONFIRMATIONS, Name, Salt, Trade, TradeDigests,
+    TradeRef, Transaction, TransactionOutcome, iter_confirmations,
 };
 
 /// The leaf that holds a final result.
@@ -127,11 +127,23 @@ pub struct BlockResults {
     /// The confirmations that expired before the block's batches executed.
     pub expired: Vec<Confirmation>,
     /// One outcome per confirmation of the block, in order.
+    #[borsh(deserialize_with = "read_outcomes")]
     pub outcomes: Vec<Outcome>,
     /// The number of participants before the block, each of which has a summary.
     pub participant_count: u32,
     /// One outcome per transaction of the block, in order.
     pub transaction_outcomes: Vec<TransactionOutcome>,
+}
+
+/// Checks the length first, because an outcome takes 1 byte in a message and 16 in memory.
+fn read_outcomes(reader: &mut impl io::Read) -> io::Result<Vec<Outcome>> {
+    let count = u32::deserialize_reader(reader)?;
+    if count > MAX_BLOCK_CONFIRMATIONS {
+        let message =
+            format!("outcomes has {count} entries; the limit is {MAX_BLOCK_CONFIRMATIONS}");
+        return Err(io::Error::other(message));
+    }
+    (0..count).map(|_| Outcome::deserialize_reader(reader)).collect()
 }
 
 /// The content of a result leaf.

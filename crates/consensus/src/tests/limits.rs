@@ -164,3 +164,18 @@ fn finality_proof_with_too_many_headers_is_not_stored() {
         assert_eq!(validator.get_status().finalized_height, expected);
     }
 }
+
+/// An outcome takes 1 byte in a frame and 16 in memory.
+#[test]
+fn outcomes_without_confirmations_do_not_inflate_a_decoded_frame() {
+    let block = build_block(0);
+    let proof = FIXTURE.prove_finality(&block);
+    for (block_count, outcome_count) in [(1, 4_000_000), (200, 20_000)] {
+        let results = Arc::new(FIXTURE.create_results(vec![Outcome::Settled; outcome_count]));
+        let finalized = FinalizedBlock { block: block.clone(), results, proof: proof.clone() };
+        let frame = encode(&Message::FinalizedBlocks(vec![finalized; block_count]));
+        let decode = || drop(borsh::from_slice::<Message>(&frame));
+        let peak_bytes = allocation_counter::measure(decode).bytes_max;
+        assert!(peak_bytes < frame.len() as u64, "{} bytes took {peak_bytes}", frame.len());
+    }
+}
