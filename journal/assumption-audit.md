@@ -1,10 +1,32 @@
 # Audit of assumptions and of changed tests
 
 The problem: the code relies on properties of the file system and of libraries, and several tests were changed by the author of
-the change that broke them. This is a second reading by someone who wrote neither. Unless a test is named, a verdict comes
-from reading this repository's code against the known contract of the library, whose source was not read again.
+the change that broke them. This page has two readings by models that wrote neither. The first compared the code with the known
+contracts of the libraries. The second read the relevant parts of their [sources](#checked-against-the-libraries-sources), and found
+the first four defects below. Unless a test is named, a verdict comes from reading alone.
 
 ## Fixed
+
+**Five validators could keep a leader from forming a certificate.** The batched affine addition of `blst` encodes the identity as
+`(0, 0)` and detects a doubling by equal `x`. The two points of order 3 also have `x = 0`, so it adds them to the identity wrongly.
+The decoder refuses those points, but a partial sum can be one. Only sums of 16 or more points take that path, so crafted shares
+verified in the collector's groups of √n and failed in the total, and no share was removed. No false certificate could verify.
+The differential test had equal, opposite and torsion points, but none of order 3. Shares are now added one by one, which
+[costs](signatures.md#bls) 4 µs more for 67 votes and 111 µs for 667. Keys are in G2, so their batched sum stays. Test:
+`shares_whose_partial_sums_are_the_identity_and_of_order_three_sum_exactly`.
+
+**A stale shard of the stored filter passed its checksum.** The shards of successive files can have equal offsets and lengths, so a
+write that the disk loses can expose an intact older one. The index then missed entries, and that node would have decided a duplicate
+as a new trade. Its root would differ from the others', so one such disk settles nothing twice. Filters and summaries now repeat the
+key, with the salt and heights, under each checksum. Test: `stale_part_of_an_earlier_filter_loses_no_entry`. Summaries have no such test.
+
+**Decoding could take 16 times a frame's size.** An outcome has 1 byte in Borsh and 16 in memory. A frame of 4 MB peaked at 101 MB,
+and a peer may send 96 MiB. A block's outcomes are now limited before they are read, and to its confirmations afterwards. Test:
+`outcomes_without_confirmations_do_not_inflate_a_decoded_frame`.
+
+**A `BatchRequest` had several encodings.** Without the feature `de_strict_order`, Borsh sorts and deduplicates a set. Nothing signs
+that message. The wire fuzzer found it within 45 s once its seeds covered all 29 messages. Test:
+`batch_request_decodes_only_if_its_indexes_increase`.
 
 **The validators of an ended epoch could still prove new blocks.** `FinalityProof::verify` accepted a certificate of any known
 epoch at any height. A quorum of retired keys could therefore give a false snapshot to a lagging node, or false results to a
@@ -27,6 +49,33 @@ settles once and the earlier receipt stands. The API does not show a single vote
 - The identity and terms digests in the index have 128 bits. To hit another member's trade costs 2¹²⁸ divided by the number of
   targets. A member that spends 2⁶⁴ hashes can make two trades of its own collide, and so have the second one
   answered as `Duplicate` or `Conflict`. Matching and result leaves use all 256 bits, so no money moves on a collision.
+- A leaf names its submitter and terms, not its batch. If two processes with one key confirm the same terms in one block, and the first
+  gets `quota_exceeded` and the second `pending`, both report the refusal. The other refusals hold for the rest of their block.
+- The client decodes a frame of the feed, of up to 512 MiB, before it verifies it, so a lying node can exhaust its memory.
+- Ed25519 verdicts depend on the arithmetic of the backend that the processor selects. `curve25519-dalek` 5.1.0 fixed invalid points
+  from the IFMA backend, and the manifest requires 5.1.1. Another such defect would make validators on different processors disagree.
+
+## Checked against the libraries' sources
+
+| Library | Assumption | Why it holds |
+|---|---|---|
+| `curve25519-dalek` 5.1.1 | ZIP-215 | `decompress` accepts an unreduced `y` and a negative zero, `from_canonical_bytes` checks all 256 bits of `s`, and `is_small_order` multiplies by 8. The challenge covers the original bytes. The cache is keyed by those bytes and holds a pure function |
+| `blst` 0.3.17 | One Miller loop | `miller_loop_n` has no case for the identity. The identity signature and the identity sum of keys are refused before it. With `no-threads` it starts no thread |
+| | Subtracting absent keys | `sub_aggregate` negates and uses the complete addition, so an empty or equal operand is safe |
+| | Subgroups | `sig_validate` checks the decoded sum, and `key_validate` each key with its proof, under a separate domain. A copied key is refused as a duplicate |
+| | The reused hash point | It is keyed by the digest, which covers the domain and the chain id. Proofs of possession bypass the cache |
+| `blake3` 1.8.9 | `hash_many` | The four flags equal the library's. It asserts a nonzero multiple of 64 bytes and the output's length. The library itself uses only 64 and 1,024 bytes, so 128 and 192 rest on our test |
+| `sbbf-rs` 0.2.8 | A stored filter is valid on another processor | The AVX2, SSE, NEON and portable code use the same salts and bucket index. The version is fixed only by `Cargo.lock` |
+| `rustls` 0.23.49 | Peers are authenticated | A client key is mandatory by default, the raw key verifies the handshake signature, early data is off, and a handshake message has at most 64 KiB |
+| `tokio` | Replacing a `BufReader` of capacity 1 loses no byte | Every read of at least one byte bypasses its buffer |
+| `hyper` 1.13.1 | Limits | The header timeout restarts on an idle connection, `max_buf_size` bounds the headers, and an unread body closes the connection. The API reads bodies under its own limits, not those of `axum` |
+
+| Our own code | Why it holds |
+|---|---|
+| Compact results | The proven summary lists the executed batches. Each outcome but `pending` needs a leaf of its own with the client's digest of the terms. A claimed `pending` needs the complete list, which the summary counts. The fuzzer now checks that no result is hidden: 3.7 million inputs in 45 s |
+| The stored filter covers the runs | It is stored only by the merge thread, for the last height of a run that it holds. Later runs are inserted at a start, and a filter above the index's height is deleted durably first |
+| A summary describes its run | The run is synced first, the last page is compared at a start, and every read verifies a checksum that is seeded with the salt, the heights and the page's index |
+| Page eviction | It follows a successful sync and is advice only |
 
 ## Checked without a finding
 
