@@ -1,6 +1,6 @@
 //! The boundary between the protocol and its driver.
 
-use std::ops::{Add, RangeInclusive};
+use std::ops::{Add, RangeInclusive, Sub};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +27,14 @@ impl Add<Duration> for Instant {
 
     fn add(self, duration: Duration) -> Self {
         Self(self.0.saturating_add(duration))
+    }
+}
+
+impl Sub<Duration> for Instant {
+    type Output = Self;
+
+    fn sub(self, duration: Duration) -> Self {
+        Self(self.0.saturating_sub(duration))
     }
 }
 

@@ -14,6 +14,12 @@
 //! | `epochs` | Passes epoch proofs on, and drops the messages of other epochs |
 //! | `compaction` | Sends a block as the digests of batches that peers already hold |
 //! | `relay` | Passes the producers' batches through validators in a large network |
+//! | `node`, `layers` | Pass each event to the modules above. [`create_node`] assembles them |
+//! | `executor` | Runs the ledger's tasks, on a thread that the driver provides |
+//! | `fault` | Faulty behaviour for tests |
+//!
+//! A trade passes through `producer::admission`, `producer::stream`, `leader::scheduler`,
+//! `producer`, `leader::selection`, `validator`, `leader::proposer` and `replica::execution`.
 //!
 //! A message handler only records what it has learned. After every event each component's
 //! `advance` method compares that state with the clock and acts, so no behaviour depends on the
@@ -31,6 +37,7 @@ mod epochs;
 mod executor;
 mod fault;
 mod interface;
+mod layers;
 mod leader;
 mod message;
 mod node;
@@ -46,8 +53,9 @@ mod timing;
 mod validator;
 
 pub use executor::*;
-pub use fault::*;
+pub use fault::{Fault, FaultError};
 pub use interface::*;
+pub use layers::create_node;
 pub use message::*;
 pub use node::Node;
 pub use snapshot::*;

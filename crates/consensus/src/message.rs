@@ -25,7 +25,7 @@ pub const MAX_BULK_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + 32 * 1024 * 1024;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// From the leader of `term` to the validators. A standby that wants to hand back to a dedicated
+    /// From the leader of `term` to the validators. A standby that asks to hand back to a dedicated
     /// leader names that leader's term.
     LeaderHeartbeat {
         term: Term,
@@ -105,8 +105,8 @@ pub enum Message {
 }
 
 impl Message {
-    /// Returns whether the message carries trades or follows them. The transport must not queue other messages
-    /// behind those.
+    /// Returns whether the message carries trades or follows them. The transport must not queue
+    /// other messages behind those.
     pub fn is_bulk(&self) -> bool {
         matches!(
             self,

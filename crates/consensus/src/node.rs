@@ -198,7 +198,7 @@ impl Components {
             Event::Published { height, directory, pending_counts } => {
                 if let Some(producer) = &mut self.producer {
                     producer.handle_directory(&replica.directory, &directory);
-                    producer.surplus.record_pending_counts(context.now.monotonic, &pending_counts);
+                    producer.handle_pending_counts(context, &pending_counts);
                 }
                 replica.directory = directory;
                 replica.handle_published(height);

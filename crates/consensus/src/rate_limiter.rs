@@ -24,8 +24,7 @@ impl<K: Ord> RateLimiter<K> {
         let now = context.now.monotonic;
         self.idle_times.retain(|_, idle_at| *idle_at > now);
         let idle_at = self.idle_times.entry(key).or_insert(now);
-        let is_allowed =
-            context.has_passed(Instant(idle_at.0.saturating_sub(context.timing.max_block_age)));
+        let is_allowed = context.has_passed(*idle_at - context.timing.max_block_age);
         if is_allowed {
             *idle_at = *idle_at + cost;
         }

@@ -66,8 +66,8 @@ impl SafetyRules {
         self.record.as_ref()
     }
 
-    /// Applies rules 1 to 3 and 6, and updates the record. The caller must persist [`Self::record`] before
-    /// it sends the vote. A repeated request returns the same vote.
+    /// Applies rules 1 to 3 and 6, and updates the record. The caller must persist
+    /// [`Self::record`] before it sends the vote. A repeated request returns the same vote.
     pub fn sign_vote(
         &mut self,
         chain: &Chain,

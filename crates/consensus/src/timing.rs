@@ -74,7 +74,7 @@ impl Timing {
         let copy_count = group_count.max(MIN_COPY_COUNT) * hop_count;
         let delay = parameters.network_delay();
         let interval = parameters.block_interval().max(ms(500));
-        // The failure timeouts leave room for at least the default delay.
+        // The failure timeouts allow for at least the default delay.
         let margin = delay.max(ms(50));
         Self {
             network_delay: delay,

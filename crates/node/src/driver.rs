@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_consensus::{Action, Event, Message, Protocol, Time};
-use hinterland_types::{Chain, Timestamp};
+use hinterland_types::Timestamp;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
@@ -43,7 +43,6 @@ impl Clock {
 
 /// Starts the protocol's actions on the other threads.
 pub(crate) struct Dispatcher {
-    pub chain: Arc<Chain>,
     pub sender: MessageSender,
     pub sync_server: SyncServer,
     pub repairer: Repairer,
@@ -154,8 +153,6 @@ impl Dispatcher {
             }
             Action::EnterEpoch(chain) => self.epochs.enter_epoch(chain),
             Action::StoreEvidence(evidence) => {
-                let offender = evidence.get_offender(&self.chain);
-                tracing::warn!(%offender, "recorded evidence of misbehaviour");
                 self.metrics.evidence.inc();
                 self.writes.push_write(Write::Evidence(evidence));
             }

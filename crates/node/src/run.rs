@@ -189,7 +189,6 @@ impl<'a> Startup<'a> {
         let protocol = create_protocol(setup, config.fault, clock.read_time())?;
         let (block_timer, replies) = Default::default();
         let dispatcher = Dispatcher {
-            chain,
             sender,
             sync_server,
             repairer,

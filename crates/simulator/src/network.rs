@@ -40,7 +40,7 @@ pub struct Partition {
 #[derive(Clone, Default)]
 struct Endpoint {
     is_open: bool,
-    /// Counts the connections between the two hosts. A message dies with its connection.
+    /// Counts the connections between the two hosts. Closing one drops its messages.
     generation: u32,
     /// Whether a partition drops what this end sends.
     is_blocked: bool,

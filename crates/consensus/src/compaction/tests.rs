@@ -55,7 +55,7 @@ impl TestLayer {
         self.deliver_event(Event::Tick).actions
     }
 
-    /// Returns the messages that leave the layer in place of `message`.
+    /// Returns the messages that leave the layer instead of `message`.
     fn broadcast_message(&mut self, message: Message) -> Vec<Message> {
         let get_message = |action| match action {
             Action::Send { message, .. } => message,

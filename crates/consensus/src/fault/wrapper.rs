@@ -18,17 +18,17 @@ const RECENT_BLOCK_COUNT: usize = 16;
 
 /// A deviation from the protocol. The default of each method is honest.
 pub trait Behaviour: Send {
-    /// Returns the event that the honest node receives in place of `event`.
+    /// Returns the event that the honest node receives instead of `event`.
     fn filter_event(&mut self, _context: &mut Context, event: Event) -> Option<Event> {
         Some(event)
     }
 
-    /// Emits what the node does in place of sending `message`.
+    /// Emits what the node does instead of sending `message`.
     fn filter_message(&mut self, context: &mut Context, recipients: Vec<NodeId>, message: Message) {
         context.send_message(recipients, message);
     }
 
-    /// Emits what the node does in place of an action other than [`Action::Send`].
+    /// Emits what the node does instead of an action other than [`Action::Send`].
     fn filter_action(&mut self, context: &mut Context, action: Action) {
         context.actions.push(action);
     }

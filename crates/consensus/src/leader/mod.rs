@@ -7,6 +7,7 @@ mod handover;
 mod liveness;
 mod proposer;
 mod scheduler;
+mod selection;
 mod size_limit;
 mod statuses;
 mod timeouts;
@@ -14,22 +15,19 @@ mod timeouts;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hinterland_types::{
-    BlockRef, Chain, Evidence, NodeId, Role, SigningKey, Term, ValidatorIndex, Vote,
-};
+use hinterland_types::{BlockRef, Chain, Evidence, NodeId, Role, SigningKey, ValidatorIndex, Vote};
 
 use self::announcer::Announcer;
 use self::collector::Suspects;
 use self::handover::Handover;
 use self::liveness::Liveness;
 use self::proposer::Proposer;
-use self::scheduler::{Scheduler, choose_slot, is_too_old};
+use self::scheduler::Scheduler;
 use self::size_limit::SizeLimit;
 use self::statuses::StatusAggregator;
 use self::timeouts::TimeoutAggregator;
 use crate::context::{Context, PeerError, Ticker};
-use crate::replica::{BlockState, Entry, Replica, VerifiedQc, get_key};
-use crate::validator::MAX_UNFINALIZED_HEIGHTS;
+use crate::replica::{Replica, VerifiedQc};
 use crate::{BuildRequest, Message};
 
 pub(crate) struct Leader {
@@ -194,153 +192,5 @@ impl Leader {
         {
             context.send_to_leaders(Message::Heartbeat);
         }
-    }
-
-    fn lead_term(&mut self, context: &mut Context, replica: &mut Replica) -> Option<BlockRef> {
-        let proposer = self.proposer.as_ref().filter(|_| replica.has_statuses())?;
-        let term = proposer.term;
-        let is_stalled = self.is_stalled(context, replica);
-        if proposer.get_open_block().is_some() {
-            return self.prepare_next_block(context, replica, is_stalled);
-        }
-
-        // During a stall there is no time to fetch the block of a certificate that a faulty node
-        // has just revealed. If an honest validator is locked on it, the proposal is repeated.
-        let high_view = replica.certificates.high_qc().view();
-        let justify = self.executed_qc.clone().filter(|qc| {
-            replica.tree.is_executed(qc.block()) && (qc.view() == high_view || is_stalled)
-        })?;
-        let parent = justify.block();
-        let is_parent_final = parent.height <= replica.certificates.final_block().height;
-        let must_confirm = !is_parent_final || proposer.must_propose();
-        let candidate = match (is_stalled, is_parent_final) {
-            (true, true) => self.find_stall_block(context, replica, term, parent),
-            (true, false) => None,
-            (false, _) => self.find_next_block(context, replica, term, parent),
-        };
-        let height_limit = replica.tree.finalized().height.0 + MAX_UNFINALIZED_HEIGHTS / 2;
-        // Validators replay the block anyway, so the proposal need not wait for this node's replay.
-        // A producer can waste one round that way, and is then known by the evidence.
-        let is_ready = |Entry { block, state, .. }: &Entry| {
-            *state == BlockState::Executed
-                || !(must_confirm || replica.evidence.accuses(block.header().producer.into()))
-        };
-        let block = match candidate {
-            Some(entry) if is_ready(entry) && parent.height.0 < height_limit => {
-                entry.block.to_ref()
-            }
-            _ if must_confirm && !(is_stalled && is_parent_final) => parent,
-            _ => return candidate.map(|entry| entry.block.to_ref()),
-        };
-
-        let proposer = self.proposer.as_mut()?;
-        let round = proposer.choose_round(context, justify.view())?;
-        if is_stalled && !proposer.has_proposed() {
-            push_block(context, replica, &justify, block);
-        }
-        // Every validator has verified the certificate that justified the confirmation round.
-        let known_qc = proposer.find_confirmed_qc(&justify);
-        let justify =
-            known_qc.filter(|_| block != parent && self.announcer.is_partial()).unwrap_or(justify);
-        let proposal = (round, justify, block, self.size_limit.get_limit());
-        proposer.propose_block(context, replica, &self.leader_key, proposal);
-        self.prepare_next_block(context, replica, is_stalled)
-    }
-
-    /// Asks for a child of the proposed block while the validators vote. During a stall it does
-    /// not: if they are overloaded, a full block from every standby in turn would keep them so.
-    fn prepare_next_block(
-        &mut self,
-        context: &mut Context,
-        replica: &Replica,
-        is_stalled: bool,
-    ) -> Option<BlockRef> {
-        // `is_stalled` covers standbys only. Without a quorum a dedicated leader keeps its term too.
-        let stall_at = replica.progress_at() + context.timing.stall_timeout;
-        let proposer =
-            self.proposer.as_ref().filter(|_| !is_stalled && context.now.monotonic < stall_at)?;
-        let (term, parent) = (proposer.term, proposer.get_open_block()?);
-        if !replica.tree.is_executed(parent) {
-            return None;
-        }
-        self.find_next_block(context, replica, term, parent).map(|entry| entry.block.to_ref())
-    }
-
-    /// Returns whether this node is a standby that validators will replace unless it finalizes a
-    /// block at once.
-    fn is_stalled(&self, context: &mut Context, replica: &Replica) -> bool {
-        let timing = context.timing;
-        let stall_at = replica.progress_at() + (timing.stall_timeout - timing.network_delay * 4);
-        context.node.role == Role::Producer
-            && (context.has_passed(stall_at) || self.timeouts.is_stall_reported(context, replica))
-    }
-
-    fn find_next_block<'a>(
-        &mut self,
-        context: &mut Context,
-        replica: &'a Replica,
-        term: Term,
-        parent: BlockRef,
-    ) -> Option<&'a Entry> {
-        if replica.tree.ends_epoch(parent, context.chain.epoch()) {
-            return None;
-        }
-        // A dedicated leader ends a stall with an empty block, as a standby does.
-        let stall_at = replica.progress_at() + context.timing.stall_timeout;
-        let size_limit =
-            if context.now.monotonic < stall_at { self.size_limit.get_limit() } else { 0 };
-        let assignment = (term, parent, size_limit);
-        self.scheduler.request_block(context, &replica.tree, &self.liveness, assignment);
-        self.scheduler.find_candidate(context, &replica.tree, parent)
-    }
-
-    /// Returns a block that depends on no other node: a primary's that is already executed, or else
-    /// an empty one from the producer in this process. Only the first standby of a stall proposes
-    /// trades, because slow validators would otherwise start on another block in every term.
-    fn find_stall_block<'a>(
-        &mut self,
-        context: &mut Context,
-        replica: &'a Replica,
-        term: Term,
-        parent: BlockRef,
-    ) -> Option<&'a Entry> {
-        let (chain, timing) = (context.chain, context.timing);
-        let first_term_end =
-            replica.progress_at() + timing.stall_timeout + timing.first_finality_timeout;
-        let is_first_standby = context.now.monotonic < first_term_end;
-        let max_size = if is_first_standby { timing.stall_block_size } else { 0 };
-        let waiting_block = replica.tree.iter_children(parent).find(|entry| {
-            let header = entry.block.header();
-            entry.state == BlockState::Executed
-                && (header.producer == chain.get_producer(header.slot, 0)
-                    || context.node == header.producer.into())
-                && header.confirmation_count <= max_size
-                && chain.get_slot_start(header.slot) <= context.now.wall
-                && !is_too_old(context, header.slot)
-        });
-        let slot = choose_slot(context, parent);
-        let request = BuildRequest { term, slot, parent, size_limit: 0 };
-        if waiting_block.is_none() && self.stall_request.replace(request) != Some(request) {
-            context.send(context.node, Message::BuildRequest(request));
-        }
-        waiting_block
-    }
-}
-
-/// Sends the first block that a standby proposes during a stall to the validators that may lack
-/// it, since they have no time to fetch it.
-fn push_block(context: &mut Context, replica: &Replica, justify: &VerifiedQc, block: BlockRef) {
-    let Some(Entry { block, .. }) = replica.tree.get_entry(get_key(block)) else { return };
-    let header = block.header();
-    if context.node != header.producer.into()
-        && header.confirmation_count <= context.timing.stall_block_size
-    {
-        let has_voted = |node: &NodeId| {
-            justify.block().id == block.id()
-                && justify.votes.signers.contains(ValidatorIndex(node.index))
-        };
-        let recipients =
-            context.chain.iter_node_ids(Role::Validator).filter(|node| !has_voted(node));
-        context.multicast(recipients, Message::Block(block.clone()));
     }
 }

@@ -1,4 +1,4 @@
-//! Assigns each slot to its primary, and to backups when the primary is dead, late or lying.
+//! Assigns each slot to its primary, and to backups when the primary is dead, late or faulty.
 //!
 //! Heartbeats tell dead from slow. No decision here depends on how late a certificate is, so a
 //! slow leader or slow validators cause no backup block.

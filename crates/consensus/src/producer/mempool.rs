@@ -51,7 +51,7 @@ impl Mempool {
     /// Returns whether `signer` may add a batch. Beyond `capacity`, only the participants below an
     /// equal share may, so that a flood from one of them does not shut out the others. Only
     /// `max_size` limits those, because `capacity` can fall far below what is already queued.
-    pub fn has_room(&self, signer: Name, capacity: usize, max_size: usize) -> bool {
+    pub fn has_capacity(&self, signer: Name, capacity: usize, max_size: usize) -> bool {
         let share = capacity / (self.queues.len() + 1);
         self.size < capacity || (self.get_queued_size(signer) < share && self.size < max_size)
     }

@@ -140,7 +140,7 @@ impl RelayLayer {
             })
     }
 
-    /// Returns the event that the protocol receives in place of `event`.
+    /// Returns the event that the protocol receives instead of `event`.
     fn filter_event(&mut self, event: Event, actions: &mut Vec<Action>) -> Option<Event> {
         match &event {
             Event::MessageReceived { sender, message: Message::RelayedBatches(relayed) } => {

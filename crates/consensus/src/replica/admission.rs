@@ -39,9 +39,9 @@ impl Replica {
         if !block.signed_header().verify(context.chain) {
             return Err(PeerError::Unverifiable { message: "block" });
         }
-        let is_rival = |entry: &&Entry| entry.block.header().conflicts_with(block.header());
-        if let Some(Entry { block: rival, .. }) = self.tree.iter_entries().find(is_rival) {
-            let headers = Box::new([rival.signed_header().clone(), block.signed_header().clone()]);
+        let is_conflicting = |entry: &&Entry| entry.block.header().conflicts_with(block.header());
+        if let Some(Entry { block: held, .. }) = self.tree.iter_entries().find(is_conflicting) {
+            let headers = Box::new([held.signed_header().clone(), block.signed_header().clone()]);
             self.evidence.report(context, Evidence::ConflictingBlocks(headers))?;
         }
         self.tree.insert_block(block);

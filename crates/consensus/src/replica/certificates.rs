@@ -117,7 +117,7 @@ impl Certificates {
         Ok(())
     }
 
-    /// Verifies and keeps those certificates of `progress` that are news.
+    /// Verifies and keeps those certificates of `progress` that are higher than those held.
     pub fn merge(&mut self, chain: &Chain, progress: &Progress) -> Result<(), CertificateError> {
         for qc in [&progress.high_qc].into_iter().chain(&progress.finalizing_qc) {
             if qc.view() > self.high_qc.view() || self.find_new_final_block(qc).is_some() {

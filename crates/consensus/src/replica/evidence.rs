@@ -25,7 +25,7 @@ impl EvidenceLog {
         Ok(())
     }
 
-    pub fn accuses(&self, node: NodeId) -> bool {
+    pub fn is_offender(&self, node: NodeId) -> bool {
         self.digests_by_offender.contains_key(&node)
     }
 

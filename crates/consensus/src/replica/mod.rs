@@ -170,6 +170,15 @@ impl Replica {
         self.progress.1
     }
 
+    /// Returns when a stall starts, unless a new block becomes final before then.
+    pub fn get_stall_start(&self, timing: &Timing) -> Instant {
+        self.progress_at() + timing.stall_timeout
+    }
+
+    pub fn is_stalled(&self, context: &Context) -> bool {
+        context.now.monotonic >= self.get_stall_start(context.timing)
+    }
+
     /// Returns whether a quorum's statuses have arrived, so that `high_qc` covers every lock.
     pub fn has_statuses(&self) -> bool {
         matches!(self.recovery, Recovery::Complete { .. })
@@ -281,8 +290,7 @@ impl Replica {
         self.recovery.handle_certificate(context, &mut self.certificates, certificate)?;
         if self.has_statuses() != had_statuses {
             // The time that connecting and recovering took is part of the gap that clients see.
-            let now = context.now.monotonic;
-            let recovery_start = Instant(now.0.saturating_sub(context.timing.recovery_time));
+            let recovery_start = context.now.monotonic - context.timing.recovery_time;
             self.progress.1 = self.progress.1.max(recovery_start);
         }
         Ok(())

@@ -52,7 +52,7 @@ fn batches_share_one_message_to_every_peer_and_a_repeated_one_is_omitted() {
 #[test]
 fn message_leaves_at_once_when_it_reaches_1_mib() {
     let (mut producer, mut byte_count) = (TestNode::start_recovered(PRODUCER), 0);
-    // The mempool needs room for 1 MiB.
+    // The mempool must hold 1 MiB.
     announce_size_limit(&mut producer, 1, FIXTURE.chain.parameters().max_block_size);
     for batch_index in 0.. {
         byte_count += submit_batch(&mut producer, batch_index, MAX_BATCH_CONFIRMATIONS);
@@ -100,7 +100,7 @@ fn fill_window() -> (TestNode, [Arc<Batch>; 3]) {
 }
 
 #[test]
-fn batches_beyond_the_window_reach_only_the_producers_until_it_has_room() {
+fn batches_beyond_the_window_reach_only_the_producers_until_it_has_capacity() {
     let (mut producer, batches) = fill_window();
     batches.iter().for_each(|batch| producer.submit_batch(batch.clone()).unwrap());
     let producers = vec![OTHER_PRODUCER, NodeId::new(Role::Producer, 2)];

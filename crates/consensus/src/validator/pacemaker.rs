@@ -28,7 +28,7 @@ struct TermState {
     has_proposal: bool,
     /// Since when the latest proposal has been known to be invalid. An honest leader withdraws it.
     invalid_since: Option<Instant>,
-    /// The term that the leader, a standby, wants to hand back to.
+    /// The term that the leader, a standby, asks to hand back to.
     handover_term: Option<Term>,
 }
 
@@ -95,12 +95,11 @@ impl Pacemaker {
         replica: &Replica,
         safety_rules: &SafetyRules,
     ) {
-        let stall_at = replica.progress_at() + context.timing.stall_timeout;
-        self.observe_chain(context, replica, stall_at);
+        self.observe_chain(context, replica);
         // A faulty leader may show a join request to only some validators, so none of these terms
         // replaces another: the honest validators could then split between two of them for good.
         let mut terms = self.joined_terms.clone();
-        terms.extend(self.choose_timeout_term(context, stall_at));
+        terms.extend(self.choose_timeout_term(context, replica));
         self.timeouts.retain(|term, _| terms.contains(term));
         for term in terms {
             let (share, resend) = self.timeouts.entry(term).or_insert_with(|| {
@@ -108,7 +107,7 @@ impl Pacemaker {
                 (safety_rules.sign_timeout(context.chain, data), Ticker::default())
             });
             if resend.poll_tick(context, context.timing.resend_interval) {
-                let is_stalled = context.now.monotonic >= stall_at;
+                let is_stalled = replica.is_stalled(context);
                 let progress = replica.certificates.create_progress();
                 let timeout = Timeout { term, share: *share, is_stalled, progress };
                 context.send_to_leaders(Message::Timeout(Arc::new(timeout)));
@@ -116,7 +115,7 @@ impl Pacemaker {
         }
     }
 
-    fn observe_chain(&mut self, context: &mut Context, replica: &Replica, stall_at: Instant) {
+    fn observe_chain(&mut self, context: &mut Context, replica: &Replica) {
         let (now, term) = (context.now.monotonic, replica.certificates.term());
         if self.started_at.is_none() || term != self.current.term {
             self.started_at.get_or_insert(now);
@@ -124,7 +123,7 @@ impl Pacemaker {
                 TermState { term, started_at: now, heartbeat_at: now, ..Default::default() };
             self.failed_term_count = self.failed_term_count.saturating_add(1);
             let is_standby = context.chain.get_leader(term).role == Role::Producer;
-            self.failed_standby_count += usize::from(is_standby && now >= stall_at);
+            self.failed_standby_count += usize::from(is_standby && replica.is_stalled(context));
             self.joined_terms.retain(|&joined_term| joined_term > term);
             self.suspicion.start_term(context);
             // The leader may not know yet that its term has started.
@@ -147,7 +146,7 @@ impl Pacemaker {
         }
     }
 
-    fn choose_timeout_term(&self, context: &mut Context, stall_at: Instant) -> Option<Term> {
+    fn choose_timeout_term(&self, context: &mut Context, replica: &Replica) -> Option<Term> {
         let (chain, timing, current) = (context.chain, context.timing, &self.current);
         // Until genesis and after this node's start, the leader gets time to connect.
         let connected_by = self.started_at.unwrap_or_default() + timing.heartbeat_timeout * 2;
@@ -156,7 +155,7 @@ impl Pacemaker {
             && (!context.is_reachable(chain.get_leader(current.term))
                 || context.has_passed(current.heartbeat_at + timing.heartbeat_timeout));
 
-        if context.has_passed(stall_at) {
+        if context.has_passed(replica.get_stall_start(timing)) {
             let rotation_count = self.failed_term_count / (chain.rotation_length() as u32 + 1);
             let factor = 2u32.saturating_pow(rotation_count).min(MAX_TIMEOUT_FACTOR);
             let is_retry = self.failed_standby_count >= chain.count_nodes(Role::Producer);

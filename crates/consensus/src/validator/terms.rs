@@ -35,3 +35,6 @@ pub(super) fn get_next_retry_term(chain: &Chain, term: Term) -> Term {
     let cycle = term.0 / chain.rotation_length() / chain.count_nodes(Role::Producer) as u64;
     Term(term.next().0 + cycle % chain.count_nodes(Role::Leader) as u64)
 }
+
+#[cfg(test)]
+mod tests;

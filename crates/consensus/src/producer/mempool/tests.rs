@@ -18,7 +18,7 @@ fn create_batch(signer: u16, index: u32, expiry_slot: u64) -> Arc<Batch> {
 /// Adds batches of `signer` until the mempool refuses one, and returns its queued size.
 fn fill_queue(mempool: &mut Mempool, signer: u16, capacity: usize) -> usize {
     for index in 0..100 {
-        if mempool.has_room(get_utility_name(signer), capacity, 2 * capacity) {
+        if mempool.has_capacity(get_utility_name(signer), capacity, 2 * capacity) {
             mempool.insert_batch(create_batch(signer, index, 9), Instant::default());
         }
     }
@@ -32,19 +32,19 @@ fn flood_from_one_signer_leaves_a_share_for_the_others() {
 }
 
 #[test]
-fn no_signer_has_room_beyond_max_size() {
+fn no_signer_has_capacity_beyond_max_size() {
     let mut mempool = Mempool::default();
     fill_queue(&mut mempool, 0, 200);
-    assert!(mempool.has_room(get_utility_name(1), 101, 202));
-    assert!(!mempool.has_room(get_utility_name(1), 100, 200));
+    assert!(mempool.has_capacity(get_utility_name(1), 101, 202));
+    assert!(!mempool.has_capacity(get_utility_name(1), 100, 200));
 }
 
 #[test]
-fn idle_signer_has_room_after_the_capacity_has_fallen() {
+fn idle_signer_has_capacity_after_the_capacity_has_fallen() {
     let mut mempool = Mempool::default();
     fill_queue(&mut mempool, 0, 200);
-    assert!(mempool.has_room(get_utility_name(1), 20, 1_000));
-    assert!(!mempool.has_room(get_utility_name(0), 20, 1_000));
+    assert!(mempool.has_capacity(get_utility_name(1), 20, 1_000));
+    assert!(!mempool.has_capacity(get_utility_name(0), 20, 1_000));
 }
 
 #[test]
