@@ -32,7 +32,7 @@ These were decided by reasoning, before any measurement.
 | A restarted leader gives up its term | Its first round is the time since genesis | No durable state, and no fsync before a term's first proposal. [Simulation](simulation-findings.md) then found the case of a clock that goes back |
 | Validators forward producers' data and time its omission | A producer complains, with backoff | No second path for data |
 | Only a final block of a recent slot resets the timers | Any new final block does | f + 1 honest validators voted for the latest block, so old proofs cannot keep them from timing out |
-| The next standby is always the first | The first standby changes with each rotation | A faulty standby could hand back to a faulty leader for ever |
+| The next standby is always the first | The first standby changes with each rotation ([later](protocol-review.md), every standby does) | A faulty standby could hand back to a faulty leader for ever |
 
 ## Baseline
 

@@ -84,8 +84,41 @@ The first two versions of the stall scenario showed nothing, because the honest 
 block. The faulty leaders must also hide their certificates. Two scenarios filtered on `Message::Block` and had not
 followed the change to compact blocks.
 
+## Third review: stalls, early proposals, pacing and relays
+
+By a model that had written none of the code. Each test failed before its fix. Times are simulated, at 50 ms delay.
+
+| Defect | Before the fix | Fix |
+|---|---|---|
+| The leader's signature covers neither `justify` nor `size_limit`, and a proposal was accepted from any peer. A faulty producer that forwarded it first with another valid certificate made validators refuse the view and drop the leader's copy | No vote. Every honest leader was replaced, until the faulty producer led | Only the leader's copy counts |
+| A `BuildRequest` with a `size_limit` of 2³² − `base_block_size` made the mempool divide by zero | Any leader, and so any producer, could abort every producer that held a batch | The producer limits it to `max_block_size` |
+| A faulty standby asked one validator at a time for a handover, so no honest leader saw f + 1 timeouts. It revealed the certificate during a stall, which restarted the order of the standbys | The gap grew with the time of the revelation, and passed 5 s at 2.1 s | Each standby has a rotation of its own, so a handover's terms precede the next standby's: at most 4.17 s |
+| A faulty producer could use up its quota, so that validators dropped the block that a standby sends ahead of its proposal | No vote before a fetch | A block from the term's leader is admitted like a proposed one |
+
+Two other fixes for the withheld certificate were only reasoned about:
+
+- Resuming at the interrupted standby needs state on which validators can disagree, and lets faulty leaders choose between two
+  orders of the standbys, and so avoid the honest one.
+- Repeating a handover timeout for ever, and joining no dedicated leader's term in a stall, still leaves a withheld certificate
+  if the faulty nodes ask f + 1 validators just before the stall.
+
+The first scenario for the forwarded proposal passed without the fix. Its attacker hosted the first standby, which took over
+and filled every slot.
+
+The design review that followed split `leader/mod.rs` and `producer/mod.rs`, and left one computation of the stall time. The trace
+hashes of seeds 0 to 599 did not change.
+
 ## Open
 
+The first four were found by reading, and have no test.
+
+- A faulty producer that keeps reconnecting keeps the validators' timeouts from doubling. That matters only if the network or the
+  validators are slower than the timeouts allow for.
+- A block that is proposed before its replay may be far larger than its header states. Each faulty producer can thus make the
+  validators fetch one invalid block of 64 MiB from each leader.
+- A proposal that repeats an older certificate is replaced once if its round takes over 2δ + 10 ms, because the leader cannot tell
+  whether a validator has a higher lock. That costs one round.
+- A relay forwards whatever a producer sends it, so a faulty producer multiplies its traffic by the size of a group.
 - A faulty producer that streams another producer's batch first, and then floods its own share of the pool, evicts that
   batch. This costs one fetch per block, and nothing during a stall.
 - A validator that lacks a batch of a proposed block requests the block twice: from the producer and from the leader.
