@@ -42,9 +42,41 @@ The two changes of the last row were measured only together.
   why a first run is much worse than a second. Huge pages made first runs worse still (seal to final p99 of 201 and 221 ms at
   3,000 trades/s, against about 70), and gained about 5 ms once memory was warm, so they stay off.
 
-## What remains
+## Pending confirmations under overload
 
-Beyond capacity, throughput still falls well below its peak, and terms change. Two causes are known. Admission gives equal
-shares, so small participants run ahead of large ones and their confirmations stay pending. And on one machine the load
-generator, the producers and the validators compete for the same cores, so the measured capacity moves with the load.
-Weighting admission by how many confirmations await a participant is the next thing to try.
+Admission gave equal shares, so small participants stayed current while large ones fell behind. With 100,000 two-sided trades/s
+offered, late blocks held about 20,000 confirmations and settled 4,000 trades. The others stayed pending. The runs below are single
+and last 12 to 18 s. Machines differ: one sustained 100,000 trades/s on tmpfs and the next did not, with nearly the same code.
+
+| Change | Offered | Result |
+|---|---|---|
+| None | 100,000, on disk | 16,000 and 17,000 settled per second |
+| A participant whose pending confirmations have grown yields the mempool, and faster signatures | The same | 37,000 per second, and a trade per two confirmations |
+| A replay budget of 400 ms, not 300 | 100,000, on tmpfs | Sustained at p99 2.1 s, against 48,000 per second with 300 ms. With 200,000 agent trades/s, p99 6.0 against 4.2 s |
+| The index's and the checkpoint's threads at niceness 8 | 170,000 and 210,000 agent; 100,000 two-sided | p99 2.2 against 4.9 s, and 7.2 against 10.7 s; p50 9.8 against 13.1 s. Niceness 10 is used, as for scans |
+| No batch at all for a participant that is far ahead (not kept) | 140,000 | 1.04 million settled against 1.23, with 20% less memory |
+| `bench` at niceness −15 (not used for any figure in the manual) | 170,000 agent | p99 2.2 against 4.1 s. Without it the client starves, and some blocks are empty |
+
+Ordering admission by the time of submission was only reasoned about. A small participant's batch spans more time than a block of a
+backlog does, so about half of the trades would still be split between blocks.
+
+## What bounds throughput on one machine
+
+**The disk.** At 80,000 two-sided trades/s the chain stalled after about 10 s in three of three runs. We suspected the index. But
+`vmstat` showed 1.3 GB/s until then and 0.3 GB/s afterwards, and `dd` alone writes 3 GB/s for 13 GB and then 0.55 GB/s. 110 nodes
+write about 150 bytes per trade each, so this disk sustains about 33,000 trades/s.
+
+**The CPU.** On tmpfs, 150,000 agent trades/s take 26 cores and leave none for the load generator at 170,000.
+[The cost of a trade](trade-path.md) has the profile and the floor.
+
+**Split trades.** Once a backlog exists, nearly every two-sided trade is pending for a block or more. The executor then takes 0.9 µs
+per confirmation, against 0.25 µs. Its profile is page faults (15% of the machine), merges of the pending index (9%) and rewritten
+buckets of the pending trie (10%). So capacity under a backlog is about half of the peak, and a load near the peak that once falls
+behind does not catch up. Agent trades are never pending: with 400,000 per second offered, 139,000 and 165,000 settled.
+The next steps would be to share one allocation among a bucket's entries, and to commit to removals with a bitmap.
+
+**A small participant during a flood.** In those two runs, other participants sent 500 two-sided trades/s. All settled, at p50 0.8 and
+1.0 s and p99 3.4 and 2.6 s. The flood saturates the machine that they share with the nodes, so blocks are up to 2 s apart.
+
+**1,000 validators.** At 3,000 trades/s they need about 30 cores, so one machine does not run them: one run settled 2,000 of 36,000
+trades, with a gap of 10 s.
