@@ -63,10 +63,11 @@ fn generates_a_few_busy_participants_and_contracts() {
 #[test]
 fn generates_valid_and_varied_trades_whose_gates_stay_open() {
     let chain = create_fixture().chain;
+    let gate_closure = Duration::from_mins(chain.parameters().gate_closure_min.into());
     let rows = generate_trades(3000, 10, 1);
     for ScheduledTrade { trade, .. } in &rows {
         chain.genesis_directory().check_trade(trade.buyer, trade).unwrap();
-        assert!(chain.parameters().get_gate_closure(trade.delivery_start) > END);
+        assert!(trade.delivery_start.start() > END + gate_closure);
     }
     let id_lengths: BTreeSet<_> = rows.iter().map(|r| r.trade.trade_id.as_str().len()).collect();
     assert_eq!(id_lengths, (20..=52).collect());

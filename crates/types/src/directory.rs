@@ -1,5 +1,5 @@
-//! Participants, auditors, operators and zones by name, and the checks on a trade that need nothing
-//! else. Transactions change the directory, so each height has its own.
+//! Participants, auditors, operators and zones by name. Transactions change the directory, so each
+//! height has its own.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 use crate::merkle::hash_node;
 use crate::{
     Auditor, Authority, BlockHeader, DateTime, Genesis, Hash, Height, Name, Operator, Price,
-    ProofError, PublicKey, Quantity, QuarterHour, Trade, TradeRef,
+    ProofError, PublicKey, Quantity, QuarterHour,
 };
 
 /// The number of agents, authorised or revoked, at which a participant can authorise no other.
@@ -105,43 +105,8 @@ pub struct Directory {
     zones: Vec<Name>,
     participant_indexes: HashMap<Name, usize>,
     zone_indexes: HashMap<Name, usize>,
-    price_limit: Price,
-    quantity_limit: Quantity,
-}
-
-/// What a [`Directory`] says about a name in the trades of one signer.
-pub(crate) struct ResolvedName {
-    participant_index: Option<usize>,
-    zone_index: Option<usize>,
-    is_signer: bool,
-    /// The signer is or was an agent of this participant.
-    has_authorised_signer: bool,
-}
-
-/// The indexes in a [`Directory`] of the names in a trade.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct TradeIndexes {
-    pub buyer: usize,
-    pub seller: usize,
-    pub zone: usize,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum TradeError {
-    #[error("{field} {name} is not a participant")]
-    UnknownParticipant { field: &'static str, name: Name },
-    #[error("zone {zone} does not exist")]
-    UnknownZone { zone: Name },
-    #[error("buyer and seller are both {name}")]
-    SameParty { name: Name },
-    #[error("duration_min {duration_min} must be 15, 30 or 60")]
-    InvalidDuration { duration_min: u8 },
-    #[error("quantity_mwh {quantity} must be positive and at most {limit}")]
-    InvalidQuantity { quantity: Quantity, limit: Quantity },
-    #[error("price_per_mwh {price} must be within ±{limit}")]
-    InvalidPrice { price: Price, limit: Price },
-    #[error("signer {signer} is neither a party nor an agent of both {buyer} and {seller}")]
-    Unauthorised { signer: Name, buyer: Name, seller: Name },
+    pub(crate) price_limit: Price,
+    pub(crate) quantity_limit: Quantity,
 }
 
 impl Directory {
@@ -222,61 +187,6 @@ impl Directory {
         let has_authorised =
             |party| self.find_participant(party).is_some_and(|p| p.agents.contains(&signer));
         signer == buyer || signer == seller || (has_authorised(buyer) && has_authorised(seller))
-    }
-
-    /// Checks that `trade` is well formed and that `signer` may, or once might, confirm it.
-    pub fn check_trade(&self, signer: Name, trade: &Trade) -> Result<TradeIndexes, TradeError> {
-        let names = [trade.buyer, trade.seller, trade.zone].map(|n| self.resolve_name(signer, n));
-        self.check_resolved_trade(&signer, &trade.to_ref(), names.each_ref())
-    }
-
-    pub(crate) fn resolve_name(&self, signer: Name, name: Name) -> ResolvedName {
-        let participant_index = self.find_participant_index(name);
-        let participant = participant_index.map(|index| &self.participants()[index]);
-        ResolvedName {
-            participant_index,
-            zone_index: self.find_zone_index(name),
-            is_signer: name == signer,
-            has_authorised_signer: participant.is_some_and(|p| p.has_ever_authorised(signer)),
-        }
-    }
-
-    #[inline(always)]
-    pub(crate) fn check_resolved_trade(
-        &self,
-        signer: &Name,
-        trade: &TradeRef,
-        [buyer, seller, zone]: [&ResolvedName; 3],
-    ) -> Result<TradeIndexes, TradeError> {
-        let &TradeRef { duration_min, quantity_mwh, price_per_mwh, .. } = trade;
-        let Some(buyer_index) = buyer.participant_index else {
-            return Err(TradeError::UnknownParticipant { field: "buyer", name: *trade.buyer });
-        };
-        let Some(seller_index) = seller.participant_index else {
-            return Err(TradeError::UnknownParticipant { field: "seller", name: *trade.seller });
-        };
-        let Some(zone_index) = zone.zone_index else {
-            return Err(TradeError::UnknownZone { zone: *trade.zone });
-        };
-        if buyer_index == seller_index {
-            return Err(TradeError::SameParty { name: *trade.buyer });
-        }
-        if ![15, 30, 60].contains(&duration_min) {
-            return Err(TradeError::InvalidDuration { duration_min });
-        }
-        if !(1..=self.quantity_limit.0).contains(&quantity_mwh.0) {
-            let limit = self.quantity_limit;
-            return Err(TradeError::InvalidQuantity { quantity: quantity_mwh, limit });
-        }
-        if !(-self.price_limit.0..=self.price_limit.0).contains(&price_per_mwh.0) {
-            return Err(TradeError::InvalidPrice { price: price_per_mwh, limit: self.price_limit });
-        }
-        let is_agent = buyer.has_authorised_signer && seller.has_authorised_signer;
-        if !(buyer.is_signer | seller.is_signer | is_agent) {
-            let (signer, buyer, seller) = (*signer, *trade.buyer, *trade.seller);
-            return Err(TradeError::Unauthorised { signer, buyer, seller });
-        }
-        Ok(TradeIndexes { buyer: buyer_index, seller: seller_index, zone: zone_index })
     }
 }
 

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, ChainId, Hash, Name, NodeId, NodePublicKeys, Price, PublicKey, Quantity, QuarterHour,
-    Role, Timestamp,
+    Amount, ChainId, Hash, Name, NodeId, NodePublicKeys, Price, PublicKey, Quantity, Role,
+    Timestamp,
 };
 
 pub const GENESIS_FORMAT_VERSION: u32 = 1;
@@ -90,13 +90,6 @@ impl Parameters {
 
     pub fn network_delay(&self) -> Duration {
         Duration::from_millis(self.network_delay_ms)
-    }
-
-    /// Returns the first block timestamp at which a trade for `delivery_start` is refused.
-    pub fn get_gate_closure(&self, delivery_start: QuarterHour) -> Timestamp {
-        Timestamp(
-            delivery_start.start().0.saturating_sub(u64::from(self.gate_closure_min) * 60_000),
-        )
     }
 }
 

@@ -40,6 +40,7 @@ mod time;
 mod token;
 mod topology;
 mod trade;
+mod trade_validation;
 mod transaction;
 mod transaction_receipt;
 
@@ -73,5 +74,6 @@ pub use signature_scheme::*;
 pub use time::*;
 pub use token::*;
 pub use trade::*;
+pub use trade_validation::{TradeError, TradeIndexes};
 pub use transaction::*;
 pub use transaction_receipt::*;

@@ -67,37 +67,28 @@ impl BorshSerialize for ResultLocation {
     ToSchema,
 )]
 #[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
 pub enum Outcome {
     /// The confirmation awaits the other party's. It is the only outcome without a leaf.
-    #[display("pending")]
     Pending,
-    #[display("settled")]
     Settled,
     /// Settlement would have taken the payer beyond its credit limit.
-    #[display("credit_rejected")]
     CreditRejected,
     /// The gate closed on a pending confirmation.
-    #[display("expired")]
     Expired,
     /// The same trade has a final result at this location.
     #[display("duplicate")]
     Duplicate(ResultLocation),
     /// A trade with the same identity and other terms has a final result.
-    #[display("conflict")]
     Conflict,
     /// The other party's pending confirmation has other terms.
-    #[display("mismatch")]
     Mismatch,
-    #[display("quota_exceeded")]
     QuotaExceeded,
     /// The gate has closed, or delivery is beyond the horizon.
-    #[display("outside_window")]
     OutsideWindow,
     /// A party has revoked the signer's authority as its agent.
-    #[display("unauthorised")]
     Unauthorised,
     /// The signer or a party is suspended.
-    #[display("suspended")]
     Suspended,
 }
 
