@@ -32,18 +32,19 @@ impl Transition<'_> {
                 self.admit_participant(participant, public_key, credit_limit)?;
             }
             AdminAction::SuspendParticipant { participant } => {
-                self.edit_entry(participant)?.is_suspended = true;
+                self.edit_participant(participant)?.is_suspended = true;
             }
             AdminAction::ReinstateParticipant { participant } => {
-                self.edit_entry(participant)?.is_suspended = false;
+                self.edit_participant(participant)?.is_suspended = false;
             }
             AdminAction::SetCreditLimit { participant, credit_limit } => {
-                self.edit_account(self.find_index(participant)?).credit_limit = credit_limit;
+                self.edit_account(self.find_participant_index(participant)?).credit_limit =
+                    credit_limit;
             }
             AdminAction::RotateKey { participant, public_key } => {
-                self.find_index(participant)?;
+                self.find_participant_index(participant)?;
                 self.require_unused_key(public_key)?;
-                self.edit_entry(participant)?.public_key = public_key;
+                self.edit_participant(participant)?.public_key = public_key;
             }
             AdminAction::ExtendGate(extension) => self.extend_gate(extension)?,
             AdminAction::RecordPayment { participant, direction, amount, ref reference } => {
@@ -56,15 +57,15 @@ impl Transition<'_> {
                 self.node_change = Some(change.compute_digest());
             }
             AdminAction::AuthoriseAgent { participant, agent } => {
-                self.find_index(agent)?;
-                let entry = self.edit_entry(participant)?;
+                self.find_participant_index(agent)?;
+                let entry = self.edit_participant(participant)?;
                 let has_capacity =
                     entry.agents.len() + entry.revoked_agents.len() < MAX_AGENT_COUNT;
                 require(has_capacity || entry.has_ever_authorised(agent), Outcome::LimitReached)?;
                 move_name(agent, &mut entry.revoked_agents, &mut entry.agents);
             }
             AdminAction::RevokeAgent { participant, agent } => {
-                let entry = self.edit_entry(participant)?;
+                let entry = self.edit_participant(participant)?;
                 require(entry.has_ever_authorised(agent), Outcome::UnknownAgent)?;
                 move_name(agent, &mut entry.agents, &mut entry.revoked_agents);
             }
@@ -79,7 +80,7 @@ impl Transition<'_> {
         credit_limit: Amount,
     ) -> ActionResult {
         let is_reader = self.parent.directory.find_reader_key(name).is_some();
-        require(self.find_index(name).is_err() && !is_reader, Outcome::NameInUse)?;
+        require(self.find_participant_index(name).is_err() && !is_reader, Outcome::NameInUse)?;
         self.require_unused_key(public_key)?;
         require(self.directory.participants.len() < MAX_PARTICIPANT_COUNT, Outcome::LimitReached)?;
         let entry = DirectoryEntry::new(name, public_key, self.get_transaction_location().height);
@@ -106,7 +107,7 @@ impl Transition<'_> {
         amount: Amount,
         reference: &PaymentReference,
     ) -> ActionResult {
-        let index = self.find_index(participant)?;
+        let index = self.find_participant_index(participant)?;
         let record = Record::for_payment(reference, self.get_transaction_location());
         let is_recorded = self.parent.records.find_entry(record.key).is_some()
             || self.records.iter().any(|other| other.key == record.key);
@@ -125,7 +126,7 @@ impl Transition<'_> {
     }
 
     /// Also finds the participants that this block has admitted.
-    fn find_index(&self, name: Name) -> ActionResult<usize> {
+    fn find_participant_index(&self, name: Name) -> ActionResult<usize> {
         let (inherited, entries) = (&self.parent.directory, &self.directory.participants);
         let mut admitted = inherited.participants().len()..entries.len();
         let index = inherited.find_participant_index(name);
@@ -133,8 +134,8 @@ impl Transition<'_> {
         index.ok_or(Outcome::UnknownParticipant)
     }
 
-    fn edit_entry(&mut self, name: Name) -> ActionResult<&mut DirectoryEntry> {
-        let index = self.find_index(name)?;
+    fn edit_participant(&mut self, name: Name) -> ActionResult<&mut DirectoryEntry> {
+        let index = self.find_participant_index(name)?;
         Ok(&mut self.directory.to_mut().participants[index])
     }
 

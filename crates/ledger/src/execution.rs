@@ -9,11 +9,11 @@ use hinterland_types::{
 };
 
 use crate::entries::BlockEntries;
+use crate::identity_table::IdentityTable;
 use crate::parallel::Parallelism;
 use crate::request::ResolvedBatch;
 use crate::rules::decide_outcome;
 use crate::state::State;
-use crate::table::IdentityTable;
 use crate::transition::Transition;
 use crate::validation::find_child_epoch;
 use crate::{BlockTemplate, InvalidBlock, LedgerView};

@@ -11,7 +11,7 @@ use hinterland_types::{
 
 use crate::execution::{Execution, History, OutcomeSource, execute_block};
 use crate::state::State;
-use crate::validation::{PayloadValidator, check_header};
+use crate::validation::{PayloadValidator, check_header, check_write_set};
 use crate::{ExecutionError, InvalidBlock, LedgerView};
 
 /// What a producer decides about a block before it is executed.
@@ -54,7 +54,7 @@ impl Ledger {
     /// Checks every rule, batch signature and root of `block`, whose producer signature the caller
     /// has verified. Replaying an executed block again succeeds at once.
     pub fn replay_block(&mut self, block: &Arc<Block>) -> Result<(), ExecutionError> {
-        if block.id() == self.finalized.block.id || self.executed.contains_key(&block.id()) {
+        if self.is_executed(block.id()) {
             return Ok(());
         }
         let (template, parent) = self.validate_payload(block)?;
@@ -75,26 +75,14 @@ impl Ledger {
         block: &Arc<Block>,
         results: Arc<BlockResults>,
     ) -> Result<(), ExecutionError> {
-        if block.id() == self.finalized.block.id || self.executed.contains_key(&block.id()) {
+        if self.is_executed(block.id()) {
             return Ok(());
         }
         let (template, parent) = self.validate_payload(block)?;
         let (chain, source) = (&self.finalized.chain, OutcomeSource::WriteSet(&results.outcomes));
         let execution = execute_block(chain, parent, &template, block.batches(), source)?;
         check_header(block.header(), &execution.header)?;
-        let expected = execution.tree.results();
-        if results.salt_seed != expected.salt_seed {
-            return Err(InvalidBlock::WrongWriteSet { field: "salt_seed" }.into());
-        }
-        if results.expired != expected.expired {
-            return Err(InvalidBlock::WrongWriteSet { field: "expired" }.into());
-        }
-        if results.participant_count != expected.participant_count {
-            return Err(InvalidBlock::WrongWriteSet { field: "participant_count" }.into());
-        }
-        if results.transaction_outcomes != expected.transaction_outcomes {
-            return Err(InvalidBlock::WrongWriteSet { field: "transaction_outcomes" }.into());
-        }
+        check_write_set(&results, execution.tree.results())?;
         self.executed.insert(block.id(), (block.clone(), execution.into()));
         Ok(())
     }
@@ -156,6 +144,10 @@ impl Ledger {
     /// Returns `None` unless the block is executed and not yet finalized.
     pub fn find_result_tree(&self, block_id: BlockId) -> Option<&Arc<ResultTree>> {
         self.executed.get(&block_id).map(|(_, execution)| &execution.tree)
+    }
+
+    fn is_executed(&self, block_id: BlockId) -> bool {
+        block_id == self.finalized.block.id || self.executed.contains_key(&block_id)
     }
 
     fn get_parent(&self, parent_id: BlockId) -> Result<(BlockRef, &State), ExecutionError> {

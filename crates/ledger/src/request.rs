@@ -9,9 +9,9 @@ use hinterland_types::{
 };
 
 use crate::execution::History;
+use crate::identity_table::IdentityTable;
 use crate::pending::PendingIndex;
 use crate::state::State;
-use crate::table::IdentityTable;
 
 /// A well-formed confirmation with its names resolved.
 pub(crate) struct Request<'a> {

@@ -2,7 +2,8 @@
 
 use foldhash::{HashMap, HashSet};
 use hinterland_types::{
-    Authority, Batch, BlockHeader, Chain, MAX_BLOCK_BYTES, ProducerIndex, Slot, Transaction,
+    Authority, Batch, BlockHeader, BlockResults, Chain, MAX_BLOCK_BYTES, ProducerIndex, Slot,
+    Transaction,
 };
 
 use crate::InvalidBlock;
@@ -47,7 +48,6 @@ impl<'a> PayloadValidator<'a> {
         let size_limit = (MAX_SIZE_GROWTH_FACTOR * largest_size)
             .clamp(parameters.base_block_size, parameters.max_block_size)
             as usize;
-        let batch_keys = HashSet::default();
         Ok(Self {
             chain,
             parent,
@@ -55,7 +55,7 @@ impl<'a> PayloadValidator<'a> {
             size_limit,
             confirmation_count: 0,
             byte_count: 0,
-            batch_keys,
+            batch_keys: HashSet::default(),
             transaction_keys: HashMap::default(),
         })
     }
@@ -132,6 +132,19 @@ pub(crate) fn check_header(
     check_field("node_change", format_change(header), format_change(expected))?;
     assert_eq!(header, expected, "the other fields are inputs of execution");
     Ok(())
+}
+
+/// Checks the fields of a write set that execution derives itself. `outcomes` are its input.
+pub(crate) fn check_write_set(
+    actual: &BlockResults,
+    expected: &BlockResults,
+) -> Result<(), InvalidBlock> {
+    let require =
+        |field, is_equal: bool| is_equal.then_some(()).ok_or(InvalidBlock::WrongWriteSet { field });
+    require("salt_seed", actual.salt_seed == expected.salt_seed)?;
+    require("expired", actual.expired == expected.expired)?;
+    require("participant_count", actual.participant_count == expected.participant_count)?;
+    require("transaction_outcomes", actual.transaction_outcomes == expected.transaction_outcomes)
 }
 
 fn check_field<T>(field: &'static str, actual: T, expected: T) -> Result<(), InvalidBlock>

@@ -10,7 +10,7 @@ use hinterland_types::{
     append_encoding, encode,
 };
 
-use crate::table::Identified;
+use crate::identity_table::Identified;
 use crate::trie::Entry;
 
 /// All of a pending confirmation but its trade.

@@ -9,7 +9,7 @@ use fixedbitset::FixedBitSet;
 use hinterland_types::IdentityDigest;
 
 use super::PendingRecord;
-use crate::table::IdentityTable;
+use crate::identity_table::IdentityTable;
 
 /// A level has this many times the live records of all later levels, and at least one of this many
 /// of its records is live.

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::LeafHasher;
 use hinterland_types::{Hash, Height, IndexEntry, ResultLocation};
 
-use crate::index::{accumulate_entries, are_in_same_link};
+use crate::hash_chain::{accumulate_entries, are_in_same_link};
 
 /// A stored chunk takes no further link once it has this many entries.
 const STORED_ENTRY_COUNT: usize = 16_000;

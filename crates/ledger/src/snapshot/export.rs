@@ -65,12 +65,8 @@ impl LedgerView {
     /// Returns the earliest delivery whose entries a node at this view keeps. It keeps one more
     /// quarter-hour than the rules read, for views and snapshots of earlier heights.
     pub fn get_oldest_retained(&self) -> QuarterHour {
-        QuarterHour(
-            Cutoffs::new(&self.chain, &self.state.directory, self.block.slot)
-                .oldest_result
-                .0
-                .saturating_sub(1),
-        )
+        let cutoffs = Cutoffs::new(&self.chain, &self.state.directory, self.block.slot);
+        QuarterHour(cutoffs.oldest_result.0.saturating_sub(1))
     }
 }
 

@@ -1,28 +1,24 @@
 //! The state transition of one block: it applies outcomes, and decides none except expiry.
 //!
-//! Changes collect over the parent's state and reach the tries once, sorted by key.
+//! Changes collect over the parent's state, and `commit` writes them to the tries.
+
+mod commit;
 
 use std::borrow::Cow;
-use std::mem;
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashMapExt};
-use hinterland_types::merkle::LeafHasher;
 use hinterland_types::{
-    Amount, Batch, BlockResults, Chain, Confirmation, Directory, DirectoryState, Hash,
-    IdentityDigest, IndexEntry, Outcome, PositionChange, Quantity, QuarterHour, ResultLocation,
-    ResultTree, Salt, Slot, TransactionOutcome, iter_transactions,
+    Amount, Batch, Chain, Confirmation, DirectoryState, Hash, IdentityDigest, IndexEntry, Outcome,
+    PositionChange, Quantity, QuarterHour, ResultLocation, Slot, TransactionOutcome,
+    iter_transactions,
 };
 
 use crate::cutoffs::Cutoffs;
 use crate::entries::BlockEntries;
-use crate::index::{accumulate_link, are_in_same_link};
-use crate::parallel::Parallelism;
 use crate::pending::{PendingDraft, PendingRecord};
 use crate::records::Record;
 use crate::request::{Request, ResolvedBatch};
-use crate::state::{AccountEntry, Accumulator, BatchEntry, Scalars, State};
-use crate::trie::{Entry, Trie, sort_changes};
+use crate::state::{AccountEntry, State};
 
 /// The greatest number of confirmations that expire in one block. The others carry over.
 const MAX_EXPIRIES_PER_BLOCK: usize = 10_000;
@@ -219,135 +215,5 @@ impl<'a> Transition<'a> {
         let (terms_digest, location) = (trade_digest.truncate(), self.next_location);
         let entry = IndexEntry { identity, terms_digest, delivery_start, location };
         self.entries.add_entry(identity_index, entry);
-    }
-
-    /// Returns the new state, the result tree and the index entries of the block of `batches`.
-    pub fn commit(
-        mut self,
-        batches: &[Arc<Batch>],
-        parallelism: Parallelism,
-    ) -> (State, ResultTree, BlockEntries) {
-        let (parent, scalars) = (self.parent, self.commit_scalars(batches));
-        let results = Arc::new(BlockResults {
-            salt_seed: scalars.salt_seed,
-            expired: mem::take(&mut self.expired),
-            outcomes: mem::take(&mut self.outcomes),
-            participant_count: parent.directory.participants().len() as u32,
-            transaction_outcomes: mem::take(&mut self.transaction_outcomes),
-        });
-        let drafts = self.take_account_drafts();
-        let ((tree, accumulators), (accounts, pending)) = parallelism.run_both(
-            || {
-                let create_tree = || ResultTree::new(&parent.directory, batches, results);
-                parallelism.run_both(create_tree, || self.commit_accumulators())
-            },
-            || {
-                let accounts = self.commit_accounts(drafts, scalars.salt_seed);
-                (accounts, self.pending.commit(&mut LeafHasher::default(), scalars.height))
-            },
-        );
-        let state = State {
-            scalars,
-            accounts,
-            batches: self.commit_batches(batches),
-            accumulators,
-            records: self.commit_records(),
-            pending,
-            directory: match self.directory {
-                Cow::Borrowed(_) => parent.directory.clone(),
-                Cow::Owned(state) => Arc::new(Directory::from_state(self.chain.genesis(), state)),
-            },
-        };
-        (state, tree, self.entries)
-    }
-
-    fn commit_scalars(&self, batches: &[Arc<Batch>]) -> Scalars {
-        let mut scalars = self.parent.scalars.clone();
-        let batch_ids: Vec<_> = batches.iter().map(|batch| batch.id()).collect();
-        let seed_input = (scalars.salt_seed, self.slot, batch_ids);
-        scalars.salt_seed = Hash::of_value("hinterland/salt-seed", &seed_input);
-        (scalars.height, scalars.slot) = (self.next_location.height, self.slot);
-        scalars.recent_sizes.rotate_right(1);
-        scalars.recent_sizes[0] = self.outcomes.len() as u32;
-        scalars.clearing_balance = self.clearing_balance;
-        scalars.epoch.0 += u32::from(self.node_change.is_some());
-        scalars
-    }
-
-    /// Includes the accounts that have an expired position.
-    fn take_account_drafts(&mut self) -> Vec<Option<AccountDraft>> {
-        let oldest_position = self.cutoffs.oldest_position.0.into();
-        for entry in self.parent.accounts.list_expired(oldest_position, usize::MAX) {
-            self.edit_account(entry.participant_index as usize);
-        }
-        mem::take(&mut self.accounts)
-    }
-
-    fn commit_accounts(
-        &self,
-        drafts: Vec<Option<AccountDraft>>,
-        salt_seed: Hash,
-    ) -> Trie<AccountEntry> {
-        let (hasher, oldest_position) =
-            (&mut LeafHasher::default(), self.cutoffs.oldest_position.0.into());
-        let mut changes = Vec::new();
-        for (index, draft) in drafts.into_iter().enumerate() {
-            let Some(draft) = draft else { continue };
-            let name = self.directory.participants[index].name;
-            let stored = self.parent.accounts.find_entry(index as u128).cloned();
-            let mut entry = stored.unwrap_or_else(|| AccountEntry::new(index, name, Amount(0)));
-            let salt = Hash::of_value("hinterland/account-salt", &(salt_seed, index as u32));
-            entry.salt = Salt(salt.truncate().to_le_bytes());
-            entry.account.cash_balance = draft.cash_balance;
-            entry.account.credit_limit = draft.credit_limit;
-            entry.pending_count = draft.pending_count;
-            entry.positions.update(hasher, draft.position_changes, oldest_position);
-            changes.push((entry.get_key(), entry));
-        }
-        self.parent.accounts.update(hasher, &changes, &|_, entry| Some(entry.clone()))
-    }
-
-    fn commit_batches(&self, batches: &[Arc<Batch>]) -> Trie<BatchEntry> {
-        let hasher = &mut LeafHasher::default();
-        let entries = batches.iter().map(|batch| BatchEntry::new(batch));
-        let changes = sort_changes(entries.map(|entry| (entry.get_key(), entry)));
-        let unexpired = self.parent.batches.remove_expired(hasher, self.slot.0);
-        unexpired.update(hasher, &changes, &|_, entry| Some(*entry))
-    }
-
-    fn commit_records(&self) -> Trie<Record> {
-        let hasher = &mut LeafHasher::default();
-        let changes = sort_changes(self.records.iter().map(|record| (record.key, *record)));
-        let timestamp = self.chain.get_slot_start(self.slot);
-        let retained = self.parent.records.remove_expired(hasher, timestamp.0);
-        retained.update(hasher, &changes, &|_, record| Some(*record))
-    }
-
-    fn commit_accumulators(&self) -> Trie<Accumulator> {
-        let hasher = &mut LeafHasher::default();
-        let old = &self.parent.accumulators;
-        let mut chains = HashMap::<QuarterHour, (Hash, Vec<&IndexEntry>)>::new();
-        for entries in self.entries.added.chunk_by(are_in_same_link) {
-            let mut deliveries = Vec::new();
-            for entry in entries {
-                let (_, link) = chains.entry(entry.delivery_start).or_insert_with(|| {
-                    let stored = old.find_entry(entry.delivery_start.0.into());
-                    (stored.map_or(Hash::ZERO, |accumulator| accumulator.head), Vec::new())
-                });
-                deliveries.extend(link.is_empty().then_some(entry.delivery_start));
-                link.push(entry);
-            }
-            for delivery_start in deliveries {
-                chains.entry(delivery_start).and_modify(|(head, link)| {
-                    *head = accumulate_link(hasher, *head, link);
-                    link.clear();
-                });
-            }
-        }
-        let changes = sort_changes(chains.into_iter().map(|(delivery_start, (head, _))| {
-            (delivery_start.0.into(), Accumulator { delivery_start, head })
-        }));
-        let updated = old.update(hasher, &changes, &|_, new| Some(*new));
-        updated.remove_expired(hasher, self.cutoffs.oldest_result.0.into())
     }
 }

@@ -1,0 +1,125 @@
+//! The accounts, positions, batch ids and accumulators, as the tries of the state hold them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_types::merkle::{LeafHasher, LeafKind};
+use hinterland_types::{
+    Account, AccountLeaf, Amount, Batch, Hash, Name, PositionRecord, QuarterHour, Salt, Slot,
+};
+
+use crate::positions::Positions;
+use crate::trie::Entry;
+
+#[derive(Clone)]
+pub(crate) struct AccountEntry {
+    pub participant_index: u32,
+    /// Renewed whenever the account changes.
+    pub salt: Salt,
+    pub account: Account,
+    pub pending_count: u64,
+    pub positions: Positions,
+}
+
+impl AccountEntry {
+    pub fn new(participant_index: usize, participant: Name, credit_limit: Amount) -> Self {
+        Self {
+            participant_index: participant_index as u32,
+            salt: Salt::ZERO,
+            account: Account { participant, cash_balance: Amount(0), credit_limit },
+            pending_count: 0,
+            positions: Positions::EMPTY,
+        }
+    }
+}
+
+/// With consecutive keys and one entry per bucket, the trie has the shape of a `MerkleTree`.
+impl Entry for AccountEntry {
+    const BUCKET_SIZE: usize = 1;
+
+    fn get_key(&self) -> u128 {
+        self.participant_index.into()
+    }
+
+    /// An account counts as expired when one of its positions has.
+    fn get_expiry(&self) -> u64 {
+        self.positions.get_min_expiry()
+    }
+
+    fn hash_bucket(hasher: &mut LeafHasher, entries: &[Self]) -> Hash {
+        let &Self { salt, ref account, pending_count, ref positions, .. } = &entries[0];
+        let positions_root = positions.compute_root(positions.trie.root());
+        let leaf = AccountLeaf { salt, account, pending_count, positions_root };
+        hasher.hash_leaf(LeafKind::Account, &leaf)
+    }
+}
+
+impl Entry for PositionRecord {
+    const BUCKET_SIZE: usize = Self::BUCKET_SIZE;
+
+    fn get_key(&self) -> u128 {
+        self.get_key()
+    }
+
+    fn get_expiry(&self) -> u64 {
+        self.delivery_start.0.into()
+    }
+
+    fn hash_bucket(hasher: &mut LeafHasher, entries: &[Self]) -> Hash {
+        Self::hash_bucket(hasher, entries)
+    }
+}
+
+/// A batch that has executed and has not expired.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BatchEntry {
+    key: u128,
+    expiry_slot: Slot,
+}
+
+impl BatchEntry {
+    /// The key starts with the low 16 bits of `expiry_slot`, so that batches that arrive and expire
+    /// together share a subtree. The other 112 bits are from the batch id.
+    pub fn new(batch: &Batch) -> Self {
+        let expiry_slot = batch.expiry_slot();
+        let key = u128::from(expiry_slot.0) << 112 | Hash(batch.id().0).truncate() >> 16;
+        Self { key, expiry_slot }
+    }
+}
+
+impl Entry for BatchEntry {
+    const BUCKET_SIZE: usize = 8;
+
+    fn get_key(&self) -> u128 {
+        self.key
+    }
+
+    fn get_expiry(&self) -> u64 {
+        self.expiry_slot.0
+    }
+
+    fn hash_bucket(hasher: &mut LeafHasher, entries: &[Self]) -> Hash {
+        hasher.hash_leaf(LeafKind::InternalState, &entries)
+    }
+}
+
+/// The head of the hash chain of the index entries of one delivery quarter-hour.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Accumulator {
+    pub delivery_start: QuarterHour,
+    pub head: Hash,
+}
+
+impl Entry for Accumulator {
+    const BUCKET_SIZE: usize = 4;
+
+    fn get_key(&self) -> u128 {
+        self.delivery_start.0.into()
+    }
+
+    fn get_expiry(&self) -> u64 {
+        self.delivery_start.0.into()
+    }
+
+    fn hash_bucket(hasher: &mut LeafHasher, entries: &[Self]) -> Hash {
+        hasher.hash_leaf(LeafKind::InternalState, &entries)
+    }
+}
