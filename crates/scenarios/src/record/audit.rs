@@ -26,6 +26,8 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const LOOKUPS_PER_NODE: usize = 5;
+/// The number of blocks whose results are downloaded concurrently and held in memory.
+const MAX_CONCURRENT_BLOCKS: usize = 32;
 
 pub struct Auditor<'a> {
     chain: &'a Chain,
@@ -136,14 +138,14 @@ impl<'a> Auditor<'a> {
         let headers = proofs.iter().filter_map(|proof| proof.headers.last());
         let leaf_counts: BTreeMap<_, _> = headers.map(|h| (h.height, h.leaf_count)).collect();
         let mut sample = Vec::new();
-        let blocks = leaf_counts.into_iter().zip(self.endpoints.iter().cycle());
-        for ((height, leaf_count), endpoint) in blocks {
+        let blocks = Vec::from_iter(leaf_counts.into_iter().zip(self.endpoints.iter().cycle()));
+        let download_block = |&((height, leaf_count), endpoint): &((Height, u32), &Endpoint)| {
             // The summary leaf of each participant admitted earlier and the leaves of the
             // transactions precede the results.
             let summary_count = participants.iter().filter(|p| p.admission_height < height).count();
             let leaf_indexes = (summary_count as u32..leaf_count)
                 .skip_while(|&leaf_index| self.is_transaction_leaf(endpoint, height, leaf_index));
-            for indexes in Vec::from_iter(leaf_indexes).chunks(MAX_LEAF_INDEXES) {
+            let download_leaves = |indexes: &[u32]| {
                 let request = ResultsRequest { height, leaf_indexes: indexes.to_vec() };
                 let send_request = || {
                     let body = endpoint.post_json("/v1/results", &request)?;
@@ -151,12 +153,17 @@ impl<'a> Auditor<'a> {
                 };
                 let (deadline, subject) =
                     (Instant::now() + RETRY_TIMEOUT, format!("the results at height {height}"));
-                if let Some(proven) = self.retry_until(deadline, endpoint, &subject, send_request) {
-                    output.write_all(&encode(&proven))?;
-                    let results = proven.results.sample(&mut rand::rng(), LOOKUPS_PER_NODE);
-                    let final_results = results.filter(|result| result.outcome.is_final());
-                    sample.extend(final_results.map(|result| result.trade.clone()));
-                }
+                self.retry_until(deadline, endpoint, &subject, send_request)
+            };
+            let leaf_indexes = Vec::from_iter(leaf_indexes);
+            leaf_indexes.chunks(MAX_LEAF_INDEXES).filter_map(download_leaves).collect::<Vec<_>>()
+        };
+        for blocks in blocks.chunks(MAX_CONCURRENT_BLOCKS) {
+            for proven in blocks.par_iter().flat_map(download_block).collect::<Vec<_>>() {
+                output.write_all(&encode(&proven))?;
+                let results = proven.results.sample(&mut rand::rng(), LOOKUPS_PER_NODE);
+                let final_results = results.filter(|result| result.outcome.is_final());
+                sample.extend(final_results.map(|result| result.trade.clone()));
             }
         }
         Ok(sample)
