@@ -50,5 +50,5 @@ At 3,000 trades/s, BLS verification and Ed25519 verification of batches are each
 both are on the critical path. On one machine 110 nodes repeat them on 32 vCPU. With a core per validator,
 [seal to final is 40 to 45 ms](many-machines.md) including the network.
 
-Not built, so there are no numbers: relaying through validators, and executing batches as they arrive.
-[The cost of signatures](signatures.md) has the later work on both kinds of verification.
+[Signatures](signatures.md), [the transport](transport.md), [relaying](relaying.md) and [the rounds](voting-path.md) continue from
+here. Executing batches as they arrive was not built.

@@ -102,6 +102,9 @@ Two other fixes for the withheld certificate were only reasoned about:
 - Repeating a handover timeout for ever, and joining no dedicated leader's term in a stall, still leaves a withheld certificate
   if the faulty nodes ask f + 1 validators just before the stall.
 
+The new order changed the expected terms in two unit tests. A second reader accepted that: the tests of the properties, that no
+standby repeats before each has led and that each rotation starts with another, are unchanged.
+
 The first scenario for the forwarded proposal passed without the fix. Its attacker hosted the first standby, which took over
 and filled every slot.
 

@@ -70,6 +70,9 @@ trades per confirmation. The lag stayed at 2 blocks and the gap under 1.9 s.
 separate stall of 44 s with 7 validators, a producer stayed between 59 and 69 MiB from the 8th second on, a leader between 49
 and 51, and a validator between 42 and 46. The limit was left as it is.
 
+With the earlier timing of `slow:MS`, which added the delay to the build, `producers-slow` was run once more, again on a busy machine.
+It broke P5 with a gap of 15 s, for [a reason of its own](simulation-findings.md#two-holes-that-no-schedule-found).
+
 ## The same findings on a quiet machine
 
 Same hardware, no other load, 100 validators, `--seed 2027`, commits `1ed15df` and `c298faa`.

@@ -31,8 +31,9 @@ MiB of `producer-0` / `validator-0`, with three validators paused:
 | After, run 1 | 36 / 27 | 36 / 27 | 41 / 27 | 46 / 27 | 49 / 27 | 52 / 27 |
 | After, run 2, whose client stopped at 160 s | 32 / 18 | 32 / 18 | 32 / 18 | 42 / 18 | 39 / 18 | 38 / 18 |
 
-**Open:** in these runs the producers gained 10 to 16 MiB, mostly between the 15th and the 90th second. They did not in two runs
-with 60 s of load. `MIMALLOC_PURGE_DELAY=0` did not remove the step, and it stayed after the client had stopped. Its cause is not known.
+In these runs the producers gained 10 to 16 MiB, mostly between the 15th and the 90th second. They did not in two runs
+with 60 s of load. `MIMALLOC_PURGE_DELAY=0` did not remove the step, and it stayed after the client had stopped. Its cause is not known. At
+`7386f9f`, in a stall of 290 s, two producers had 38 and 36 MiB at the 15th second, and stayed within 1 MiB of that.
 
 `hinterland-scenarios run NAME --seed 2027` with 100 validators, and the greatest growth of any node:
 
