@@ -22,7 +22,9 @@ pub struct Memtable {
 
 impl Memtable {
     /// Keeps the allocations, because the first write to a new page costs more than its entries.
+    /// The excess after an exceptionally large block is freed.
     pub fn clear(&mut self) {
+        self.entries.shrink_to(4 * self.entries.len());
         self.entries.clear();
         self.table.get_mut().into_iter().for_each(HashTable::clear);
     }
