@@ -131,7 +131,7 @@ impl IndexLoader {
             let sorted = map_in_parallel(scope, PARTITION_COUNT, &sort_partition)
                 .map_while(|entries| entries.map_err(|error| result = Err(error)).ok());
             let entries = skip_older_entries(sorted.flatten());
-            let run = Run::create(&self.directory, self.salt, heights, false, entries)?;
+            let run = Run::create(&self.directory, self.salt, heights, true, entries)?;
             result.map(|()| run)
         })
     }
