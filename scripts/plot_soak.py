@@ -34,6 +34,11 @@ def main() -> None:
         rows = [row for row in samples if row["node"] == node]
         plot_column(memory, rows, "elapsed_s", "memory_mib", "-", node)
         plot_column(disk, rows, "elapsed_s", "disk_mib", "-", node)
+    peaks = {}
+    for row in sorted(samples, key=lambda row: int(row["peak_memory_mib"])):
+        if row["node"].startswith("validator"):
+            peaks[int(row["elapsed_s"])] = row
+    plot_column(memory, [peaks[time] for time in sorted(peaks)], "elapsed_s", "peak_memory_mib", "k:", "Process peak")
     memory.axhline(MAX_MEMORY_MIB, color="gray", linestyle="--", label="Target")
     plot_column(latency, [row for row in segments if not row["fault"]], "start_s", "p99_ms", "o-", "No fault")
     plot_column(latency, [row for row in segments if row["fault"]], "start_s", "p99_ms", "x", "With a fault")
@@ -43,7 +48,7 @@ def main() -> None:
         axes.set_ylabel(label)
         axes.set_ylim(bottom=0)
         axes.grid(alpha=0.3)
-        axes.legend(ncols=5, fontsize="small")
+        axes.legend(ncols=6, fontsize="small")
     load.set_xlabel("Minutes")
     figure.savefig(IMAGE_FILE, dpi=100)
 
