@@ -108,4 +108,66 @@ Relaying through validators was [built later](relaying.md). With 100 validators,
 is 78% of the most that one sent, so it is not the first bound. With 1,000 validators the same links carry a tenth of that rate,
 and relaying is the remedy that gives a backlog room.
 
-No run used 1,000 machines: starting them takes longer than the time that was left.
+## The same rows after the work on the client, the feed and replay
+
+The layouts were those above, on other machines, so old and new were not timed alternately and no gain can be assigned to one change.
+
+| Network, at `b94e27d` | Latency, per run | Seal to final p50 |
+|---|---|---|
+| One site | 320/569, 321/575, 311/570 | 36, 37, 36 |
+| 80 ms | 569/837, 566/827, 565/826 | 260, 260, 261 |
+
+The p99 is below the floor of 848 ms that we computed above. That figure assumed 273 ms for the rounds and 40 ms for the
+receipt, which takes 21 ms on average because the feed comes from a near node.
+
+### Direct sending or a tree, with 100 validators
+
+We had concluded that the producers' egress was not the first bound at 100 validators, and expected a relay's extra hop to cost latency.
+Both were wrong for this build (`16a6419`). One cluster ran both settings, once each:
+
+| Offered | 100 groups: latency | Seal to final p50, p99 | 24 groups: latency | Seal to final p50, p99 |
+|---|---|---|---|---|
+| 100,000 | 596/884 | 275, 305 | 569/838 | 274, 286 |
+| 200,000 | 639/954 | 299, 379 | 599/882 | 291, 314 |
+| 300,000 | 756/1,240 | 348, 632 | 608/895 | 291, 307 |
+
+At 300,000 a producer sent 236 MB/s directly, with 13 TCP retransmissions per second on the median leader's or producer's machine, and 74 MB/s through relays,
+with 0.3. The stages of dissemination and votes took 74 and 218 ms against 29 and 180. We infer that bursts queue on a link whose mean load is half of its
+capacity. The groups lay within one region each, so the extra hop took about a millisecond. Groups across regions, other group counts and
+direct sending above 300,000 were not run, and the default of 100 is unchanged.
+
+With 24 groups, [the table](../docs/scaling.md#throughput) has the latencies up to 1,000,000. What grows with the rate:
+
+| Offered | Build (ms) | Replay, median and slowest validator (ms) | Stage of votes (ms) | A validator's writes (MB/s) | Its index merges (cores) |
+|---|---|---|---|---|---|
+| 300,000 | 32 | 34, 51 | 180 | 58 | 0.02 |
+| 500,000 | 59 | 60, 114 | 195 | 132 | 0.10 |
+| 700,000 | 71 | 81, 131 | 214 | 144 | 0.07 |
+| 850,000 | 116 | 108, 220 | 240 | 222 | 0.19 |
+| 1,000,000 | 153 | 138, 292 | 466 | 200 | 0.33 |
+
+We had extrapolated 350 ms for the build and the leader's replay at 500,000. They take 112 ms. At 1,000,000 the median validator's machine used
+1.7 of its 4 cores and a producer sent 134 MB/s, so neither mean CPU nor egress is the bound. Seal to final exceeded the block interval, two standbys took over, and 817,235
+trades had no result 8 s after the load. That step came after 22 million trades on the same chain, and we did not separate the rate from the index's size.
+
+### Faults at 30,000 trades/s
+
+[The tables](../docs/scaling.md#faults-at-30000-tradess) have every run. A kill costs less than the rate does: on one-core validators p99 was 845 ms or more in
+the seconds before it. The third run's 1,678 ms in those seconds may be the kill's, because the window includes trades that waited for the block of that moment.
+The target of 700 ms is missed, and nothing was tried.
+
+The partition is worse than in the single earlier run, whose gap was 0.94 s. The gaps were 2.5, 1.4 and 1.5 s, so they lie around the stall timeout of 1.5 s. In the first
+run `leader-1` took over, finalized nothing for 1.0 s, and was replaced by the standbys. The first two of those were in the region that was cut off, at 0.2 s each. The
+third led for 9 s, and a second stall of 2.5 s passed through four more. Trades took up to 14 s. We did not find out why the first block of a new term is that slow. With
+75 validators left, the quorum includes nearly the slowest of them. A fourth run sent nothing, because `bench` missed its start time by 0.5 s.
+
+The audit downloads 32 blocks at a time, and took about 20 s for 1.2 million trades, against over 2 minutes for 1.5 million.
+
+### Runs that our scripts spoiled
+
+- Two chains did not start, because `max_block_size` is part of the chain id and the configurations had the old one.
+- One run offered 100 million trades/s or more instead of 100,000, in 24 groups. No node ran out of memory (producers held up to 1.8 GiB), and
+  the chain finalized 260,000 to 420,000 trades/s in two samples of 8 s, but the term passed 400 within 90 s. Overload by that much is not stable.
+- One chain stopped at height 12, which it reached 2 s after its start, and changed terms until we ended it. The start command had arrived late, and the keys were
+  those of the previous chain. We infer that a node of that chain served these blocks and a later proof before its disk was deleted too.
+- The first rehearsal for 1,000 machines stopped the nodes before the audit, so the checker reported an empty audit. The second passed.
