@@ -171,3 +171,18 @@ The audit downloads 32 blocks at a time, and took about 20 s for 1.2 million tra
 - One chain stopped at height 12, which it reached 2 s after its start, and changed terms until we ended it. The start command had arrived late, and the keys were
   those of the previous chain. We infer that a node of that chain served these blocks and a later proof before its disk was deleted too.
 - The first rehearsal for 1,000 machines stopped the nodes before the audit, so the checker reported an empty audit. The second passed.
+
+## 1,000 validators on 300 machines
+
+The plan was one validator on each of 1,000 machines, and its script passed on 100. The request for 1,000 machines failed after 11 minutes. One further request fitted
+the time that was left, and asked for 300, so we do not know the greatest number that was available.
+
+[The table](../docs/scaling.md#1000-validators) has the phases, at `56238de`. The kill of 300 validators, a producer and the leader cost one term change and no visible latency.
+Unlike in the earlier runs, the validators were not paused first. The restart of every node cost no term change, and the backlog of 7.7 s was gone 3 s after the start.
+The history has 180,869 rows, 1,010 nodes and 124,818 observations, and passed the checker.
+
+Against ten validators per four-core machine, a validator's CPU fell from 0.058 to 0.043 cores and the leader's from 0.51 to 0.31. Both the code and the machines differ.
+Seal to final takes 89 ms with 1,000 validators and 35 ms with 100. Aggregation is 1.9 against 1.6 ms per certificate, so an aggregation tree would save little arithmetic.
+The leader's 0.29 cores outside its bulk, storage and executor threads are mostly messages, we guess: it sends 2.9 MB/s of them.
+
+The audit took 157 s for 220 blocks on each of 1,010 nodes, which exceeded our command's timeout. The recorder completed regardless, and the checker was then started separately.
