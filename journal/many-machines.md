@@ -186,3 +186,14 @@ Seal to final takes 89 ms with 1,000 validators and 35 ms with 100. Aggregation 
 The leader's 0.29 cores outside its bulk, storage and executor threads are mostly messages, we guess: it sends 2.9 MB/s of them.
 
 The audit took 157 s for 220 blocks on each of 1,010 nodes, which exceeded our command's timeout. The recorder completed regardless, and the checker was then started separately.
+
+### The simulation on those machines
+
+Afterwards 658 cores of 299 machines ran `simulate` at the same commit, under `ulimit -v 3500000`. Core w (below 666) took ranges of 100 seeds from 10,000,000 + 10,000 w
+until a deadline, and then from 20,000,000 + 10,000 w, so the seeds are distinct but not contiguous. With `--validators 100` it took two seeds each from 3,000,000 + 2 w and
+13,000,000 + 2 w. Every range that began has its summary line and exit status in the logs: 1,349,300 and 2,632 seeds, in 44 core-hours. One machine also ran seeds
+1,000,000 to 1,109,999, and 4,000,000 to 4,000,999 with 100 validators, without a failure. Both failing seeds reproduce there.
+
+- **14840793:** "producer-4 stores evidence that is invalid or accuses the honest node producer-1". That standby proposed height 4 in round 1699 of term 5 and was restarted 30 ms
+  later. It then proposed height 3 in the same round, on the same certificate of round 1698.
+- **11091776:** "P5: no block after height 13 is final, although it could be since 8.187227s". It has 6 validators in one relay group and a delay of 50 ms. We have not found the cause.
