@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use hinterland_devnet::{DevnetOptions, Fault};
-use hinterland_types::{AdminAction, NodeId, Role};
+use hinterland_types::{AdminAction, NodeId, Parameters, Role};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
@@ -109,6 +109,8 @@ pub enum Liveness {
 #[derive(Debug, Default, Clone)]
 pub struct Scenario {
     pub name: String,
+    /// Replaces the parameters of the devnet's options.
+    pub parameters: Parameters,
     /// The faults with which nodes are launched.
     pub faults: Vec<(NodeId, Fault)>,
     /// The nodes whose links to all the others pass through relays.
@@ -147,6 +149,7 @@ pub struct Topology {
     pub validators: Nodes,
     /// f.
     pub fault_threshold: usize,
+    pub seed: u64,
 }
 
 impl Topology {
@@ -161,6 +164,7 @@ impl Topology {
             producers: list_role(Role::Producer),
             fault_threshold: (validators.len() - 1) / 3,
             validators,
+            seed,
         }
     }
 

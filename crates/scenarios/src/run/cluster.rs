@@ -7,7 +7,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hinterland_devnet::{Devnet, DevnetNode, Fault, Health, Signal};
+use hinterland_devnet::{Devnet, DevnetNode, DevnetOptions, Fault, Health, Signal};
 use hinterland_types::api::NodeState;
 use hinterland_types::{NodeId, Role};
 use nix::sys::signal::SigSet;
@@ -45,7 +45,9 @@ impl<'a> Cluster<'a> {
         // The nodes inherit the mask, so a write beyond RLIMIT_FSIZE fails instead of killing them.
         SigSet::from(Signal::SIGXFSZ).thread_block()?;
         let directory = history_directory.join(DEVNET_DIRECTORY);
-        let devnet = Devnet::create(&directory, &options.devnet)?;
+        let parameters = scenario.parameters.clone();
+        let devnet =
+            Devnet::create(&directory, &DevnetOptions { parameters, ..options.devnet.clone() })?;
         let operator = Operator::new(history_directory.join(TRANSACTIONS_DIRECTORY));
         let relays = (!scenario.isolated_nodes.is_empty())
             .then(|| Relays::insert(&devnet, &scenario.isolated_nodes, &directory.canonicalize()?))

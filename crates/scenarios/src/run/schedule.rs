@@ -27,13 +27,13 @@ pub struct StepLog {
 }
 
 /// Returns the seconds of load that are allotted to `step`.
-fn get_duration_s(step: &Step, options: &Options) -> u32 {
+fn get_duration_s(step: &Step, scenario: &Scenario, options: &Options) -> u32 {
     match *step {
         Step::Run(duration_s) => (f64::from(duration_s) * options.duration_scale).ceil() as u32,
         Step::Hold(duration_s) | Step::WaitUntilActive(_, duration_s) => duration_s,
         Step::WaitForSlot { .. } => {
             let rotation =
-                options.devnet.parameters.block_interval() * options.devnet.producer_count.into();
+                scenario.parameters.block_interval() * options.devnet.producer_count.into();
             rotation.as_secs_f64().ceil() as u32
         }
         Step::Apply(_) | Step::ChangeNodes { .. } => TRANSACTION_DURATION_S,
@@ -45,7 +45,7 @@ pub fn list_load_phases(scenario: &Scenario, options: &Options) -> Vec<LoadPhase
     let mut phases = Vec::new();
     let mut phase = LoadPhase { rate: options.rate, duration_s: 0 };
     for step in &scenario.steps {
-        phase.duration_s += get_duration_s(step, options);
+        phase.duration_s += get_duration_s(step, scenario, options);
         if let Step::MultiplyRate(factor) = step {
             phases.push(phase);
             phase = LoadPhase { rate: options.rate * factor, duration_s: 0 };
@@ -86,7 +86,8 @@ impl<'a, 'c> Schedule<'a, 'c> {
         let mut schedule =
             Self { cluster, options, log, previous_step_start: start, stall_start: None };
         for step in &scenario.steps {
-            let (step_start, duration_s) = (Timestamp::now(), get_duration_s(step, options));
+            let (step_start, duration_s) =
+                (Timestamp::now(), get_duration_s(step, scenario, options));
             schedule.log.load.end_unix_ms =
                 schedule.log.load.end_unix_ms + Duration::from_secs(duration_s.into());
             schedule.execute_step(step)?;

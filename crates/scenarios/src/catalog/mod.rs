@@ -1,11 +1,16 @@
 //! The scenarios. `docs/promises.md` describes each of them.
 
+mod random;
+
 use std::time::Duration;
 
 use hinterland_devnet::Fault::{self, *};
-use hinterland_types::{AdminAction, Amount, NodeId, PaymentDirection, Role, SigningKey};
+use hinterland_types::{
+    AdminAction, Amount, NodeId, Parameters, PaymentDirection, Role, SigningKey,
+};
 
-use crate::scenario::Liveness::{FilledSlots, NotPromised, PrimarySlots};
+use self::random::create_random_scenario;
+use crate::scenario::Liveness::{FilledSlots, FinalityGap, NotPromised, PrimarySlots};
 use crate::scenario::Step::{self, *};
 use crate::scenario::Target::{self, *};
 use crate::scenario::{Blocked, Nodes, Scenario, Topology};
@@ -18,6 +23,8 @@ const ONE_WAY_PARTITIONS: [(&str, Blocked); 2] = [
     ("inbound", Blocked { inbound: true, outbound: false }),
     ("outbound", Blocked { inbound: false, outbound: true }),
 ];
+const RELAY_GROUP_SIZE: usize = 4;
+const VARIANT_NAMES: [&str; 3] = ["validators-invalid", "worst-case-paused", "random"];
 
 pub fn list_scenarios(topology: &Topology) -> Vec<Scenario> {
     let groups = [
@@ -30,7 +37,31 @@ pub fn list_scenarios(topology: &Topology) -> Vec<Scenario> {
         list_disk_scenarios,
         list_operator_scenarios,
     ];
-    groups.iter().flat_map(|list_group| list_group(topology)).collect()
+    let mut scenarios: Vec<_> = groups.iter().flat_map(|list_group| list_group(topology)).collect();
+    scenarios.push(create_random_scenario(topology));
+    let variants = list_variants(topology, &scenarios);
+    [scenarios, variants].concat()
+}
+
+/// Repeats the `scenarios` of `VARIANT_NAMES` with other genesis parameters. Their targets are for
+/// the default parameters, so a variant checks only P1 to P5.
+fn list_variants(topology: &Topology, scenarios: &[Scenario]) -> Vec<Scenario> {
+    let relay_group_count = topology.validators.len().div_ceil(RELAY_GROUP_SIZE) as u16;
+    let variants = [
+        ("relayed", Parameters { relay_group_count, ..Parameters::default() }),
+        ("short-blocks", Parameters { block_interval_ms: 60, ..Parameters::default() }),
+    ];
+    let originals = scenarios.iter().filter(|s| VARIANT_NAMES.contains(&s.name.as_str()));
+    let create_variants = |original: &Scenario| {
+        variants.clone().map(|(prefix, parameters)| Scenario {
+            name: format!("{prefix}-{}", original.name),
+            parameters,
+            liveness: original.liveness.min(FinalityGap),
+            targets: Vec::new(),
+            ..original.clone()
+        })
+    };
+    originals.flat_map(create_variants).collect()
 }
 
 /// Assigns `faults` to `nodes` in turn.
@@ -146,6 +177,7 @@ fn list_validator_scenarios(topology: &Topology) -> Vec<Scenario> {
     let select_first = |count| topology.select_validators(0..count);
     let assign_slow_replay =
         |count| assign_faults(&select_first(count), &[SlowReplay(Duration::from_millis(600))]);
+    let killed = [&topology.leaders[..1], &topology.producers[..1], &select_first(f)].concat();
     let overload_targets = [SmallerBlocks, FairService, MaxLag(10)];
     vec![
         Scenario::new("validators-killed", [Run(5), Kill(select_first(f)), Run(15)])
@@ -165,6 +197,11 @@ fn list_validator_scenarios(topology: &Topology) -> Vec<Scenario> {
         Scenario::new("all-slow", [Run(30)])
             .with_faults(assign_slow_replay(topology.validators.len()))
             .with_targets(overload_targets),
+        Scenario::new(
+            "overload-killed",
+            [Run(10), Kill(killed.clone()), Run(10), Start(killed), Run(10)],
+        )
+        .with_faults(assign_slow_replay(topology.validators.len())),
         Scenario::new(
             "quorum-killed",
             create_stall(Kill(select_first(f + 1)), Start(select_first(f + 1))),
@@ -192,11 +229,21 @@ fn list_combined_scenarios(topology: &Topology) -> Vec<Scenario> {
         Scenario::new(format!("malicious-{name}"), [Run(3), InjectFaults(faults), Run(17)])
             .with_liveness(NotPromised)
     };
+    // The last validator of the quorum must recover through the only standby leader that is left.
+    let create_worst_case_stall = |name: &str, fault: Step| {
+        let last = topology.select_validators(*fault_threshold..fault_threshold + 1);
+        let steps =
+            [Run(2), fault].into_iter().chain(create_stall(Kill(last.clone()), Start(last)));
+        Scenario::new(format!("worst-case-{name}-stall"), steps).with_targets([StallIsVisible])
+    };
     vec![
         create_worst_case("killed", Kill(nodes.clone())),
         create_worst_case("paused", Pause(nodes.clone())),
         create_worst_case("mute", InjectFaults(assign_faults(&nodes, &[Mute]))),
         create_worst_case("lying", InjectFaults(assign_faults(&nodes, &[Invalid, Equivocate]))),
+        create_worst_case_stall("killed", Kill(nodes.clone())),
+        create_worst_case_stall("paused", Pause(nodes.clone())),
+        create_worst_case_stall("mute", InjectFaults(assign_faults(&nodes, &[Mute]))),
         create_malicious("equivocate", &[Equivocate]),
         create_malicious("invalid", &[Invalid]),
         create_malicious("mixed", &[Equivocate, Invalid, Withhold]),
@@ -204,7 +251,7 @@ fn list_combined_scenarios(topology: &Topology) -> Vec<Scenario> {
 }
 
 fn list_partition_scenarios(topology: &Topology) -> Vec<Scenario> {
-    let Topology { leaders, producers, validators, fault_threshold } = topology;
+    let Topology { leaders, producers, validators, fault_threshold, .. } = topology;
     let heal = || Partition(Blocked::default());
     let half =
         [&leaders[..1], &producers[..producers.len() / 2], &validators[..validators.len() / 2]]
@@ -261,6 +308,19 @@ fn list_disk_scenarios(topology: &Topology) -> Vec<Scenario> {
         Scenario::new("disks-old", save.into_iter().chain(restore).chain(return_and_vote())),
         Scenario::new("rolling-restart", [Run(3)].into_iter().chain(restart_groups)),
         Scenario::new("all-killed", stop_all(Kill(all()))),
+        Scenario::new(
+            "all-killed-disks-empty",
+            [
+                Run(8),
+                Kill(all()),
+                BeginStall,
+                EraseDisks(minority()),
+                Hold(2),
+                Start(all()),
+                EndStall,
+                Run(12),
+            ],
+        ),
         Scenario::new(
             "disks-full",
             [Run(5), FillDisks(minority()), Run(3)].into_iter().chain(return_and_vote()),
