@@ -93,3 +93,36 @@ The misses were `producer-1` in `quorum-killed` (59.4 to 72.8 MiB), `validator-0
 [Memory during a stall](stall-memory.md) has the cause and the fix.
 
 The change to `all-disks-full` in `1cd4b7d` had a second reading: f + 1 validators must still exit by themselves, so it is as strict.
+
+## An independent audit of `7aa7a43`
+
+The auditor, a model that wrote none of the code, ran [all 46 scenarios](../docs/promises.md#results) once with `--seed 60443`,
+and compared the catalog with the documents. No run violated a promise.
+
+| Promise or claim that no scenario covered | New schedule | Runs | Longest gap (ms) |
+|---|---|---:|---:|
+| P1 to P5 when batches are relayed | 31 scenarios with 4 relay groups | 33 | 2,269 |
+| P1 to P5 at a short block interval | The same 31 with 60 ms blocks | 33 | 2,183 |
+| A stall ends within 5 s although only the last standby can lead | `worst-case-*-stall` | 3 | 2,644 |
+| Recovery with exactly n − f safety records and no running node | `all-killed-disks-empty` | 1 | 501 |
+| Failover during overload | `overload-killed` | 2 | 1,555 |
+| Faults that overlap | `random` | 12 | 1,837 |
+
+All 84 runs passed, with `--validators 16`, seeds from 81101, tmpfs and a load average of 11 to 55. The catalog keeps three
+variants of each kind; `VARIANT_NAMES` selects them. The variants do not check P6. `relayed-producer-killed-in-slot` and its
+short-block counterpart missed no slot.
+
+**Four targets were missed, and none was run again.** The machines' logs were not kept, so the causes are only reasoned about.
+
+- `load-step` had a maximum of 32.7 s, where an earlier run had 1,115 ms. It ran after 23 other scenarios, which was a mistake: the
+  disk writes 3 GB/s for 13 GB and then 0.55 GB/s. It had one term and a lag of 2 blocks, which fits a slow disk under
+  every node.
+- `minority-slow` had a p99 of 10.2 s before the kill, 36 terms and a gap of 4,690 ms. The vCPUs waited 2,483 s for the host in
+  713 s. With f slow validators the quorum needs every fast one, so one descheduled vCPU delays a certificate. A regression
+  is not excluded.
+- `validators-killed` and `-invalid` had a p99 of 718 and 856 ms on the same host. They also need every remaining validator.
+
+**Relaying makes withholding producers costlier.** `producers-withhold` had a p99 of 2,190 ms with relays and 16 validators,
+and 710 ms without relays and with 100. Each is one run.
+
+Still not covered by a scenario: snapshot sync, pruning, key rotation, corrupt disks, and a relay that alters what it forwards.
