@@ -13,12 +13,17 @@ use crate::context::Context;
 use crate::replica::{BlockState, Replica, VerifiedProposal, VerifiedQc, get_key};
 use crate::{Instant, Message, Proposal};
 
+/// More than the rounds that a leader proposes in a row without a certificate.
+const MAX_UNCERTIFIED_ROUNDS: u64 = 64;
+
 /// A proposal that awaits its certificate.
 struct OpenProposal {
     proposal: Arc<Proposal>,
     justify: VerifiedQc,
     votes: SignatureCollector,
     retry_at: Instant,
+    /// Whether `retry_at` has passed once.
+    has_all_replies: bool,
 }
 
 pub(super) struct Proposer {
@@ -109,16 +114,18 @@ impl Proposer {
             (self.open_proposal, self.abandoned_count) = (None, 0);
             return true;
         }
-        if !is_overdue {
-            return false;
-        }
+        open.has_all_replies |= is_overdue;
 
         // Every honest validator with a higher lock has had time to reply, so one more proposal
         // satisfies them all. Reacting to each reply at once would let faulty validators restart
         // the round with one withheld certificate after another.
         let high_qc = replica.certificates.high_qc();
-        let has_higher_qc =
-            high_qc.view() > data.justify_view && replica.tree.is_executed(high_qc.block());
+        let has_higher_qc = open.has_all_replies
+            && high_qc.view() > data.justify_view
+            && replica.tree.is_executed(high_qc.block());
+        if !is_overdue && !has_higher_qc {
+            return false;
+        }
         let validators = chain.iter_node_ids(Role::Validator);
         let absent: Vec<NodeId> = validators
             .filter(|&node| !open.votes.has_signer(ValidatorIndex(node.index)))
@@ -170,20 +177,24 @@ impl Proposer {
         let retry_at = context.now.monotonic + reply_time * (1 << self.abandoned_count.min(4));
         context.has_passed(retry_at);
         let votes = SignatureCollector::new(chain, &data);
-        self.open_proposal = Some(OpenProposal { proposal, justify, votes, retry_at });
+        self.open_proposal =
+            Some(OpenProposal { proposal, justify, votes, retry_at, has_all_replies: false });
         (self.last_round, self.has_invalid_proposal, self.certified) = (Some(round), false, None);
     }
 
     /// A term's first round is the number of milliseconds since genesis. Rounds advance more slowly
     /// than that, so a leader that restarts within its term never reuses a view, and it needs no
-    /// durable state. If its clock has gone back behind a certified round, it may already have used
-    /// the following ones, so it proposes nothing and validators replace it.
+    /// durable state. It proposes nothing while its clock is behind a certified round of its term, or
+    /// among the following rounds, which it may already have used.
     pub fn choose_round(&self, context: &Context, justify_view: View) -> Option<Round> {
         let genesis_time = context.chain.genesis().genesis_time_ms;
         let round = match self.last_round {
             Some(last_round) => last_round.next(),
             None => Round(context.now.wall.0.checked_sub(genesis_time.0)?).next(),
         };
-        (View { term: self.term, round } > justify_view).then_some(round)
+        let margin = if self.has_proposed() { 0 } else { MAX_UNCERTIFIED_ROUNDS };
+        let last_used_round = Round(justify_view.round.0.saturating_add(margin));
+        (View { term: self.term, round } > View { round: last_used_round, ..justify_view })
+            .then_some(round)
     }
 }

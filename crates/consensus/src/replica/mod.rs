@@ -348,6 +348,15 @@ impl Replica {
         None
     }
 
+    /// Sends `block` to a leader that may lack it, since a standby in a stall has no time to fetch it.
+    pub fn send_small_block(&mut self, context: &mut Context, leader: NodeId, block: BlockRef) {
+        if let Some(block) = self.admit_request(context, leader, block.height, block.id)
+            && block.header().confirmation_count <= context.timing.stall_block_size
+        {
+            context.send(leader, Message::Block(block.clone()));
+        }
+    }
+
     pub fn create_progress_message(&self) -> Message {
         Message::Progress(Arc::new(self.certificates.create_progress()))
     }

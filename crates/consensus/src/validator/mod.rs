@@ -195,10 +195,16 @@ impl Validator {
         if data.view <= self.decided_view.max(replica.certificates.high_qc().view()) {
             return;
         }
-        let locked_view = self.safety_rules.record().map(|record| record.locked_qc.view());
-        if Some(data.justify_view) < locked_view {
+        if let Some(SafetyRecord { locked_qc, .. }) = self.safety_rules.record()
+            && data.justify_view < locked_qc.view()
+        {
             self.decided_view = data.view;
-            return replica.send_progress(context, context.chain.get_leader(data.view.term));
+            let leader = context.chain.get_leader(data.view.term);
+            replica.send_progress(context, leader);
+            if locked_qc.block() != data.justify_block {
+                replica.send_small_block(context, leader, locked_qc.block());
+            }
+            return;
         }
         let Some(block) = replica.tree.find_executed(data.block) else { return };
         if data.block != data.justify_block && !self.admits_new_block(context, replica, &data) {

@@ -4,7 +4,8 @@ use crate::support::*;
 
 #[test]
 fn random_schedules_keep_every_promise() {
-    for seed in 0..200 {
+    // The last two have a lock on a withheld block, and a leader whose clock repeats a round.
+    for seed in (0..200).chain([11_091_776, 14_840_793]) {
         let report = run_schedule(seed, ScheduleOptions::default());
         assert_eq!(report.result, Ok(()), "replay with `simulate --seed {seed} --trace`");
     }
