@@ -196,4 +196,4 @@ until a deadline, and then from 20,000,000 + 10,000 w, so the seeds are distinct
 
 - **14840793:** "producer-4 stores evidence that is invalid or accuses the honest node producer-1". That standby proposed height 4 in round 1699 of term 5 and was restarted 30 ms
   later. It then proposed height 3 in the same round, on the same certificate of round 1698.
-- **11091776:** "P5: no block after height 13 is final, although it could be since 8.187227s". It has 6 validators in one relay group and a delay of 50 ms. We have not found the cause.
+- **11091776:** "P5: no block after height 13 is final, although it could be since 8.187227s". It has 6 validators in one relay group and a delay of 50 ms. [Both are fixed](simulation-findings.md#the-second-and-third-long-runs).

@@ -113,6 +113,21 @@ outlasted the return of an honest producer, so a producer's connection now reset
 timeout. With one honest timeout for a handover, faulty nodes can form a join request and show it to only f honest validators.
 Those then never sign the lower term that the other f + 1 ask for in a stall. A validator now repeats all of them.
 
+## The second and third long runs
+
+At `56238de`, two of 1,349,300 seeds failed.
+
+- **14840793.** A standby restarted with its clock set back to exactly the round after its last certificate, and used it again. A
+  leader's first round must now be 64 beyond any certified round of its term.
+- **11091776.** Validators were locked on a block that a faulty standby had withheld from the honest one, which then asked a peer that
+  lacked it too. The first guess was the leader's retry interval. Removing that wait gained 10 ms, and the seed still failed.
+  Validators now send a small locked block with its certificate, which gained 240 ms more.
+
+At `17a9d11`, one of 1,008,000 seeds failed. **Seed 30548084 reports P3, and the error is the checker's.** Its reference ledger follows
+only honest nodes. A censoring producer finalized height 17, restarted as an honest one, and finalized height 18 before any honest node
+had finalized 17, so the reference lacked the parent. When the checker follows every node, the seed passes and both blocks replay. That
+change is not kept yet: the checker should catch up on a node's disk when its fault is removed.
+
 ## Remaining risk
 
 Only reasoned about: a leader that restarts before any round of its term is certified, with its clock set back to

@@ -64,7 +64,7 @@ def plot_latency() -> None:
     axes.minorticks_off()
     axes.set_xlabel("Offered load (thousand trades/s)")
     axes.set_ylabel("Submission to verified receipt (ms)")
-    axes.set_title("110 nodes on one machine, 500 ms blocks")
+    axes.set_title("110 nodes on one machine, 500 ms blocks, data on tmpfs")
     axes.grid(alpha=0.3)
     axes.legend()
     figure.savefig(IMAGE_FILE, dpi=120)
@@ -74,7 +74,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("command", choices=["measure", "plot"])
     parser.add_argument("--binary", type=Path, default=REPOSITORY / "target/release/hinterland")
-    parser.add_argument("--data-root", type=Path, help="where the devnets store their data")
+    parser.add_argument("--data-root", type=Path, default=Path("/dev/shm"), help="where the devnets store their data")
     arguments = parser.parse_args()
     if arguments.command == "measure":
         measure_latency(arguments.binary, arguments.data_root)
