@@ -125,8 +125,9 @@ At `56238de`, two of 1,349,300 seeds failed.
 
 At `17a9d11`, one of 1,008,000 seeds failed. **Seed 30548084 reports P3, and the error is the checker's.** Its reference ledger follows
 only honest nodes. A censoring producer finalized height 17, restarted as an honest one, and finalized height 18 before any honest node
-had finalized 17, so the reference lacked the parent. When the checker follows every node, the seed passes and both blocks replay. That
-change is not kept yet: the checker should catch up on a node's disk when its fault is removed.
+had finalized 17, so the reference lacked the parent. The checker now checks the final blocks of every node, faulty
+or not, which is stricter, and the seed passes with both blocks replayed. Catching up on a node's disk when its fault is removed was
+only reasoned about: it needs more code and checks fewer blocks.
 
 ## Remaining risk
 

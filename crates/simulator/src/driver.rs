@@ -98,9 +98,7 @@ impl Cluster {
             }
             Input::Finalized(publication, checkpoint) => {
                 let event = publication.create_event();
-                if host.is_honest {
-                    self.checker.check_final_block(host.id.node, &publication.finalized)?;
-                }
+                self.checker.check_final_block(host.id.node, &publication.finalized)?;
                 if let Some(checkpoint) = checkpoint {
                     host.disk.append_record(Record::Checkpoint(checkpoint));
                 }
@@ -131,7 +129,7 @@ impl Cluster {
     }
 
     fn publish_height(&mut self, height: Height) -> Result<(), Violation> {
-        if height > self.get_final_height() {
+        while height > self.get_final_height() {
             let now = self.now();
             let settled =
                 self.checker.publish_block(now, &self.hosts, self.network.timely_since)?;

@@ -8,7 +8,8 @@ use hinterland_types::{Amount, Block, FinalizedBlock, Name, NodeId, Outcome, Rol
 use super::{Checker, Violation};
 
 impl Checker {
-    /// Checks a block that the honest `node` has finalized or repaired.
+    /// Checks a block that `node` has finalized or repaired. Faulty nodes are checked too: a fault
+    /// alters only their messages, and one that restarts without it continues from its own blocks.
     pub fn check_final_block(
         &mut self,
         node: NodeId,

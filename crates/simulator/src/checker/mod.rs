@@ -56,7 +56,7 @@ pub struct Checker {
     honest_voters: HashMap<BlockId, BTreeSet<NodeId>>,
     /// Replays each final block independently of the nodes.
     reference_ledger: Ledger,
-    /// The blocks that an honest node has finalized, with the trades that each settles.
+    /// The blocks that any node has finalized, with the trades that each settles.
     reference_blocks: Vec<(FinalizedBlock, Vec<TradeId>)>,
     settled_trades: HashSet<TradeId>,
     /// The finality gap cannot be too long before this time.

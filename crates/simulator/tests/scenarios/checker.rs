@@ -4,8 +4,9 @@ use crate::support::*;
 
 #[test]
 fn random_schedules_keep_every_promise() {
-    // The last two have a lock on a withheld block, and a leader whose clock repeats a round.
-    for seed in (0..200).chain([11_091_776, 14_840_793]) {
+    // The last three have a lock on a withheld block, a leader whose clock repeats a round, and a
+    // faulty producer that finalizes a block first and restarts without its fault.
+    for seed in (0..200).chain([11_091_776, 14_840_793, 30_548_084]) {
         let report = run_schedule(seed, ScheduleOptions::default());
         assert_eq!(report.result, Ok(()), "replay with `simulate --seed {seed} --trace`");
     }
