@@ -94,6 +94,7 @@ pub enum Event {
         /// The directory after the block at `height`.
         directory: Arc<Directory>,
         /// The number of each participant's pending confirmations, in the order of `directory`.
+        /// It is empty unless the node is a producer.
         pending_counts: Vec<u64>,
     },
     /// The store lacks the final blocks at `heights`, or has found them corrupt. The driver repeats

@@ -153,7 +153,7 @@ impl<'a> Startup<'a> {
             api: api.clone(),
             checkpoint_jobs,
             pruner,
-            is_archive: config.is_archive(),
+            role: config.node.role,
             inbox: inbox.clone(),
             metrics: metrics.clone(),
         };

@@ -6,11 +6,11 @@
 
 use std::time::Duration;
 
-use hinterland_types::Role;
+use hinterland_types::{BlockRef, Role};
 
 use crate::Instant;
 use crate::context::Context;
-use crate::replica::Replica;
+use crate::replica::{Replica, VerifiedQc};
 
 /// The time in which every validator has one turn.
 const TURN_PERIOD: Duration = Duration::from_millis(200);
@@ -22,6 +22,8 @@ pub(super) struct Announcer {
     due_at: Option<Instant>,
     /// How many validators do not get it.
     omitted_count: usize,
+    /// If some do not, the justification of that confirmation round, until the next proposal.
+    known_qc: Option<VerifiedQc>,
     /// The position of the first validator that gets it.
     next_position: usize,
     /// When the latest confirmation round was certified.
@@ -29,8 +31,9 @@ pub(super) struct Announcer {
 }
 
 impl Announcer {
-    /// Selects the recipients of the highest certificate, which this leader has just formed.
-    pub fn select_recipients(&mut self, context: &Context, replica: &Replica) {
+    /// Selects the recipients of the highest certificate, which this leader has just formed for
+    /// a proposal with `justify`.
+    pub fn select_recipients(&mut self, context: &Context, replica: &Replica, justify: VerifiedQc) {
         let (qc, now) = (replica.certificates.high_qc(), context.now.monotonic);
         self.omitted_count = 0;
         if qc.get_finalized_block() == Some(qc.block()) {
@@ -40,11 +43,24 @@ impl Announcer {
             self.omitted_count =
                 (validator_count * remaining_us / TURN_PERIOD.as_micros()) as usize;
         }
+        self.known_qc = (self.omitted_count > 0).then_some(justify);
     }
 
-    /// Returns whether some validators do not get the highest certificate.
-    pub fn is_partial(&self) -> bool {
-        self.omitted_count > 0
+    /// Returns the justification for a proposal of `block`. That is `qc`, unless `block` is new and
+    /// `qc` certifies a confirmation round that only some validators learn of. It is then that
+    /// round's justification, which names the same block and which every validator has verified.
+    pub fn choose_justify(&mut self, qc: VerifiedQc, block: BlockRef) -> VerifiedQc {
+        let is_equivalent = |known: &VerifiedQc| {
+            known.view() == qc.data.justify_view && known.block() == qc.block()
+        };
+        self.known_qc
+            .take()
+            .filter(|known| block != qc.block() && is_equivalent(known))
+            .unwrap_or(qc)
+    }
+
+    pub fn end_term(&mut self) {
+        self.known_qc = None;
     }
 
     /// `is_carried` states that a proposal has sent the highest certificate to every node.

@@ -136,9 +136,12 @@ impl Leader {
         self.statuses.advance(context, replica, &mut self.suspects);
         self.timeouts.advance(context, replica, &mut self.suspects);
         self.follow_term(context, replica);
-        let proposer = self.proposer.as_mut();
-        proposer
-            .is_some_and(|proposer| proposer.collect_votes(context, replica, &mut self.suspects))
+        let Some(proposer) = &mut self.proposer else { return false };
+        let Some(justify) = proposer.collect_votes(context, replica, &mut self.suspects) else {
+            return false;
+        };
+        self.announcer.select_recipients(context, replica, justify);
+        true
     }
 
     fn follow_term(&mut self, context: &mut Context, replica: &Replica) {
@@ -146,6 +149,7 @@ impl Leader {
         self.handover.observe_term(context, term, replica.certificates.final_block().slot);
         if self.proposer.take_if(|proposer| proposer.term != term).is_some() {
             self.scheduler.end_term();
+            self.announcer.end_term();
         }
         if self.proposer.is_none() && context.chain.get_leader(term) == context.node {
             self.proposer = Some(Proposer::new(term));
@@ -167,9 +171,6 @@ impl Leader {
             self.executed_qc = Some(high_qc.clone());
         }
         self.size_limit.finish_measurement(context, replica);
-        if has_new_qc {
-            self.announcer.select_recipients(context, replica);
-        }
         let required_block = self.lead_term(context, replica);
         let justify_view = self.proposer.as_ref().and_then(Proposer::get_open_justify_view);
         let is_carried = justify_view == Some(replica.certificates.high_qc().view());

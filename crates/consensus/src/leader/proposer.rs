@@ -10,7 +10,7 @@ use hinterland_types::{
 
 use super::collector::{SignatureCollector, Suspects};
 use crate::context::Context;
-use crate::replica::{BlockState, Replica, VerifiedProposal, VerifiedQc, get_key};
+use crate::replica::{Replica, VerifiedProposal, VerifiedQc};
 use crate::{Instant, Message, Proposal};
 
 /// More than the rounds that a leader proposes in a row without a certificate.
@@ -34,8 +34,6 @@ pub(super) struct Proposer {
     abandoned_count: u32,
     /// Whether the latest proposal names a block that has since failed replay.
     has_invalid_proposal: bool,
-    /// The view of the latest proposal and its justification, once it is certified.
-    certified: Option<(View, VerifiedQc)>,
 }
 
 impl Proposer {
@@ -46,7 +44,6 @@ impl Proposer {
             last_round: None,
             abandoned_count: 0,
             has_invalid_proposal: false,
-            certified: None,
         }
     }
 
@@ -57,13 +54,6 @@ impl Proposer {
     /// Returns whether validators replace this leader unless it proposes, with or without a block.
     pub fn must_propose(&self) -> bool {
         !self.has_proposed() || self.has_invalid_proposal
-    }
-
-    /// If `qc` certifies the latest proposal and that was a confirmation round, returns the earlier
-    /// certificate for the same block. The round has locked validators on that one.
-    pub fn find_confirmed_qc(&self, qc: &VerifiedQc) -> Option<VerifiedQc> {
-        let (view, justify) = self.certified.as_ref()?;
-        (*view == qc.view() && justify.block() == qc.block()).then(|| justify.clone())
     }
 
     pub fn get_open_justify_view(&self) -> Option<View> {
@@ -89,20 +79,19 @@ impl Proposer {
         }
     }
 
-    /// Closes the open proposal if it is certified or can no longer be. Returns whether it was
-    /// certified.
+    /// Closes the open proposal if it is certified or can no longer be. If it was certified, returns
+    /// its justification.
     pub fn collect_votes(
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
         suspects: &mut Suspects,
-    ) -> bool {
-        let Some(open) = &mut self.open_proposal else { return false };
+    ) -> Option<VerifiedQc> {
+        let open = self.open_proposal.as_mut()?;
         let (chain, data) = (context.chain, open.proposal.signed.data);
-        let entry = replica.tree.get_entry(get_key(data.block));
-        if entry.is_some_and(|entry| entry.state == BlockState::Invalid) {
+        if replica.tree.is_invalid(data.block) {
             (self.open_proposal, self.has_invalid_proposal) = (None, true);
-            return false;
+            return None;
         }
         let is_overdue = context.has_passed(open.retry_at);
         if is_overdue {
@@ -110,9 +99,8 @@ impl Proposer {
         }
         if let Some(votes) = open.votes.try_aggregate(chain, chain.quorum_threshold(), suspects) {
             replica.certificates.insert_verified_qc(QuorumCertificate { data, votes });
-            self.certified = Some((data.view, open.justify.clone()));
-            (self.open_proposal, self.abandoned_count) = (None, 0);
-            return true;
+            self.abandoned_count = 0;
+            return self.open_proposal.take().map(|open| open.justify);
         }
         open.has_all_replies |= is_overdue;
 
@@ -124,7 +112,7 @@ impl Proposer {
             && high_qc.view() > data.justify_view
             && replica.tree.is_executed(high_qc.block());
         if !is_overdue && !has_higher_qc {
-            return false;
+            return None;
         }
         let validators = chain.iter_node_ids(Role::Validator);
         let absent: Vec<NodeId> = validators
@@ -144,7 +132,7 @@ impl Proposer {
             context.has_passed(open.retry_at);
             context.multicast(absent, Message::Proposal(open.proposal.clone()));
         }
-        false
+        None
     }
 
     pub fn propose_block(
@@ -179,7 +167,7 @@ impl Proposer {
         let votes = SignatureCollector::new(chain, &data);
         self.open_proposal =
             Some(OpenProposal { proposal, justify, votes, retry_at, has_all_replies: false });
-        (self.last_round, self.has_invalid_proposal, self.certified) = (Some(round), false, None);
+        (self.last_round, self.has_invalid_proposal) = (Some(round), false);
     }
 
     /// A term's first round is the number of milliseconds since genesis. Rounds advance more slowly

@@ -59,10 +59,7 @@ impl Leader {
         if is_urgent && !proposer.has_proposed() {
             push_block(context, replica, &justify, block);
         }
-        // Every validator has verified the certificate that justified the confirmation round.
-        let known_qc = proposer.find_confirmed_qc(&justify);
-        let justify =
-            known_qc.filter(|_| block != parent && self.announcer.is_partial()).unwrap_or(justify);
+        let justify = self.announcer.choose_justify(justify, block);
         let proposal = (round, justify, block, self.size_limit.get_limit());
         proposer.propose_block(context, replica, &self.leader_key, proposal);
         self.prepare_next_block(context, replica, is_urgent)

@@ -133,6 +133,11 @@ impl BlockTree {
         self.find_executed(block).is_some()
     }
 
+    /// Returns whether `block` has failed replay.
+    pub fn is_invalid(&self, block: BlockRef) -> bool {
+        self.get_entry(get_key(block)).is_some_and(|entry| entry.state == BlockState::Invalid)
+    }
+
     /// Returns whether `block` is absent and could still become final.
     pub fn is_new(&self, block: &Block) -> bool {
         let header = block.header();

@@ -198,9 +198,8 @@ impl Replica {
         if self.can_start_task()
             && let Some((sender, fetched)) = self.take_synced_block(context)
         {
-            let entry = self.tree.get_entry(get_key(fetched.block.to_ref()));
             // More than f faulty validators are needed to finalize a block that failed replay here.
-            if entry.is_none_or(|entry| entry.state != BlockState::Invalid) {
+            if !self.tree.is_invalid(fetched.block.to_ref()) {
                 self.applying = Some((sender, fetched.proof));
                 let task = Task::Apply { block: fetched.block, results: fetched.results };
                 self.start_task(context, task);

@@ -12,7 +12,7 @@ use hinterland_types::{
 use super::suspicion::Suspicion;
 use super::terms::{get_next_leader_term, get_next_retry_term, get_next_standby_term};
 use crate::context::{Context, PeerError, Ticker};
-use crate::replica::{BlockState, Replica, get_key};
+use crate::replica::Replica;
 use crate::safety_rules::SafetyRules;
 use crate::{Instant, Message, Timeout};
 
@@ -130,9 +130,8 @@ impl Pacemaker {
             replica.send_progress(context, context.chain.get_leader(term));
         }
         if let Some(proposal) = replica.get_proposal() {
-            let entry = replica.tree.get_entry(get_key(proposal.data().block));
             self.current.has_proposal = true;
-            let is_invalid = entry.is_some_and(|entry| entry.state == BlockState::Invalid);
+            let is_invalid = replica.tree.is_invalid(proposal.data().block);
             self.current.invalid_since =
                 is_invalid.then(|| self.current.invalid_since.unwrap_or(now));
         }
