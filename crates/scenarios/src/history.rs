@@ -15,7 +15,7 @@ use hinterland_types::api::{
 };
 use hinterland_types::{
     BlockId, Chain, EpochProof, FinalityProof, Height, Name, NodeId, Outcome, ProvenResults,
-    Timestamp, Trade, TradeId, TransactionReceipt,
+    PublicKey, Role, Timestamp, Trade, TradeId, TransactionReceipt,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,8 @@ pub const BENCH_REPORT_FILE: &str = "report.json";
 pub const WORKLOAD_FILE: &str = "workload.csv";
 /// Optional: the `--receipts` of `hinterland transaction submit`.
 pub const TRANSACTIONS_DIRECTORY: &str = "transactions";
+/// Optional: a list of [`KeyUse`], for trades and reads that `bench` did not send.
+pub const KEY_USES_FILE: &str = "key-uses.json";
 /// Optional, and written by whoever injects the faults.
 pub const CONDITIONS_FILE: &str = "conditions.json";
 
@@ -60,6 +62,11 @@ pub enum Response {
     /// An account that was read without `min_height`.
     Account(Box<AccountResponse>),
     RefusedRead(Refusal),
+    /// A lookup of a trade of the workload, which need not have been submitted yet.
+    Lookup {
+        trade: Trade,
+        answer: Result<Box<TradeResponse>, Refusal>,
+    },
     /// A probe batch, whose trade is outside the delivery window and so changes no account.
     Write {
         signer: Name,
@@ -81,8 +88,8 @@ pub struct Audit {
     pub end_unix_ms: Timestamp,
     /// The proofs of the changes of the node set, from epoch 0.
     pub epoch_proofs: Vec<Arc<EpochProof>>,
-    /// The block ids that each node of the last epoch served, from height 1.
-    pub chains: BTreeMap<NodeId, Vec<BlockId>>,
+    /// The block ids that each node of the last epoch served, from height 1. A pruned one is `None`.
+    pub chains: BTreeMap<NodeId, Vec<Option<BlockId>>>,
     /// Every distinct proof that came with those blocks.
     pub proofs: Vec<FinalityProof>,
     pub accounts: Vec<PositionsResponse>,
@@ -92,6 +99,33 @@ pub struct Audit {
     pub offenders: BTreeSet<NodeId>,
     /// The requests that still failed after retries.
     pub failures: Vec<(NodeId, String)>,
+}
+
+/// A request that was signed with `public_key`, which need not be the current key of `signer`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct KeyUse {
+    pub signer: Name,
+    pub public_key: PublicKey,
+    pub request: KeyRequest,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum KeyRequest {
+    /// `receipt_height` is present if the client waited for the result.
+    Batch { trade: Trade, receipt_height: Option<Height> },
+    /// A read with a token, which was answered or else refused as `unauthenticated`. The node had
+    /// reached `height`, and no later rotation had been submitted.
+    Read { node: NodeId, height: Height, is_answered: bool },
+}
+
+impl KeyUse {
+    pub fn get_trade(&self) -> Option<&Trade> {
+        match &self.request {
+            KeyRequest::Batch { trade, .. } => Some(trade),
+            KeyRequest::Read { .. } => None,
+        }
+    }
 }
 
 /// A line of `hinterland bench --history`.
@@ -146,6 +180,8 @@ pub struct Conditions {
     pub filled_slots: Option<Window>,
     /// When every block must be its primary's.
     pub primary_slots: Option<Window>,
+    /// The least `retention_blocks` of any node, unless it is the default.
+    pub retention_blocks: Option<u64>,
 }
 
 pub struct History {
@@ -159,6 +195,7 @@ pub struct History {
     pub submitted_trades: Option<Vec<Trade>>,
     /// The transactions that operators and participants submitted, with the results they received.
     pub transactions: Vec<TransactionReceipt>,
+    pub key_uses: Vec<KeyUse>,
     pub conditions: Conditions,
 }
 
@@ -175,6 +212,7 @@ impl History {
         let read_trades = |path: &Path| read_workload(path, report.started_unix_ms);
         let conditions = find_file(CONDITIONS_FILE).as_deref().map(read_json).transpose()?;
         let transactions = find_file(TRANSACTIONS_DIRECTORY).as_deref().map(read_receipts);
+        let key_uses = find_file(KEY_USES_FILE).as_deref().map(read_json).transpose()?;
         Ok(Self {
             chain: Chain::new(read_json(&directory.join(GENESIS_FILE))?)?,
             observations: read_json_lines(&directory.join(OBSERVATIONS_FILE))?,
@@ -184,6 +222,7 @@ impl History {
             submitted_trades: find_file(WORKLOAD_FILE).as_deref().map(read_trades).transpose()?,
             report,
             transactions: transactions.transpose()?.unwrap_or_default(),
+            key_uses: key_uses.unwrap_or_default(),
             conditions: conditions.unwrap_or_default(),
         })
     }
@@ -216,6 +255,11 @@ impl History {
             _ => None,
         })
     }
+}
+
+/// Returns whether `node` has an archive to rely on.
+pub fn may_prune(chain: &Chain, node: NodeId) -> bool {
+    node.role != Role::Archive && chain.iter_node_ids(Role::Archive).next().is_some()
 }
 
 fn open_file(path: &Path) -> Result<BufReader<File>> {

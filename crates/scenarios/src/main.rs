@@ -271,6 +271,7 @@ fn record_network(args: RecordArgs) -> Result<()> {
         chain: &chain,
         auditor_token: args.auditor_token,
         probe_keys: args.probe_signer.zip(probe_key).into_iter().collect(),
+        lookup_trades: Vec::new(),
         tls_roots_pem: args.tls_roots.as_deref().map(read_file).transpose()?,
     };
     let (is_interrupted, start) = (register_interrupt()?, Instant::now());

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use hinterland_devnet::{DevnetOptions, Fault};
+use hinterland_node::HistoryConfig;
 use hinterland_types::{AdminAction, NodeId, Parameters, Role};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
@@ -33,11 +34,12 @@ pub enum Step {
     InjectFaults(Vec<(NodeId, Fault)>),
     /// Waits until the nodes are active. Each call may take this many seconds of load.
     WaitUntilActive(Nodes, u32),
-    /// Copies the data directories of stopped nodes.
+    /// Copies the data directories of stopped or paused nodes.
     SaveDisks(Nodes),
     /// Replaces the data directories of stopped nodes with their copies.
     RestoreDisks(Nodes),
     EraseDisks(Nodes),
+    DamageDisks(Nodes, Damage),
     /// Makes a write fail in the middle of a record, waits until the validators among the nodes,
     /// or f + 1 of them, have exited by themselves, and kills the other nodes.
     FillDisks(Nodes),
@@ -45,16 +47,34 @@ pub enum Step {
     Partition(Blocked),
     /// Submits a transaction, and fails unless it is applied.
     Apply(AdminAction),
-    /// Creates and starts the `additions`, and applies the change.
+    /// Creates and starts the `additions`, stages keys for the `rekeyings`, and applies the change.
     ChangeNodes {
         additions: Nodes,
         removals: Nodes,
+        rekeyings: Nodes,
     },
+    /// Rotates the agent's key while it trades and reads with both the old and the new key.
+    RotateAgentKey,
+    /// Exports the chain as an auditor, and fails unless it replays offline.
+    ReplayChain,
+    /// Fails unless one of the nodes has logged this text, which shows that a fault took effect.
+    ExpectLog(Nodes, &'static str),
     /// Declares that the previous step has removed the quorum.
     BeginStall,
     /// Declares that the previous step has restored the quorum.
     EndStall,
     SampleMemory,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub enum Damage {
+    /// Flips bits in, zeroes a page of, truncates or deletes the files of one type or of all types.
+    /// The nodes get different cases.
+    Random,
+    /// Flips bits in every segment of the log. The node may be running.
+    FlippedLog,
+    /// Appends the remains of an unsynced write to the log.
+    TornTail,
 }
 
 /// The directions that are blocked, as seen from the isolated nodes.
@@ -90,6 +110,11 @@ pub enum Target {
     FlatMemory,
     /// Some node serves evidence against a Byzantine node.
     EvidenceIsServed,
+    /// Some lookup is refused as `pruned`, and after the run more than half of the nodes have
+    /// pruned a block.
+    NodesPrune,
+    /// Some trades are `credit_rejected`, and all others settle.
+    CreditIsRejected,
 }
 
 /// Which conditions of P5 and P6 hold outside the declared stalls.
@@ -111,6 +136,10 @@ pub struct Scenario {
     pub name: String,
     /// Replaces the parameters of the devnet's options.
     pub parameters: Parameters,
+    /// Replaces the archive count of the devnet's options.
+    pub archive_count: u16,
+    /// Replaces each node's settings, except its `archives`, and makes the recorder look up trades.
+    pub history: Option<HistoryConfig>,
     /// The faults with which nodes are launched.
     pub faults: Vec<(NodeId, Fault)>,
     /// The nodes whose links to all the others pass through relays.

@@ -1,14 +1,16 @@
 //! The scenarios. `docs/promises.md` describes each of them.
 
+mod history;
+mod operator;
 mod random;
 
 use std::time::Duration;
 
 use hinterland_devnet::Fault::{self, *};
-use hinterland_types::{
-    AdminAction, Amount, NodeId, Parameters, PaymentDirection, Role, SigningKey,
-};
+use hinterland_types::{NodeId, Parameters};
 
+use self::history::list_history_scenarios;
+use self::operator::list_operator_scenarios;
 use self::random::create_random_scenario;
 use crate::scenario::Liveness::{FilledSlots, FinalityGap, NotPromised, PrimarySlots};
 use crate::scenario::Step::{self, *};
@@ -35,6 +37,7 @@ pub fn list_scenarios(topology: &Topology) -> Vec<Scenario> {
         list_combined_scenarios,
         list_partition_scenarios,
         list_disk_scenarios,
+        list_history_scenarios,
         list_operator_scenarios,
     ];
     let mut scenarios: Vec<_> = groups.iter().flat_map(|list_group| list_group(topology)).collect();
@@ -327,31 +330,4 @@ fn list_disk_scenarios(topology: &Topology) -> Vec<Scenario> {
         ),
         Scenario::new("all-disks-full", stop_all(FillDisks(all()))),
     ]
-}
-
-fn list_operator_scenarios(topology: &Topology) -> Vec<Scenario> {
-    let f = topology.fault_threshold;
-    let added = vec![NodeId::new(Role::Validator, topology.validators.len() as u16)];
-    let killed = [topology.select_validators(0..f), topology.producers[..1].to_vec()].concat();
-    // `bench` expects that only trades change the balances of its parties.
-    let participant = "newcomer".parse().expect("the name is valid");
-    let public_key = SigningKey::generate().public_key();
-    let record_payment = |direction, amount, reference: &str| {
-        let reference = reference.parse().expect("the reference is valid");
-        Apply(AdminAction::RecordPayment { participant, direction, amount, reference })
-    };
-    // With f validators killed, no block of the new epoch is final without the added one's vote.
-    let steps = [
-        Run(4),
-        Kill(killed.clone()),
-        Apply(AdminAction::AdmitParticipant { participant, public_key, credit_limit: Amount(0) }),
-        record_payment(PaymentDirection::FromParticipant, Amount(10_000_000), "deposit"),
-        ChangeNodes { additions: added, removals: topology.select_validators(f..f + 1) },
-        record_payment(PaymentDirection::ToParticipant, Amount(2_500_000), "withdrawal"),
-        Run(6),
-        Start(killed.clone()),
-        WaitUntilActive(killed, 4),
-        Run(4),
-    ];
-    vec![Scenario::new("validator-replaced", steps)]
 }

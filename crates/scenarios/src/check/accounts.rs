@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use hinterland_types::api::{AccountResponse, PositionsResponse};
 use hinterland_types::{
-    Account, AdminAction, Amount, Height, Name, PaymentDirection, ProofError, QuarterHour, Trade,
+    Account, AdminAction, Amount, Height, Name, Outcome, PaymentDirection, ProofError, QuarterHour,
+    Trade,
 };
 
+use super::ledger::FinalResult;
 use super::{Check, Violations};
 use crate::history::History;
 
@@ -47,9 +49,20 @@ impl ExpectedAccounts<'_> {
     }
 
     fn settle_trade(&mut self, height: Height, trade: &Trade) {
-        let amount = i128::from(trade.quantity_mwh.0) * i128::from(trade.price_per_mwh.0);
+        let amount = compute_amount(trade);
         self.edit_account(trade.buyer, height, |account| account.cash_balance.0 -= amount);
         self.edit_account(trade.seller, height, |account| account.cash_balance.0 += amount);
+    }
+
+    fn check_rejection(&mut self, height: Height, trade: &Trade) {
+        let amount = compute_amount(trade);
+        let payer = if amount < 0 { trade.seller } else { trade.buyer };
+        let can_pay = |a: &Account| a.cash_balance.0 - amount.abs() >= -a.credit_limit.0;
+        if self.find_account(payer, height).is_some_and(can_pay) {
+            let identity = trade.to_identity();
+            let description = format!("{payer} had the credit for {identity} at height {height}");
+            self.violations.add(Check::CorrectAccounts, description);
+        }
     }
 
     fn apply_action(&mut self, height: Height, action: &AdminAction) {
@@ -72,10 +85,15 @@ impl ExpectedAccounts<'_> {
     }
 }
 
+/// Returns what the buyer pays, in units of 0.00001.
+fn compute_amount(trade: &Trade) -> i128 {
+    i128::from(trade.quantity_mwh.0) * i128::from(trade.price_per_mwh.0)
+}
+
 /// Recomputes each account at each height, and compares every account that was read.
 pub fn check_accounts(
     history: &History,
-    settlements: &[(Height, &Trade)],
+    results: &[FinalResult],
     actions: &[(Height, &AdminAction)],
     violations: &mut Violations,
 ) {
@@ -85,11 +103,19 @@ pub fn check_accounts(
     }
     // A block's transactions execute after its trades.
     let mut actions = actions.iter().peekable();
-    for &(height, trade) in settlements {
+    let mut settlements = Vec::new();
+    for &(height, result) in results {
         while let Some(&(height, action)) = actions.next_if(|(earlier, _)| *earlier < height) {
             accounts.apply_action(height, action);
         }
-        accounts.settle_trade(height, trade);
+        match result.outcome {
+            Outcome::Settled => {
+                accounts.settle_trade(height, &result.trade);
+                settlements.push((height, &result.trade));
+            }
+            Outcome::CreditRejected => accounts.check_rejection(height, &result.trade),
+            _ => {}
+        }
     }
     actions.for_each(|&(height, action)| accounts.apply_action(height, action));
 
@@ -112,7 +138,7 @@ pub fn check_accounts(
         }
     }
     for account in &history.audit.accounts {
-        check_positions(history, account, settlements, violations);
+        check_positions(history, account, &settlements, violations);
     }
 }
 

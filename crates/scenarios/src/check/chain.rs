@@ -76,7 +76,8 @@ pub fn check_chain(history: &History, violations: &mut Violations) -> FinalChain
         _ => None,
     });
     let audited_blocks = history.audit.chains.iter().flat_map(|(&node, block_ids)| {
-        block_ids.iter().zip(1..).map(move |(&block_id, height)| (node, Height(height), block_id))
+        let blocks = block_ids.iter().zip(1..);
+        blocks.filter_map(move |(&block_id, height)| Some((node, Height(height), block_id?)))
     });
     for (node, height, block_id) in polled_blocks.chain(audited_blocks) {
         let expected = final_chain.get_block_id(height);

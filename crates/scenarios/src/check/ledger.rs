@@ -6,12 +6,14 @@ use hinterland_types::{Height, Outcome, ProvenResult, Trade, TradeId};
 use rayon::prelude::*;
 
 use super::accounts::check_accounts;
+use super::keys::check_key_uses;
+use super::lookups::check_lookups;
 use super::transactions::check_transactions;
 use super::{Check, FinalChain, Violations};
-use crate::history::{ClientRow, History};
+use crate::history::{ClientRow, History, KeyUse};
 
 /// A final result and its height. A list of these is in order of execution.
-type FinalResult<'a> = (Height, &'a ProvenResult);
+pub type FinalResult<'a> = (Height, &'a ProvenResult);
 
 pub fn check_ledger(history: &History, final_chain: &FinalChain, violations: &mut Violations) {
     let results = collect_final_results(history, final_chain, violations);
@@ -34,14 +36,12 @@ pub fn check_ledger(history: &History, final_chain: &FinalChain, violations: &mu
         results.any(|(final_height, result)| (*final_height, result.outcome) == (height, outcome))
     };
     check_rows(history, final_chain, is_on_chain, violations);
-    check_lookups(history, is_on_chain, violations);
+    check_lookups(history, final_chain, &results, violations);
     check_terms(history, &results, violations);
 
-    let settlements = results.iter().filter(|(_, result)| result.outcome == Outcome::Settled);
-    let settlements: Vec<_> =
-        settlements.map(|(height, result)| (*height, &result.trade)).collect();
     let actions = check_transactions(history, final_chain, violations);
-    check_accounts(history, &settlements, &actions, violations);
+    check_accounts(history, &results, &actions, violations);
+    check_key_uses(history, &results, &actions, violations);
 }
 
 /// Verifies the downloaded results, and that they are all the final results of the chain.
@@ -105,32 +105,15 @@ fn check_rows(
     }
 }
 
-fn check_lookups(
-    history: &History,
-    is_on_chain: impl Fn(&TradeId, Outcome, Height) -> bool,
-    violations: &mut Violations,
-) {
-    for (node, lookup) in &history.audit.lookups {
-        let is_correct = lookup.receipt.as_ref().is_some_and(|receipt| {
-            receipt.trade == lookup.trade
-                && is_on_chain(&receipt.trade.trade_id, receipt.result, receipt.height)
-                && receipt.verify(&history.chain).is_ok()
-        });
-        if !is_correct {
-            let identity = lookup.trade.to_identity();
-            violations
-                .add(Check::ReceiptIsKept, format!("{node} has no valid receipt of {identity}"));
-        }
-    }
-}
-
 /// Without a workload file, only the trade ids are known.
 fn check_terms(history: &History, results: &[FinalResult], violations: &mut Violations) {
     let trades = history.submitted_trades.as_ref().map(HashSet::<&Trade>::from_iter);
     let trade_ids: HashSet<_> = history.rows.iter().map(|row| &row.trade_id).collect();
+    let other_trades: HashSet<_> = history.key_uses.iter().filter_map(KeyUse::get_trade).collect();
     for (height, ProvenResult { trade, .. }) in results {
         let has_submitted_terms = trades.as_ref().is_none_or(|trades| trades.contains(trade));
-        if !trade_ids.contains(&trade.trade_id) || !has_submitted_terms {
+        let is_from_bench = trade_ids.contains(&trade.trade_id) && has_submitted_terms;
+        if !is_from_bench && !other_trades.contains(trade) {
             let description = format!("no client submitted {trade:?}, which is final at {height}");
             violations.add(Check::SubmittedTerms, description);
         }

@@ -2,8 +2,10 @@
 
 mod accounts;
 mod chain;
+mod keys;
 mod ledger;
 mod liveness;
+mod lookups;
 mod reads;
 mod transactions;
 
@@ -23,10 +25,12 @@ pub enum Check {
     EveryResultArrives,
     ReceiptIsKept,
     ExactlyOnce,
+    BlockIsKept,
     OneBlockPerHeight,
     ValidProof,
     SubmittedTerms,
     CorrectAccounts,
+    OnlyCurrentKey,
     MonotonicHeight,
     ReadIsAnswered,
     FinalityGap,
@@ -39,9 +43,15 @@ pub enum Check {
 impl Check {
     pub fn get_promise(self) -> &'static str {
         match self {
-            Self::EveryResultArrives | Self::ReceiptIsKept | Self::ExactlyOnce => "P1",
+            Self::EveryResultArrives
+            | Self::ReceiptIsKept
+            | Self::ExactlyOnce
+            | Self::BlockIsKept => "P1",
             Self::OneBlockPerHeight => "P2",
-            Self::ValidProof | Self::SubmittedTerms | Self::CorrectAccounts => "P3",
+            Self::ValidProof
+            | Self::SubmittedTerms
+            | Self::CorrectAccounts
+            | Self::OnlyCurrentKey => "P3",
             Self::MonotonicHeight | Self::ReadIsAnswered => "P4",
             Self::FinalityGap | Self::StallWithoutQuorum | Self::WriteIsRefused => "P5",
             Self::SlotIsFilled | Self::PrimaryKeepsSlot => "P6",

@@ -46,6 +46,7 @@ pub fn check_reads(history: &History, violations: &mut Violations) {
                 }
                 None
             }
+            Response::Lookup { answer, .. } => answer.as_ref().ok().map(|lookup| lookup.height),
             Response::Block { .. } | Response::Write { .. } => None,
         };
         match height {

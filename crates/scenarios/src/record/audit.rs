@@ -8,19 +8,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use hinterland_types::api::{
-    BlockResponse, DirectoryResponse, EvidenceResponse, MAX_LEAF_INDEXES, NodeState, NodeStatus,
-    PositionsResponse, ResultsRequest,
+    BlockResponse, DirectoryResponse, ErrorCode, EvidenceResponse, MAX_LEAF_INDEXES, NodeState,
+    NodeStatus, PositionsResponse, ResultsRequest,
 };
 use hinterland_types::{
     BlockId, Chain, DirectoryEntry, FinalityProof, Height, NodeId, ProvenResults, Timestamp, Trade,
     encode,
 };
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use rand::seq::IndexedRandom;
 use rayon::prelude::*;
 
-use super::http::{Endpoint, RequestError};
-use crate::history::{Audit, FORMAT_VERSION};
+use super::http::{Endpoint, RequestError, format_trade_path};
+use crate::history::{Audit, FORMAT_VERSION, Refusal, may_prune};
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -88,9 +87,8 @@ impl<'a> Auditor<'a> {
 
         let look_up_trades = |endpoint: &Endpoint| {
             let trades = sample.sample(&mut rand::rng(), LOOKUPS_PER_NODE);
-            let answers = trades.filter_map(|Trade { buyer, seller, trade_id, .. }| {
-                let trade_id = utf8_percent_encode(trade_id.as_str(), NON_ALPHANUMERIC);
-                self.get_json(endpoint, &format!("/v1/trades/{buyer}/{seller}/{trade_id}"))
+            let answers = trades.filter_map(|trade| {
+                self.get_unless_pruned(endpoint, &format_trade_path(trade)).flatten()
             });
             answers.map(|answer| (endpoint.node, answer)).collect::<Vec<_>>()
         };
@@ -117,18 +115,21 @@ impl<'a> Auditor<'a> {
         endpoint: &Endpoint,
         end_height: Height,
         proofs: &Mutex<BTreeMap<Vec<u8>, FinalityProof>>,
-    ) -> Vec<BlockId> {
+    ) -> Vec<Option<BlockId>> {
         let read_block = |height| {
             let path = format!("/v1/blocks/{height}?min_height={height}");
-            let BlockResponse { block_id, finality_proof, .. } = self.get_json(endpoint, &path)?;
-            let key = encode(&finality_proof);
-            proofs.lock().expect("no thread panics").insert(key, finality_proof);
-            Some(block_id)
+            let block = self.get_unless_pruned(endpoint, &path)?;
+            Some(block.map(|BlockResponse { block_id, finality_proof, .. }| {
+                let key = encode(&finality_proof);
+                proofs.lock().expect("no thread panics").insert(key, finality_proof);
+                block_id
+            }))
         };
         (1..=end_height.0).map_while(read_block).collect()
     }
 
-    /// Writes the results of each block, from the nodes in turn. Returns a sample of final trades.
+    /// Writes the results of each block, in turn from the nodes that never prune. Returns a sample
+    /// of final trades.
     fn download_results(
         &self,
         proofs: &[FinalityProof],
@@ -138,7 +139,9 @@ impl<'a> Auditor<'a> {
         let headers = proofs.iter().filter_map(|proof| proof.headers.last());
         let leaf_counts: BTreeMap<_, _> = headers.map(|h| (h.height, h.leaf_count)).collect();
         let mut sample = Vec::new();
-        let blocks = Vec::from_iter(leaf_counts.into_iter().zip(self.endpoints.iter().cycle()));
+        let sources =
+            self.endpoints.iter().filter(|endpoint| !may_prune(self.chain, endpoint.node));
+        let blocks = Vec::from_iter(leaf_counts.into_iter().zip(sources.cycle()));
         let download_block = |&((height, leaf_count), endpoint): &((Height, u32), &Endpoint)| {
             // The summary leaf of each participant admitted earlier and the leaves of the
             // transactions precede the results.
@@ -187,6 +190,23 @@ impl<'a> Auditor<'a> {
         path: &str,
     ) -> Option<T> {
         self.retry_until(Instant::now() + RETRY_TIMEOUT, endpoint, path, || endpoint.get_json(path))
+    }
+
+    /// Returns `Some(None)` if the node may prune, and has pruned what the answer needs.
+    fn get_unless_pruned<T: serde::de::DeserializeOwned>(
+        &self,
+        endpoint: &Endpoint,
+        path: &str,
+    ) -> Option<Option<T>> {
+        let send_request = || match endpoint.get_json(path) {
+            Err(RequestError::Refused(Refusal { code: ErrorCode::Pruned, .. }))
+                if may_prune(self.chain, endpoint.node) =>
+            {
+                Ok(None)
+            }
+            response => response.map(Some),
+        };
+        self.retry_until(Instant::now() + RETRY_TIMEOUT, endpoint, path, send_request)
     }
 
     /// Repeats `send_request` until it succeeds, and records a failure otherwise. A refusal without

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hinterland_types::api::{BINARY_MEDIA_TYPE, EpochsResponse, ErrorResponse};
-use hinterland_types::{Chain, NodeId, Token};
+use hinterland_types::{Chain, NodeId, Token, Trade};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
@@ -100,6 +101,11 @@ impl Endpoint {
         let request = request.header("accept", BINARY_MEDIA_TYPE).content_type("application/json");
         read_body(request.send(serde_json::to_vec(body)?)?)
     }
+}
+
+pub fn format_trade_path(Trade { buyer, seller, trade_id, .. }: &Trade) -> String {
+    let trade_id = utf8_percent_encode(trade_id.as_str(), NON_ALPHANUMERIC);
+    format!("/v1/trades/{buyer}/{seller}/{trade_id}")
 }
 
 fn read_body(mut response: http::Response<Body>) -> Result<Vec<u8>, RequestError> {

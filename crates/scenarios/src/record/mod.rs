@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hinterland_devnet::files::{PUBLIC_MODE, create_directory, create_json};
-use hinterland_types::{Chain, Name, SigningKey, Timestamp, Token};
+use hinterland_types::{Chain, Name, SigningKey, Timestamp, Token, Trade};
 use rayon::prelude::*;
 use ureq::tls::TlsConfig;
 
@@ -33,6 +33,8 @@ pub struct Recorder<'a> {
     pub auditor_token: Token,
     /// The participants that sign probe batches. Without any, writes are not probed.
     pub probe_keys: Vec<(Name, SigningKey)>,
+    /// Each poll looks up a random one of these, if there are any.
+    pub lookup_trades: Vec<Trade>,
     /// The PEM certificates that `https` endpoints must chain to.
     pub tls_roots_pem: Option<Vec<u8>>,
 }
@@ -89,7 +91,7 @@ impl Recorder<'_> {
         sender: SyncSender<Observation>,
         is_stopped: &AtomicBool,
     ) {
-        let (chain, probe_keys) = (self.chain, &self.probe_keys[..]);
+        let Self { chain, probe_keys, lookup_trades, .. } = self;
         let mut polled_nodes = BTreeSet::new();
         thread::scope(|scope| {
             while !is_stopped.load(Ordering::Relaxed) {
@@ -99,7 +101,8 @@ impl Recorder<'_> {
                 for (index, endpoint) in endpoints.into_iter().enumerate() {
                     if polled_nodes.insert(endpoint.node) {
                         let observations = sender.clone();
-                        let poller = Poller { chain, endpoint, probe_keys, observations };
+                        let poller =
+                            Poller { chain, endpoint, probe_keys, lookup_trades, observations };
                         scope.spawn(move || poller.poll_node(index, node_count, is_stopped));
                     }
                 }

@@ -10,8 +10,9 @@ use hinterland_types::{
     Batch, BatchContent, Chain, Height, Name, Nonce, Price, Quantity, QuarterHour, Role,
     SigningKey, Timestamp, Trade,
 };
+use rand::seq::IndexedRandom;
 
-use super::http::{Endpoint, RequestError};
+use super::http::{Endpoint, RequestError, format_trade_path};
 use crate::history::{Observation, Response};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
@@ -23,6 +24,7 @@ pub struct Poller<'a> {
     pub chain: &'a Chain,
     pub endpoint: Endpoint,
     pub probe_keys: &'a [(Name, SigningKey)],
+    pub lookup_trades: &'a [Trade],
     pub observations: SyncSender<Observation>,
 }
 
@@ -42,6 +44,9 @@ impl Poller<'_> {
                     status.state == NodeState::Active && previous_state == Some(status.state);
                 if !has_stayed_active || poll_index % READ_PERIOD == 0 {
                     self.poll_reads(status, poll_index / READ_PERIOD);
+                }
+                if let Some(trade) = self.lookup_trades.choose(&mut rand::rng()) {
+                    self.look_up_trade(trade);
                 }
                 if self.endpoint.node.role == Role::Producer && !self.probe_keys.is_empty() {
                     self.probe_write(&self.probe_keys[poll_index % self.probe_keys.len()]);
@@ -94,6 +99,17 @@ impl Poller<'_> {
                 Ok(Response::Block { height, block_id })
             });
         }
+    }
+
+    fn look_up_trade(&self, trade: &Trade) {
+        self.observe_request(|| {
+            let answer = match self.endpoint.get_json(&format_trade_path(trade)) {
+                Ok(lookup) => Ok(lookup),
+                Err(RequestError::Refused(refusal)) => Err(refusal),
+                Err(error) => return Err(error),
+            };
+            Ok(Response::Lookup { trade: trade.clone(), answer })
+        });
     }
 
     fn probe_write(&self, (signer, key): &(Name, SigningKey)) {

@@ -7,18 +7,22 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hinterland_devnet::{Devnet, DevnetNode, DevnetOptions, Fault, Health, Signal};
+use hinterland_devnet::{AUDITOR_NAME, Devnet, DevnetNode, DevnetOptions, Fault, Health, Signal};
+use hinterland_node::{HistoryConfig, NodeConfig};
 use hinterland_types::api::NodeState;
 use hinterland_types::{NodeId, Role};
 use nix::sys::signal::SigSet;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use sysinfo::{ProcessesToUpdate, System};
 
+use super::damage::damage_disk;
 use super::operator::Operator;
 use super::relay::Relays;
 use super::{DEVNET_DIRECTORY, Options, wait_until};
 use crate::history::TRANSACTIONS_DIRECTORY;
-use crate::scenario::{Blocked, Nodes, Scenario};
+use crate::scenario::{Blocked, Damage, Nodes, Scenario};
 
 const LAUNCH_TIMEOUT: Duration = Duration::from_secs(120);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(20);
@@ -45,9 +49,17 @@ impl<'a> Cluster<'a> {
         // The nodes inherit the mask, so a write beyond RLIMIT_FSIZE fails instead of killing them.
         SigSet::from(Signal::SIGXFSZ).thread_block()?;
         let directory = history_directory.join(DEVNET_DIRECTORY);
-        let parameters = scenario.parameters.clone();
-        let devnet =
-            Devnet::create(&directory, &DevnetOptions { parameters, ..options.devnet.clone() })?;
+        let (parameters, archive_count) = (scenario.parameters.clone(), scenario.archive_count);
+        let devnet_options = DevnetOptions { parameters, archive_count, ..options.devnet.clone() };
+        let devnet = Devnet::create(&directory, &devnet_options)?;
+        if let Some(history) = &scenario.history {
+            for DevnetNode { config_file, .. } in devnet.nodes() {
+                let mut config = NodeConfig::load(config_file)?;
+                config.history =
+                    HistoryConfig { archives: config.history.archives, ..history.clone() };
+                config.save(config_file)?;
+            }
+        }
         let operator = Operator::new(history_directory.join(TRANSACTIONS_DIRECTORY));
         let relays = (!scenario.isolated_nodes.is_empty())
             .then(|| Relays::insert(&devnet, &scenario.isolated_nodes, &directory.canonicalize()?))
@@ -145,6 +157,35 @@ impl<'a> Cluster<'a> {
     pub fn restore_disk(&self, node: NodeId) -> Result<()> {
         self.erase_disk(node)?;
         Ok(fs::rename(self.get_copy_directory(node), &self.get_node(node).data_directory)?)
+    }
+
+    pub fn damage_disks(&self, nodes: &[NodeId], damage: Damage) -> Result<()> {
+        let mut rng = ChaCha8Rng::seed_from_u64(self.options.seed);
+        let first_case_index = usize::from(self.options.seed as u16);
+        nodes.iter().zip(first_case_index..).try_for_each(|(&node, case_index)| {
+            damage_disk(&self.get_node(node).data_directory, damage, case_index, &mut rng)
+                .with_context(|| format!("cannot damage the disk of {node}"))
+        })
+    }
+
+    pub fn expect_log(&self, nodes: &[NodeId], text: &str) -> Result<()> {
+        let logs = nodes.iter().map(|&node| fs::read_to_string(&self.get_node(node).log_file));
+        let logs = logs.collect::<Result<Vec<_>, _>>()?;
+        ensure!(logs.iter().any(|log| log.contains(text)), "no node has logged {text:?}");
+        Ok(())
+    }
+
+    pub fn replay_chain(&self) -> Result<()> {
+        let directory = self.devnet.genesis_file().parent().context("the path has no parent")?;
+        let run_command = |arguments: &[&str]| {
+            let mut command = Command::new(self.options.executable.canonicalize()?);
+            let output = command.arg("audit").args(arguments).current_dir(directory).output()?;
+            ensure!(output.status.success(), "audit {arguments:?} has failed: {output:?}");
+            Ok(())
+        };
+        run_command(&["export", "--dir", ".", "--as", AUDITOR_NAME, "--output", "chain.bin"])?;
+        run_command(&["replay", "--genesis", "genesis.json", "chain.bin"])?;
+        Ok(fs::remove_file(directory.join("chain.bin"))?)
     }
 
     /// Limits the size of each node's files to just above that of its largest one.

@@ -10,7 +10,7 @@ use hinterland_types::{Name, NodeId, Outcome, Role, Timestamp};
 
 use super::schedule::StepLog;
 use crate::check::Verdict;
-use crate::history::{History, Window};
+use crate::history::{History, Observation, Refusal, Response, Window};
 use crate::scenario::Target;
 
 const FAULT_WINDOW: Duration = Duration::from_secs(10);
@@ -44,7 +44,11 @@ impl<'a> Figures<'a> {
         let describe_miss = |&target| Some(format!("{target:?}: {}", self.find_miss(target)?));
         let mut misses: Vec<String> = targets.iter().filter_map(describe_miss).collect();
         let results = self.history.rows.iter().filter_map(|row| row.result);
-        let other_count = results.filter(|&result| result != Outcome::Settled).count();
+        let is_expected = |result: &Outcome| match result {
+            Outcome::CreditRejected => targets.contains(&Target::CreditIsRejected),
+            result => *result == Outcome::Settled,
+        };
+        let other_count = results.filter(|result| !is_expected(result)).count();
         if other_count > 0 {
             misses.push(format!("{other_count} trades have a result other than settled"));
         }
@@ -102,6 +106,28 @@ impl<'a> Figures<'a> {
                 };
                 let (node, first, last) = self.iter_memory_changes().find(is_growing)?;
                 Some(format!("{node} grew from {first} to {last} bytes"))
+            }
+            Target::CreditIsRejected => check_condition(
+                self.history.rows.iter().any(|row| row.result == Some(Outcome::CreditRejected)),
+                "no trade was rejected",
+            ),
+            Target::NodesPrune => {
+                let chains = &self.history.audit.chains;
+                let node_count = chains.values().filter(|ids| ids.contains(&None)).count();
+                let is_pruned = |observation: &&Observation| {
+                    matches!(
+                        observation.response,
+                        Response::Lookup {
+                            answer: Err(Refusal { code: ErrorCode::Pruned, .. }),
+                            ..
+                        }
+                    )
+                };
+                let lookup_count = self.history.observations.iter().filter(is_pruned).count();
+                check_condition(
+                    2 * node_count > chains.len() && lookup_count > 0,
+                    &format!("{node_count} nodes pruned, and {lookup_count} lookups showed it"),
+                )
             }
             Target::EvidenceIsServed => {
                 let History { audit, conditions, .. } = self.history;
@@ -192,7 +218,7 @@ impl<'a> Figures<'a> {
     }
 
     fn has_read_from_stalled_node(&self) -> bool {
-        use crate::history::Response::{Account, Status};
+        use Response::{Account, Status};
         let mut stalled_nodes = BTreeSet::new();
         self.history.iter_honest_observations().any(|observation| match &observation.response {
             Status(status) if status.state == NodeState::Stalled => {

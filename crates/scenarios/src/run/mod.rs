@@ -1,9 +1,11 @@
 //! Runs one scenario: a fresh devnet, `hinterland bench`, the recorder, the steps and the checker.
 
 mod cluster;
+mod damage;
 mod figures;
 mod operator;
 mod relay;
+mod rotation;
 mod schedule;
 
 use std::fmt;
@@ -27,11 +29,12 @@ use self::figures::Figures;
 use self::schedule::{Schedule, StepLog, list_load_phases};
 use crate::check::{Violations, check_history};
 use crate::history::{
-    BENCH_HISTORY_FILE, BENCH_REPORT_FILE, CONDITIONS_FILE, History, WORKLOAD_FILE, Window,
+    BENCH_HISTORY_FILE, BENCH_REPORT_FILE, CONDITIONS_FILE, History, KEY_USES_FILE, WORKLOAD_FILE,
+    Window,
 };
 use crate::record::Recorder;
-use crate::scenario::{Liveness, Scenario};
-use crate::workload::write_workload;
+use crate::scenario::{Liveness, Scenario, Step};
+use crate::workload::{read_workload, write_workload};
 
 const DEVNET_DIRECTORY: &str = "devnet";
 /// How long the faults outlast the load if trades are still unresolved.
@@ -79,6 +82,7 @@ pub fn run_scenario(scenario: &Scenario, options: &Options, directory: &Path) ->
     fs::remove_file(directory.join(DEVNET_DIRECTORY).join("devnet.lock")).ok();
     let log = log?;
     create_json(&directory.join(CONDITIONS_FILE), &log.conditions, PUBLIC_MODE)?;
+    create_json(&directory.join(KEY_USES_FILE), &log.key_uses, PUBLIC_MODE)?;
     let history = History::load(directory)?;
     let verdict = check_history(&history);
     let figures = Figures::new(&history, &verdict, &log);
@@ -99,13 +103,21 @@ fn record_scenario(scenario: &Scenario, options: &Options, directory: &Path) -> 
         let name: Name = name.parse()?;
         anyhow::Ok((name, cluster.devnet.read_member_key(name)?))
     };
-    let recorder = Recorder {
+    // A probe batch must be valid, so its key must not be rotated.
+    let rotates_key = scenario.steps.iter().any(|step| matches!(step, Step::RotateAgentKey));
+    let probe_signers =
+        PROBE_SIGNERS.into_iter().filter(|&name| name != AGENT_NAME || !rotates_key);
+    let mut recorder = Recorder {
         chain: &chain,
         auditor_token: cluster.devnet.auditor_token().clone(),
-        probe_keys: PROBE_SIGNERS.into_iter().map(read_key).collect::<Result<_>>()?,
+        probe_keys: probe_signers.map(read_key).collect::<Result<_>>()?,
+        lookup_trades: Vec::new(),
         tls_roots_pem: None,
     };
     let (mut bench, start) = Bench::start(options, directory)?;
+    if scenario.history.is_some() {
+        recorder.lookup_trades = read_workload(&directory.join(WORKLOAD_FILE), start)?;
+    }
     recorder.record_history(directory, || {
         let mut log = Schedule::execute_steps(&mut cluster, scenario, options, start)?;
         let deadline = Instant::now() + REMOVAL_DELAY;

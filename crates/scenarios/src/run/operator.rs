@@ -8,7 +8,7 @@ use hinterland_client::{ChainReader, ClientOptions, Credentials};
 use hinterland_devnet::Devnet;
 use hinterland_devnet::files::{PUBLIC_MODE, create_directory, create_json};
 use hinterland_types::{
-    AdminAction, DateTime, Epoch, NodeChange, NodeId, Nonce, SignedTransaction, Timestamp,
+    AdminAction, DateTime, Epoch, Height, NodeChange, NodeId, Nonce, SignedTransaction, Timestamp,
     Transaction, TransactionOutcome, TransactionReceipt,
 };
 
@@ -25,7 +25,8 @@ impl Operator {
         Self { output_directory, epoch: Epoch(0) }
     }
 
-    pub fn apply_action(&self, devnet: &Devnet, action: AdminAction) -> Result<()> {
+    /// Returns the height at which the transaction was applied.
+    pub fn apply_action(&self, devnet: &Devnet, action: AdminAction) -> Result<Height> {
         let (chain_id, now) = (devnet.chain().id(), Timestamp::now());
         // A `DateTime` has whole seconds.
         let expires_at = DateTime(Timestamp(now.0 - now.0 % 1_000) + TRANSACTION_LIFETIME);
@@ -43,7 +44,7 @@ impl Operator {
             outcome == TransactionOutcome::Applied,
             "transaction {transaction_id} has outcome {outcome}; expected applied"
         );
-        Ok(())
+        Ok(receipt.verify(devnet.chain())?.height)
     }
 
     pub fn change_nodes(
@@ -52,12 +53,16 @@ impl Operator {
         executable: &Path,
         additions: &[NodeId],
         removals: &[NodeId],
+        rekeyings: &[NodeId],
     ) -> Result<()> {
         let updates = additions.iter().map(|&node| devnet.prepare_addition(executable, node));
-        let updates = updates.collect::<Result<_>>()?;
+        let mut updates = updates.collect::<Result<Vec<_>>>()?;
+        for &node in rekeyings {
+            updates.push(devnet.prepare_rekeying(node)?);
+        }
         let change = NodeChange { epoch: self.epoch, removals: removals.to_vec(), updates };
         self.epoch = self.epoch.next();
-        self.apply_action(devnet, AdminAction::ChangeNodes(change))
+        self.apply_action(devnet, AdminAction::ChangeNodes(change)).map(drop)
     }
 }
 

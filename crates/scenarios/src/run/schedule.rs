@@ -1,20 +1,22 @@
 //! Executes the steps of a scenario, and logs what was in effect when.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::thread;
 use std::time::Duration;
+use std::{mem, thread};
 
 use anyhow::{Context, Result};
-use hinterland_devnet::{Fault, Signal};
-use hinterland_types::{NodeId, Slot, Timestamp};
+use hinterland_devnet::{AGENT_NAME, Fault, Signal};
+use hinterland_types::{NodeId, SigningKey, Slot, Timestamp};
 
 use super::cluster::Cluster;
+use super::rotation::rotate_agent_key;
 use super::{Options, wait_until};
-use crate::history::{Conditions, Window};
+use crate::history::{Conditions, KeyUse, Window};
 use crate::scenario::{Blocked, Liveness, Nodes, Scenario, Step};
 use crate::workload::LoadPhase;
 
 const TRANSACTION_DURATION_S: u32 = 1;
+const ROTATION_DURATION_S: u32 = 4;
 
 /// What the steps did.
 pub struct StepLog {
@@ -24,6 +26,7 @@ pub struct StepLog {
     pub fault_times: Vec<Timestamp>,
     /// The resident bytes of the nodes at each `SampleMemory`.
     pub memory_samples: Vec<BTreeMap<NodeId, u64>>,
+    pub key_uses: Vec<KeyUse>,
 }
 
 /// Returns the seconds of load that are allotted to `step`.
@@ -37,6 +40,7 @@ fn get_duration_s(step: &Step, scenario: &Scenario, options: &Options) -> u32 {
             rotation.as_secs_f64().ceil() as u32
         }
         Step::Apply(_) | Step::ChangeNodes { .. } => TRANSACTION_DURATION_S,
+        Step::RotateAgentKey => ROTATION_DURATION_S,
         _ => 0,
     }
 }
@@ -66,6 +70,7 @@ pub struct Schedule<'a, 'c> {
     log: StepLog,
     previous_step_start: Timestamp,
     stall_start: Option<Timestamp>,
+    agent_key: SigningKey,
 }
 
 impl<'a, 'c> Schedule<'a, 'c> {
@@ -77,14 +82,23 @@ impl<'a, 'c> Schedule<'a, 'c> {
         start: Timestamp,
     ) -> Result<StepLog> {
         let byzantine_nodes = list_byzantine_nodes(&scenario.faults);
+        let retention_blocks = scenario.history.as_ref().map(|history| history.retention_blocks);
+        let agent_key = cluster.devnet.read_member_key(AGENT_NAME.parse()?)?;
         let log = StepLog {
             load: Window::new(start, start),
-            conditions: Conditions { byzantine_nodes, ..Conditions::default() },
+            conditions: Conditions { byzantine_nodes, retention_blocks, ..Conditions::default() },
             fault_times: Vec::new(),
             memory_samples: Vec::new(),
+            key_uses: Vec::new(),
         };
-        let mut schedule =
-            Self { cluster, options, log, previous_step_start: start, stall_start: None };
+        let mut schedule = Self {
+            cluster,
+            options,
+            log,
+            previous_step_start: start,
+            stall_start: None,
+            agent_key,
+        };
         for step in &scenario.steps {
             let (step_start, duration_s) =
                 (Timestamp::now(), get_duration_s(step, scenario, options));
@@ -138,20 +152,30 @@ impl<'a, 'c> Schedule<'a, 'c> {
             Step::EraseDisks(nodes) => {
                 nodes.iter().try_for_each(|&node| cluster.erase_disk(node))?
             }
+            Step::DamageDisks(nodes, damage) => cluster.damage_disks(nodes, *damage)?,
             Step::FillDisks(nodes) => cluster.fill_disks(nodes)?,
             Step::Partition(blocked) => cluster.set_partition(*blocked),
             Step::Apply(action) => {
-                cluster.operator.apply_action(&cluster.devnet, action.clone())?
+                cluster.operator.apply_action(&cluster.devnet, action.clone())?;
             }
-            Step::ChangeNodes { additions, removals } => {
+            Step::ChangeNodes { additions, removals, rekeyings } => {
                 let executable = &self.options.executable;
                 cluster.operator.change_nodes(
                     &mut cluster.devnet,
                     executable,
                     additions,
                     removals,
+                    rekeyings,
                 )?
             }
+            Step::RotateAgentKey => {
+                let old_key = mem::replace(&mut self.agent_key, SigningKey::generate());
+                let Cluster { devnet, operator, .. } = cluster;
+                let uses = rotate_agent_key(devnet, operator, &old_key, &self.agent_key)?;
+                self.log.key_uses.extend(uses);
+            }
+            Step::ReplayChain => cluster.replay_chain()?,
+            Step::ExpectLog(nodes, text) => cluster.expect_log(nodes, text)?,
             Step::BeginStall => self.stall_start = Some(now),
             Step::EndStall => {
                 let start = self.stall_start.take().context("EndStall has no BeginStall")?;

@@ -13,11 +13,10 @@ use hinterland_types::{
     Batch, BatchContent, Chain, Height, Name, Nonce, Outcome, ProvenResults, Role, SigningKey,
     Timestamp, Trade,
 };
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use rand::seq::IteratorRandom;
 
 use crate::history::{Audit, FORMAT_VERSION};
-use crate::record::http::{Endpoint, RequestError};
+use crate::record::http::{Endpoint, RequestError, format_trade_path};
 
 /// One trade is sampled from one block of this many.
 const SAMPLE_PERIOD: u64 = 8;
@@ -93,7 +92,7 @@ impl<'a> Follower<'a> {
             self.test_indexes();
         }
         let audit = &mut self.findings.audit;
-        audit.chains.entry(self.archive.node).or_default().push(block.block_id);
+        audit.chains.entry(self.archive.node).or_default().push(Some(block.block_id));
         audit.proofs.push(block.finality_proof);
         *height = height.next();
         true
@@ -131,9 +130,7 @@ impl<'a> Follower<'a> {
 
     /// A node may be down, be catching up or have pruned the block, but may not deny the trade.
     fn look_up_trade(&mut self, endpoint: &Endpoint, (height, trade): &(Height, Trade)) {
-        let Trade { buyer, seller, trade_id, .. } = trade;
-        let encoded_id = utf8_percent_encode(trade_id.as_str(), NON_ALPHANUMERIC);
-        let path = format!("/v1/trades/{buyer}/{seller}/{encoded_id}?min_height={height}");
+        let path = format!("{}?min_height={height}", format_trade_path(trade));
         let is_correct = match endpoint.get_json::<TradeResponse>(&path) {
             Ok(response) => response.receipt.is_some_and(|receipt| {
                 (receipt.height, &receipt.trade, receipt.result)

@@ -103,8 +103,13 @@ fn observe_soak(
 ) -> Result<SoakReport> {
     let (chain, tls) = (devnet.chain().clone(), create_tls_config(None)?);
     let auditor_token = devnet.auditor_token().clone();
-    let recorder =
-        Recorder { chain: &chain, auditor_token, probe_keys: Vec::new(), tls_roots_pem: None };
+    let recorder = Recorder {
+        chain: &chain,
+        auditor_token,
+        probe_keys: Vec::new(),
+        lookup_trades: Vec::new(),
+        tls_roots_pem: None,
+    };
     let endpoints = recorder.list_endpoints(&tls);
     let agent = AGENT_NAME.parse()?;
     let follower = Follower::new(&chain, &endpoints, (agent, devnet.read_member_key(agent)?));
@@ -137,6 +142,7 @@ fn observe_soak(
         report: BenchReport { started_unix_ms, trade_count: 0, failures: Vec::new() },
         submitted_trades: None,
         transactions: Vec::new(),
+        key_uses: Vec::new(),
         conditions,
     };
     let verdict = check_history_without_results(&history);

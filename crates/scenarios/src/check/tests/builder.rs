@@ -28,6 +28,8 @@ pub struct Builder {
     pub transactions: Vec<(SignedTransaction, i128)>,
     /// Whether the blocks after a change of the nodes belong to the next epoch.
     pub follows_epochs: bool,
+    /// The result of every trade.
+    pub outcome: Outcome,
     /// What the chain debits for a trade, in units of 0.00001.
     pub cash_per_trade: i128,
     /// What the chain adds to the buyer's position for a trade, in units of 0.00001.
@@ -68,6 +70,7 @@ impl Builder {
             blocks,
             transactions: Vec::new(),
             follows_epochs: true,
+            outcome: Outcome::Settled,
             cash_per_trade: 5_000_000,
             energy_per_trade: 100_000,
         }
@@ -104,6 +107,7 @@ impl Builder {
             },
             submitted_trades: Some(self.blocks.iter().map(|(.., trade)| trade.clone()).collect()),
             transactions: Vec::new(),
+            key_uses: Vec::new(),
             conditions: Conditions::default(),
         };
         let mut parent = chain.genesis_block();
@@ -127,7 +131,7 @@ impl Builder {
         let (fixture, chain, height) = (&self.fixture, &self.fixture.chain, parent.height.next());
         let submitter = parse_name("exchange");
         let mut batches = vec![fixture.sign_batch(submitter, slot, vec![trade.clone()])];
-        let mut results = fixture.create_results(vec![Outcome::Settled]);
+        let mut results = fixture.create_results(vec![self.outcome]);
         let signed = self.transactions.get(parent.height.0 as usize).map(|(signed, _)| signed);
         if let Some(signed) = signed {
             batches.push(Batch::from_transaction(signed.clone(), slot).unwrap().into());
@@ -200,7 +204,7 @@ impl Builder {
             .extend(responses.map(|response| create_observation(VALIDATOR, time, response)));
         history.results.push(results);
         history.audit.proofs.push(finality_proof);
-        history.audit.chains.entry(VALIDATOR).or_default().push(block_id);
+        history.audit.chains.entry(VALIDATOR).or_default().push(Some(block_id));
         history.audit.lookups.push((VALIDATOR, lookup));
         history.audit.accounts =
             vec![PositionsResponse { proven_account: account, positions: vec![position] }];
@@ -208,7 +212,7 @@ impl Builder {
             trade_id: trade.trade_id.clone(),
             scheduled_unix_ms: time,
             receipt_unix_ms: Some(time),
-            result: Some(Outcome::Settled),
+            result: Some(self.outcome),
             height: Some(height),
             block_id: Some(block_id),
         });

@@ -1,11 +1,13 @@
 //! Each test alters a true history in one way, and expects exactly the checks that must fail.
 
 mod builder;
+mod keys;
+mod lookups;
 mod transactions;
 
 use hinterland_types::api::{ErrorCode, NodeState};
 use hinterland_types::testing::{FixtureConfig, get_utility_name};
-use hinterland_types::{Amount, BlockId, Height, Slot};
+use hinterland_types::{Amount, BlockId, Height, Outcome, Slot};
 
 use self::builder::*;
 use super::Check::{self, *};
@@ -118,7 +120,7 @@ fn detects_node_that_serves_another_block() {
         [Response::Block { height: Height(2), block_id: BlockId::ZERO }],
     );
     assert_altered_history_fails(&expected, |history| {
-        history.audit.chains.insert(PRODUCER, vec![BlockId::ZERO]);
+        history.audit.chains.insert(PRODUCER, vec![Some(BlockId::ZERO)]);
     });
 }
 
@@ -166,6 +168,19 @@ fn detects_settlement_beyond_the_credit_limit() {
     for (units, expected) in [(20_000_000, &[][..]), (19_999_999, &[CorrectAccounts])] {
         let config = FixtureConfig { credit_limit: Amount(units), ..FixtureConfig::default() };
         assert_failures(&Builder::new(&config).build_history(), expected);
+    }
+}
+
+#[test]
+fn detects_rejection_within_the_credit_limit() {
+    for (units, expected) in [(4_999_999, &[][..]), (5_000_000, &[CorrectAccounts])] {
+        let config = FixtureConfig { credit_limit: Amount(units), ..FixtureConfig::default() };
+        let (outcome, builder) = (Outcome::CreditRejected, Builder::new(&config));
+        let builder = Builder { outcome, cash_per_trade: 0, ..builder };
+        let mut history = builder.build_history();
+        // The builder adds a position whatever the outcome is.
+        history.audit.accounts.clear();
+        assert_failures(&history, expected);
     }
 }
 
