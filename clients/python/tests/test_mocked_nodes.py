@@ -1,11 +1,13 @@
 """Cases that a devnet does not produce on demand."""
 
+import contextlib
 from unittest.mock import Mock, patch
 
 import pytest
 
 from hinterland import Chain, Client, Trade
 from hinterland.reader import Reader
+from hinterland.results import ResultLeaf
 from hinterland.submission import Submission
 from test_vectors import GENESIS, SIGNER, SIGNING
 
@@ -26,3 +28,36 @@ def test_new_signer_is_accepted_although_the_first_nodes_lack_its_admission():
     directories = [({"height": 1}, {}), ({"height": 1}, {}), ({"height": 2}, {SIGNER.name: entry})]
     with patch.object(Reader, "get_directory", side_effect=directories), Client(Chain(GENESIS), SIGNER) as client:
         assert list(client.read_feed()) == []
+
+
+@pytest.mark.parametrize(
+    ("blocks", "expected_outcomes"),
+    [
+        ([["quota_exceeded"]], ["quota_exceeded"]),
+        ([["quota_exceeded", "settled"], []], ["unknown", "pending"]),
+        ([["quota_exceeded", "mismatch"], ["mismatch"]], ["unknown", "mismatch"]),
+        ([["quota_exceeded", "settled"], ["suspended"], []], ["unknown", "unknown", "pending"]),
+    ],
+)
+def test_refusal_that_may_be_for_another_process_does_not_resolve_a_trade(blocks, expected_outcomes):
+    """Each block executes a batch of another process first. `settled` is the counterparty's, for another trade."""
+    trade, other_trade = map(Trade.from_json, SIGNING["batch"]["content"]["trades"][:2])
+    transport, reader = Mock(), Mock(verified_height=10)
+    producers = Mock(**{"call_until_success.side_effect": lambda send, _: send("producer-0")})
+    signer = Mock(wraps=SIGNER, **{"sign_batch.return_value": Mock(id="own")})
+    signer.name = SIGNER.name
+    submission = Submission(Chain(GENESIS), signer, transport, reader, producers, {"height": 10, "slot": 10}, [trade])
+    for height, (outcomes, expected) in enumerate(zip(blocks, expected_outcomes, strict=True), 11):
+        leaves = [
+            ResultLeaf(index, b"", "counterparty", outcome, other_trade)
+            if outcome == "settled"
+            else ResultLeaf(index, b"", SIGNER.name, outcome, trade)
+            for index, outcome in enumerate(outcomes)
+        ]
+        header, summary = {"height": height, "slot": height}, {"batch_ids": ["foreign", "own"]}
+        block = Mock(header=header, summary=summary, leaves=leaves, list_final_results=list)
+        reader.get_feed_page.side_effect = [[(block, [])], InterruptedError]
+        with contextlib.suppress(InterruptedError):
+            submission.wait_until_executed()
+        assert submission.get_resolutions()[0].outcome == expected
+    assert transport.send_batch.call_count == len(blocks)

@@ -193,6 +193,8 @@ impl Dispatcher {
         let primary = self.router.get_primary(header.slot);
         let summary = block.summary().expect("the feed checks the summary");
         let batch_ids: HashSet<&BatchId> = summary.batch_ids.iter().collect();
+        let is_foreign = |id| self.session.find_batch(id).is_none();
+        let follows_foreign_batch = !summary.batch_ids.iter().map(is_foreign).is_sorted();
         let (mut executed, mut expired) = (Vec::new(), Vec::new());
         let (mut last_executed, mut is_primary_mute) = (None, false);
         let has_ended = |_: &u64, batch: &mut SignedBatch| {
@@ -226,7 +228,7 @@ impl Dispatcher {
         self.tracker.restore_unsigned(&expired);
         self.is_flushing |= !expired.is_empty();
         self.queue_omitted_batches(now, header, last_executed);
-        self.tracker.apply_block(block, &executed, delivery)
+        self.tracker.apply_block(block, &executed, follows_foreign_batch, delivery)
     }
 
     /// Signs a batch only when it can leave, so that a backlog neither expires nor fragments.

@@ -4,9 +4,12 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use hinterland_types::{MAX_BATCH_BYTES, Name, Outcome, ResultLocation, Trade, VerifiedResults};
+use hinterland_types::{
+    MAX_BATCH_BYTES, Name, Outcome, ProvenResult, ResultLocation, Trade, VerifiedResults,
+};
 use slotmap::SlotMap;
 
 use crate::delivery::{Delivery, QueuedTrade};
@@ -33,6 +36,8 @@ struct Entry {
     identity_hash: u64,
     sequence: u64,
     state: State,
+    /// Whether an earlier confirmation had an ambiguous result, and may be pending.
+    may_be_stored: bool,
 }
 
 /// A submission that the ledger answered with the location of its original result.
@@ -71,7 +76,13 @@ impl Tracker {
     pub fn insert_trade(&mut self, queued: QueuedTrade) {
         let (identity_hash, sequence) = (self.hash_identity(&queued.trade), self.next_sequence);
         self.next_sequence += 1;
-        let entry = Entry { queued, identity_hash, sequence, state: State::Unexecuted };
+        let entry = Entry {
+            queued,
+            identity_hash,
+            sequence,
+            state: State::Unexecuted,
+            may_be_stored: false,
+        };
         let key = self.entries.insert(entry);
         self.enqueue_entry(key);
         self.keys_by_identity.insert_unique(identity_hash, (identity_hash, key), |item| item.0);
@@ -110,10 +121,12 @@ impl Tracker {
     }
 
     /// Resolves what `block` decides, given the submissions in the batches that it executed.
+    /// `follows_foreign_batch` states that one of those followed a batch of another process.
     pub fn apply_block(
         &mut self,
         block: &Arc<VerifiedResults>,
         executed: &[EntryKey],
+        follows_foreign_batch: bool,
         delivery: &mut Delivery,
     ) -> Vec<Duplicate> {
         for &key in executed {
@@ -122,6 +135,7 @@ impl Tracker {
             }
         }
         let superseded = self.apply_final_results(block, delivery);
+        self.retry_ambiguous_entries(block.results(), follows_foreign_batch);
         let duplicates = self.apply_other_results(block, delivery);
         for (key, result) in superseded {
             if self.entries.contains_key(key) {
@@ -130,7 +144,9 @@ impl Tracker {
         }
         // The summary proves that no result is hidden, and only `Pending` has no result.
         for &key in executed {
-            if let Some(entry) = self.entries.get_mut(key) {
+            if let Some(entry) = self.entries.get_mut(key)
+                && entry.state == State::Executed
+            {
                 entry.state = State::Pending;
                 delivery.add_pending(&mut entry.queued.recipient);
             }
@@ -173,6 +189,45 @@ impl Tracker {
         superseded
     }
 
+    /// Queues the submissions again whose outcome `results` leave open. A result names its signer
+    /// and terms but not its batch, so the first one may be another process's. This client's outcome
+    /// is then a later one, or `Pending` if a counterparty has released quota in between.
+    fn retry_ambiguous_entries(&mut self, results: &[ProvenResult], follows_foreign_batch: bool) {
+        let last_release_index =
+            results.iter().rposition(|r| r.outcome.is_final() && r.submitter != self.signer);
+        let (mut first_outcomes, mut ambiguous) = (HashMap::default(), Vec::new());
+        for (index, result) in results.iter().enumerate() {
+            for (key, entry) in self.iter_candidates(result) {
+                let may_be_stored = match result.outcome {
+                    Outcome::QuotaExceeded => {
+                        follows_foreign_batch && Some(index) < last_release_index
+                    }
+                    // A suspension leaves a pending confirmation in place.
+                    Outcome::Suspended => entry.may_be_stored,
+                    _ => false,
+                };
+                let first_outcome = *first_outcomes.entry(key).or_insert(result.outcome);
+                if may_be_stored || (follows_foreign_batch && first_outcome != result.outcome) {
+                    ambiguous.push((key, may_be_stored));
+                }
+            }
+        }
+        for (key, may_be_stored) in ambiguous {
+            let entry = &mut self.entries[key];
+            entry.may_be_stored |= may_be_stored;
+            if std::mem::replace(&mut entry.state, State::Unexecuted) == State::Executed {
+                self.unsigned.push_back(key);
+            }
+        }
+    }
+
+    /// Iterates over the executed submissions that a refusal, conflict or duplicate can be for.
+    fn iter_candidates(&self, result: &ProvenResult) -> impl Iterator<Item = (EntryKey, &Entry)> {
+        let is_candidate = !result.outcome.is_final() && result.submitter == self.signer;
+        let entries = is_candidate.then(|| self.iter_entries(&result.trade)).into_iter().flatten();
+        entries.filter(|(_, e)| e.state == State::Executed && e.queued.trade == result.trade)
+    }
+
     /// Matches each refusal, conflict and duplicate to one confirmation that the block executed.
     fn apply_other_results(
         &mut self,
@@ -181,12 +236,7 @@ impl Tracker {
     ) -> Vec<Duplicate> {
         let mut duplicates = Vec::new();
         for (index, result) in block.results().iter().enumerate() {
-            if result.outcome.is_final() || result.submitter != self.signer {
-                continue;
-            }
-            let candidates = self.iter_entries(&result.trade).filter(|(_, entry)| {
-                entry.state == State::Executed && entry.queued.trade == result.trade
-            });
+            let candidates = self.iter_candidates(result);
             let Some((key, _)) = candidates.min_by_key(|(_, entry)| entry.sequence) else {
                 continue;
             };

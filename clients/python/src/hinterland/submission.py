@@ -12,7 +12,7 @@ from hinterland.encoding import Json
 from hinterland.errors import UnavailableError
 from hinterland.formats import FINAL_OUTCOMES
 from hinterland.reader import Reader
-from hinterland.results import FinalResult, ProvenResults
+from hinterland.results import FinalResult, ProvenResults, ResultLeaf
 from hinterland.signing import PackedTrades, SignedBatch, Signer, pack_trades
 from hinterland.trade import Identity, Trade
 from hinterland.transport import Failover, Transport
@@ -69,6 +69,8 @@ class Submission:
         self._resolutions: dict[Identity, Resolution] = {}
         self._batches = [_OutstandingBatch(packed) for packed in pack_trades(self._unresolved.values())]
         self._duplicates: dict[int, set[int]] = defaultdict(set)
+        # The trades of which an earlier confirmation had an ambiguous result, and may be pending.
+        self._possibly_stored: set[Identity] = set()
 
     def get_resolutions(self) -> list[Resolution]:
         """Returns the current resolution of each trade, in the order of submission."""
@@ -125,6 +127,8 @@ class Submission:
 
     def _apply_block(self, block: ProvenResults) -> None:
         executed_ids = set(block.summary["batch_ids"])
+        own_ids = {batch.signed.id for batch in self._batches if batch.signed}
+        is_foreign = [batch_id not in own_ids for batch_id in block.summary["batch_ids"]]
         executed_trades: dict[Identity, Trade] = {}
         outstanding_batches = []
         for batch in self._batches:
@@ -135,6 +139,8 @@ class Submission:
 
         for result in block.list_final_results():
             self._resolve_final(result)
+        ambiguous = self._find_ambiguous(block.leaves, executed_trades, is_foreign != sorted(is_foreign))
+        retried_trades = [executed_trades.pop(identity) for identity in ambiguous]
         for leaf in block.leaves:
             if leaf.outcome in FINAL_OUTCOMES or executed_trades.get(leaf.trade.identity) != leaf.trade:
                 continue
@@ -149,8 +155,35 @@ class Submission:
             self._resolutions[identity] = Resolution(self._unresolved[identity], "pending")
 
         has_progress = len(outstanding_batches) < len(self._batches)
-        self._batches, self._header = outstanding_batches, block.header
+        self._batches = outstanding_batches + [_OutstandingBatch(packed) for packed in pack_trades(retried_trades)]
+        self._header = block.header
         self._schedule_retries(has_progress)
+
+    def _find_ambiguous(
+        self, leaves: list[ResultLeaf], executed_trades: dict[Identity, Trade], follows_foreign_batch: bool
+    ) -> set[Identity]:
+        """Returns the executed trades whose outcome `leaves` leave open, which must be confirmed again.
+
+        A result names its signer and terms but not its batch, so the first one may be for another submission. This
+        one's outcome is then a later one, or `pending` if a counterparty has released quota in between.
+        """
+        releases = (leaf for leaf in leaves if leaf.outcome in FINAL_OUTCOMES and leaf.submitter != self._signer.name)
+        last_release_index = max((leaf.leaf_index for leaf in releases), default=0)
+        first_outcomes: dict[Identity, Json] = {}
+        ambiguous = set()
+        for leaf in leaves:
+            identity, outcome = leaf.trade.identity, leaf.outcome
+            if identity not in self._unresolved or executed_trades.get(identity) != leaf.trade:
+                continue
+            if follows_foreign_batch and outcome == "quota_exceeded" and leaf.leaf_index < last_release_index:
+                self._possibly_stored.add(identity)
+                ambiguous.add(identity)
+            elif follows_foreign_batch and first_outcomes.setdefault(identity, outcome) != outcome:
+                ambiguous.add(identity)
+            # A suspension leaves a pending confirmation in place.
+            if outcome == "suspended" and identity in self._possibly_stored:
+                ambiguous.add(identity)
+        return ambiguous
 
     def _schedule_retries(self, has_progress: bool) -> None:
         """While blocks execute some batches, the others are assumed to be queued and are not sent again."""

@@ -56,7 +56,7 @@ fn measure_cost_per_trade() {
         let results = Arc::new(proven.verify(&fixture.chain, |id| session.find_batch(id)).unwrap());
         let (verify_time, start) = (start.elapsed() / TRADE_COUNT, Instant::now());
         let mut delivery = Delivery::new(start);
-        tracker.apply_block(&results, &keys, &mut delivery);
+        tracker.apply_block(&results, &keys, false, &mut delivery);
         delivery.send_updates(&AtomicUsize::new(usize::MAX));
         let match_time = start.elapsed() / TRADE_COUNT;
         assert_eq!(updates.try_recv().unwrap().resolutions.len(), TRADE_COUNT as usize);

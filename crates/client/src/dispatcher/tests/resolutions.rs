@@ -1,7 +1,12 @@
 //! Which result resolves which submission.
 
-use hinterland_types::Outcome::{Conflict, Expired, Mismatch, OutsideWindow, Settled};
-use hinterland_types::{Height, Price, QuarterHour, Trade};
+use std::sync::Arc;
+
+use hinterland_types::Outcome::{
+    Conflict, Expired, Mismatch, OutsideWindow, QuotaExceeded, Settled,
+};
+use hinterland_types::testing::FixtureConfig;
+use hinterland_types::{AdminAction, Batch, Height, Parameters, Price, QuarterHour, Slot, Trade};
 
 use super::harness::Harness;
 
@@ -65,4 +70,64 @@ fn an_unmatched_trade_expires_at_gate_closure() {
     harness.execute_sent_batches(2, &[]);
     harness.finalize_block(2 * 24 * 3_600, &[]);
     assert_eq!(harness.list_outcomes(), [(0, Expired)]);
+}
+
+/// Returns a client whose quota is used up by tag 0, and a batch of its key in which another
+/// process confirms the terms that the client has submitted as tag 1.
+fn create_quota_race() -> (Harness, Arc<Batch>) {
+    let parameters = Parameters { pending_quota: 1, ..Default::default() };
+    let mut harness = Harness::with_config(FixtureConfig { parameters, ..Default::default() }, 10);
+    harness.submit_trades(0..1);
+    harness.execute_sent_batches(2, &[]);
+    harness.submit_trades(1..2);
+    let trade = harness.create_trade("1", 100);
+    let foreign_batch = harness.fixture.sign_batch(trade.buyer, Slot(100), vec![trade]);
+    (harness, foreign_batch)
+}
+
+fn confirm_as_seller(harness: &Harness, trade_id: &str) -> Arc<Batch> {
+    harness.sign_as_seller(harness.create_trade(trade_id, 100))
+}
+
+#[test]
+fn the_refusal_of_another_process_does_not_resolve_a_pending_confirmation() {
+    let (mut harness, foreign_batch) = create_quota_race();
+    harness.execute_sent_batches(3, &[foreign_batch, confirm_as_seller(&harness, "0")]);
+    assert_eq!(harness.list_outcomes(), [(0, Settled)]);
+    harness.execute_sent_batches(4, &[]);
+    assert_eq!(harness.pending_tags, [0, 1]);
+    harness.execute_sent_batches(5, &[confirm_as_seller(&harness, "1")]);
+    assert_eq!(harness.list_outcomes(), [(0, Settled), (1, Settled)]);
+}
+
+#[test]
+fn a_refusal_that_both_processes_get_resolves_at_once() {
+    let (mut harness, foreign_batch) = create_quota_race();
+    harness.execute_sent_batches(3, &[foreign_batch]);
+    assert_eq!(harness.list_outcomes(), [(1, QuotaExceeded)]);
+}
+
+#[test]
+fn of_two_refusals_for_the_same_terms_the_client_reports_its_own() {
+    let (mut harness, foreign_batch) = create_quota_race();
+    let other_terms = harness.sign_as_seller(harness.create_trade("1", 200));
+    harness.execute_sent_batches(3, &[foreign_batch, other_terms]);
+    harness.execute_sent_batches(4, &[]);
+    assert_eq!(harness.list_outcomes(), [(1, Mismatch)]);
+}
+
+#[test]
+fn a_suspension_does_not_resolve_a_confirmation_that_may_be_pending() {
+    let (mut harness, foreign_batch) = create_quota_race();
+    let participant = harness.create_trade("1", 100).seller;
+    let [suspension, reinstatement] = [
+        AdminAction::SuspendParticipant { participant },
+        AdminAction::ReinstateParticipant { participant },
+    ]
+    .map(|action| harness.fixture.sign_transaction(action, Slot(1)))
+    .map(|signed| Arc::new(Batch::from_transaction(signed, Slot(100)).unwrap()));
+    harness.execute_sent_batches(3, &[foreign_batch, confirm_as_seller(&harness, "0"), suspension]);
+    harness.execute_sent_batches(4, &[reinstatement]);
+    harness.execute_sent_batches(5, &[confirm_as_seller(&harness, "1")]);
+    assert_eq!(harness.list_outcomes(), [(0, Settled), (1, Settled)]);
 }
