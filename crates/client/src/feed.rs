@@ -200,13 +200,13 @@ impl Feed {
         let request = reader.transport().send_request(node, &path, token.as_ref(), Payload::None);
         let connect_timeout = SILENCE_TIMEOUT + 4 * reader.chain().parameters().network_delay();
         let body = timeout(connect_timeout, request).await.map_err(|_| NodeError::Timeout)??;
-        let mut stream = FrameStream::new(body);
+        let mut stream = FrameStream::new(body, reader.chain().clone());
         loop {
             let proven = tokio::select! {
                 biased;
-                proven = stream.read_results() => proven?,
+                proven = stream.read_results(self.next_height) => proven?,
                 faster_index = self.find_faster_node(node_index) => {
-                    match stream.read_results_within(self.lag_tolerance).await {
+                    match stream.read_results_within(self.next_height, self.lag_tolerance).await {
                         Some(proven) => proven?,
                         None => return Ok(faster_index),
                     }

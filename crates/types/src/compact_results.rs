@@ -23,6 +23,8 @@ pub struct BatchResults {
 /// What one block did for one session of a participant.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CompactResults {
+    /// It comes first, so that a client can check the length of a frame against the header.
+    pub finality_proof: FinalityProof,
     pub summary: ProvenSummary,
     /// The session's batches, in the order of the summary's `batch_ids`.
     pub batches: Vec<BatchResults>,
@@ -30,7 +32,6 @@ pub struct CompactResults {
     /// in `batches` is final, because no other result can then concern those confirmations.
     pub other_results: Option<Vec<ProvenResult>>,
     pub siblings: Vec<Hash>,
-    pub finality_proof: FinalityProof,
 }
 
 impl CompactResults {

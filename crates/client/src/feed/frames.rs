@@ -1,10 +1,12 @@
 //! Decodes the frames of one feed connection.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use borsh::BorshDeserialize;
 use bytes::{Buf, BytesMut};
-use hinterland_types::CompactResults;
 use hinterland_types::api::FeedFrame;
+use hinterland_types::{Chain, CompactResults, FinalityProof, Height, ProofError};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::time::timeout;
@@ -15,23 +17,34 @@ use crate::transport::NodeError;
 pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 /// Each byte of a frame extends the tolerance by this time, which requires 1 MB/s.
 const TOLERANCE_PER_BYTE: Duration = Duration::from_micros(1);
+/// The bytes of a frame that are buffered before its finality proof is verified. They suffice for
+/// that proof and for the transactions of a summary.
+const MAX_UNVERIFIED_BYTES: usize = 1024 * 1024;
+/// Exceeds a result with the longest `trade_id` and names, and one sibling.
+const MAX_BYTES_PER_LEAF: usize = 640;
+/// Exceeds the id, the first leaf index and the lists of a batch of one pending confirmation.
+const MAX_BYTES_PER_CONFIRMATION: usize = 64;
 
 pub(super) struct FrameStream {
     body: Incoming,
+    chain: Arc<Chain>,
     buffer: BytesMut,
+    /// Whether a verified header justifies the length of the first frame in `buffer`.
+    is_length_verified: bool,
 }
 
 impl FrameStream {
-    pub fn new(body: Incoming) -> Self {
-        Self { body, buffer: BytesMut::new() }
+    pub fn new(body: Incoming, chain: Arc<Chain>) -> Self {
+        Self { body, chain, buffer: BytesMut::new(), is_length_verified: false }
     }
 
-    /// Returns the next results. Cancellation loses no data.
-    pub async fn read_results(&mut self) -> Result<Box<CompactResults>, NodeError> {
+    /// Returns the next results, which are expected for `height`. Cancellation loses no data.
+    pub async fn read_results(&mut self, height: Height) -> Result<Box<CompactResults>, NodeError> {
         loop {
             let frame = FeedFrame::decode_prefixed(&self.buffer);
             if let Some((frame, length)) = frame.map_err(NodeError::from_malformed)? {
                 self.buffer.advance(length);
+                self.is_length_verified = false;
                 match frame {
                     FeedFrame::Compact(proven) => return Ok(proven),
                     FeedFrame::Results(_) => {
@@ -39,6 +52,10 @@ impl FrameStream {
                     }
                     FeedFrame::KeepAlive => continue,
                 }
+            }
+            if self.buffer.len() >= MAX_UNVERIFIED_BYTES && !self.is_length_verified {
+                self.verify_length(height)?;
+                self.is_length_verified = true;
             }
             let chunk = timeout(SILENCE_TIMEOUT, self.body.frame()).await;
             let chunk = chunk.map_err(|_| NodeError::Timeout)?;
@@ -49,14 +66,33 @@ impl FrameStream {
         }
     }
 
+    /// Verifies that the block at `height` is large enough for the incomplete frame in `buffer`, so
+    /// that a lying node cannot make the client hold more than that block could.
+    fn verify_length(&self, height: Height) -> Result<(), NodeError> {
+        let (length, _tag, proof) = <(u32, u8, FinalityProof)>::deserialize(&mut &self.buffer[..])
+            .map_err(NodeError::from_malformed)?;
+        let header = proof.verify(&self.chain)?;
+        ProofError::check_field("height", header.height, height)?;
+        let limit = MAX_UNVERIFIED_BYTES
+            + MAX_BYTES_PER_LEAF * header.leaf_count as usize
+            + MAX_BYTES_PER_CONFIRMATION * header.confirmation_count as usize;
+        if length as usize > limit {
+            let message =
+                format!("frame length is {length}; the limit at height {height} is {limit}");
+            return Err(NodeError::Malformed(message));
+        }
+        Ok(())
+    }
+
     /// Returns `None` if no results arrive within `tolerance` and the allowance for their length.
     pub async fn read_results_within(
         &mut self,
+        height: Height,
         tolerance: Duration,
     ) -> Option<Result<Box<CompactResults>, NodeError>> {
         let started_at = Instant::now();
         while started_at.elapsed() < tolerance + TOLERANCE_PER_BYTE * self.buffer.len() as u32 {
-            if let Ok(results) = timeout(tolerance, self.read_results()).await {
+            if let Ok(results) = timeout(tolerance, self.read_results(height)).await {
                 return Some(results);
             }
         }

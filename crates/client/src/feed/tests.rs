@@ -1,13 +1,20 @@
+use hinterland_types::api::FeedFrame;
 use hinterland_types::testing::{Fixture, FixtureConfig, get_utility_name};
-use hinterland_types::{Batch, BatchContent, Slot};
+use hinterland_types::{Batch, BatchContent, QuarterHour, Slot, Trade, TradeId};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
 
 use super::*;
 use crate::dispatcher::tests::harness::{create_ledger, finalize_results};
 use crate::{ClientOptions, Credentials};
 
 fn create_feed(fixture: &Fixture, round_trips: BTreeMap<NodeId, Duration>) -> Feed {
+    create_feed_at(fixture, round_trips, "http://unused.invalid")
+}
+
+fn create_feed_at(fixture: &Fixture, round_trips: BTreeMap<NodeId, Duration>, url: &str) -> Feed {
     let nodes = [Role::Producer, Role::Validator].map(|role| fixture.chain.iter_node_ids(role));
-    let endpoints = nodes.into_iter().flatten().map(|node| (node, "http://unused.invalid".into()));
+    let endpoints = nodes.into_iter().flatten().map(|node| (node, url.into()));
     let options = ClientOptions { endpoints: endpoints.collect(), ..Default::default() };
     let reader = ChainReader::new(fixture.chain.clone(), Credentials::Anonymous, &options).unwrap();
     let (round_trips, sender) = (watch::Sender::new(round_trips), mpsc::channel(1).0);
@@ -44,4 +51,64 @@ async fn moves_to_a_near_producer_at_most_once_per_interval() {
     assert_eq!(moves, [Some(1), None, None, Some(1)]);
     feed.next_move_at = Instant::now() + Duration::from_secs(3_600);
     assert_eq!(feed.find_nearer_node(get_producer(0)), None);
+}
+
+/// Returns the frame of block 1, in which another process of the participant has `trade_count`
+/// refusals of trades with the longest `trade_id`.
+fn create_frame(fixture: &Fixture, trade_count: usize) -> Vec<u8> {
+    let create_trade = |_| Trade {
+        delivery_start: QuarterHour(1),
+        ..fixture.create_trade(&"\u{10000}".repeat(TradeId::MAX_CHARACTERS), 0, 1)
+    };
+    let (signer, trades) =
+        (get_utility_name(0), Vec::from_iter((0..trade_count).map(create_trade)));
+    let sign_batch = |(index, trades): (u64, &[Trade])| {
+        fixture.sign_batch(signer, Slot(9 + index), trades.to_vec())
+    };
+    let batches = Vec::from_iter((0..).zip(trades.chunks(250)).map(sign_batch));
+    let (mut ledger, subject) = (create_ledger(fixture), (signer, Session::new().id, true));
+    let results = finalize_results(fixture, &mut ledger, (Slot(1), 0), &batches, subject);
+    FeedFrame::Compact(results.into()).encode_prefixed()
+}
+
+/// Reads one frame from a mock node that sends `bytes` and then closes the connection.
+async fn read_frame(fixture: &Fixture, bytes: Vec<u8>, height: Height) -> Result<usize, NodeError> {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        let (mut socket, _) = listener.accept().await?;
+        let _request_length = socket.read(&mut [0; 4_096]).await?;
+        socket.write_all(&[b"HTTP/1.1 200 OK\r\n\r\n", &bytes[..]].concat()).await
+    });
+    let Feed { reader, nodes, .. } = create_feed_at(fixture, BTreeMap::new(), &url);
+    let body = reader.transport().send_request(nodes[0], "/v1/feed", None, Payload::None).await?;
+    let results = FrameStream::new(body, fixture.chain.clone()).read_results(height).await?;
+    Ok(results.other_results.unwrap().len())
+}
+
+#[tokio::test]
+async fn reads_the_longest_frame_of_a_full_block() {
+    let fixture = Fixture::default();
+    let frame = create_frame(&fixture, 6_000);
+    assert!(frame.len() > 2 << 20);
+    assert_eq!(read_frame(&fixture, frame, Height(1)).await.unwrap(), 6_000);
+}
+
+#[tokio::test]
+async fn refuses_a_long_frame_before_its_end_unless_a_final_header_justifies_its_length() {
+    let fixture = Fixture::default();
+    let (empty, full) = (create_frame(&fixture, 0), create_frame(&fixture, 6_000));
+    let other_chain = Fixture::new(&FixtureConfig { producer_count: 5, ..Default::default() });
+    let forged = create_frame(&other_chain, 6_000);
+    for (mut frame, length, height, expected) in [
+        (empty, 3_u32 << 20, 1, "frame length is 3145728"),
+        (full.clone(), 512 << 20, 1, "frame length is 536870912"),
+        (full, 3 << 20, 2, "height is 1; expected 2"),
+        (forged, 3 << 20, 1, "the certificate is invalid"),
+    ] {
+        frame.resize(2 << 20, 0);
+        frame[..4].copy_from_slice(&length.to_le_bytes());
+        let error = read_frame(&fixture, frame, Height(height)).await.unwrap_err().to_string();
+        assert!(error.contains(expected), "error is {error:?}; expected {expected:?}");
+    }
 }

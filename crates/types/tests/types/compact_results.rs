@@ -71,7 +71,7 @@ fn every_byte_is_bound() {
         let case = Case::new(outcomes);
         let honest = case.prove_session(SESSION, false);
         let bytes = encode(&honest);
-        for index in 0..bytes.len() - encode(&honest.finality_proof).len() {
+        for index in encode(&honest.finality_proof).len()..bytes.len() {
             let mut altered = bytes.clone();
             altered[index] ^= 1;
             let altered = borsh::from_slice(&altered).ok();
