@@ -126,3 +126,22 @@ short-block counterpart missed no slot.
 and 710 ms without relays and with 100. Each is one run.
 
 Still not covered by a scenario: snapshot sync, pruning, key rotation, corrupt disks, and a relay that alters what it forwards.
+
+## A slow producer that was late once never got a slot back
+
+`slow:MS` had been eased by about 5 ms after a failure. With the stricter timing restored, on a quiet machine, `producers-slow` passed,
+and **`producer-slow` violated P6: backups built all six of its slots.** The 5 ms were not the cause.
+
+A late producer gets a backup 100 ms into its slots until one of its blocks is on time. The backup's block is final at about 150 ms.
+The primary's own block, on time at 450 ms, was then dropped as outdated by the layer that assembles compact blocks, so the leader never
+saw it. One late block was enough. Here it was probably one that was requested while the network started; the logs were not kept.
+
+| Change | Slots lost by a 450 ms producer that is paused for slot 8, of 39 simulated |
+|---|---|
+| None | 8, 15, 22, 29 and 36 |
+| The leader gets the header of an outdated compact block | 8 and 15 |
+
+No test had asked whether a system returns to normal after a fault, only whether it keeps going. A sweep of 300 combinations of slow
+producers and killed or paused nodes asked that, and CI repeats 41 of them. It found one more lost slot: a leader that was paused counted its own delay against
+a producer, and remembered that in its next term. That memory now ends with the term. A request to a producer that sends no heartbeats
+has no deadline either, which was found by reading. The stricter timing stays.

@@ -2,7 +2,7 @@
 //!
 //! Producers stream the batches that they accept to every node, which decodes and verifies them on
 //! arrival. This layer, between the protocol and the network, then sends a block as its header and
-//! its batches' digests, and assembles it again at each peer. The protocol sees whole blocks only, and
+//! its batches' digests, and assembles it again at each peer. The protocol uses whole blocks only, and
 //! `payload_root` authenticates the result, so a fault here can only delay a block.
 
 mod pool;
@@ -164,9 +164,10 @@ impl CompactionLayer {
             let header = &compact.header.header;
             let sender = header.producer.into();
             if header.height <= self.finalized_height {
-                continue;
-            }
-            if let Some(block) = self.assemble_block(&mut held) {
+                // The block is useless, but shows the leader when its producer delivered it.
+                let message = Message::CompactBlock(held.compact);
+                self.deliver_event(now, Event::MessageReceived { sender, message }, actions);
+            } else if let Some(block) = self.assemble_block(&mut held) {
                 let message = Message::Block(Arc::new(block));
                 self.deliver_event(now, Event::MessageReceived { sender, message }, actions);
             } else if now.monotonic < held.fetch_at {

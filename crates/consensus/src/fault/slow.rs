@@ -6,25 +6,18 @@ use std::time::Duration;
 use hinterland_types::{BlockId, NodeId};
 
 use super::wrapper::{Behaviour, Context, Deferred, push_recent};
-use crate::{Action, Event, ExecutionReport, Instant, Message, Task};
+use crate::{Event, ExecutionReport, Instant, Message};
 
 pub struct Slow {
     delay: Duration,
     has_seen_trade: bool,
-    /// When the latest build started.
-    sealed_at: Instant,
     /// When each of the latest blocks that this node has sealed may leave it.
     release_times: VecDeque<(BlockId, Instant)>,
 }
 
 impl Slow {
     pub fn new(delay: Duration) -> Self {
-        Self {
-            delay,
-            has_seen_trade: false,
-            sealed_at: Instant::default(),
-            release_times: VecDeque::new(),
-        }
+        Self { delay, has_seen_trade: false, release_times: VecDeque::new() }
     }
 }
 
@@ -34,7 +27,7 @@ impl Behaviour for Slow {
         match &event {
             Event::Executed(ExecutionReport::Built { result: Ok(block), .. }) => {
                 self.has_seen_trade |= !block.batches().is_empty();
-                push_recent(&mut self.release_times, (block.id(), self.sealed_at + self.delay));
+                push_recent(&mut self.release_times, (block.id(), due_at));
             }
             Event::MessageReceived { message: Message::Block(block), .. } => {
                 self.has_seen_trade |= !block.batches().is_empty();
@@ -46,13 +39,6 @@ impl Behaviour for Slow {
             _ => {}
         }
         Some(event)
-    }
-
-    fn filter_action(&mut self, context: &mut Context, action: Action) {
-        if let Action::Execute(Task::Build { .. }) = action {
-            self.sealed_at = context.now;
-        }
-        context.actions.push(action);
     }
 
     fn filter_message(&mut self, context: &mut Context, recipients: Vec<NodeId>, message: Message) {

@@ -94,6 +94,12 @@ impl Leader {
                 self.scheduler.handle_block(block.header());
                 self.size_limit.handle_block(context, block.id());
             }
+            (Message::CompactBlock(compact), None) => {
+                let header = &compact.header.header;
+                if sender == header.producer.into() {
+                    self.scheduler.handle_block(header);
+                }
+            }
             (Message::RecoveryRequest(nonce), _) => self.statuses.handle_request(sender, *nonce),
             (Message::Status(status), Some(signer)) => {
                 self.statuses.handle_status(context, replica, &self.suspects, signer, status)?;
@@ -148,7 +154,7 @@ impl Leader {
         let term = replica.certificates.term();
         self.handover.observe_term(context, term, replica.certificates.final_block().slot);
         if self.proposer.take_if(|proposer| proposer.term != term).is_some() {
-            self.scheduler.end_term();
+            self.scheduler = Scheduler::default();
             self.announcer.end_term();
         }
         if self.proposer.is_none() && context.chain.get_leader(term) == context.node {

@@ -23,6 +23,7 @@ struct Assignment {
     asked_producers: BTreeSet<ProducerIndex>,
 }
 
+/// Lasts for one term, because a leader that lost its term may have missed deadlines itself.
 #[derive(Default)]
 pub(super) struct Scheduler {
     assignment: Option<Assignment>,
@@ -33,6 +34,7 @@ pub(super) struct Scheduler {
 }
 
 impl Scheduler {
+    /// A block counts as on time even if a backup's block for its slot is already final.
     pub fn handle_block(&mut self, header: &BlockHeader) {
         if self.deadlines.remove(&(header.producer, header.slot, header.parent_id)).is_some() {
             self.unreliable_producers.remove(&header.producer);
@@ -44,12 +46,6 @@ impl Scheduler {
         if let Some(assignment) = &mut self.assignment {
             assignment.asked_producers.remove(&producer);
         }
-    }
-
-    /// Abandons the requests of a term that has ended, which producers no longer answer.
-    pub fn end_term(&mut self) {
-        self.assignment = None;
-        self.deadlines.clear();
     }
 
     /// Asks producers for a child of `parent`.
@@ -96,8 +92,11 @@ impl Scheduler {
             let is_alive = liveness.is_alive(context, producer.into());
             if (is_alive || is_overdue) && assignment.asked_producers.insert(producer) {
                 context.send(producer.into(), Message::BuildRequest(request));
-                let deadline = get_deadline(context, request.slot);
-                self.deadlines.insert((producer, request.slot, parent.id), deadline);
+                // A producer that is still starting must not lose its first slot for that.
+                if is_alive {
+                    let deadline = get_deadline(context, request.slot);
+                    self.deadlines.insert((producer, request.slot, parent.id), deadline);
+                }
             }
             let needs_backup = if is_alive {
                 // The producer must get to start its block, or it could never show that it is

@@ -26,6 +26,52 @@ fn producers_that_take_450_ms_keep_their_slots() -> TestResult {
     Ok(())
 }
 
+/// The backup's block of its next slot is final before its own block arrives.
+#[test]
+fn producer_that_takes_450_ms_regains_its_slots_after_one_late_block() -> TestResult {
+    let mut cluster = start_cluster(create_config(4).with_fault([producer(1)], SLOW_BLOCKS))?;
+    // Slot 8 of producer-1 starts at 4,000 ms.
+    cluster.run_for_ms(1_100)?;
+    cluster.pause_process(producer(1));
+    cluster.run_for_ms(800)?;
+    cluster.heal_cluster();
+    cluster.run_for_ms(15_000)?;
+    let slots = list_irregular_slots(&cluster).into_iter().map(|(slot, _)| slot.0);
+    assert_eq!(slots.collect::<Vec<_>>(), [8, 15]);
+    cluster.run_until_converged()
+}
+
+#[test]
+fn every_primary_regains_its_slots_after_a_disruption() -> TestResult {
+    let disruptions: [fn(&mut Cluster, NodeId); 2] =
+        [Cluster::kill_process, Cluster::pause_process];
+    // The bits of a case select the slow producers and the disrupted nodes.
+    // In the last, a paused leader holds its own delay against a producer.
+    let cases = (0..40).map(|index: u64| index.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    for case in cases.chain([0x2d5f_3996_92ce_a4a2]) {
+        let is_selected = |bit: usize| case >> bit & 1 == 1;
+        let slow_producers = (0..7).filter(|&index| is_selected(40 + index as usize)).map(producer);
+        let link = LinkQuality::with_delay_ms(0, if is_selected(47) { 50 } else { 2 });
+        let config = ClusterConfig { seed: case, link, ..create_config(4) };
+        let mut cluster = start_cluster(config.with_fault(slow_producers, SLOW_BLOCKS))?;
+        cluster.run_for_ms(case % 3_500)?;
+        for (bit, node) in (50..).zip(list_nodes(0..3, 0..7, 0..4)) {
+            if is_selected(bit) {
+                disruptions[usize::from(is_selected(48))](&mut cluster, node);
+            }
+        }
+        cluster.run_for_ms(case % 7_001)?;
+        cluster.heal_cluster();
+        cluster.run_for_ms(20_000)?;
+        let settled_slot = cluster.final_blocks().last().unwrap().block.header().slot;
+        cluster.run_for_ms(8_000)?;
+        let mut slots = list_irregular_slots(&cluster);
+        slots.retain(|&(slot, _)| slot > settled_slot);
+        assert_eq!(slots, [], "case {case:#x}");
+    }
+    Ok(())
+}
+
 /// Their standbys need 450 ms per certificate too, so none of them ends a stall in its first term.
 #[test]
 fn dedicated_leader_ends_a_stall_in_which_every_standby_is_slow() -> TestResult {

@@ -64,7 +64,7 @@ const FIRST_STEADY_SLOT: u64 = 4;
 
 /// Returns the slots whose final block is not their primary's, with the rank of its producer if
 /// they have one.
-fn list_irregular_slots(cluster: &Cluster) -> Vec<(Slot, Option<u16>)> {
+pub fn list_irregular_slots(cluster: &Cluster) -> Vec<(Slot, Option<u16>)> {
     let headers: Vec<_> = cluster.final_blocks().iter().map(|b| b.block.header()).collect();
     let last_slot = Slot(cluster.now().as_millis() as u64 / 500 - 3);
     let find_rank = |slot| {
