@@ -51,7 +51,7 @@ settles once and the earlier receipt stands. The API does not show a single vote
   answered as `Duplicate` or `Conflict`. Matching and result leaves use all 256 bits, so no money moves on a collision.
 - A leaf names its submitter and terms, not its batch. If two processes with one key confirm the same terms in one block, and the first
   gets `quota_exceeded` and the second `pending`, both reported the refusal. No other refusal can precede `pending` in one block.
-  This and the next item have since been [fixed](protocol-review.md#fourth-pass-the-known-defects).
+  This, and the next item for the stream of a session, have since been [fixed](protocol-review.md#fourth-pass-the-known-defects).
 - The client decodes a frame of the feed, of up to 512 MiB, before it verifies it, so a lying node can exhaust its memory.
 - Ed25519 verdicts depend on the arithmetic of the backend that the processor selects. `curve25519-dalek` 5.1.0 fixed invalid points
   from the IFMA backend, and the manifest requires 5.1.1. Another such defect would make validators on different processors disagree.

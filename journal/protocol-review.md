@@ -111,17 +111,38 @@ and filled every slot.
 The design review that followed split `leader/mod.rs` and `producer/mod.rs`, and left one computation of the stall time. The trace
 hashes of seeds 0 to 599 did not change.
 
+## Fourth pass: the known defects
+
+Each test failed before its fix.
+
+| Defect | Before the fix | Fix |
+|---|---|---|
+| A leaf names its signer and terms but not its batch. A client took the first refusal of its terms for its own, although another process with its key could have caused it | `quota_exceeded` for a pending confirmation, or in place of `mismatch`, in both clients | Confirm again when the proven results leave the outcome open |
+| A client buffered and decoded a feed frame of up to 512 MiB before it verified it | It waited for the rest of such a frame | The finality proof comes first. After 1 MiB, the verified header limits the length |
+| The leader applied its size limit to `confirmation_count`, which only the replay checks, and proposed before the replay | A block of 1,000 confirmations that stated 1 was proposed | A block with over 1 KiB per stated confirmation waits for the replay |
+
+These options were only reasoned about:
+
+- The session's frame already says which results are whose, but no proof covers that, so a lying node could swap them.
+- A leaf that commits to its batch would be exact, and would change every receipt. Refusing a participant for the rest of a block
+  after its first `quota_exceeded` would need no client logic, and would change the ledger's rules.
+- Confirming again after every refusal in a block with another process's batch would let two processes at their quota retry for ever.
+  The rule therefore needs a foreign batch that comes first, and either a later release of quota or two different refusals.
+- A frame limit from `max_block_size` would still be about 360 MB with the default genesis, whatever the blocks hold.
+
+A retry has a wrong answer of its own: `suspended` leaves the earlier confirmation pending. The client therefore repeats such a
+confirmation in every block until the suspension ends or the gate closes. One case remains inexact. If over 10,000 confirmations
+expire at that moment, it can report `outside_window` for a confirmation that expires a block later.
+
 ## Open
 
-The first four were found by reading, and have no test.
+These were found by reading, and have no test.
 
-- A faulty producer that keeps reconnecting keeps the validators' timeouts from doubling. That matters only if the network or the
-  validators are slower than the timeouts allow for.
-- A block that is proposed before its replay may be far larger than its header states. Each faulty producer can thus make the
-  validators fetch one invalid block of 64 MiB from each leader.
-- A proposal that repeats an older certificate is replaced once if its round takes over 2δ + 10 ms, because the leader cannot tell
-  whether a validator has a higher lock. That costs one round.
-- A relay forwards whatever a producer sends it, so a faulty producer multiplies its traffic by the size of a group.
-- A faulty producer that streams another producer's batch first, and then floods its own share of the pool, evicts that
-  batch. This costs one fetch per block, and nothing during a stall.
-- A validator that lacks a batch of a proposed block requests the block twice: from the producer and from the leader.
+| Limit | Why it stays |
+|---|---|
+| A faulty producer that keeps reconnecting keeps the validators' timeouts from doubling. That matters only if the network or the validators are slower than the timeouts allow for | The reset is what gives a returning honest producer its term within 5 s. A validator cannot tell the two apart. With one reset per producer and stall, an honest producer that returns twice would wait for six terms of 4 × 380 ms |
+| A relay forwards whatever a producer sends it, so a faulty producer multiplies its traffic by the size of a group | The producer can sign anything, so only a rate limit helps. One relay can honestly carry a whole block of 64 MiB per interval, which is 1 Gbit/s per member. A lower limit would have to follow the leader's size limit, and drop honest batches when that is stale |
+| A validator that lacks a batch of a proposed block requests the block twice: from the producer and from the leader | Either may be faulty, so dropping one request adds a timeout of at least 150 ms to that case. The producer also needs its request to learn that it must stream the other producers' batches again |
+| A proposal that repeats an older certificate is replaced once if its round takes over 2δ + 10 ms | The leader cannot tell whether a validator has a higher lock. It costs one round |
+| A faulty producer that streams another producer's batch first, and then floods its own share of the pool, evicts that batch | It costs one fetch per block, and nothing during a stall |
+| Feed pages, proven statements and the Python client's responses are decoded before they are verified, up to 512 MiB | Their formats have the proof last or are JSON |

@@ -1,7 +1,7 @@
 //! Selects what the leader proposes next: a producer's block, a confirmation round or, in a stall,
 //! a block that depends on no other node.
 
-use hinterland_types::{BlockRef, NodeId, Role, Term, ValidatorIndex};
+use hinterland_types::{Block, BlockRef, NodeId, Role, Term, ValidatorIndex};
 
 use super::Leader;
 use super::scheduler::{choose_slot, is_too_old};
@@ -9,6 +9,9 @@ use crate::context::Context;
 use crate::replica::{BlockState, Entry, Replica, VerifiedQc, get_key};
 use crate::validator::MAX_UNFINALIZED_HEIGHTS;
 use crate::{BuildRequest, Message};
+
+/// Exceeds a batch of one trade with the longest `trade_id` and names.
+const MAX_BYTES_PER_CONFIRMATION: usize = 1024;
 
 impl Leader {
     /// Proposes if this node leads and no proposal is open, and then asks for the next block.
@@ -40,11 +43,8 @@ impl Leader {
             (false, _) => self.find_next_block(context, replica, term, parent),
         };
         let height_limit = replica.tree.finalized().height.0 + MAX_UNFINALIZED_HEIGHTS / 2;
-        // Validators replay the block anyway, so the proposal need not wait for this node's replay.
-        // A producer can waste one round that way, and is then known by the evidence.
         let is_ready = |Entry { block, state, .. }: &Entry| {
-            *state == BlockState::Executed
-                || !(must_confirm || replica.evidence.is_offender(block.header().producer.into()))
+            *state == BlockState::Executed || (!must_confirm && may_precede_replay(replica, block))
         };
         let block = match candidate {
             Some(entry) if is_ready(entry) && parent.height.0 < height_limit => {
@@ -137,6 +137,16 @@ impl Leader {
         }
         waiting_block
     }
+}
+
+/// Validators replay a block anyway, so its proposal need not wait for this node's replay. A producer
+/// can waste one round that way, and is then known by the evidence. The size limit applies to
+/// `confirmation_count`, so a block that is longer than that count explains has to wait.
+fn may_precede_replay(replica: &Replica, block: &Block) -> bool {
+    let header = block.header();
+    !replica.evidence.is_offender(header.producer.into())
+        && block.count_payload_bytes()
+            <= header.confirmation_count as usize * MAX_BYTES_PER_CONFIRMATION
 }
 
 /// Sends the first block that a standby proposes during a stall to the validators that may lack

@@ -87,3 +87,34 @@ fn block_from_the_leader_is_admitted_before_its_proposal_despite_the_quota() {
     validator.deliver_message(LEADER, create_proposal(1, block.to_ref(), &create_genesis_qc()));
     assert_eq!(validator.count_sent(|message| matches!(message, Message::Vote(_))), 1);
 }
+
+/// The leader's size limit relies on `confirmation_count`, which only the replay checks.
+#[test]
+fn block_that_is_far_larger_than_its_header_states_is_not_proposed_before_its_replay() {
+    let trades = Vec::from_iter((0..1_000).map(|i| FIXTURE.create_trade(&format!("t{i}"), 0, 1)));
+    let batches = vec![FIXTURE.sign_batch(trades[0].buyer, Slot(9), trades)];
+    for (confirmation_count, expected) in [(1_000, true), (1, false)] {
+        let mut leader = TestNode::start_recovered(LEADER);
+        let find_proposal = |(_, message): &(_, Message)| match message {
+            Message::Proposal(proposal) => Some(proposal.signed.data),
+            _ => None,
+        };
+        let data = leader.sent_messages.iter().find_map(find_proposal).unwrap();
+        for index in 0..3 {
+            let vote = Vote { data, share: FIXTURE.chain.sign_share(get_voting_key(index), &data) };
+            leader.deliver_message(ValidatorIndex(index).into(), Message::Vote(vote.into()));
+        }
+        let header = BlockHeader {
+            confirmation_count,
+            payload_root: compute_payload_root(&batches),
+            producer: FIXTURE.chain.get_producer(Slot(1), 0),
+            ..build_block(0).header().clone()
+        };
+        let sender = header.producer.into();
+        let message = Message::Block(FIXTURE.sign_block(header, batches.clone()));
+        let actions = leader.list_actions(Event::MessageReceived { sender, message });
+        let is_proposed =
+            actions.iter().any(|a| matches!(a, Action::Send { message: Message::Proposal(_), .. }));
+        assert_eq!(is_proposed, expected, "confirmation_count is {confirmation_count}");
+    }
+}
