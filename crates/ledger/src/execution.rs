@@ -30,12 +30,9 @@ impl History<'_> {
     pub fn find_entries(&self, identities: &[IdentityDigest]) -> Vec<(usize, IndexEntry)> {
         let mut entries = self.finalized.find_entries(identities);
         for ancestor in self.ancestors.iter().rev() {
-            let find_entry = |(index, found): (_, Option<_>)| {
-                Some((index, *ancestor.entries.find_entry(found?)?))
-            };
-            entries.extend(
-                ancestor.identities.find_indexes(identities).enumerate().filter_map(find_entry),
-            );
+            let find_entry = |(index, found)| Some((index, *ancestor.entries.find_entry(found)?));
+            let matches = ancestor.identities.find_matches(identities);
+            entries.extend(matches.into_iter().filter_map(find_entry));
         }
         entries
     }

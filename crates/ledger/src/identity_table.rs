@@ -13,6 +13,7 @@ pub(crate) trait Identified {
 }
 
 impl Identified for IdentityDigest {
+    #[inline]
     fn identity(&self) -> IdentityDigest {
         *self
     }
@@ -37,23 +38,43 @@ impl<T: Identified> IdentityTable<T> {
         Self { items: Vec::with_capacity(capacity), buckets, hasher: RandomState::default() }
     }
 
+    /// Indexes `items`, whose identities are distinct.
+    pub fn from_items(items: Vec<T>) -> Self {
+        let buckets = vec![EMPTY_BUCKET; (2 * items.len()).next_power_of_two()];
+        let mut table = Self { items, buckets, hasher: RandomState::default() };
+        let mask = table.buckets.len() - 1;
+        for (item, item_number) in table.items.iter().zip(1..) {
+            let (mut bucket_index, tag) = table.hash_identity(item.identity());
+            while table.buckets[bucket_index] != EMPTY_BUCKET {
+                bucket_index = (bucket_index + 1) & mask;
+            }
+            table.buckets[bucket_index] = tag | item_number;
+        }
+        table
+    }
+
     pub fn items(&self) -> &[T] {
         &self.items
     }
 
-    /// Returns the index of the latest item of `identity`.
-    #[inline]
-    pub fn find_index(&self, identity: IdentityDigest) -> Option<usize> {
-        self.probe_buckets(identity).1
-    }
-
-    /// Applies `find_index` to each of `identities`.
-    pub fn find_indexes(
-        &self,
-        identities: &[IdentityDigest],
-    ) -> impl Iterator<Item = Option<usize>> {
+    /// Returns those of `identities` that have an item, each as its index and that of the item.
+    pub fn find_matches(&self, identities: &[IdentityDigest]) -> Vec<(usize, usize)> {
         self.prefetch_buckets(identities);
-        identities.iter().map(|&identity| self.find_index(identity))
+        let (mut matches, mask) = (Vec::new(), self.buckets.len() - 1);
+        for (index, &identity) in identities.iter().enumerate() {
+            let (mut bucket_index, tag) = self.hash_identity(identity);
+            while self.buckets[bucket_index] != EMPTY_BUCKET {
+                let item_number = (self.buckets[bucket_index] ^ tag) as usize;
+                if item_number <= mask {
+                    matches.push((index, item_number - 1));
+                }
+                bucket_index = (bucket_index + 1) & mask;
+            }
+        }
+        // Equal tags nearly always mean equal identities, so the cache misses of this loop overlap.
+        matches
+            .retain(|&(index, item_index)| self.items[item_index].identity() == identities[index]);
+        matches
     }
 
     pub fn push_item(&mut self, item: T) {

@@ -3,6 +3,8 @@
 //! The distinct identities of a block are numbered in order of appearance. Each is looked up once in
 //! the parent's state, and what the block records under it is in arrays at that number.
 
+use std::sync::Arc;
+
 use hinterland_types::{
     Batch, BatchError, Chain, Hash, IdentityDigest, IndexEntry, ResolvedTrades, TradeIndexes,
     TradeRef,
@@ -15,7 +17,7 @@ use crate::state::State;
 
 /// A well-formed confirmation with its names resolved.
 pub(crate) struct Request<'a> {
-    pub batch: &'a Batch,
+    pub batch: &'a Arc<Batch>,
     pub trade_index: usize,
     pub trade: TradeRef<'a>,
     pub identity: IdentityDigest,
@@ -28,7 +30,7 @@ pub(crate) struct Request<'a> {
 }
 
 pub(crate) struct ResolvedBatch<'a> {
-    batch: &'a Batch,
+    batch: &'a Arc<Batch>,
     submitter: usize,
     trades: ResolvedTrades<'a>,
     pub identity_indexes: Vec<u32>,
@@ -45,7 +47,7 @@ impl<'a> ResolvedBatch<'a> {
         parent: &State,
         history: Option<&History>,
         identities: &mut IdentityTable<IdentityDigest>,
-        batch: &'a Batch,
+        batch: &'a Arc<Batch>,
     ) -> Result<Self, BatchError> {
         let (directory, signer) = (&parent.directory, batch.signer());
         let submitter =
@@ -53,16 +55,20 @@ impl<'a> ResolvedBatch<'a> {
         let first_new_index = identities.items().len();
         let identity_indexes = identities.intern_identities(&batch.get_digests().identities);
         let new_identities = &identities.items()[first_new_index..];
-        let entries = history.map(|history| history.find_entries(new_identities));
-        let entries = entries.into_iter().flatten();
+        let inherited_pending = parent.pending.find_indexes(new_identities);
+        // An identity that is pending has no retained final result.
+        let unmatched = (0..new_identities.len()).filter(|&i| inherited_pending[i].is_none());
+        let (unmatched_indexes, unmatched): (Vec<_>, Vec<_>) =
+            unmatched.map(|index| (first_new_index + index, new_identities[index])).unzip();
+        let entries = history.map(|history| history.find_entries(&unmatched)).into_iter().flatten();
         Ok(Self {
             batch,
             submitter,
             trades: batch.resolve_trades(chain, directory)?,
             identity_indexes,
-            inherited_pending: parent.pending.find_indexes(new_identities),
+            inherited_pending,
             inherited_entries: entries
-                .map(|(index, entry)| (first_new_index + index, entry))
+                .map(|(index, entry)| (unmatched_indexes[index], entry))
                 .collect(),
         })
     }

@@ -17,6 +17,11 @@ pub(crate) trait Entry: Clone {
     /// Returns the value that [`Trie::list_expired`] compares with its cutoff.
     fn get_expiry(&self) -> u64;
 
+    /// Returns the entry's share of the limit of [`Trie::list_subtrees`].
+    fn get_weight(&self) -> usize {
+        1
+    }
+
     fn hash_bucket(hasher: &mut LeafHasher, entries: &[Self]) -> Hash;
 }
 
@@ -28,6 +33,7 @@ struct Node<E> {
     first_key: u128,
     last_key: u128,
     entry_count: usize,
+    weight: usize,
     min_expiry: u64,
     content: Content<E>,
 }
@@ -75,6 +81,7 @@ impl<E: Entry> Trie<E> {
             first_key,
             last_key,
             entry_count: entries.len(),
+            weight: entries.iter().map(E::get_weight).sum(),
             min_expiry: entries.iter().map(E::get_expiry).fold(u64::MAX, u64::min),
             content: Content::Bucket(entries),
         })))
@@ -115,6 +122,7 @@ impl<E: Entry> Trie<E> {
             first_key,
             last_key,
             entry_count,
+            weight: left_node.weight + right_node.weight,
             min_expiry: left_node.min_expiry.min(right_node.min_expiry),
             content: Content::Branch([left, right]),
         })))
@@ -157,13 +165,13 @@ impl<E: Entry> Trie<E> {
         path
     }
 
-    /// Cuts the trie into its largest subtrees of at most `limit` entries, and lists them in
+    /// Cuts the trie into its largest subtrees with a weight of at most `limit`, and lists them in
     /// postfix order. `None` stands for the parent of the two preceding items.
     pub fn list_subtrees(&self, limit: usize) -> Vec<Option<&Self>> {
         match self.0.as_deref() {
             None => Vec::new(),
-            Some(Node { content: Content::Branch([left, right]), entry_count, .. })
-                if *entry_count > limit =>
+            Some(Node { content: Content::Branch([left, right]), weight, .. })
+                if *weight > limit =>
             {
                 [left.list_subtrees(limit), right.list_subtrees(limit), vec![None]].concat()
             }

@@ -94,8 +94,8 @@ impl LedgerView {
     /// A final result past its retention is reported for as long as the local index holds it.
     pub fn find_trade(&self, identity: &TradeIdentity) -> TradeStatus {
         let digest = identity.compute_digest();
-        if let Some(entry) = self.state.pending.find_entry(digest) {
-            return TradeStatus::Pending(entry.to_confirmation(self.directory()));
+        if let Some(confirmation) = self.state.pending.find_confirmation(digest) {
+            return TradeStatus::Pending(confirmation);
         }
         let entry = self.find_entries(&[digest]).pop();
         entry.map_or(TradeStatus::Unknown, |(_, entry)| TradeStatus::Final(entry.location))

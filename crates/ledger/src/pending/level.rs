@@ -11,17 +11,28 @@ use hinterland_types::IdentityDigest;
 use super::PendingRecord;
 use crate::identity_table::IdentityTable;
 
-/// A level has this many times the live records of all later levels, and at least one of this many
-/// of its records is live.
+/// An old level has this many times the live records of all later old levels, and at least one of
+/// this many of its records is live.
 const LEVEL_RATIO: usize = 4;
+/// A level is not merged for this many blocks. Under a backlog most of its records are matched in
+/// that time, and probing it costs less than copying them.
+const YOUNG_BLOCK_COUNT: usize = 3;
 
 #[derive(Clone)]
 struct Level {
     records: Arc<IdentityTable<PendingRecord>>,
     removed: FixedBitSet,
+    /// The number of blocks since the records were added.
+    age: usize,
 }
 
 impl Level {
+    fn new(records: Vec<PendingRecord>, age: usize) -> Option<Self> {
+        let removed = FixedBitSet::with_capacity(records.len());
+        let create_table = || Arc::new(IdentityTable::from_items(records));
+        (!removed.is_empty()).then(create_table).map(|records| Self { records, removed, age })
+    }
+
     fn count_live(&self) -> usize {
         self.removed.count_zeroes(..)
     }
@@ -43,9 +54,10 @@ impl Levels {
     pub fn find_indexes(&self, identities: &[IdentityDigest]) -> Vec<Option<RecordIndex>> {
         let mut indexes = vec![None; identities.len()];
         for (level, level_index) in self.0.iter().zip(0..) {
-            for (index, found) in indexes.iter_mut().zip(level.records.find_indexes(identities)) {
-                if let Some(item_index) = found.filter(|&found| !level.removed[found]) {
-                    *index = Some(RecordIndex { level_index, item_index: item_index as u32 });
+            for (index, item_index) in level.records.find_matches(identities) {
+                if !level.removed[item_index] {
+                    indexes[index] =
+                        Some(RecordIndex { level_index, item_index: item_index as u32 });
                 }
             }
         }
@@ -67,13 +79,19 @@ impl Levels {
         })
     }
 
-    /// Adds `new_records`. One level takes them and the live records of the oldest level that
-    /// violates [`LEVEL_RATIO`] and of all later levels.
-    pub fn append_records(&mut self, new_records: impl ExactSizeIterator<Item = PendingRecord>) {
+    /// Adds the records of the next block.
+    pub fn append_records(&mut self, records: Vec<PendingRecord>) {
         self.0.retain(|level| !level.removed.is_full());
-        let mut later_count = new_records.len();
-        let (mut first_merged, mut merged_count) = (self.0.len(), later_count);
-        for (index, level) in self.0.iter().enumerate().rev() {
+        self.0.iter_mut().for_each(|level| level.age += 1);
+        self.merge_old_levels();
+        self.0.extend(Level::new(records, 0));
+    }
+
+    /// Merges the oldest level that violates [`LEVEL_RATIO`] with all later old levels.
+    fn merge_old_levels(&mut self) {
+        let old_count = self.0.partition_point(|level| level.age >= YOUNG_BLOCK_COUNT);
+        let (mut first_merged, mut merged_count, mut later_count) = (old_count, 0, 0);
+        for (index, level) in self.0[..old_count].iter().enumerate().rev() {
             let live_count = level.count_live();
             if live_count < later_count * LEVEL_RATIO
                 || live_count * LEVEL_RATIO < level.removed.len()
@@ -82,17 +100,10 @@ impl Levels {
             }
             later_count += live_count;
         }
-        let mut records = IdentityTable::with_capacity(merged_count);
-        for level in self.0.drain(first_merged..) {
-            level
-                .removed
-                .zeroes()
-                .for_each(|index| records.push_item(level.records.items()[index]));
+        let mut records = Vec::with_capacity(merged_count);
+        for level in &self.0[first_merged..old_count] {
+            records.extend(level.removed.zeroes().map(|index| level.records.items()[index]));
         }
-        new_records.for_each(|record| records.push_item(record));
-        if merged_count > 0 {
-            let removed = FixedBitSet::with_capacity(merged_count);
-            self.0.push(Level { records: Arc::new(records), removed });
-        }
+        self.0.splice(first_merged..old_count, Level::new(records, YOUNG_BLOCK_COUNT));
     }
 }

@@ -1,43 +1,80 @@
 //! The pending confirmations.
 //!
-//! The committed trie is ordered by arrival. A block therefore appends to it, and removes mostly
-//! recent neighbours, so that few nodes change. A confirmation that is matched in its own block
-//! never reaches the trie.
+//! The committed trie has one group per batch, ordered by arrival. A block therefore appends to it,
+//! and changes mostly recent neighbours. A confirmation that is matched in its own block never
+//! reaches the trie.
 
-mod entry;
+mod group;
 mod level;
 
 use std::hint::black_box;
+use std::sync::Arc;
 
 use hinterland_types::merkle::LeafHasher;
-use hinterland_types::{Batch, Hash, Height, IdentityDigest, QuarterHour, append_encoding};
+use hinterland_types::{Batch, Confirmation, Hash, Height, IdentityDigest, QuarterHour};
 
-pub(crate) use self::entry::{PendingEntry, PendingRecord};
+pub(crate) use self::group::PendingGroup;
+use self::group::{BatchOrigin, TradeSet};
 use self::level::{Levels, RecordIndex};
+use crate::identity_table::Identified;
 use crate::request::{Request, ResolvedBatch};
 use crate::trie::Trie;
+
+/// All of a pending confirmation but its trade.
+#[derive(Clone, Copy)]
+pub(crate) struct PendingRecord {
+    pub identity: IdentityDigest,
+    pub trade_digest: Hash,
+    origin: BatchOrigin,
+    /// The index in the executed batch.
+    trade_index: u32,
+    pub delivery_start: QuarterHour,
+}
+
+impl Identified for PendingRecord {
+    #[inline]
+    fn identity(&self) -> IdentityDigest {
+        self.identity
+    }
+}
 
 /// An immutable set of pending confirmations with distinct identities.
 #[derive(Clone)]
 pub(crate) struct PendingSet {
-    trie: Trie<PendingEntry>,
+    trie: Trie<PendingGroup>,
     levels: Levels,
 }
 
 impl PendingSet {
-    pub fn new(trie: Trie<PendingEntry>) -> Self {
+    pub fn new(trie: Trie<PendingGroup>) -> Self {
         let mut levels = Levels::default();
-        levels.append_records(trie.list_entries().iter().map(|entry| entry.record));
+        let groups = trie.list_entries();
+        levels.append_records(groups.iter().flat_map(PendingGroup::iter_records).collect());
         Self { trie, levels }
     }
 
-    pub fn trie(&self) -> &Trie<PendingEntry> {
+    pub fn trie(&self) -> &Trie<PendingGroup> {
         &self.trie
     }
 
-    pub fn find_entry(&self, identity: IdentityDigest) -> Option<&PendingEntry> {
-        let index = self.levels.find_indexes(&[identity])[0]?;
-        self.trie.find_entry(self.levels.get_record(index).get_key())
+    pub fn find_confirmation(&self, identity: IdentityDigest) -> Option<Confirmation> {
+        let record = self.levels.get_record(self.levels.find_indexes(&[identity])[0]?);
+        Some(self.trie.find_entry(record.origin.get_key())?.get_confirmation(record))
+    }
+
+    /// Returns the first `limit` confirmations, in order of execution, whose delivery is before
+    /// `first_open`.
+    pub fn list_expired(
+        &self,
+        first_open: QuarterHour,
+        limit: usize,
+    ) -> Vec<(PendingRecord, Confirmation)> {
+        let groups = self.trie.list_expired(first_open.0.into(), limit).into_iter();
+        let expired = groups.flat_map(|group| {
+            let records = group.iter_records().filter(|record| record.delivery_start < first_open);
+            records.map(|record| (record, group.get_confirmation(&record)))
+        });
+        expired.take(limit).collect()
     }
 
     pub fn find_indexes(&self, identities: &[IdentityDigest]) -> Vec<Option<PendingIndex>> {
@@ -65,7 +102,7 @@ pub(crate) struct PendingRef<'a> {
 struct NewPending<'a> {
     /// A copy, so that a match takes one cache miss.
     trade_digest: Hash,
-    batch: &'a Batch,
+    batch: &'a Arc<Batch>,
     trade_index: u32,
     confirmation_index: u32,
     submitter: u32,
@@ -74,19 +111,16 @@ struct NewPending<'a> {
 }
 
 impl NewPending<'_> {
-    fn to_entry(&self, height: Height, buffer: &mut Vec<u8>) -> PendingEntry {
-        let &Self { trade_digest, confirmation_index, submitter, delivery_start, .. } = self;
-        let record = PendingRecord {
-            identity: self.batch.get_digests().identities[self.trade_index as usize],
-            height,
-            confirmation_index,
-            submitter,
-            delivery_start,
-            trade_digest,
-        };
-        buffer.clear();
-        append_encoding(buffer, &self.batch.get_trade(self.trade_index as usize));
-        PendingEntry { record, encoded_trade: buffer.as_slice().into() }
+    fn get_origin(&self, height: Height) -> BatchOrigin {
+        let confirmation_index = self.confirmation_index - self.trade_index;
+        BatchOrigin { height, confirmation_index, submitter: self.submitter }
+    }
+
+    fn to_record(&self, height: Height) -> PendingRecord {
+        let &Self { trade_digest, trade_index, delivery_start, .. } = self;
+        let identity = self.batch.get_digests().identities[trade_index as usize];
+        let origin = self.get_origin(height);
+        PendingRecord { identity, trade_digest, origin, trade_index, delivery_start }
     }
 }
 
@@ -130,7 +164,7 @@ impl<'a> PendingDraft<'a> {
         let (submitter, delivery_start, trade_digest) = match index {
             PendingIndex::Inherited(index) => {
                 let record = self.levels.get_record(index);
-                (record.submitter, record.delivery_start, &record.trade_digest)
+                (record.origin.submitter, record.delivery_start, &record.trade_digest)
             }
             PendingIndex::Added(index) => {
                 let added = &self.added[index as usize];
@@ -146,7 +180,7 @@ impl<'a> PendingDraft<'a> {
         let submitter = match self.current[identity_index].take()? {
             PendingIndex::Inherited(index) => {
                 self.levels.remove_record(index);
-                self.levels.get_record(index).submitter
+                self.levels.get_record(index).origin.submitter
             }
             PendingIndex::Added(index) => {
                 let added = &mut self.added[index as usize];
@@ -174,17 +208,24 @@ impl<'a> PendingDraft<'a> {
 
     /// Returns the set after the block at `height`.
     pub fn commit(&self, hasher: &mut LeafHasher, height: Height) -> PendingSet {
-        let removed = self.levels.iter_removed(&self.parent.levels);
-        let removals: Vec<_> = removed.map(|record| (record.get_key(), ())).collect();
-        let retained = self.parent.trie.update(hasher, &removals, &|_, ()| None);
+        let removed: Vec<_> = self.levels.iter_removed(&self.parent.levels).collect();
+        let removals = removed.chunk_by(|left, right| left.origin == right.origin).map(|records| {
+            let trades: TradeSet = records.iter().map(|r| r.trade_index as usize).collect();
+            (records[0].origin.get_key(), trades)
+        });
+        let removals: Vec<_> = removals.collect();
+        let retained =
+            self.parent.trie.update(hasher, &removals, &|old, trades| old?.remove_trades(trades));
 
         let added: Vec<_> = self.added.iter().filter(|added| !added.is_removed).collect();
-        let mut buffer = Vec::new();
-        let entries: Vec<_> =
-            added.iter().map(|added| added.to_entry(height, &mut buffer)).collect();
+        let batches = added.chunk_by(|left, right| Arc::ptr_eq(left.batch, right.batch));
+        let groups = batches.filter_map(|added| {
+            let trades = added.iter().map(|added| added.trade_index as usize).collect();
+            PendingGroup::new(added[0].get_origin(height), added[0].batch.clone(), trades)
+        });
+        let appended = Trie::from_sorted(hasher, groups.collect());
         let mut levels = self.levels.clone();
-        levels.append_records(entries.iter().map(|entry| entry.record));
-        let appended = Trie::from_sorted(hasher, entries);
+        levels.append_records(added.iter().map(|added| added.to_record(height)).collect());
         PendingSet { trie: Trie::join(hasher, retained, appended), levels }
     }
 }

@@ -9,8 +9,8 @@ use crate::LedgerView;
 use crate::cutoffs::Cutoffs;
 use crate::trie::{Entry, Trie};
 
-/// A confirmation is encoded in at most 528 bytes.
-const CONFIRMATIONS_PER_CHUNK: usize = 1_800;
+/// The weight of a group of pending confirmations is its length, at most 129 KiB.
+const PENDING_BYTES_PER_CHUNK: usize = 1024 * 1024;
 /// A position or a batch id is encoded in at most 24 bytes.
 const RECORDS_PER_CHUNK: usize = 40_000;
 /// The record of a transaction or a payment is encoded in 36 bytes.
@@ -38,7 +38,7 @@ impl LedgerView {
             scalars: self.state.scalars.clone(),
             directory: self.state.directory.state().clone(),
             accounts,
-            pending: export_trie(self.state.pending.trie(), CONFIRMATIONS_PER_CHUNK, write_chunk)?,
+            pending: export_trie(self.state.pending.trie(), PENDING_BYTES_PER_CHUNK, write_chunk)?,
             batches: export_trie(&self.state.batches, RECORDS_PER_CHUNK, write_chunk)?,
             records: export_trie(&self.state.records, TRANSACTION_RECORDS_PER_CHUNK, write_chunk)?,
             accumulators: self.state.accumulators.list_entries(),
@@ -72,10 +72,10 @@ impl LedgerView {
 
 fn export_trie<T: Entry + BorshSerialize, E>(
     trie: &Trie<T>,
-    entries_per_chunk: usize,
+    weight_per_chunk: usize,
     write_chunk: &mut ChunkWriter<E>,
 ) -> Result<Outline, E> {
-    let subtrees = trie.list_subtrees(entries_per_chunk);
+    let subtrees = trie.list_subtrees(weight_per_chunk);
     for subtree in subtrees.iter().flatten() {
         write_chunk(encode(&subtree.list_entries()))?;
     }

@@ -61,8 +61,7 @@ impl<'a> Transition<'a> {
     /// Their identities are the first of the block.
     pub fn begin(chain: &'a Chain, parent: &'a State, slot: Slot, batches: &[Arc<Batch>]) -> Self {
         let cutoffs = Cutoffs::new(chain, &parent.directory, slot);
-        let first_open = cutoffs.first_open.0.into();
-        let expired = parent.pending.trie().list_expired(first_open, MAX_EXPIRIES_PER_BLOCK);
+        let expired = parent.pending.list_expired(cutoffs.first_open, MAX_EXPIRIES_PER_BLOCK);
         let capacity = batches.iter().fold(expired.len(), |sum, batch| sum + batch.trade_count());
         let participant_count = parent.directory.participants().len();
         let leaf_index = (participant_count + iter_transactions(batches).count()) as u32;
@@ -84,14 +83,14 @@ impl<'a> Transition<'a> {
             records: Vec::new(),
             transaction_outcomes: Vec::new(),
         };
-        let identities: Vec<_> = expired.iter().map(|entry| entry.record.identity).collect();
+        let identities: Vec<_> = expired.iter().map(|(record, _)| record.identity).collect();
         transition.pending.add_identities(&parent.pending.find_indexes(&identities));
         transition.entries.add_identities(identities.len());
-        for (index, entry) in expired.into_iter().enumerate() {
-            let PendingRecord { identity, ref trade_digest, delivery_start, .. } = entry.record;
+        for (index, (record, confirmation)) in expired.into_iter().enumerate() {
+            let PendingRecord { identity, ref trade_digest, delivery_start, .. } = record;
             transition.record_final_result(index, identity, trade_digest, delivery_start);
             transition.next_location.leaf_index += 1;
-            transition.expired.push(entry.to_confirmation(&parent.directory));
+            transition.expired.push(confirmation);
         }
         transition
     }

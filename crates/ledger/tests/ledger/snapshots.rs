@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use hinterland_ledger::*;
 use hinterland_types::*;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::administration::{create_admission, create_payment};
-use crate::harness::{AGENT, GATE_SLOT, Harness};
+use crate::harness::{AGENT, GATE_SLOT, Harness, QUARTER_HOUR};
 use crate::model::run_traffic;
 
 /// The manifest, followed by the chunks in the order in which an importer asks for them.
@@ -94,6 +96,56 @@ fn imported_state_has_the_root_of_the_incrementally_updated_state() {
         let (account, proof) = view.prove_account(testing::get_utility_name(0)).unwrap();
         assert_eq!(proof.verify_account(&header, &account), Ok(()));
     }
+}
+
+/// Each block matches a random part of what is pending, so groups thin out and are compacted, and
+/// the levels of the index merge. A ledger imported at any height must continue with the same roots.
+#[test]
+fn partly_matched_batches_survive_an_import_and_expire_in_order_of_execution() {
+    let (mut harness, mut random) = (Harness::default(), ChaCha8Rng::seed_from_u64(1));
+    let (mut pending, mut imported) = (Vec::<Trade>::new(), None::<Ledger>);
+    let first_delivery = harness.fixture.create_trade("a", 0, 1).delivery_start.0;
+    let open_blocks = (1..=20).map(|slot| (slot, 0));
+    let closing_blocks = (0..4).map(|index| (GATE_SLOT + index * QUARTER_HOUR, index as u32 + 1));
+    for (slot, closed_count) in open_blocks.chain(closing_blocks) {
+        let first_open = first_delivery + closed_count;
+        let expired: Vec<_> = pending.extract_if(.., |t| t.delivery_start.0 < first_open).collect();
+        let probability = random.random_range(0.0..0.6);
+        let matched: Vec<_> = pending.extract_if(.., |_| random.random_bool(probability)).collect();
+        let count = if closed_count == 0 { random.random_range(0..2_500) } else { 0 };
+        let mut added = harness.create_trades(&format!("{slot}-"), count);
+        added.iter_mut().for_each(|trade| trade.delivery_start.0 += random.random_range(0..4));
+        let batches = [(0, &added), (1, &matched)].map(|(i, t)| harness.sign_batches(i, slot, t));
+        pending.extend(added);
+
+        let Finalization { block, view, tree, .. } = harness.append_block(slot, &batches.concat());
+        let expected = [vec![Outcome::Pending; count], vec![Outcome::Settled; matched.len()]];
+        assert_eq!(tree.results().outcomes, expected.concat());
+        assert!(tree.results().expired.iter().map(|expired| &expired.trade).eq(&expired));
+        imported.iter_mut().for_each(|ledger| ledger.replay_block(&block).unwrap());
+        let snapshot = export_snapshot(&harness, (&view, block.header()), Height(0));
+        let ledger = imported.insert(import_snapshot(&harness, block.header(), &snapshot).unwrap());
+        for (trade, view) in pending.iter().zip([view, ledger.get_view()].iter().cycle()) {
+            let expected = Confirmation { submitter: trade.buyer, trade: trade.clone() };
+            assert_eq!(view.find_trade(&trade.to_identity()), TradeStatus::Pending(expected));
+        }
+    }
+    assert!(pending.is_empty());
+}
+
+#[test]
+fn few_pending_confirmations_do_not_retain_their_whole_batch() {
+    let mut harness = Harness::default();
+    let trades = harness.create_trades("t", 1_000);
+    let mut measure_pending_chunk = |slot, signer, trades| {
+        let batches = harness.sign_batches(signer, slot, trades);
+        let Finalization { block, view, .. } = harness.append_block(slot, &batches);
+        let snapshot = export_snapshot(&harness, (&view, block.header()), block.header().height);
+        snapshot[1..].iter().map(Vec::len).max().unwrap()
+    };
+    let full_length = measure_pending_chunk(1, 0, &trades[..]);
+    assert_eq!(measure_pending_chunk(2, 1, &trades[..750]), full_length);
+    assert!(measure_pending_chunk(3, 1, &trades[750..751]) < full_length / 3);
 }
 
 #[test]

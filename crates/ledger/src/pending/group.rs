@@ -1,0 +1,190 @@
+//! The pending confirmations of one batch, as the state stores them and commits to them.
+//!
+//! A group shares the batch with its block and marks the pending trades in a bitmap. Storing a
+//! confirmation therefore copies and hashes none of its bytes, and removing one clears a bit.
+
+use std::sync::Arc;
+use std::{io, iter};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_types::merkle::{LeafHasher, LeafKind};
+use hinterland_types::{
+    Batch, BatchContent, Confirmation, Hash, Height, MAX_BATCH_CONFIRMATIONS, Nonce, QuarterHour,
+    Signature,
+};
+
+use super::PendingRecord;
+use crate::trie::Entry;
+
+/// At least one of this many stored trades of a group is pending, which bounds its memory.
+const MAX_STORED_RATIO: usize = 4;
+
+/// A set of indexes of the trades of an executed batch.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct TradeSet([u64; MAX_BATCH_CONFIRMATIONS.div_ceil(64)]);
+
+impl TradeSet {
+    fn contains(&self, index: usize) -> bool {
+        self.0[index / 64] >> (index % 64) & 1 == 1
+    }
+
+    fn count_indexes(&self) -> usize {
+        self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
+    fn iter_indexes(&self) -> impl Iterator<Item = usize> {
+        self.0.into_iter().enumerate().flat_map(|(word_index, mut word)| {
+            iter::from_fn(move || {
+                let bit_index = (word != 0).then(|| word.trailing_zeros() as usize)?;
+                word &= word - 1;
+                Some(64 * word_index + bit_index)
+            })
+        })
+    }
+
+    fn subtract_set(&self, other: &Self) -> Self {
+        Self(std::array::from_fn(|index| self.0[index] & !other.0[index]))
+    }
+}
+
+impl FromIterator<usize> for TradeSet {
+    fn from_iter<I: IntoIterator<Item = usize>>(indexes: I) -> Self {
+        let mut set = Self::default();
+        indexes.into_iter().for_each(|index| set.0[index / 64] |= 1 << (index % 64));
+        set
+    }
+}
+
+/// Where a batch executed.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BatchOrigin {
+    pub height: Height,
+    /// The index of the batch's first confirmation among those of the block.
+    pub confirmation_index: u32,
+    /// The participant index of the signer.
+    pub submitter: u32,
+}
+
+impl BatchOrigin {
+    pub fn get_key(&self) -> u128 {
+        u128::from(self.height.0) << u32::BITS | u128::from(self.confirmation_index)
+    }
+}
+
+#[derive(Clone, BorshSerialize)]
+pub(crate) struct PendingGroup {
+    origin: BatchOrigin,
+    /// The trades that `batch` holds.
+    stored: TradeSet,
+    /// A subset of `stored` that is not empty.
+    pending: TradeSet,
+    /// The executed batch, or an unsigned copy of it with fewer trades.
+    batch: Arc<Batch>,
+    /// The earliest delivery in `pending`, and the index of a trade that has it.
+    #[borsh(skip)]
+    earliest: (QuarterHour, usize),
+}
+
+impl PendingGroup {
+    /// Returns the group of the `pending` trades of the executed `batch`, unless there is none.
+    pub(super) fn new(origin: BatchOrigin, batch: Arc<Batch>, pending: TradeSet) -> Option<Self> {
+        let stored = (0..batch.trade_count()).collect();
+        Some(Self::from_parts(origin, stored, pending, batch)?.compact_if_sparse())
+    }
+
+    fn from_parts(
+        origin: BatchOrigin,
+        stored: TradeSet,
+        pending: TradeSet,
+        batch: Arc<Batch>,
+    ) -> Option<Self> {
+        let group = Self { origin, stored, pending, batch, earliest: (QuarterHour(0), 0) };
+        Some(Self { earliest: group.find_earliest()?, ..group })
+    }
+
+    /// Returns the group without the `removed` trades, unless none remains.
+    pub(super) fn remove_trades(&self, removed: &TradeSet) -> Option<Self> {
+        let mut group = Self { pending: self.pending.subtract_set(removed), ..self.clone() };
+        if removed.contains(self.earliest.1) {
+            group.earliest = group.find_earliest()?;
+        }
+        Some(group.compact_if_sparse())
+    }
+
+    pub fn iter_records(&self) -> impl Iterator<Item = PendingRecord> {
+        let digests = self.batch.get_digests();
+        self.iter_pending().map(|(stored_index, trade_index)| PendingRecord {
+            identity: digests.identities[stored_index],
+            trade_digest: digests.trades[stored_index],
+            origin: self.origin,
+            trade_index: trade_index as u32,
+            delivery_start: self.batch.get_trade(stored_index).delivery_start,
+        })
+    }
+
+    /// Returns the confirmation of `record`, which is in this group.
+    pub fn get_confirmation(&self, record: &PendingRecord) -> Confirmation {
+        let earlier = self.stored.iter_indexes().take_while(|&i| i < record.trade_index as usize);
+        let trade = self.batch.get_trade(earlier.count()).to_trade();
+        Confirmation { submitter: self.batch.signer(), trade }
+    }
+
+    /// Iterates over each pending trade's index in `batch` and its index in the executed batch.
+    fn iter_pending(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.stored.iter_indexes().enumerate().filter(|&(_, index)| self.pending.contains(index))
+    }
+
+    fn find_earliest(&self) -> Option<(QuarterHour, usize)> {
+        let get_delivery = |index| self.batch.get_trade(index).delivery_start;
+        self.iter_pending().map(|(stored_index, index)| (get_delivery(stored_index), index)).min()
+    }
+
+    fn compact_if_sparse(self) -> Self {
+        let batch = &self.batch;
+        if MAX_STORED_RATIO * self.pending.count_indexes() >= batch.trade_count() {
+            return self;
+        }
+        let trades = self.iter_pending().map(|(index, _)| batch.get_trade(index).to_trade());
+        let content = BatchContent {
+            signer: batch.signer(),
+            nonce: Nonce::ZERO,
+            expiry_slot: batch.expiry_slot(),
+            trades: trades.collect(),
+        };
+        let batch = Arc::new(Batch::new(content, Signature::ZERO));
+        Self { stored: self.pending.clone(), batch, ..self }
+    }
+}
+
+impl BorshDeserialize for PendingGroup {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (origin, stored, pending, batch): (_, TradeSet, _, Arc<Batch>) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let is_complete = stored.count_indexes() == batch.trade_count();
+        let group = is_complete.then(|| Self::from_parts(origin, stored, pending, batch)).flatten();
+        group.ok_or_else(|| io::Error::other("the bitmaps of a group do not match its batch"))
+    }
+}
+
+impl Entry for PendingGroup {
+    const BUCKET_SIZE: usize = 1;
+
+    fn get_key(&self) -> u128 {
+        self.origin.get_key()
+    }
+
+    fn get_expiry(&self) -> u64 {
+        self.earliest.0.0.into()
+    }
+
+    /// The length of the encoding.
+    fn get_weight(&self) -> usize {
+        size_of::<BatchOrigin>() + 2 * size_of::<TradeSet>() + self.batch.encoded_length()
+    }
+
+    fn hash_bucket(hasher: &mut LeafHasher, entries: &[Self]) -> Hash {
+        let Self { origin, stored, pending, batch, .. } = &entries[0];
+        let leaf = (origin, stored, pending, batch.id(), batch.signature());
+        hasher.hash_leaf(LeafKind::InternalState, &leaf)
+    }
+}
