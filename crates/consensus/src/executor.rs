@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hinterland_ledger::{BlockTemplate, ExecutionError, Ledger, LedgerView};
 use hinterland_types::{
     Batch, Block, BlockId, BlockResults, FinalityProof, FinalizedBlock, IndexEntry, ResultTree,
-    Role, SigningKey,
+    SigningKey,
 };
 
 use crate::snapshot::Import;
@@ -49,13 +49,11 @@ pub struct Publication {
 }
 
 impl Publication {
-    /// Returns the event that reports this block as durable and readable to a node of `role`.
-    pub fn create_event(&self, role: Role) -> Event {
-        let is_producer = role == Role::Producer;
+    /// Returns the event that reports this block as durable and readable.
+    pub fn create_event(&self) -> Event {
         Event::Published {
             height: self.view.block().height,
             directory: self.view.directory().clone(),
-            pending_counts: if is_producer { self.view.list_pending_counts() } else { Vec::new() },
         }
     }
 }

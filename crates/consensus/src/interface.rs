@@ -93,9 +93,6 @@ pub enum Event {
         height: Height,
         /// The directory after the block at `height`.
         directory: Arc<Directory>,
-        /// The number of each participant's pending confirmations, in the order of `directory`.
-        /// It is empty unless the node is a producer.
-        pending_counts: Vec<u64>,
     },
     /// The store lacks the final blocks at `heights`, or has found them corrupt. The driver repeats
     /// the event until [`Action::RepairBlocks`] has filled the gap.

@@ -195,10 +195,9 @@ impl Components {
                     validator.handle_persisted(sequence);
                 }
             }
-            Event::Published { height, directory, pending_counts } => {
+            Event::Published { height, directory } => {
                 if let Some(producer) = &mut self.producer {
                     producer.handle_directory(&replica.directory, &directory);
-                    producer.handle_pending_counts(context, &pending_counts);
                 }
                 replica.directory = directory;
                 replica.handle_published(height);

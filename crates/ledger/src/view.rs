@@ -72,12 +72,6 @@ impl LedgerView {
         Some((entry.account.clone(), proof))
     }
 
-    /// Returns the number of each participant's pending confirmations, by participant index.
-    pub fn list_pending_counts(&self) -> Vec<u64> {
-        let indexes = 0..self.directory().participants().len();
-        indexes.map(|index| self.state.get_account(index).pending_count).collect()
-    }
-
     /// Returns the nonzero positions, ordered by delivery and zone.
     pub fn list_positions(&self, participant: Name) -> Option<Vec<Position>> {
         let records = self.find_account(participant)?.positions.list_records();

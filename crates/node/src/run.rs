@@ -153,7 +153,7 @@ impl<'a> Startup<'a> {
             api: api.clone(),
             checkpoint_jobs,
             pruner,
-            role: config.node.role,
+            is_archive: config.is_archive(),
             inbox: inbox.clone(),
             metrics: metrics.clone(),
         };

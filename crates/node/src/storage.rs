@@ -9,7 +9,7 @@ use hinterland_api::Api;
 use hinterland_consensus::{Event, Publication};
 use hinterland_storage::{CheckpointWriter, StorageError, Store};
 use hinterland_types::api::BlockTiming;
-use hinterland_types::{Block, Evidence, FinalizedBlock, Height, NodeId, Role, SafetyRecord};
+use hinterland_types::{Block, Evidence, FinalizedBlock, Height, NodeId, SafetyRecord};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::checkpoints::CheckpointJob;
@@ -71,7 +71,7 @@ pub(crate) struct StorageThread {
     pub api: Api,
     pub checkpoint_jobs: SyncSender<CheckpointJob>,
     pub pruner: Pruner,
-    pub role: Role,
+    pub is_archive: bool,
     pub inbox: Inbox,
     pub metrics: Arc<Metrics>,
 }
@@ -98,7 +98,7 @@ impl StorageThread {
                     self.inbox.push_event(Event::BlocksMissing { heights });
                 }
             }
-            if self.role == Role::Archive && archive_status_at <= Instant::now() {
+            if self.is_archive && archive_status_at <= Instant::now() {
                 archive_status_at = Instant::now() + ARCHIVE_STATUS_INTERVAL;
                 let height = reader.get_contiguous_height(Height(0));
                 self.inbox.push_event(Event::HistoryStored { height });
@@ -156,7 +156,7 @@ impl StorageThread {
     }
 
     fn publish_block(&self, publication: Publication, timing: Option<BlockTiming>) {
-        let event = publication.create_event(self.role);
+        let event = publication.create_event();
         let Publication { finalized, tree, view, entries } = publication;
         let header = finalized.block.header();
         let height = header.height;

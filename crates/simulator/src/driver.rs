@@ -97,7 +97,7 @@ impl Cluster {
                 is_due.then_some(Event::Tick)
             }
             Input::Finalized(publication, checkpoint) => {
-                let event = publication.create_event(host.id.node.role);
+                let event = publication.create_event();
                 self.checker.check_final_block(host.id.node, &publication.finalized)?;
                 if let Some(checkpoint) = checkpoint {
                     host.disk.append_record(Record::Checkpoint(checkpoint));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hinterland_types::{Batch, BatchError, Chain, Directory, Name, SubmissionError, Timestamp};
+use hinterland_types::{Batch, BatchError, Chain, Directory, SubmissionError, Timestamp};
 
 use super::{MEMPOOL_BLOCK_COUNT, Producer, get_size_limit};
 use crate::context::Context;
@@ -39,26 +39,46 @@ impl Producer {
             return Ok(());
         }
         let signer = batch.signer();
-        if !self.admits_signer(context, replica, signer) {
-            self.surplus.record_refusal(context.now.monotonic);
+        if !self.admits_batch(context, replica, &batch) {
+            let participant_count = replica.directory.participants().len();
+            self.overload.record_overload(context.now.monotonic, participant_count);
             let queued_count = self.mempool.get_queued_size(signer);
             return Err(SubmissionError::Overloaded { signer, queued_count });
         }
         let excess_size = self.get_excess_size(context, replica);
-        self.mempool.insert_batch(batch.clone(), context.now.monotonic);
+        self.queue_batch(context, replica, &batch);
         self.stream.push_batch(context, batch, excess_size);
         Ok(())
     }
 
     /// A signer that is ahead of its counterparties leaves the second half of the mempool to them.
-    fn admits_signer(&self, context: &Context, replica: &Replica, signer: Name) -> bool {
+    fn admits_batch(&self, context: &Context, replica: &Replica, batch: &Batch) -> bool {
         let capacity = get_mempool_capacity(context, replica);
-        let index = replica.directory.find_participant_index(signer);
-        let is_ahead = index.is_some_and(|index| self.surplus.is_ahead(index, capacity / 4));
-        if is_ahead && self.mempool.get_queued_size(signer) > 0 {
+        let index = replica.directory.find_participant_index(batch.signer());
+        let is_ahead = |index| self.overload.is_ahead(index, batch.trade_count(), capacity);
+        if batch.transaction().is_none() && index.is_some_and(is_ahead) {
             return self.mempool.size() < capacity / 2;
         }
-        self.mempool.has_capacity(signer, capacity, MAX_MEMPOOL_SIZE)
+        self.mempool.has_capacity(batch.signer(), capacity, MAX_MEMPOOL_SIZE)
+    }
+
+    /// Queues the verified `batch`, which is not known.
+    fn queue_batch(&mut self, context: &Context, replica: &Replica, batch: &Arc<Batch>) {
+        let (now, directory) = (context.now.monotonic, &replica.directory);
+        let capacity = get_mempool_capacity(context, replica);
+        self.mempool.insert_batch(batch.clone(), now);
+        if self.mempool.size() >= capacity {
+            self.overload.record_overload(now, directory.participants().len());
+        }
+        if self.overload.is_active()
+            && let Some(signer) = directory.find_participant_index(batch.signer())
+            && let Ok(trades) = batch.resolve_trades(context.chain, directory)
+        {
+            let indexes = (0..batch.trade_count()).map(|index| trades.get_indexes(index));
+            let parties = indexes.map(|indexes| [indexes.buyer, indexes.seller]);
+            let has_full_share = self.mempool.has_full_share(batch.signer(), capacity);
+            self.overload.record_batch(now, signer, parties, has_full_share, capacity);
+        }
     }
 
     pub fn handle_streamed_batches(
@@ -99,13 +119,9 @@ impl Producer {
             )
             && batch.verify(chain, &replica.directory).is_ok();
         if is_admitted {
-            self.mempool.insert_batch(batch.clone(), context.now.monotonic);
+            self.queue_batch(context, replica, batch);
         }
         is_admitted
-    }
-
-    pub fn handle_pending_counts(&mut self, context: &Context, pending_counts: &[u64]) {
-        self.surplus.record_pending_counts(context.now.monotonic, pending_counts);
     }
 
     /// Drops the batches of each participant whose key has been rotated.

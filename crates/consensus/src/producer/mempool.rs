@@ -52,8 +52,11 @@ impl Mempool {
     /// equal share may, so that a flood from one of them does not shut out the others. Only
     /// `max_size` limits those, because `capacity` can fall far below what is already queued.
     pub fn has_capacity(&self, signer: Name, capacity: usize, max_size: usize) -> bool {
-        let share = capacity / (self.queues.len() + 1);
-        self.size < capacity || (self.get_queued_size(signer) < share && self.size < max_size)
+        self.size < capacity || (!self.has_full_share(signer, capacity) && self.size < max_size)
+    }
+
+    pub fn has_full_share(&self, signer: Name, capacity: usize) -> bool {
+        self.get_queued_size(signer) >= capacity / (self.queues.len() + 1)
     }
 
     pub fn get_oldest_arrival(&self) -> Option<Instant> {
@@ -103,17 +106,26 @@ impl Mempool {
     /// The oldest batch goes first, because the two sides of a trade arrive together and a block
     /// that splits them has to store one as pending. So that a flood cannot shut out the others, an
     /// age counts up to `max_age`, and half a block of one participant's batches cancels that much.
+    /// The backlogged signers count as one participant, so that they keep the order of admission.
     pub fn select_batches(
         &self,
         excluded: &BTreeSet<BatchId>,
         confirmation_limit: usize,
         now: Instant,
         max_age: Duration,
+        is_backlogged: impl Fn(Name) -> bool,
     ) -> Vec<Arc<Batch>> {
-        let mut queues: Vec<_> = (self.queues.values())
-            .map(|queue| queue.batches.iter().filter(|(batch, _)| !excluded.contains(&batch.id())))
-            .map(Iterator::peekable)
-            .collect();
+        let (mut queues, mut backlog) = (Vec::new(), Vec::new());
+        for (&signer, queue) in &self.queues {
+            let batches = queue.batches.iter().filter(|(batch, _)| !excluded.contains(&batch.id()));
+            match is_backlogged(signer) {
+                true => backlog.extend(batches),
+                false => queues.push(batches.collect()),
+            }
+        }
+        backlog.sort_by_key(|(_, arrived_at)| arrived_at);
+        queues.push(backlog);
+        let mut queues: Vec<_> = queues.into_iter().map(|q| q.into_iter().peekable()).collect();
         let create_turn = |queue_index: usize, selected_count: usize, arrived_at: Instant| {
             let penalty = 2 * max_age * selected_count as u32 / confirmation_limit.max(1) as u32;
             let rank = penalty + max_age.saturating_sub(now.duration_since(arrived_at));

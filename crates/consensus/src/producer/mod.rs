@@ -2,8 +2,8 @@
 
 mod admission;
 mod mempool;
+mod overload;
 mod stream;
-mod surplus;
 
 use std::sync::Arc;
 
@@ -11,8 +11,8 @@ use hinterland_ledger::BlockTemplate;
 use hinterland_types::{Block, BlockRef, NodeId, Nonce, ProducerIndex, Role, Term};
 
 use self::mempool::Mempool;
+use self::overload::Overload;
 use self::stream::BatchStream;
-use self::surplus::PendingSurplus;
 use crate::context::{Context, Ticker};
 use crate::rate_limiter::RateLimiter;
 use crate::replica::{BlockState, Replica, get_key};
@@ -26,7 +26,7 @@ const STREAM_WINDOW_BLOCK_COUNT: usize = 2;
 pub(crate) struct Producer {
     index: ProducerIndex,
     mempool: Mempool,
-    surplus: PendingSurplus,
+    overload: Overload,
     stream: BatchStream,
     /// The latest request that has not been answered.
     request: Option<BuildRequest>,
@@ -45,7 +45,7 @@ impl Producer {
         Self {
             index,
             mempool: Mempool::default(),
-            surplus: PendingSurplus::default(),
+            overload: Overload::default(),
             stream: BatchStream::default(),
             request: None,
             is_building: false,
@@ -96,6 +96,8 @@ impl Producer {
     pub fn handle_final_block(&mut self, context: &Context, block: &Block) {
         self.mempool.remove_final_batches(block);
         self.stream.remove_final_batches(block);
+        let confirmation_count = block.header().confirmation_count as usize;
+        self.overload.record_final_block(context.now.monotonic, confirmation_count);
         if block.header().producer == self.index {
             self.inclusion.1 = context.now.monotonic;
         }
@@ -157,7 +159,12 @@ impl Producer {
             if size_limit == 0 { 0 } else { context.chain.parameters().base_block_size as usize };
         let max_age = context.chain.parameters().block_interval() * MEMPOOL_BLOCK_COUNT as u32;
         let (limit, now) = (size_limit as usize + spare_size, context.now.monotonic);
-        let candidates = self.mempool.select_batches(&included.collect(), limit, now, max_age);
+        let is_backlogged = |signer| {
+            let index = replica.directory.find_participant_index(signer);
+            index.is_some_and(|index| self.overload.is_backlogged(now, index))
+        };
+        let candidates =
+            self.mempool.select_batches(&included.collect(), limit, now, max_age, is_backlogged);
         let template = BlockTemplate { parent, slot, producer: self.index, attempt, size_limit };
         replica.start_build(context, template, candidates);
         self.stream.flush_batches(context);

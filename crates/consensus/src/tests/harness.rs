@@ -158,7 +158,6 @@ pub fn create_setup(fixture: &Fixture, node: NodeId) -> NodeSetup {
 /// A node that is connected to every other node. Its tasks complete at once.
 pub struct TestNode {
     node: Node,
-    role: Role,
     executor: Executor,
     elapsed: Duration,
     submission_result: Option<Result<(), SubmissionError>>,
@@ -175,7 +174,6 @@ impl TestNode {
         edit_setup(&mut setup);
         let mut node = Self {
             node: Node::new(setup, read_time(Duration::ZERO)),
-            role: id.role,
             executor,
             elapsed: Duration::ZERO,
             submission_result: None,
@@ -253,7 +251,7 @@ impl TestNode {
             Action::Execute(task) => match self.executor.run_task(task)? {
                 TaskOutput::Report(report) => return Some(Event::Executed(report)),
                 TaskOutput::Finalized(publication) => {
-                    self.pending_writes.push(publication.create_event(self.role));
+                    self.pending_writes.push(publication.create_event());
                 }
             },
             _ => {}

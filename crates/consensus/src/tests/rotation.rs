@@ -19,11 +19,7 @@ fn rotation_replaces_queued_batches_and_penalizes_no_peer() {
     let mut state = FIXTURE.chain.genesis_directory().state().clone();
     state.participants[0].public_key = key.public_key();
     let directory = Arc::new(Directory::from_state(FIXTURE.chain.genesis(), state));
-    producer.deliver_event(Event::Published {
-        height: Height(0),
-        directory,
-        pending_counts: Vec::new(),
-    });
+    producer.deliver_event(Event::Published { height: Height(0), directory });
     let signed_again = Arc::new(Batch::sign(&FIXTURE.chain, &key, queued.to_content()));
     producer.deliver_message(peer, Message::Batches(vec![late]));
     producer.deliver_message(peer, Message::Batches(vec![signed_again.clone()]));

@@ -52,8 +52,13 @@ fn full_block_is_shared_equally_in_order_of_arrival() {
     let mut mempool = Mempool::default();
     fill_queue(&mut mempool, 0, 200);
     fill_queue(&mut mempool, 1, 200);
-    let selected =
-        mempool.select_batches(&BTreeSet::from([create_batch(0, 0, 9).id()]), 40, NOW, MAX_AGE);
+    let selected = mempool.select_batches(
+        &BTreeSet::from([create_batch(0, 0, 9).id()]),
+        40,
+        NOW,
+        MAX_AGE,
+        |_| false,
+    );
     let expected = [(0, 1), (1, 0), (0, 2), (1, 1)];
     assert_eq!(selected, expected.map(|(signer, index)| create_batch(signer, index, 9)));
 }
@@ -63,15 +68,33 @@ fn older_batches_go_first_until_their_signer_has_half_of_the_block() {
     let mut mempool = Mempool::default();
     fill_queue(&mut mempool, 0, 200);
     mempool.insert_batch(create_batch(1, 0, 9), NOW);
-    let selected = mempool.select_batches(&BTreeSet::new(), 100, NOW, MAX_AGE);
+    let selected = mempool.select_batches(&BTreeSet::new(), 100, NOW, MAX_AGE, |_| false);
     assert_eq!(selected.iter().position(|batch| *batch == create_batch(1, 0, 9)), Some(6));
+}
+
+#[test]
+fn backlogged_signers_keep_the_order_of_admission_and_yield_together() {
+    let mut mempool = Mempool::default();
+    let mut expected = [(0, 0), (0, 1), (0, 2), (1, 0), (0, 3), (0, 4), (1, 1), (0, 5)]
+        .map(|(signer, index)| create_batch(signer, index, 9))
+        .to_vec();
+    for (batch, arrival_ms) in expected.iter().zip(0..) {
+        mempool.insert_batch(batch.clone(), Instant(Duration::from_millis(arrival_ms)));
+    }
+    expected.insert(6, create_batch(2, 0, 9));
+    mempool.insert_batch(create_batch(2, 0, 9), NOW);
+    let is_backlogged = |signer| signer != get_utility_name(2);
+    assert_eq!(
+        mempool.select_batches(&BTreeSet::new(), 100, NOW, MAX_AGE, is_backlogged),
+        expected
+    );
 }
 
 #[test]
 fn repeated_batch_is_queued_once() {
     let mut mempool = Mempool::default();
     (0..2).for_each(|_| mempool.insert_batch(create_batch(0, 0, 9), Instant::default()));
-    assert_eq!(mempool.select_batches(&BTreeSet::new(), 100, NOW, MAX_AGE).len(), 1);
+    assert_eq!(mempool.select_batches(&BTreeSet::new(), 100, NOW, MAX_AGE, |_| false).len(), 1);
 }
 
 #[test]
@@ -85,7 +108,7 @@ fn final_block_removes_executed_and_expired_batches() {
     let payload_root = compute_payload_root(std::slice::from_ref(&executed));
     let header = BlockHeader { payload_root, ..build_block(0).header().clone() };
     mempool.remove_final_batches(&FIXTURE.sign_block(header, vec![executed.clone()]));
-    assert_eq!(mempool.select_batches(&BTreeSet::new(), 100, NOW, MAX_AGE), [waiting]);
+    assert_eq!(mempool.select_batches(&BTreeSet::new(), 100, NOW, MAX_AGE, |_| false), [waiting]);
     assert_eq!((mempool.size, mempool.get_queued_size(get_utility_name(0))), (10, 10));
     assert!(mempool.is_known(&executed) && !mempool.is_known(&expired));
 }
