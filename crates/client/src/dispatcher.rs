@@ -190,6 +190,7 @@ impl Dispatcher {
         self.has_feed = true;
         let header = block.header();
         self.awaited_slot = Some(header.slot.next());
+        self.schedule.record_block_size(header.confirmation_count);
         let primary = self.router.get_primary(header.slot);
         let summary = block.summary().expect("the feed checks the summary");
         let batch_ids: HashSet<&BatchId> = summary.batch_ids.iter().collect();

@@ -18,10 +18,12 @@ const SHARED_MARGIN: Duration = Duration::from_millis(100);
 const MIN_SPLIT_INTERVAL: Duration = Duration::from_millis(200);
 /// Up to this number of validators, the primary alone streams a slot's trades in time.
 const MAX_UNSHARED_VALIDATORS: usize = 300;
+/// The same for the copies of a block's confirmations. The primary takes about 120 ms to send these.
+const MAX_UNSHARED_COPIES: usize = 600_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Step {
-    /// In a large network, lets all producers share the work of sending trades to every node.
+    /// In a large or busy network, lets all producers share the work of sending trades to every node.
     Shared,
     /// Sends most of the slot's trades, early enough to resend them if the producer is silent.
     Early,
@@ -37,11 +39,18 @@ pub(crate) struct Schedule {
     chain: Arc<Chain>,
     slot: Slot,
     next_step: Option<Step>,
+    /// The confirmations that the next block is expected to hold.
+    expected_block_size: u32,
 }
 
 impl Schedule {
     pub fn new(chain: Arc<Chain>) -> Self {
-        Self { chain, slot: Slot(0), next_step: None }
+        Self { chain, slot: Slot(0), next_step: None, expected_block_size: 0 }
+    }
+
+    /// Lowers the expectation by at most half, because a backlog follows the empty block of a stall.
+    pub fn record_block_size(&mut self, confirmation_count: u32) {
+        self.expected_block_size = confirmation_count.max(self.expected_block_size / 2);
     }
 
     /// Returns the slot whose primary should get a batch that leaves now.
@@ -51,11 +60,13 @@ impl Schedule {
 
     /// Returns whether a batch that leaves now should go to any producer, not to the primary.
     pub fn is_sharing(&self) -> bool {
-        self.next_step == Some(Step::Early) && self.is_network_large()
+        self.next_step == Some(Step::Early) && self.exceeds_primary_capacity()
     }
 
-    fn is_network_large(&self) -> bool {
-        self.chain.get_latest_epoch().count_nodes(Role::Validator) > MAX_UNSHARED_VALIDATORS
+    fn exceeds_primary_capacity(&self) -> bool {
+        let chain = self.chain.get_latest_epoch();
+        chain.count_nodes(Role::Validator) > MAX_UNSHARED_VALIDATORS
+            || self.expected_block_size as usize * chain.count_relay_groups() > MAX_UNSHARED_COPIES
     }
 
     /// Schedules the earliest step that is still ahead, unless one is scheduled.
@@ -99,7 +110,7 @@ impl Schedule {
         let early_lead = resend_lead + RESEND_MARGIN + timeout;
         let lead = match step {
             _ if self.chain.parameters().block_interval() < MIN_SPLIT_INTERVAL => last_lead,
-            Step::Shared if self.is_network_large() => early_lead + SHARED_MARGIN,
+            Step::Shared if self.exceeds_primary_capacity() => early_lead + SHARED_MARGIN,
             Step::Shared | Step::Early => early_lead,
             // The longer the time since the early flush, the more a late middle flush costs.
             Step::Middle => last_lead + MIDDLE_MARGIN.max(timeout / 4),

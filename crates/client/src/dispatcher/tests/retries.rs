@@ -6,7 +6,7 @@ use std::time::Duration;
 use hinterland_types::testing::FixtureConfig;
 use hinterland_types::{ProducerIndex, Trade};
 
-use super::harness::Harness;
+use super::harness::{Harness, SentBatch};
 use crate::probe::Probe;
 use crate::router::Reply;
 
@@ -45,6 +45,26 @@ fn flushes_earlier_to_any_producer_in_a_large_network() {
     assert_eq!((shared.len(), late.len()), (20, 20));
     assert!(shared.iter().any(|sent| get_rank(sent) != 0));
     assert!(late.iter().all(|sent| get_rank(sent) == 0));
+}
+
+#[test]
+fn flushes_earlier_while_blocks_are_large() {
+    let config = FixtureConfig { validator_count: 100, ..Default::default() };
+    let mut harness = Harness::with_config(config, 1_000);
+    let mut is_early = Vec::new();
+    for (index, block_size) in (0..).zip([6_000, 20_000, 0, 0]) {
+        harness.dispatcher.schedule.record_block_size(block_size);
+        harness.submit_trades(index..index + 1);
+        harness.run_until(900 + 500 * index);
+        let has_trade = |sent: &SentBatch| {
+            sent.batch
+                .iter_trades()
+                .any(|trade| trade.to_trade_id().to_string() == index.to_string())
+        };
+        is_early.push(harness.sent.iter().any(has_trade));
+        harness.run_until(1_000 + 500 * index);
+    }
+    assert_eq!(is_early, [false, true, true, false]);
 }
 
 #[test]
