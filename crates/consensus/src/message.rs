@@ -37,9 +37,10 @@ pub enum Message {
     Batches(Vec<Arc<Batch>>),
     /// From the leader to a producer.
     BuildRequest(BuildRequest),
-    /// From its producer to every node, or from any node after a `BlockRequest`.
+    /// From its producer to every node, from the leader in place of a dead producer, or from any node
+    /// after a `BlockRequest`.
     Block(Arc<Block>),
-    /// The form in which a producer sends a block whose batches have been streamed.
+    /// The form in which a block whose batches have been streamed is sent to every node.
     CompactBlock(Arc<CompactBlock>),
     /// From the leader to every node.
     Proposal(Arc<Proposal>),

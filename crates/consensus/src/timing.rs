@@ -102,8 +102,8 @@ impl Timing {
         }
     }
 
-    /// Returns how long a node waits for a block of `confirmation_count` that is probably on its
-    /// way before it fetches it. A fetch of data that is merely slow would slow it further.
+    /// Returns how long a node waits for `confirmation_count` confirmations that are probably on their
+    /// way before it fetches them. A fetch of data that is merely slow would slow it further.
     pub fn get_fetch_delay(&self, confirmation_count: u32) -> Duration {
         let transfer_time = self.transfer_time_per_confirmation * confirmation_count;
         self.network_delay / 2 + transfer_time.min(self.producer_timeout)

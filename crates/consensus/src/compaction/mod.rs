@@ -7,13 +7,13 @@
 
 mod pool;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_types::api::NodeStatus;
 use hinterland_types::{
-    Batch, Block, BlockId, Chain, Height, MAX_BLOCK_BYTES, NodeId, ProducerIndex, Role,
+    Batch, Block, BlockHeader, BlockId, Chain, Height, MAX_BLOCK_BYTES, NodeId, Role,
 };
 
 use self::pool::{BatchPool, compute_digest};
@@ -22,16 +22,15 @@ use crate::{
     Message, Output, Protocol, Task, Time, Timing,
 };
 
-/// How long a producer streams the other producers' batches of its blocks again, after peers had to
-/// fetch one. It limits the delay from a producer that streams to only some nodes.
-const DISTRUST_DURATION: Duration = Duration::from_secs(10);
-const MAX_INCOMPLETE_BLOCKS_PER_PRODUCER: usize = 4;
+const MAX_INCOMPLETE_BLOCKS_PER_SENDER: usize = 4;
 /// Keeps a request within the size of a control message.
 const MAX_REQUESTED_BATCHES: usize = 50_000;
 
 /// A compact block that names a batch which has not arrived.
 struct IncompleteBlock {
     compact: Arc<CompactBlock>,
+    /// The block's producer, or a leader that stands in for it.
+    sender: NodeId,
     /// The number of leading batches that have arrived, so that no event looks them up again, or
     /// `usize::MAX` once assembly has failed.
     found_count: usize,
@@ -51,9 +50,6 @@ pub(crate) struct CompactionLayer {
     /// The blocks at the executor, whose batches leave the pool when they become final.
     executed_blocks: BTreeMap<(Height, BlockId), Arc<Block>>,
     finalized_height: Height,
-    /// The last block that this node sent in compact form, and the peers that fetched it anyway.
-    last_compacted: (BlockId, BTreeSet<NodeId>),
-    distrusts_others_until: Instant,
     /// When the next final block is late.
     late_at: Instant,
 }
@@ -70,37 +66,25 @@ impl CompactionLayer {
             incomplete_blocks: Vec::new(),
             executed_blocks: BTreeMap::new(),
             finalized_height: Height(0),
-            last_compacted: (BlockId::ZERO, BTreeSet::new()),
-            distrusts_others_until: Instant::default(),
             late_at: Instant::default(),
         }
     }
 
     /// Returns whether the protocol needs `message` too.
     fn observe_message(&mut self, now: Instant, sender: NodeId, message: &Message) -> bool {
-        match (message, sender.as_producer()) {
-            (Message::Batches(batches), Some(source)) => {
-                self.pool.insert_batches(source, batches);
+        let may_send_blocks = matches!(sender.role, Role::Producer | Role::Leader);
+        match message {
+            Message::Batches(batches) if may_send_blocks => {
+                self.pool.insert_batches(sender, batches);
                 return self.node.role == Role::Producer;
             }
-            (Message::CompactBlock(compact), Some(producer)) => {
-                self.insert_compact_block(now, producer, compact);
+            Message::CompactBlock(compact) if may_send_blocks => {
+                self.insert_compact_block(now, sender, compact);
                 return false;
             }
             // The protocol may drop a block that another peer sends.
-            (Message::Block(block), Some(producer)) if block.header().producer == producer => {
+            Message::Block(block) if sender == block.header().producer.into() => {
                 self.cancel_fetch(block);
-            }
-            (Message::BlockRequest { block_id, .. }, _) if *block_id == self.last_compacted.0 => {
-                let requesters = &mut self.last_compacted.1;
-                requesters.insert(sender);
-                // Validators may lack a batch because of their relays, which is no producer's fault.
-                let is_unrelayed = !self.chain.has_relays();
-                if sender.role == Role::Leader
-                    || (is_unrelayed && requesters.len() > self.chain.fault_threshold())
-                {
-                    self.distrusts_others_until = now + DISTRUST_DURATION;
-                }
             }
             _ => {}
         }
@@ -111,41 +95,41 @@ impl CompactionLayer {
         self.incomplete_blocks.retain(|held| held.compact.header != *block.signed_header());
     }
 
-    fn is_served_by_relays(&self) -> bool {
-        self.node.role == Role::Validator && self.chain.has_relays()
-    }
-
-    fn insert_compact_block(
-        &mut self,
-        now: Instant,
-        sender: ProducerIndex,
-        compact: &Arc<CompactBlock>,
-    ) {
-        let header = &compact.header.header;
-        let is_from_sender =
-            |held: &&IncompleteBlock| held.compact.header.header.producer == sender;
-        if header.producer == sender
+    fn insert_compact_block(&mut self, now: Instant, sender: NodeId, compact: &Arc<CompactBlock>) {
+        let held_count = self.incomplete_blocks.iter().filter(|held| held.sender == sender).count();
+        if held_count < MAX_INCOMPLETE_BLOCKS_PER_SENDER
             && compact.batch_digests.len() <= self.chain.parameters().max_block_size as usize
-            && self.incomplete_blocks.iter().filter(is_from_sender).count()
-                < MAX_INCOMPLETE_BLOCKS_PER_PRODUCER
         {
-            let relay_delay = self.timing.network_delay * u32::from(self.is_served_by_relays());
             self.incomplete_blocks.push(IncompleteBlock {
                 compact: compact.clone(),
+                sender,
                 found_count: 0,
-                fetch_at: now
-                    + relay_delay
-                    + self.timing.get_fetch_delay(header.confirmation_count),
+                fetch_at: now + self.get_repair_delay(sender, compact),
                 is_repairing: false,
             });
         }
+    }
+
+    /// Returns how long the missing batches of `compact` may still be on their way. A leader sends a
+    /// block only once its producer has failed, and the streams have had that time.
+    fn get_repair_delay(&self, sender: NodeId, compact: &CompactBlock) -> Duration {
+        let header = &compact.header.header;
+        if sender != header.producer.into() {
+            return Duration::ZERO;
+        }
+        let found = compact.batch_digests.iter().filter_map(|digest| self.pool.get_batch(digest));
+        let missing_size = found.fold(header.confirmation_count, |size, batch| {
+            size.saturating_sub(batch.trade_count() as u32)
+        });
+        let is_relayed = self.node.role == Role::Validator && self.chain.has_relays();
+        self.timing.get_fetch_delay(missing_size) + self.timing.network_delay * is_relayed.into()
     }
 
     /// Returns the block in the one call that finds its last batch, unless an earlier batch has been
     /// dropped since or `payload_root` is false.
     fn assemble_block(&self, held: &mut IncompleteBlock) -> Option<Block> {
         let CompactBlock { header, batch_digests } = &*held.compact;
-        let find_batch = |digest| self.pool.get_batch(digest).map(|pooled| &pooled.batch);
+        let find_batch = |digest| self.pool.get_batch(digest);
         held.found_count +=
             batch_digests.get(held.found_count..)?.iter().map_while(find_batch).count();
         if held.found_count < batch_digests.len() {
@@ -162,7 +146,7 @@ impl CompactionLayer {
         for mut held in std::mem::take(&mut self.incomplete_blocks) {
             let compact = held.compact.clone();
             let header = &compact.header.header;
-            let sender = header.producer.into();
+            let sender = held.sender;
             if header.height <= self.finalized_height {
                 // The block is useless, but shows the leader when its producer delivered it.
                 let message = Message::CompactBlock(held.compact);
@@ -172,31 +156,39 @@ impl CompactionLayer {
                 self.deliver_event(now, Event::MessageReceived { sender, message }, actions);
             } else if now.monotonic < held.fetch_at {
                 self.incomplete_blocks.push(held);
-            } else if !held.is_repairing {
-                let message = self.create_request(&held);
+            } else if let Some(message) = self.create_request(&held) {
                 if let Message::BatchRequest { .. } = message {
-                    let fetch_at = now.monotonic + self.timing.max_block_age;
-                    self.incomplete_blocks.push(IncompleteBlock {
-                        fetch_at,
-                        is_repairing: true,
-                        ..held
-                    });
+                    held.fetch_at = now.monotonic + self.get_repair_timeout(header);
+                    self.incomplete_blocks.push(IncompleteBlock { is_repairing: true, ..held });
                 }
                 actions.push(Action::Send { recipients: vec![sender], message });
             }
         }
     }
 
-    /// A faulty relay makes a whole group miss a few batches, so its members request only those.
-    fn create_request(&self, held: &IncompleteBlock) -> Message {
+    /// Requests only the missing batches, because most nodes may lack the same few. If that fails,
+    /// the block may hold an invalid batch, which only the whole block proves. A validator leaves
+    /// that to the leaders, and fetches the block from there if it is proposed.
+    fn create_request(&self, held: &IncompleteBlock) -> Option<Message> {
         let CompactBlock { header, batch_digests } = &*held.compact;
         let (height, block_id) = (header.header.height, header.header.compute_id());
-        if !self.is_served_by_relays() || held.found_count == usize::MAX {
-            return Message::BlockRequest { height, block_id };
+        if held.is_repairing && self.node.role == Role::Validator {
+            return None;
+        }
+        if held.is_repairing || held.found_count == usize::MAX {
+            return Some(Message::BlockRequest { height, block_id });
         }
         let missing = (0..).zip(batch_digests).filter(|(_, d)| self.pool.get_batch(d).is_none());
         let indexes = missing.map(|(index, _)| index).take(MAX_REQUESTED_BATCHES).collect();
-        Message::BatchRequest { height, block_id, indexes }
+        Some(Message::BatchRequest { height, block_id, indexes })
+    }
+
+    fn get_repair_timeout(&self, header: &BlockHeader) -> Duration {
+        let timing = &self.timing;
+        match self.node.role {
+            Role::Validator => timing.max_block_age,
+            _ => timing.network_delay * 2 + timing.get_fetch_delay(header.confirmation_count),
+        }
     }
 
     fn deliver_event(&mut self, now: Time, event: Event, actions: &mut Vec<Action>) {
@@ -234,24 +226,16 @@ impl CompactionLayer {
 
     /// Returns the batches that have to be streamed ahead of `message`.
     fn compact_message(&mut self, now: Instant, message: &mut Message) -> Vec<Arc<Batch>> {
-        let Some(own_index) = self.node.as_producer() else { return Vec::new() };
         match message {
-            Message::Batches(batches) => self.pool.insert_batches(own_index, batches),
-            Message::Block(block)
-                if block.header().producer == own_index && self.may_compact(now, block) =>
-            {
-                let trusts_others = now >= self.distrusts_others_until;
-                let is_streamed = |digest| {
-                    let pooled = self.pool.get_batch(digest);
-                    pooled.is_some_and(|pooled| trusts_others || pooled.source == own_index)
-                };
+            Message::Batches(batches) => self.pool.insert_batches(self.node, batches),
+            Message::Block(block) if self.may_compact(now, block) => {
                 let batch_digests: Vec<_> =
                     block.batches().iter().map(|b| compute_digest(b)).collect();
+                let is_own = self.node == block.header().producer.into();
                 let entries = block.batches().iter().zip(&batch_digests);
-                let unsent: Vec<_> =
-                    entries.filter(|(_, d)| !is_streamed(d)).map(|(b, _)| b.clone()).collect();
-                self.pool.insert_batches(own_index, &unsent);
-                self.last_compacted = (block.id(), BTreeSet::new());
+                let unsent = entries.filter(|(_, d)| is_own && self.pool.get_batch(d).is_none());
+                let unsent: Vec<_> = unsent.map(|(batch, _)| batch.clone()).collect();
+                self.pool.insert_batches(self.node, &unsent);
                 let header = block.signed_header().clone();
                 *message = Message::CompactBlock(Arc::new(CompactBlock { header, batch_digests }));
                 return unsent;
@@ -263,7 +247,9 @@ impl CompactionLayer {
 
     /// A standby may propose a small block during a stall, which leaves no time for a fetch.
     fn may_compact(&self, now: Instant, block: &Block) -> bool {
-        (now < self.late_at || block.header().confirmation_count > self.timing.stall_block_size)
+        let header = block.header();
+        let is_timely = now < self.late_at && self.node == header.producer.into();
+        (is_timely || header.confirmation_count > self.timing.stall_block_size)
             && block.batches().len() <= self.chain.parameters().max_block_size as usize
     }
 

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hinterland_types::{Batch, Block, Hash, MAX_BLOCK_BYTES, ProducerIndex};
+use hinterland_types::{Batch, Block, Hash, MAX_BLOCK_BYTES, NodeId};
 
-/// Beyond this much memory for one producer, its oldest batches are dropped. A block that names
-/// one of them is then fetched whole. It holds about a million confirmations.
-pub(super) const MAX_BYTES_PER_PRODUCER: usize = 3 * MAX_BLOCK_BYTES;
+/// Beyond this much memory for one sender, its oldest batches are dropped. A block that names
+/// one of them then needs a fetch. It holds about a million confirmations.
+pub(super) const MAX_BYTES_PER_SOURCE: usize = 3 * MAX_BLOCK_BYTES;
 
 /// The same limit while the node downloads a snapshot, and so executes no block.
-const MAX_BYTES_PER_PRODUCER_IN_IMPORT: usize = 4 << 20;
+const MAX_BYTES_PER_SOURCE_IN_IMPORT: usize = 4 << 20;
 
 /// Identifies a batch with its signature, because its signer can sign one batch id in many ways.
 pub(super) fn compute_digest(batch: &Batch) -> Hash {
@@ -22,10 +22,10 @@ fn estimate_bytes(batch: &Batch) -> usize {
     2_048 + 2 * batch.encoded_length() + 128 * batch.trade_count()
 }
 
-pub(super) struct PooledBatch {
-    pub batch: Arc<Batch>,
-    /// The producer that streamed it first.
-    pub source: ProducerIndex,
+struct PooledBatch {
+    batch: Arc<Batch>,
+    /// The node that sent it first.
+    source: NodeId,
     sequence: u64,
 }
 
@@ -39,16 +39,16 @@ struct Stream {
 #[derive(Default)]
 pub(super) struct BatchPool {
     batches: BTreeMap<Hash, PooledBatch>,
-    streams: BTreeMap<ProducerIndex, Stream>,
+    streams: BTreeMap<NodeId, Stream>,
     last_sequence: u64,
 }
 
 impl BatchPool {
-    pub fn get_batch(&self, digest: &Hash) -> Option<&PooledBatch> {
-        self.batches.get(digest)
+    pub fn get_batch(&self, digest: &Hash) -> Option<&Arc<Batch>> {
+        self.batches.get(digest).map(|pooled| &pooled.batch)
     }
 
-    pub fn insert_batches(&mut self, source: ProducerIndex, batches: &[Arc<Batch>]) {
+    pub fn insert_batches(&mut self, source: NodeId, batches: &[Arc<Batch>]) {
         let stream = self.streams.entry(source).or_default();
         for batch in batches {
             self.batches.entry(compute_digest(batch)).or_insert_with_key(|&digest| {
@@ -58,7 +58,7 @@ impl BatchPool {
                 PooledBatch { batch: batch.clone(), source, sequence: self.last_sequence }
             });
         }
-        self.drop_oldest(source, |stream, _| stream.byte_count > MAX_BYTES_PER_PRODUCER);
+        self.drop_oldest(source, |stream, _| stream.byte_count > MAX_BYTES_PER_SOURCE);
     }
 
     /// Removes the batches that the final `block` has executed or outlived.
@@ -72,11 +72,11 @@ impl BatchPool {
     /// Keeps only the batches that the next blocks are likely to name.
     pub fn shrink_for_import(&mut self) {
         for source in self.streams.keys().copied().collect::<Vec<_>>() {
-            self.drop_oldest(source, |s, _| s.byte_count > MAX_BYTES_PER_PRODUCER_IN_IMPORT);
+            self.drop_oldest(source, |s, _| s.byte_count > MAX_BYTES_PER_SOURCE_IN_IMPORT);
         }
     }
 
-    fn drop_oldest(&mut self, source: ProducerIndex, must_drop: impl Fn(&Stream, &Batch) -> bool) {
+    fn drop_oldest(&mut self, source: NodeId, must_drop: impl Fn(&Stream, &Batch) -> bool) {
         while let Some(stream) = self.streams.get(&source)
             && let Some((_, &digest)) = stream.digests.first_key_value()
             && must_drop(stream, &self.batches[&digest].batch)

@@ -40,14 +40,19 @@ impl TestLayer {
         self.deliver_message(sender, Message::Batches(batches.to_vec()));
     }
 
-    /// Returns the number of blocks that the layer then requests from `PRODUCER`.
-    fn advance_time_ms(&mut self, duration_ms: u64) -> usize {
+    /// Returns the requests that the layer then sends to `peer`.
+    fn list_requests_after(&mut self, duration_ms: u64, peer: NodeId) -> Vec<Message> {
         self.elapsed += Duration::from_millis(duration_ms);
-        let is_request = |action: &&Action| {
-            matches!(action, Action::Send { recipients, message: Message::BlockRequest { .. } }
-                if *recipients == [PRODUCER])
+        let get_request = |action| match action {
+            Action::Send { recipients, message } if recipients == [peer] => Some(message),
+            _ => None,
         };
-        self.deliver_event(Event::Tick).actions.iter().filter(is_request).count()
+        self.deliver_event(Event::Tick).actions.into_iter().filter_map(get_request).collect()
+    }
+
+    /// Returns the number of requests that the layer then sends to `PRODUCER`.
+    fn advance_time_ms(&mut self, duration_ms: u64) -> usize {
+        self.list_requests_after(duration_ms, PRODUCER).len()
     }
 
     fn output_action(&mut self, action: Action) -> Vec<Action> {
@@ -186,35 +191,49 @@ fn only_the_whole_block_from_its_producer_cancels_the_fetch() {
 }
 
 #[test]
-fn batches_of_other_producers_are_streamed_again_for_10_s_after_peers_fetch() {
-    let validators: Vec<_> = RELAY_FIXTURE.chain.iter_node_ids(Role::Validator).collect();
-    for (fixture, requesters, is_distrusting) in [
-        (&FIXTURE, &[LEADER][..], true),
-        (&FIXTURE, &validators[..2], true),
-        (&FIXTURE, &[VALIDATOR; 2], false),
-        (&RELAY_FIXTURE, &[LEADER], true),
-        (&RELAY_FIXTURE, &validators, false),
-    ] {
-        let mut producer = TestLayer::with_chain(&fixture.chain, PRODUCER);
-        let batches = [0, 1].map(|index| create_batch(index, 99));
-        let block = create_block(9, &batches);
-        producer.broadcast_message(Message::Batches(batches[..1].to_vec()));
-        producer.deliver_batches(OTHER_PRODUCER, &batches[1..]);
-        assert_eq!(producer.broadcast_block(&block), Some(vec![]));
-        for &requester in requesters {
-            let request = Message::BlockRequest { height: Height(9), block_id: block.id() };
-            producer.deliver_message(requester, request);
-        }
-        let expected = if is_distrusting { batches[1..].to_vec() } else { vec![] };
-        assert_eq!(
-            producer.broadcast_block(&block),
-            Some(expected),
-            "requesters are {requesters:?}"
-        );
-        producer.advance_time_ms(10_000);
-        producer.finalize_block(&create_block(2, &[]));
-        assert_eq!(producer.broadcast_block(&block), Some(vec![]));
+fn fetch_delay_grows_with_the_missing_batches_only() {
+    let batches: Vec<_> = (0..5_000).map(|index| create_batch(index, 9)).collect();
+    let message = compact_block(&create_block(2, &batches));
+    for (found_count, expected_ms) in [(4_950, 26), (0, 125)] {
+        let mut validator = TestLayer::new(VALIDATOR);
+        validator.deliver_batches(OTHER_PRODUCER, &batches[..found_count]);
+        let wake_at = validator.deliver_message(PRODUCER, message.clone()).wake_at;
+        assert_eq!(wake_at, Some(Instant(Duration::from_millis(expected_ms))));
     }
+}
+
+/// The driver drops a batch with a false signature, which the block then proves.
+#[test]
+fn leader_fetches_the_whole_block_if_the_missing_batches_do_not_arrive() {
+    let (mut leader, block) = (TestLayer::new(LEADER), create_block(2, &[create_batch(0, 9)]));
+    leader.deliver_message(PRODUCER, compact_block(&block));
+    let (height, block_id) = (Height(2), block.id());
+    assert_eq!(
+        [FETCH_DELAY_MS, 130, 5_000].map(|ms| leader.list_requests_after(ms, PRODUCER)),
+        [
+            vec![Message::BatchRequest { height, block_id, indexes: [0].into() }],
+            vec![Message::BlockRequest { height, block_id }],
+            vec![]
+        ]
+    );
+}
+
+#[test]
+fn large_block_that_a_leader_forwards_is_completed_from_that_leader_at_once() {
+    let batches: Vec<_> = (0..6_001).map(|index| create_batch(index, 9)).collect();
+    let block = create_block(2, &batches);
+    let messages = TestLayer::new(LEADER).broadcast_message(Message::Block(block.clone()));
+    let [message @ Message::CompactBlock(_)] = &messages[..] else { panic!("{messages:?}") };
+    let mut validator = TestLayer::new(VALIDATOR);
+    validator.deliver_batches(PRODUCER, &batches[1..]);
+    let actions = validator.deliver_message(LEADER, message.clone()).actions;
+    assert!(
+        matches!(&actions[..], [Action::Send { recipients, message: Message::BatchRequest { .. } }]
+            if *recipients == [LEADER]),
+        "{actions:?}"
+    );
+    validator.deliver_batches(LEADER, &batches[..1]);
+    assert_eq!(validator.take_received(), [Message::Block(block)]);
 }
 
 #[test]
@@ -237,33 +256,31 @@ fn small_block_is_sent_whole_while_a_final_block_is_late() {
 }
 
 #[test]
-fn member_of_a_relay_group_requests_only_the_missing_batches() {
+fn validator_requests_only_the_missing_batches() {
     let batches = [0, 1, 2].map(|index| create_batch(index, 9));
     let block = create_block(2, &batches);
-    let mut validator = TestLayer::with_chain(&RELAY_FIXTURE.chain, VALIDATOR);
-    validator.deliver_batches(OTHER_PRODUCER, &batches[1..2]);
-    validator.elapsed =
-        validator.deliver_message(PRODUCER, compact_block(&block)).wake_at.unwrap().0;
-    let actions = validator.deliver_event(Event::Tick).actions;
     let expected =
-        Message::BatchRequest { height: Height(2), block_id: block.id(), indexes: [0, 2].into() };
-    assert!(
-        matches!(&actions[..], [Action::Send { recipients, message }]
-            if *recipients == [PRODUCER] && *message == expected),
-        "{actions:?}"
-    );
-    validator.deliver_batches(PRODUCER, &[batches[0].clone(), batches[2].clone()]);
-    assert_eq!(validator.take_received(), [Message::Block(block)]);
+        [Message::BatchRequest { height: Height(2), block_id: block.id(), indexes: [0, 2].into() }];
+    for (fixture, delay_ms) in [(&FIXTURE, FETCH_DELAY_MS), (&RELAY_FIXTURE, FETCH_DELAY_MS + 50)] {
+        let mut validator = TestLayer::with_chain(&fixture.chain, VALIDATOR);
+        validator.deliver_batches(OTHER_PRODUCER, &batches[1..2]);
+        validator.deliver_message(PRODUCER, compact_block(&block));
+        assert_eq!(validator.list_requests_after(delay_ms, PRODUCER), expected);
+        validator.deliver_batches(PRODUCER, &[batches[0].clone(), batches[2].clone()]);
+        assert_eq!(validator.take_received(), [Message::Block(block.clone())]);
+    }
 }
 
 #[test]
-fn flood_of_compact_blocks_is_limited_to_four_of_the_senders_own() {
+fn flood_of_compact_blocks_is_limited_to_four_per_sender() {
     let mut validator = TestLayer::new(VALIDATOR);
     for height in 2..50 {
         let message = compact_block(&create_block(height, &[create_batch(0, 9)]));
-        validator.deliver_message(OTHER_PRODUCER, message.clone());
-        validator.deliver_message(PRODUCER, message);
+        for sender in [NodeId::new(Role::Validator, 1), OTHER_PRODUCER, PRODUCER] {
+            validator.deliver_message(sender, message.clone());
+        }
     }
+    assert_eq!(validator.layer.incomplete_blocks.len(), 8);
     assert_eq!(validator.advance_time_ms(FETCH_DELAY_MS), 4);
 }
 
@@ -277,7 +294,7 @@ fn flood_of_small_batches_occupies_bounded_memory_and_evicts_only_the_senders_ow
             validator.deliver_batches(OTHER_PRODUCER, &[create_batch(index, u64::MAX)]);
         }
     });
-    let (actual, limit) = (memory.bytes_current as usize, pool::MAX_BYTES_PER_PRODUCER);
+    let (actual, limit) = (memory.bytes_current as usize, pool::MAX_BYTES_PER_SOURCE);
     assert!(actual < limit, "the pool occupies {actual} bytes; the limit is {limit}");
     validator.deliver_message(PRODUCER, compact_block(&block));
     assert_eq!(validator.take_received(), [Message::Block(block)]);

@@ -15,7 +15,9 @@ mod timeouts;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hinterland_types::{BlockRef, Chain, Evidence, NodeId, Role, SigningKey, ValidatorIndex, Vote};
+use hinterland_types::{
+    BlockId, BlockRef, Chain, Evidence, NodeId, Role, SigningKey, ValidatorIndex, Vote,
+};
 
 use self::announcer::Announcer;
 use self::collector::Suspects;
@@ -38,6 +40,8 @@ pub(crate) struct Leader {
     executed_qc: Option<VerifiedQc>,
     /// What a standby has asked its own producer for during a stall.
     stall_request: Option<BuildRequest>,
+    /// The latest block that this node has sent in place of its producer.
+    forwarded_block_id: BlockId,
     scheduler: Scheduler,
     size_limit: SizeLimit,
     liveness: Liveness,
@@ -58,6 +62,7 @@ impl Leader {
             proposer: None,
             executed_qc: None,
             stall_request: None,
+            forwarded_block_id: BlockId::ZERO,
             scheduler: Scheduler::default(),
             size_limit: SizeLimit::new(chain),
             liveness: Liveness::default(),
@@ -178,6 +183,7 @@ impl Leader {
         }
         self.size_limit.finish_measurement(context, replica);
         let required_block = self.lead_term(context, replica);
+        self.forward_orphaned_block(context, replica);
         let justify_view = self.proposer.as_ref().and_then(Proposer::get_open_justify_view);
         let is_carried = justify_view == Some(replica.certificates.high_qc().view());
         self.announcer.advance(context, replica, has_new_qc, is_carried);

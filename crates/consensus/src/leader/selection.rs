@@ -4,6 +4,7 @@
 use hinterland_types::{Block, BlockRef, NodeId, Role, Term, ValidatorIndex};
 
 use super::Leader;
+use super::proposer::Proposer;
 use super::scheduler::{choose_slot, is_too_old};
 use crate::context::Context;
 use crate::replica::{BlockState, Entry, Replica, VerifiedQc, get_key};
@@ -63,6 +64,21 @@ impl Leader {
         let proposal = (round, justify, block, self.size_limit.get_limit());
         proposer.propose_block(context, replica, &self.leader_key, proposal);
         self.prepare_next_block(context, replica, is_urgent)
+    }
+
+    /// Sends the proposed block once if its producer is dead, and so may have reached only some nodes.
+    /// Their fetch would start late, because they cannot tell a dead producer from a slow one.
+    pub(super) fn forward_orphaned_block(&mut self, context: &mut Context, replica: &Replica) {
+        if let Some(proposed) = self.proposer.as_ref().and_then(Proposer::get_open_block)
+            && proposed.id != self.forwarded_block_id
+            && let Some(Entry { block, state: BlockState::Executed, .. }) =
+                replica.tree.get_entry(get_key(proposed))
+            && context.node != block.header().producer.into()
+            && !self.liveness.is_alive(context, block.header().producer.into())
+        {
+            self.forwarded_block_id = block.id();
+            context.broadcast(Message::Block(block.clone()));
+        }
     }
 
     /// Asks for a child of the proposed block while the validators vote. During a stall it does

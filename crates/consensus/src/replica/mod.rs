@@ -335,7 +335,7 @@ impl Replica {
     ) -> Option<&Arc<Block>> {
         match self.tree.get_entry((height, block_id)) {
             Some(Entry { block, .. }) => {
-                // An honest peer waits this long before each request.
+                // An honest peer waits this long before it requests all of the block.
                 let cost = context.timing.get_fetch_delay(block.header().confirmation_count);
                 return self
                     .block_request_limiter

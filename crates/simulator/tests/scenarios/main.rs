@@ -9,6 +9,7 @@ mod overload;
 mod partitions;
 mod producers;
 mod recovery;
+mod regions;
 mod relays;
 mod replay_lag;
 mod snapshots;
