@@ -17,10 +17,45 @@ const LEVEL_RATIO: usize = 4;
 /// A level is not merged for this many blocks. Under a backlog most of its records are matched in
 /// that time, and probing it costs less than copying them.
 const YOUNG_BLOCK_COUNT: usize = 3;
+/// The least size of a level's filter per record. At most one in this many other identities passes it.
+const FILTER_BITS_PER_RECORD: usize = 16;
+
+struct RecordTable {
+    records: IdentityTable<PendingRecord>,
+    /// A Bloom filter with one bit per record. It is a quarter of the size of the table's buckets
+    /// and needs no branch. Only the identities that a participant has chosen to collide get slower.
+    filter: FixedBitSet,
+}
+
+impl RecordTable {
+    fn new(records: Vec<PendingRecord>) -> Self {
+        let bit_count = (FILTER_BITS_PER_RECORD * records.len()).next_power_of_two();
+        let mut filter = FixedBitSet::with_capacity(bit_count);
+        records.iter().for_each(|record| filter.insert(get_bit_index(record.identity, bit_count)));
+        Self { records: IdentityTable::from_items(records), filter }
+    }
+
+    /// Has the result of [`IdentityTable::find_matches`].
+    fn find_matches(&self, identities: &[IdentityDigest]) -> Vec<(usize, usize)> {
+        let (mut indexes, mut count) = (vec![0; identities.len()], 0);
+        for (index, &identity) in identities.iter().enumerate() {
+            indexes[count] = index;
+            count += usize::from(self.filter[get_bit_index(identity, self.filter.len())]);
+        }
+        let candidates: Vec<_> = indexes[..count].iter().map(|&index| identities[index]).collect();
+        let mut matches = self.records.find_matches(&candidates);
+        matches.iter_mut().for_each(|(index, _)| *index = indexes[*index]);
+        matches
+    }
+}
+
+fn get_bit_index(identity: IdentityDigest, bit_count: usize) -> usize {
+    identity.0 as usize & (bit_count - 1)
+}
 
 #[derive(Clone)]
 struct Level {
-    records: Arc<IdentityTable<PendingRecord>>,
+    table: Arc<RecordTable>,
     removed: FixedBitSet,
     /// The number of blocks since the records were added.
     age: usize,
@@ -29,8 +64,15 @@ struct Level {
 impl Level {
     fn new(records: Vec<PendingRecord>, age: usize) -> Option<Self> {
         let removed = FixedBitSet::with_capacity(records.len());
-        let create_table = || Arc::new(IdentityTable::from_items(records));
-        (!removed.is_empty()).then(create_table).map(|records| Self { records, removed, age })
+        (!records.is_empty()).then(|| Self {
+            table: RecordTable::new(records).into(),
+            removed,
+            age,
+        })
+    }
+
+    fn records(&self) -> &[PendingRecord] {
+        self.table.records.items()
     }
 
     fn count_live(&self) -> usize {
@@ -54,7 +96,7 @@ impl Levels {
     pub fn find_indexes(&self, identities: &[IdentityDigest]) -> Vec<Option<RecordIndex>> {
         let mut indexes = vec![None; identities.len()];
         for (level, level_index) in self.0.iter().zip(0..) {
-            for (index, item_index) in level.records.find_matches(identities) {
+            for (index, item_index) in level.table.find_matches(identities) {
                 if !level.removed[item_index] {
                     indexes[index] =
                         Some(RecordIndex { level_index, item_index: item_index as u32 });
@@ -65,7 +107,7 @@ impl Levels {
     }
 
     pub fn get_record(&self, index: RecordIndex) -> &PendingRecord {
-        &self.0[index.level_index as usize].records.items()[index.item_index as usize]
+        &self.0[index.level_index as usize].records()[index.item_index as usize]
     }
 
     pub fn remove_record(&mut self, index: RecordIndex) {
@@ -75,7 +117,7 @@ impl Levels {
     /// Iterates in key order over the records that were removed since this was cloned from `old`.
     pub fn iter_removed<'a>(&'a self, old: &'a Self) -> impl Iterator<Item = &'a PendingRecord> {
         self.0.iter().zip(&old.0).flat_map(|(new, old)| {
-            new.removed.difference(&old.removed).map(|index| &new.records.items()[index])
+            new.removed.difference(&old.removed).map(|index| &new.records()[index])
         })
     }
 
@@ -102,7 +144,7 @@ impl Levels {
         }
         let mut records = Vec::with_capacity(merged_count);
         for level in &self.0[first_merged..old_count] {
-            records.extend(level.removed.zeroes().map(|index| level.records.items()[index]));
+            records.extend(level.removed.zeroes().map(|index| level.records()[index]));
         }
         self.0.splice(first_merged..old_count, Level::new(records, YOUNG_BLOCK_COUNT));
     }
