@@ -60,6 +60,39 @@ and last 12 to 18 s. Machines differ: one sustained 100,000 trades/s on tmpfs an
 Ordering admission by the time of submission was only reasoned about. A small participant's batch spans more time than a block of a
 backlog does, so about half of the trades would still be split between blocks.
 
+## Keeping counterparties at the same pace
+
+The rule of the second row above did not bound the pending confirmations. It had two faults. The ledger's counts lag admission by
+the four blocks of the mempool. And a participant that was ahead still got one batch per block, which for 100 participants is more than a
+block. Selection made it worse: once all batches were older than the cap on age, it gave equal shares again.
+
+Equal shares and throughput conflict here. When all participants exceed their usual load and traffic follows Zipf's law, equal shares
+serve the small ones in full, but most of their trades are with large ones and cannot settle. So admission now counts each
+participant's [lead](../docs/protocol.md#overload) over its counterparties, and the backlogged participants share one queue in a block.
+
+The first attempt at a measurement pinned a devnet to 3 or 4 cores. Compilers at a load average of 40 to 200 made it useless: one binary
+gave 6,400 and 33,400 trades/s. A devnet with `max_block_size` 50,000 has a capacity of 50,000 two-sided trades/s on any machine, and
+shows what an overload costs in CPU time. The runs below had 4 validators, 3 producers and a leader on tmpfs, under
+`bench --duration-s 20`. The variants ran at the same time, three times, at a load average of 35 to 42. The rate is that of seconds 5 to 20,
+and CPU time includes a validator's API thread and its share of fixed costs, which is why it exceeds the figures in [trade-path.md](trade-path.md).
+
+| Variant | Offered | Settled per second | A validator's µs per trade | Its memory (MiB) |
+|---|---|---|---|---|
+| Before | 100,000 | 43,041, 44,143, 44,015 | 5.55, 4.98, 5.41 | 314, 239, 243 |
+| [Groups with bitmaps](trade-path.md#third-round-pending-confirmations-under-a-backlog) | 100,000 | 44,176, 44,672, 43,343 | 4.07, 3.73, 3.82 | 264, 215, 200 |
+| Also leads, one queue, and cheaper lookups | 100,000 | 48,422, 48,186, 48,927 | 3.18, 3.02, 3.07 | 151, 152, 138 |
+| The same, below capacity | 45,000 | 45,474, 45,683, 45,453 | 3.20, 3.10, 3.19 | 104, 78, 79 |
+
+Leads and the single queue were measured only together. In a flood of 200,000 agent trades/s on that devnet, 500 two-sided trades/s of the
+other participants all settled, at p99 660 ms, against 658 ms before (one run each).
+
+The cost is fairness to a participant that trades with a backlogged one: once 1,000 of its confirmations wait for that counterparty, its
+other trades wait too. Counting all trades, not only those with a backlogged party, was only reasoned about: one absent counterparty would
+then have shut a participant out during anyone's flood.
+
+110 processes on tmpfs with 160,000 two-sided trades/s offered for 18 s settled 1.21 million trades, against 0.70 million before
+(one run each, beside other work). With 90,000 offered, the new binary settled 1.16 million.
+
 ## What bounds throughput on one machine
 
 **The disk.** At 80,000 two-sided trades/s the chain stalled after about 10 s in three of three runs. We suspected the index. But
@@ -69,13 +102,12 @@ write about 150 bytes per trade each, so this disk sustains about 33,000 trades/
 **The CPU.** On tmpfs, 150,000 agent trades/s take 26 cores and leave none for the load generator at 170,000.
 [The cost of a trade](trade-path.md) has the profile and the floor.
 
-**Split trades.** Once a backlog exists, nearly every two-sided trade is pending for a block or more. The executor then takes 0.9 µs
-per confirmation, against 0.25 µs. Its profile is page faults (15% of the machine), merges of the pending index (9%) and rewritten
-buckets of the pending trie (10%). So capacity under a backlog is about half of the peak, and a load near the peak that once falls
-behind does not catch up. Agent trades are never pending: with 400,000 per second offered, 139,000 and 165,000 settled.
-The next steps would be to share one allocation among a bucket's entries, and to commit to removals with a bitmap.
+**Refused batches.** A refused client tries the next producer after 25 ms, and each producer decodes and verifies the batch before it
+refuses it. On the small devnet above, the overload cost all nodes together 40 to 42 s of CPU time against 29 s below capacity, for 7% more
+trades. A longer delay in the client was not tried. Agent trades are never pending: with 400,000 per second offered to 110 processes,
+139,000 and 165,000 settled.
 
-**A small participant during a flood.** In those two runs, other participants sent 500 two-sided trades/s. All settled, at p50 0.8 and
+**A small participant during a flood.** In those two agent runs, other participants sent 500 two-sided trades/s. All settled, at p50 0.8 and
 1.0 s and p99 3.4 and 2.6 s. The flood saturates the machine that they share with the nodes, so blocks are up to 2 s apart.
 
 **1,000 validators.** At 3,000 trades/s they need about 30 cores, so one machine does not run them: one run settled 2,000 of 36,000

@@ -60,7 +60,7 @@ These options were only reasoned about:
 
 | Option | Why not |
 |---|---|
-| Commit to each block's pending confirmations with a bitmap | One live confirmation retains its whole group, in memory and in snapshots |
+| Commit to each block's pending confirmations with a bitmap | One live confirmation retains its whole group, in memory and in snapshots. The third round solved that |
 | Directory indexes instead of a batch's own names | A signature would mean nothing without a directory, to save one lookup per name |
 
 ## After the first round
@@ -170,3 +170,43 @@ these formats the floor is therefore about 0.5 µs, and 0.8 µs for a two-sided 
 110 nodes on 32 vCPU have 1.16 µs per trade at 250,000 trades/s and 2.9 µs at 100,000, before the load generator and the
 producers' sending. Two-sided traffic now fits in that budget, and agent traffic does not. The next step would be a change of
 format: the journal and the index each write 48 bytes per trade, merges write them again, and together they take 30%.
+
+## Third round: pending confirmations under a backlog
+
+Under a backlog nearly every trade is pending for a few blocks. Each such confirmation had an allocation, a copy of its trade, a share
+of a hashed bucket that every match rewrote, and a record that the index merged in most blocks.
+
+1. **Groups.** The state now keeps the batch itself, which the block has already allocated and hashed, with a bitmap. A group is copied
+   once less than a quarter of it is pending, which answers the objection of the first round. The index does not merge a level for three blocks.
+2. **Lookups.** A lookup first collects the matching tags and then compares identities, and an identity that is pending is not
+   looked up among the final results.
+3. **A filter per level.** More levels made their probes the largest function of a validator in an overload, with 9% of the samples.
+
+The total CPU time of `replay Delayed/100000 2` in ns per trade, with thin LTO, at a load average of about 90. The variants ran at the same time.
+
+| Change | Delayed |
+|---|---|
+| Before | 2,638, 2,434, 2,797 |
+| 1. Groups | 2,237, 2,223, 2,419 |
+| 2. Lookups | 2,428, 2,298, 2,593 |
+| 3. Filter | 2,357, 2,201, 2,307 |
+
+This benchmark has at most two levels, and shows no gain from changes 2 and 3. They were kept for a real backlog, which has more. In
+profiles of two different devnets the probes took 9% of a validator's samples before the filter and about 6% after it, so that gain is
+not established either. [Overload](overload.md#keeping-counterparties-at-the-same-pace) has the figures of real nodes.
+
+### What did not work
+
+A profile by source line of two-sided replay had no line above 3.7%. These changes aimed at the largest cache misses. All variants shared one
+core, so that they met the same conditions: `taskset -c N replay SCENARIO/100000 1`, total ns per trade.
+
+| Variant | Agent | Two-sided | Delayed |
+|---|---|---|---|
+| Before this round | 1,058, 1,180, 1,590 | 1,977, 1,520, 1,674 | 2,333, 1,603, 3,004 |
+| After change 3 | 1,060, 1,288, 1,477 | 1,970, 1,537, 1,719 | 2,112, 1,559, 2,703 |
+| Also a prefetch of interned identities, new confirmations aligned to cache lines, and narrower indexes | 1,066, 1,312, 1,554 | 1,920, 1,558, 1,740 | 2,154, 1,555, 2,765 |
+| That with one codegen unit | 1,064, 1,359, 1,527 | 1,983, 1,573, 1,759 | 2,172, 1,624, 2,762 |
+| The third row, with the filter's results collected in words | 1,094, 1,266, 1,552 | 1,940, 1,533, 1,737 | 2,144, 1,603, 2,757 |
+
+None was kept, so a trade that is never pending costs what it did after the second round. The index and the journal took 12% of a
+validator's samples with two-sided traffic, so even a format that halved them would not give the 20% that 100,000 two-sided trades/s need on one machine.
