@@ -90,8 +90,20 @@ The cost is fairness to a participant that trades with a backlogged one: once 1,
 other trades wait too. Counting all trades, not only those with a backlogged party, was only reasoned about: one absent counterparty would
 then have shut a participant out during anyone's flood.
 
-110 processes on tmpfs with 160,000 two-sided trades/s offered for 18 s settled 1.21 million trades, against 0.70 million before
-(one run each, beside other work). With 90,000 offered, the new binary settled 1.16 million.
+With 110 processes on tmpfs and `bench --duration-s 18`, the CPU is the limit. These are single runs in the order given, with up to
+two cores of other work. The last column counts the trades in all blocks up to a few seconds after the load ended.
+
+| Variant | Offered | A validator's µs per trade | Terms | Settled (million) |
+|---|---|---|---|---|
+| After | 90,000 | 4.16 | 11 | 1.16 of 1.62 |
+| After | 160,000 | 4.24 | 41 | 1.21 |
+| Before | 160,000 | 6.73 | 11 | 0.70 |
+| After | 75,000 | 3.21 | 0 | All 1.35, at p50 1.0 s and p99 2.1 s |
+| After | 160,000 | 3.55 | 14 | 1.40 |
+| Before | 75,000 | 4.82 | 14 | 0.95 of 1.35 |
+
+The overloaded runs lasted about 21 s, so they settled 55,000 to 67,000 trades/s where 75,000 are sustained, against 33,000 before. That is
+still more than 10% below the peak. Terms change because the saturated nodes miss their timeouts, and the load generator shares their cores.
 
 ## What bounds throughput on one machine
 

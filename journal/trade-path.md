@@ -208,5 +208,6 @@ core, so that they met the same conditions: `taskset -c N replay SCENARIO/100000
 | That with one codegen unit | 1,064, 1,359, 1,527 | 1,983, 1,573, 1,759 | 2,172, 1,624, 2,762 |
 | The third row, with the filter's results collected in words | 1,094, 1,266, 1,552 | 1,940, 1,533, 1,737 | 2,144, 1,603, 2,757 |
 
-None was kept, so a trade that is never pending costs what it did after the second round. The index and the journal took 12% of a
+A filter without any branch was also tried on 110 overloaded processes. Its loop took 4.7% of the machine's samples against 3.2%, in one
+run each, so mispredicted branches are not its cost. None of these changes was kept, so a trade that is never pending costs what it did after the second round. The index and the journal took 12% of a
 validator's samples with two-sided traffic, so even a format that halved them would not give the 20% that 100,000 two-sided trades/s need on one machine.
