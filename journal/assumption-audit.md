@@ -107,4 +107,4 @@ settles once and the earlier receipt stands. The API does not show a single vote
 | Size limit (6f9c9e5) | Exact values replace a range. "At most halves or doubles" went with the rule that it tested; the bounds are still tested |
 | Client flush times (6f9c9e5) | As strict: exact times, which follow the new margins |
 | Size limit in the test of a full stream message (de61cb1) | Setup only |
-| `slow:MS` counts from the start of the build | Easier than before, by the duration of the build. Accepted, because the mode is specified as MS per block and was MS plus the build. Earlier results of `producers-slow` are not comparable |
+| `slow:MS` counts from the start of the build | Easier than before, by the duration of the build. Accepted, because the mode is specified as MS per block and was MS plus the build. [The stricter timing is back](scenario-findings.md#a-slow-producer-that-was-late-once-never-got-a-slot-back) |

@@ -48,6 +48,31 @@ alternating runs as in `trade-index.md`. That is about the size of the index's r
 lookups. The storage thread took 128, 119 and 125 ns per trade against 130, 145 and 151. The cost is that a read of an
 older block goes to the disk; that was not measured.
 
+## Compression
+
+A step to 30,000 trades/s on 110 processes missed its target on a new disk too: 39 refusals, and a receipt after 4.7 s. The
+threads' counters in `/proc` showed 244 bytes written per trade: 106 to the log, 46 to the journal, and 92 to runs of the index, which
+are not synced and of which half are deleted first. That is about 0.66 GB/s for all nodes, and the disk sustains 0.55.
+
+| On a segment, with the command-line tool | Ratio | MB/s |
+|---|---|---|
+| `lz4 -1` (chosen, as `lz4_flex`) | 1.59 | 470 |
+| `lz4 --fast=4` | 1.51 | 459 |
+| `zstd -1` | 2.19 | 209 |
+
+The ids of the load generator share a prefix, as an exchange's usually do. Random ids would compress less.
+
+| 100 validators, quiet machine | Plain | Every block compressed |
+|---|---|---|
+| `load-step`: the slowest receipt (ms). One run each, on two machines and a few commits apart | 4,652 | 835, with 380 MB/s written |
+| 3,000 trades/s, alternately: cores | 3.64, 3.64, 3.62 | 3.85, 3.75, 3.82 |
+| The fsync stage (ms) | 9.8, 9.3, 9.5 | 8.3, 7.2, 8.0 |
+| Seal to final p50 (ms) | 48, 45, 45 | 46, 43, 45 |
+| Settled per second of 100,000 offered, on tmpfs, alternately | 79,000, 78,000 | 68,000, 70,000 |
+
+So compression wins where the disk is the limit and loses where the CPU is. Blocks of up to 2 MiB, or about 39,000 two-sided trades/s,
+are compressed, and longer ones are not. A host whose disk limits it at a higher rate would gain from a greater limit.
+
 ## Torn tail or damage
 
 Treating any bad last record as torn returns an old safety record after a bit flip. Treating it as damage leaves

@@ -51,6 +51,22 @@ Every client flushes at the same instant, and the median round trip does not cov
 | 4 ms (chosen) | 554, 554, 556 | 60/102 |
 | 6 ms; 7 ms for 40 ms blocks | 558, 567, 562 | 64/98 |
 
+## The scheduling policy of validators
+
+The guess was that a woken validator preempts the leader while it sends to the other 99. The validators of a running devnet were
+changed with `chrt` and `renice`. The first two runs in each cell are from one machine, and the others from a second, in rotating order.
+
+| Validators | p99 with 35 ms blocks (ms) | Seal to final p50 with 500 ms blocks (ms) |
+|---|---|---|
+| Unchanged | 147, 122, 92, 87, 115 | 43, 43 |
+| `SCHED_BATCH` | 122, 78, 74, 74, 108 | 42, 41 |
+| Niceness 5 | 122, 72, 81, 86, 75 | 44, 43 |
+| `SCHED_IDLE` | 158, 88 | 44, 44 |
+
+The median hardly moves, so the guess was mostly wrong. The tail gains, probably because fewer flushes miss their slot. Niceness 5
+changed nothing beyond the noise at 90,000 two-sided and 170,000 agent trades/s. None is kept: they reach neither target, and help only
+where clients share a saturated machine with 100 validators.
+
 ## Baseline against result
 
 `8135f77` and `16a6419` alternately on one machine, on disk. The runs last 20 s at 3,000 trades/s and 8 s at 30,000.

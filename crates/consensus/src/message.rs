@@ -14,7 +14,7 @@ use hinterland_types::{
 use crate::{SnapshotPart, SnapshotRequest};
 
 /// Changes whenever nodes of the previous version could not decode a [`Message`].
-pub const PROTOCOL_VERSION: u32 = 2;
+pub const PROTOCOL_VERSION: u32 = 3;
 /// The size at which a [`Message::FinalizedBlocks`] takes no further block.
 pub const SYNC_RESPONSE_BYTES: usize = 4 * 1024 * 1024;
 /// The size at which a [`Message::Batches`] of the stream takes no further batch.

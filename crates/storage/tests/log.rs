@@ -42,6 +42,28 @@ fn reopen_returns_every_record_across_segments() {
 }
 
 #[test]
+fn only_short_blocks_are_compressed_and_both_kinds_are_read_back() {
+    for (batch_count, is_compressed) in [(1, true), (200, false)] {
+        let directory = create_directory();
+        let mut finalized = create_finalized(1, 1_000);
+        let batches = vec![finalized.block.batches()[0].clone(); batch_count];
+        let header = BlockHeader {
+            confirmation_count: 1_000 * batch_count as u32,
+            payload_root: compute_payload_root(&batches),
+            ..*finalized.block.header()
+        };
+        finalized.block = FIXTURE.sign_block(header, batches);
+        let (mut store, _) = open_store(&directory);
+        store.append_block(&finalized.block).unwrap();
+        store.sync().unwrap();
+        drop(store);
+        let file_length = get_file_length(&list_files(&directory, "log")[0]);
+        assert_eq!(file_length < finalized.block.count_payload_bytes(), is_compressed);
+        assert_eq!(open_store(&directory).1.unfinalized_blocks, [finalized.block]);
+    }
+}
+
+#[test]
 fn reader_sees_a_height_only_after_sync() {
     let directory = create_directory();
     let (mut store, _) = open_store(&directory);
@@ -140,10 +162,10 @@ fn other_chain_node_or_version_is_refused_without_a_change() {
 
     let path = &list_files(&directory, "log")[0];
     let mut bytes = fs::read(path).unwrap();
-    bytes[0] = 2;
+    bytes[0] = 3;
     let checksum = xxh3_64(&bytes[..47]);
     bytes[47..55].copy_from_slice(&checksum.to_le_bytes());
     fs::write(path, bytes).unwrap();
     let error = get_open_error(get_chain_id(), NODE);
-    assert!(matches!(error, StorageError::UnsupportedVersion { actual: 2, expected: 1, .. }));
+    assert!(matches!(error, StorageError::UnsupportedVersion { actual: 3, expected: 2, .. }));
 }

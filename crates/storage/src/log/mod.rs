@@ -1,6 +1,7 @@
 //! The segmented, append-only log of blocks, finalizations, safety records and evidence.
 
 mod catalog;
+mod compression;
 mod reader;
 mod record;
 mod recovery;

@@ -8,6 +8,7 @@ use borsh::BorshDeserialize;
 use hinterland_types::{Evidence, FinalityProof, FinalizedBlock, Height};
 
 use super::catalog::Catalog;
+use super::compression::decode_payload;
 use super::record::{Position, RecordKey};
 use crate::error::{Result, StorageError};
 
@@ -94,7 +95,7 @@ impl StoreReader {
         let Some(segment) = segment else { return Ok(None) };
         let record = segment
             .read_record(position.offset)?
-            .and_then(|(key, payload)| Some((key, T::deserialize(&mut &payload[..]).ok()?)));
+            .and_then(|(key, payload)| Some((key, decode_payload(key, &payload)?)));
         if record.is_none() {
             tracing::warn!(path = %segment.path.display(), position.offset, "corrupt log record");
             // Without the summary the next open scans the segment and reports the gap. If the

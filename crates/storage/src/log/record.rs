@@ -27,6 +27,7 @@ pub enum RecordKey {
     SyncMarker,
     Block {
         height: Height,
+        is_compressed: bool,
     },
     /// The proof and the results of the block record at `block`.
     Finalization {

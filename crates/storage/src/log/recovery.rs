@@ -144,7 +144,7 @@ impl Replay {
     fn apply_record(&mut self, key: RecordKey, position: Position) {
         match key {
             RecordKey::SyncMarker => {}
-            RecordKey::Block { height } => {
+            RecordKey::Block { height, .. } => {
                 self.unfinalized_blocks.entry(height).or_default().insert(position);
             }
             RecordKey::Finalization { height, block } => {

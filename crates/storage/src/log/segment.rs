@@ -73,9 +73,9 @@ impl Summary {
     /// Returns the greatest height of a block or a finalization, or 0.
     pub fn get_greatest_height(&self) -> Height {
         let heights = self.entries.iter().filter_map(|&(_, entry)| match entry {
-            Entry::Intact(RecordKey::Block { height } | RecordKey::Finalization { height, .. }) => {
-                Some(height)
-            }
+            Entry::Intact(
+                RecordKey::Block { height, .. } | RecordKey::Finalization { height, .. },
+            ) => Some(height),
             _ => None,
         });
         heights.max().unwrap_or_default()

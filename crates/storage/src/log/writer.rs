@@ -11,6 +11,7 @@ use hinterland_types::{
     Block, BlockId, ChainId, Evidence, FinalizedBlock, Height, NodeId, SafetyRecord,
 };
 
+use super::compression::compress_block;
 use super::record::{Entry, Position, RecordKey};
 use super::recovery::{RecoveredLog, load_summary, recover_log};
 use super::segment::{LogLocation, Segment, Summary};
@@ -243,7 +244,12 @@ impl Store {
         if let Some(&position) = self.unfinalized_blocks.get(&(height, block.id())) {
             return Ok(position);
         }
-        let position = self.append_record(RecordKey::Block { height }, block)?;
+        let compressed = compress_block(block);
+        let key = RecordKey::Block { height, is_compressed: compressed.is_some() };
+        let position = match compressed {
+            Some(payload) => self.append_record(key, &payload)?,
+            None => self.append_record(key, block)?,
+        };
         self.unfinalized_blocks.insert((height, block.id()), position);
         Ok(position)
     }
