@@ -135,6 +135,10 @@ fn deploy_needs_only_public_keys_and_warns_of_single_points_of_failure() {
     let target =
         fs::read_to_string(workspace.resolve_path("out/hosts/h3/systemd/hinterland.target"));
     assert!(target.unwrap().contains("Wants=hinterland@validator-3.service\n"));
+    let service =
+        fs::read_to_string(workspace.resolve_path("out/hosts/h3/systemd/hinterland@.service"));
+    let writable_paths = "ReadWritePaths=/var/lib/hinterland /etc/hinterland/keys\n";
+    assert!(service.unwrap().contains(writable_paths), "a node cannot erase retired keys");
     assert_eq!(
         workspace.read_json("out/genesis.json")["validators"][3]["api_url"],
         "https://h3:7005"

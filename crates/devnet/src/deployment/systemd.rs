@@ -8,7 +8,8 @@ use hinterland_types::NodeId;
 use super::inventory::Installation;
 use crate::files::{PUBLIC_MODE, create_file};
 
-/// Writes the template `hinterland@.service`, and `hinterland.target`, which starts `nodes`.
+/// Writes the template `hinterland@.service`, and `hinterland.target`, which starts `nodes`. The keys
+/// are writable because a node erases those that an epoch retires.
 pub(super) fn write_units(directory: &Path, paths: &Installation, nodes: &[NodeId]) -> Result<()> {
     let Installation { executable, host_directory, data_root, user } = paths;
     let service = format!(
@@ -34,7 +35,7 @@ PrivateDevices=true
 PrivateTmp=true
 ProtectHome=read-only
 ProtectSystem=strict
-ReadWritePaths={data_root}
+ReadWritePaths={data_root} {host_directory}/keys
 "
     );
     let dependencies: String =
