@@ -10,6 +10,7 @@ use hinterland_storage::{Store, StoreContents};
 use hinterland_types::testing::{Fixture, get_utility_name};
 use hinterland_types::*;
 use tempfile::TempDir;
+use xxhash_rust::xxh3::xxh3_64;
 
 pub const NODE: NodeId = NodeId::new(Role::Validator, 0);
 pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(Fixture::default);
@@ -30,7 +31,9 @@ pub fn open_store(directory: &TempDir) -> (Store, StoreContents) {
 
 /// Creates a block that is valid for storage. The log does not check its roots or its parent.
 pub fn create_finalized(height: u64, trade_count: u32) -> FinalizedBlock {
-    let trades = (0..trade_count).map(|i| FIXTURE.create_trade(&format!("{height}-{i}"), 0, 1));
+    // Hashes keep a compressed block long.
+    let create_id = |index: u32| format!("{height}-{:x}", xxh3_64(&index.to_le_bytes()));
+    let trades = (0..trade_count).map(|index| FIXTURE.create_trade(&create_id(index), 0, 1));
     let batches = vec![FIXTURE.sign_batch(get_utility_name(0), Slot(height), trades.collect())];
     let header = BlockHeader {
         epoch: Epoch(0),
