@@ -134,6 +134,18 @@ A retry has a wrong answer of its own: `suspended` leaves the earlier confirmati
 confirmation in every block until the suspension ends or the gate closes. One case remains inexact. If over 10,000 confirmations
 expire at that moment, it can report `outside_window` for a confirmation that expires a block later.
 
+## Fifth pass: groups, leads, compression and frames
+
+Reading found no way to different roots: `payload_root` covers the signatures that a group commits to, compaction depends only on
+committed bitmaps, and the levels of the index decide no result. A batch cannot carry unused names, so it cannot be padded. The import
+refused each of the 11,760 single-bit changes to the chunks of a snapshot with a whole and a compacted group. No code changed, and two costs remain:
+
+- A group has a fixed cost that `pending_quota` does not count. In a temporary test, one ledger's resident memory grew by 257, 368 and
+  1,504 bytes per pending confirmation with batches of 1,000, 10 and 1 (100,000 confirmations, one run each). At the default quota that is
+  750 MB per participant. Counting groups against the quota would bound it, and would change the ledger's rules.
+- A participant can flood as an agent, which gives it no lead, and withhold its own confirmations. A counterparty's trades with it then get
+  1/32 of an equal share, and that counterparty's other trades wait behind them. This was only reasoned about.
+
 ## Open
 
 These were found by reading, and have no test.
