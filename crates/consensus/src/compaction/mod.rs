@@ -7,7 +7,7 @@
 
 mod pool;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +22,10 @@ use crate::{
     Message, Output, Protocol, Task, Time, Timing,
 };
 
+/// How long a producer streams the other producers' batches of its blocks again, after a block whose
+/// batches peers had to fetch was not finalized. Producers that stream to it alone could otherwise
+/// make every one of its blocks late.
+const RESTREAM_DURATION: Duration = Duration::from_secs(10);
 const MAX_INCOMPLETE_BLOCKS_PER_SENDER: usize = 4;
 /// Keeps a request within the size of a control message.
 const MAX_REQUESTED_BATCHES: usize = 50_000;
@@ -50,6 +54,9 @@ pub(crate) struct CompactionLayer {
     /// The blocks at the executor, whose batches leave the pool when they become final.
     executed_blocks: BTreeMap<(Height, BlockId), Arc<Block>>,
     finalized_height: Height,
+    /// This node's unfinalized blocks of which a peer has requested batches.
+    repaired_blocks: BTreeSet<(Height, BlockId)>,
+    restreams_until: Instant,
     /// When the next final block is late.
     late_at: Instant,
 }
@@ -66,6 +73,8 @@ impl CompactionLayer {
             incomplete_blocks: Vec::new(),
             executed_blocks: BTreeMap::new(),
             finalized_height: Height(0),
+            repaired_blocks: BTreeSet::new(),
+            restreams_until: Instant::default(),
             late_at: Instant::default(),
         }
     }
@@ -85,6 +94,13 @@ impl CompactionLayer {
             // The protocol may drop a block that another peer sends.
             Message::Block(block) if sender == block.header().producer.into() => {
                 self.cancel_fetch(block);
+            }
+            Message::BatchRequest { height, block_id, .. } => {
+                let key = (*height, *block_id);
+                let block = self.executed_blocks.get(&key);
+                if block.is_some_and(|block| self.node == block.header().producer.into()) {
+                    self.repaired_blocks.insert(key);
+                }
             }
             _ => {}
         }
@@ -232,8 +248,12 @@ impl CompactionLayer {
                 let batch_digests: Vec<_> =
                     block.batches().iter().map(|b| compute_digest(b)).collect();
                 let is_own = self.node == block.header().producer.into();
+                let is_streamed = |digest| {
+                    let source = self.pool.get_source(digest);
+                    source.is_some_and(|source| source == self.node || now >= self.restreams_until)
+                };
                 let entries = block.batches().iter().zip(&batch_digests);
-                let unsent = entries.filter(|(_, d)| is_own && self.pool.get_batch(d).is_none());
+                let unsent = entries.filter(|(_, d)| is_own && !is_streamed(d));
                 let unsent: Vec<_> = unsent.map(|(batch, _)| batch.clone()).collect();
                 self.pool.insert_batches(self.node, &unsent);
                 let header = block.signed_header().clone();
@@ -264,6 +284,10 @@ impl CompactionLayer {
                 let key = (proof.header().height, proof.header().compute_id());
                 if let Some(block) = self.executed_blocks.get(&key) {
                     self.pool.remove_final_batches(block);
+                }
+                let decided = self.repaired_blocks.extract_if(.., |&(height, _)| height <= key.0);
+                if decided.filter(|&repaired| repaired != key).count() > 0 {
+                    self.restreams_until = now + RESTREAM_DURATION;
                 }
                 self.executed_blocks.retain(|&(height, _), _| height > key.0);
                 (self.finalized_height, self.late_at) = (key.0, now + self.timing.late_block_gap);

@@ -48,6 +48,10 @@ impl BatchPool {
         self.batches.get(digest).map(|pooled| &pooled.batch)
     }
 
+    pub fn get_source(&self, digest: &Hash) -> Option<NodeId> {
+        self.batches.get(digest).map(|pooled| pooled.source)
+    }
+
     pub fn insert_batches(&mut self, source: NodeId, batches: &[Arc<Batch>]) {
         let stream = self.streams.entry(source).or_default();
         for batch in batches {

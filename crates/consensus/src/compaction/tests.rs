@@ -191,6 +191,31 @@ fn only_the_whole_block_from_its_producer_cancels_the_fetch() {
 }
 
 #[test]
+fn batches_of_other_producers_are_streamed_again_for_10_s_after_a_repaired_block_is_lost() {
+    let batches = [0, 1, 2].map(|index| create_batch(index, 99));
+    let (own_block, rival) = (create_block(2, &batches[2..]), create_block(2, &[]));
+    for (is_requested, final_block, is_restreamed) in
+        [(true, &rival, true), (true, &own_block, false), (false, &rival, false)]
+    {
+        let mut producer = TestLayer::new(PRODUCER);
+        producer.broadcast_message(Message::Batches(batches[..1].to_vec()));
+        producer.deliver_batches(OTHER_PRODUCER, &batches[1..]);
+        producer.output_action(Action::Execute(Task::Replay(own_block.clone())));
+        if is_requested {
+            let (height, block_id, indexes) = (Height(2), own_block.id(), [0].into());
+            producer.deliver_message(LEADER, Message::BatchRequest { height, block_id, indexes });
+        }
+        producer.finalize_block(final_block);
+        let block = create_block(9, &batches[..2]);
+        let expected = if is_restreamed { batches[1..2].to_vec() } else { vec![] };
+        assert_eq!(producer.broadcast_block(&block), Some(expected));
+        producer.advance_time_ms(10_000);
+        producer.finalize_block(&create_block(3, &[]));
+        assert_eq!(producer.broadcast_block(&block), Some(vec![]));
+    }
+}
+
+#[test]
 fn fetch_delay_grows_with_the_missing_batches_only() {
     let batches: Vec<_> = (0..5_000).map(|index| create_batch(index, 9)).collect();
     let message = compact_block(&create_block(2, &batches));

@@ -72,6 +72,26 @@ fn every_primary_regains_its_slots_after_a_disruption() -> TestResult {
     Ok(())
 }
 
+/// Every other node has to fetch the batches of its first block, which is therefore late.
+#[test]
+fn only_honest_producer_keeps_its_slots_although_the_others_stream_to_it_alone() -> TestResult {
+    let (link, load) = (LinkQuality::with_delay_ms(0, 2), Load { trade_count: 200, ..FULL_LOAD });
+    let (config, faulty) = (ClusterConfig { link, load, ..create_config(4) }, (0..6).map(producer));
+    // The fault only tells the checker which nodes the interceptor makes faulty.
+    let mut cluster = start_cluster(config.with_fault(faulty, Fault::Slow(Duration::ZERO)))?;
+    cluster.set_interceptor(|Envelope { sender, recipient, message, .. }| {
+        let is_withheld = sender.role == Role::Producer
+            && ![sender, recipient].contains(&producer(6))
+            && message.is_bulk();
+        (!is_withheld).then_some(Duration::ZERO)
+    });
+    cluster.run_for_ms(22_000)?;
+    let mut slots = list_irregular_slots(&cluster);
+    slots.retain(|&(slot, _)| cluster.chain().get_producer(slot, 0) == ProducerIndex(6));
+    assert_eq!(slots, []);
+    Ok(())
+}
+
 /// Their standbys need 450 ms per certificate too, so none of them ends a stall in its first term.
 #[test]
 fn dedicated_leader_ends_a_stall_in_which_every_standby_is_slow() -> TestResult {
