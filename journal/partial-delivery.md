@@ -107,3 +107,22 @@ Our script ended the second old run's nodes during its audit, so the checker rea
 - A validator that lagged asked a peer behind the partition for final blocks, and waited 740 ms before it asked others.
 - A leader that lacks a certified block still waits the whole fetch delay. No sweep produced a stall from it.
 - No failure needed a change to the size limit or to the transport.
+
+## Review
+
+The simulator ran 4 validators at 10,000 trades/s for 22 s, with six producers that send batches and blocks to the seventh only. "Before" is `c08ba1e`.
+
+| One-way delay of up to 2 ms, and up to 50 ms | Before | Without the second stream | Fixed |
+|---|---|---|---|
+| p99 in seconds | 4.0, 6.5 | 9.6, 5.4 | 4.4, 4.6 |
+| Unsettled trades at the end | 4,200, 4,600 | 49,000, 23,400 | 4,200, 10,800 |
+| Longest gap in seconds | 3.8, 4.2 | 3.8, 3.8 | 3.8, 3.7 |
+
+- **Fixed.** Without the second stream the honest producer's blocks stayed late. It is back, but only after a block whose batches were requested has lost
+  its height, so a request alone does not start it. It has not run on the machines.
+- **Open, and worse than before.** If that producer also has `slow:450`, its standby cannot certify in the 380 ms that P5 requires. With delays of 30, 40, 45 and
+  50 ms the longest gaps are 15.4, 8.2, 19.6 and 7.1 s, against 4.9, 5.1, 4.6 and 5.2 s before, and almost no trade settles. Keeping `unreliable_producers` across terms gave
+  15.4, 4.6, 19.6 and 5.2 s. Asking every producer at once during a stall gave 8.8, 5.0, 8.6 and 5.1 s. Neither restores the old figures, so neither was kept.
+- **Open.** One such faulty producer can still cost a 450 ms producer a slot: one of five at a delay of 50 ms and 3,000 trades/s, as before.
+- **Read, not run.** A standby in a stall sends a dead producer's small block twice, from `push_block` and `forward_orphaned_block`. With relays, all validators ask
+  the leader directly for the missing batches of a forwarded block. Each dedicated leader can now fill 192 MiB of every node's pool, as a producer can.
