@@ -120,9 +120,12 @@ The simulator ran 4 validators at 10,000 trades/s for 22 s, with six producers t
 
 - **Fixed.** Without the second stream the honest producer's blocks stayed late. It is back, but only after a block whose batches were requested has lost
   its height, so a request alone does not start it. It has not run on the machines.
-- **Open, and worse than before.** If that producer also has `slow:450`, its standby cannot certify in the 380 ms that P5 requires. With delays of 30, 40, 45 and
+- **Partly fixed.** If that producer also has `slow:450`, its standby cannot certify in the 380 ms that P5 requires. With delays of 30, 40, 45 and
   50 ms the longest gaps are 15.4, 8.2, 19.6 and 7.1 s, against 4.9, 5.1, 4.6 and 5.2 s before, and almost no trade settles. Keeping `unreliable_producers` across terms gave
-  15.4, 4.6, 19.6 and 5.2 s. Asking every producer at once during a stall gave 8.8, 5.0, 8.6 and 5.1 s. Neither restores the old figures, so neither was kept.
+  15.4, 4.6, 19.6 and 5.2 s. Asking every producer at once during a stall gave 8.8, 5.0, 8.6 and 5.1 s. Neither restores the old gaps.
+  The second is now kept, and a stall no longer uses up the 10 s of the second stream. In 33 s the four delays then finalize 709, 545, 557 and 449
+  thousand confirmations, against 467, 532, 384 and 363 with the first change alone and 110, 86, 64 and 247 with neither. The longest gaps are 8.8, 5.0,
+  8.6 and 7.9 s, because a dedicated leader gets its turn only after the last producer's standby, which can take 13 terms.
 - **Open.** One such faulty producer can still cost a 450 ms producer a slot: one of five at a delay of 50 ms and 3,000 trades/s, as before.
 - **Read, not run.** A standby in a stall sends a dead producer's small block twice, from `push_block` and `forward_orphaned_block`. With relays, all validators ask
   the leader directly for the missing batches of a forwarded block. Each dedicated leader can now fill 192 MiB of every node's pool, as a producer can.

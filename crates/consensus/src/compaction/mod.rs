@@ -286,7 +286,10 @@ impl CompactionLayer {
                     self.pool.remove_final_batches(block);
                 }
                 let decided = self.repaired_blocks.extract_if(.., |&(height, _)| height <= key.0);
-                if decided.filter(|&repaired| repaired != key).count() > 0 {
+                let is_lost = decided.filter(|&repaired| repaired != key).count() > 0;
+                // A stall shows nothing about the other producers' streams.
+                let was_interrupted = self.late_at < now.min(self.restreams_until);
+                if is_lost || was_interrupted {
                     self.restreams_until = now + RESTREAM_DURATION;
                 }
                 self.executed_blocks.retain(|&(height, _), _| height > key.0);

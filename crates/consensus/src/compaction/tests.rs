@@ -208,9 +208,15 @@ fn batches_of_other_producers_are_streamed_again_for_10_s_after_a_repaired_block
         producer.finalize_block(final_block);
         let block = create_block(9, &batches[..2]);
         let expected = if is_restreamed { batches[1..2].to_vec() } else { vec![] };
-        assert_eq!(producer.broadcast_block(&block), Some(expected));
+        assert_eq!(producer.broadcast_block(&block), Some(expected.clone()));
+        // A stall does not count.
         producer.advance_time_ms(10_000);
         producer.finalize_block(&create_block(3, &[]));
+        assert_eq!(producer.broadcast_block(&block), Some(expected));
+        for height in 4..14 {
+            producer.advance_time_ms(1_000);
+            producer.finalize_block(&create_block(height, &[]));
+        }
         assert_eq!(producer.broadcast_block(&block), Some(vec![]));
     }
 }

@@ -86,7 +86,8 @@ impl Scheduler {
 
         let started_by = context
             .convert_to_instant(chain.get_slot_start(request.slot) + timing.clock_skew_allowance);
-        let is_overdue = context.has_passed(assignment.deadline);
+        // The empty block that ends a stall costs nothing, and its leader has no time for turns.
+        let is_overdue = request.size_limit == 0 || context.has_passed(assignment.deadline);
         for rank in 0..chain.count_nodes(Role::Producer) as u16 {
             let producer = chain.get_producer(request.slot, rank);
             let is_alive = liveness.is_alive(context, producer.into());
