@@ -1,7 +1,7 @@
 # Audit of assumptions and of changed tests
 
-The problem: the code relies on properties of the file system and of libraries, and several tests were changed by the author of
-the change that broke them. This page has two readings by models that wrote neither. The first compared the code with the known
+The problem: the code relies on properties of the file system and of libraries, and several tests were changed by the model that
+wrote the change that broke them. This page has two readings by models that wrote neither. The first compared the code with the known
 contracts of the libraries. The second read the relevant parts of their [sources](#checked-against-the-libraries-sources), and found
 the first four defects below. Unless a test is named, a verdict comes from reading alone.
 
@@ -43,7 +43,7 @@ settles once and the earlier receipt stands. The API does not show a single vote
 ## Remaining limits
 
 - A quorum of retired keys can forge any height of its own epoch, and anything for a verifier that knows no later epoch. Only
-  key erasure prevents that, and under the generated systemd units the operator must do it by hand.
+  key erasure prevents that. The generated systemd units blocked it until `b95832e`.
 - A crash between the rename of a key file and the overwrite leaves the old keys in free blocks. So does a copy-on-write file
   system or flash storage.
 - The identity and terms digests in the index have 128 bits. To hit another member's trade costs 2¹²⁸ divided by the number of
@@ -108,3 +108,6 @@ settles once and the earlier receipt stands. The API does not show a single vote
 | Client flush times (6f9c9e5) | As strict: exact times, which follow the new margins |
 | Size limit in the test of a full stream message (de61cb1) | Setup only |
 | `slow:MS` counts from the start of the build | Easier than before, by the duration of the build. Accepted, because the mode is specified as MS per block and was MS plus the build. [The stricter timing is back](scenario-findings.md#a-slow-producer-that-was-late-once-never-got-a-slot-back) |
+| The second stream after a stall (8ef5783) | As strict: it still ends after exactly 10 s of timely blocks. The stall is one more case, also for a producer that streams nothing again. Neither version checks an instant just before the end |
+| Hashed `trade_id`s in the storage fixture (f353618) | As strict: the guard of four disk blocks and every assertion are unchanged. The damage tests now meet compressed block records only |
+| Leads in place of the pending surplus (5c16d23) | Weaker in one case. The exact boundary, the end after 5 s and the exclusion of earlier confirmations are kept, and two properties are added. The old test also had a limit above one batch, and no new one does, so `LEAD_BUDGET_DIVISOR` has no unit test. Neither have the end of a backlog and its start at half the limit |

@@ -61,7 +61,7 @@ The starvation of recovery by a stream of new nonces was found here and in simul
 
 ## Second review: rates, repair and compact blocks
 
-By an engineer who had written none of the code. Each test failed before its fix.
+By a model that had written none of the code. Each test failed before its fix.
 
 | Defect | Before the fix | Fix |
 |---|---|---|
@@ -102,7 +102,7 @@ Two other fixes for the withheld certificate were only reasoned about:
 - Repeating a handover timeout for ever, and joining no dedicated leader's term in a stall, still leaves a withheld certificate
   if the faulty nodes ask f + 1 validators just before the stall.
 
-The new order changed the expected terms in two unit tests. A second reader accepted that: the tests of the properties, that no
+The new order changed the expected terms in two unit tests. Another model accepted that: the tests of the properties, that no
 standby repeats before each has led and that each rotation starts with another, are unchanged.
 
 The first scenario for the forwarded proposal passed without the fix. Its attacker hosted the first standby, which took over
@@ -154,7 +154,8 @@ These were found by reading, and have no test.
 |---|---|
 | A faulty producer that keeps reconnecting keeps the validators' timeouts from doubling. That matters only if the network or the validators are slower than the timeouts allow for | The reset is what gives a returning honest producer its term within 5 s. A validator cannot tell the two apart. With one reset per producer and stall, an honest producer that returns twice would wait for six terms of 4 × 380 ms |
 | A relay forwards whatever a producer sends it, so a faulty producer multiplies its traffic by the size of a group | The producer can sign anything, so only a rate limit helps. One relay can honestly carry a whole block of 64 MiB per interval, which is 1 Gbit/s per member. A lower limit would have to follow the leader's size limit, and drop honest batches when that is stale |
-| A validator that lacks a batch of a proposed block requests the block twice: from the producer and from the leader | Either may be faulty, so dropping one request adds a timeout of at least 150 ms to that case. The producer also needs its request to learn that it must stream the other producers' batches again |
+| A validator that lacks a batch of a proposed block can send two requests: for the missing batches to the block's sender and, if they are late, for the whole block to the leader | Either may be faulty, so dropping one request adds a timeout of at least 150 ms to that case. The producer also needs its request: if that block then loses its height, it streams the other producers' batches again |
 | A proposal that repeats an older certificate is replaced once if its round takes over 2δ + 10 ms | The leader cannot tell whether a validator has a higher lock. It costs one round |
-| A faulty producer that streams another producer's batch first, and then floods its own share of the pool, evicts that batch | It costs one fetch per block, and nothing during a stall |
+| A faulty producer or leader that streams a producer's batch first, and then floods its own share of the pool, evicts that batch | It costs one request for the missing batches per block, and nothing for a small block during a stall |
+| Each dedicated leader can fill 192 MiB of every node's pool, as a producer can | A leader that forwards a dead producer's block answers the requests for its batches, and those answers enter the pool |
 | Feed pages, proven statements and the Python client's responses are decoded before they are verified, up to 512 MiB | Their formats have the proof last or are JSON |

@@ -96,7 +96,7 @@ The change to `all-disks-full` in `1cd4b7d` had a second reading: f + 1 validato
 
 ## An independent audit of `7aa7a43`
 
-The auditor, a model that wrote none of the code, ran [all 46 scenarios](../docs/promises.md#results) once with `--seed 60443`,
+A model that wrote none of the code ran [all 46 scenarios](../docs/promises.md#results) once with `--seed 60443`,
 and compared the catalog with the documents. No run violated a promise.
 
 | Promise or claim that no scenario covered | New schedule | Runs | Longest gap (ms) |

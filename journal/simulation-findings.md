@@ -30,13 +30,13 @@ its fix. Hardware: AMD EPYC, 32 vCPU, shared with other builds.
 - A replay scenario scaled the load down to 3 trades per 600 ms, far below the leader's minimum size limit of 200. It
   now runs at 3,000 trades/s: 10 min with 7 validators, and 40 s with 100 (both `#[ignore]`, for their run time).
 
-An engineer who had written none of these checked them against commit ed9d67d:
+A model that had written none of these checked them against commit ed9d67d:
 
 | Change | Verdict |
 |---|---|
 | The checker's exemption | Right, since a quorum has stored a final block, but weaker in one case: the proof was verified only if the process lived until its executor reported. It is now verified when the task is issued |
 | The choice of a running twin | As strict. No assertion or timeout changed, and only a producer with a twin is affected |
-| The replay scenario | The original was wrong, but the replacements were weaker: none ran 100 validators for 10 min, and CI ran neither. CI now runs both. The original is back at a fifth of the full load, and passed in 351 s with 6.3 GB on a busy machine, so only that one is run by hand |
+| The replay scenario | The original was wrong, but the replacements were weaker: none ran 100 validators for 10 min, and CI ran neither. CI now runs both. The original is back at a fifth of the full load, and passed in 351 s with 6.3 GB on a busy machine, so CI skips only that one |
 
 ## Seed 18776
 
