@@ -85,3 +85,15 @@ the disk: 2.1 s for 3 million entries (`snapshot_benchmark`, once), or 0.7 µs e
 A validator cannot vote before it has every retained identity, because it must detect a repeated trade. With one request in
 flight and one thread, each took 1.2 to 1.8 µs, so 260 million missed the target of 2 minutes. `soak.md` has the parallel
 download that replaced it, and the start that no longer reads the index.
+
+## A mute peer at the end of a download
+
+Seed 40039386, one of 1,010,000 at `8ef5783`, had a gap over 5 s. The only honest producer restarted with a rolled-back disk during a stall. It had all
+but the last index chunks after 0.75 s, and those were requested from mute peers, whose timeout is 4 s. Block sync took over after 1 s and asked a mute
+validator too. The producer caught up after 2.6 s, when both of its terms as a standby had passed and the timeouts had doubled.
+
+A peer that has not answered yet now loses its chunk after 250 ms, if a peer that has answered is idle. The producer catches up in 0.9 s, and the seed
+passes. A shorter timeout for every request was only reasoned about: on a link that needs longer for a chunk, every request would be repeated.
+
+No change can give 5 s to a producer whose snapshot takes a minute. P5 therefore needs an honest producer that has caught up. The simulator's check
+still counts from the restart, which its small states allow.

@@ -135,11 +135,28 @@ impl Attempt {
         let mut index = 0;
         while let Some(fetch) = self.fetches.get(index) {
             if let Step::Waiting { peer, sent_at, .. } = fetch.step
-                && (context.has_passed(sent_at + RESPONSE_TIMEOUT) || !context.is_reachable(peer))
+                && (context.has_passed(sent_at + self.get_timeout(context, fetch))
+                    || !context.is_reachable(peer))
             {
                 self.record_failure(context, index, peer);
             }
             index += 1;
+        }
+    }
+
+    /// A peer that is not preferred may be mute. It loses its index chunk early only to a preferred
+    /// peer that no other fetch needs, so a slow link does not repeat every request.
+    fn get_timeout(&self, context: &Context, fetch: &Fetch) -> Duration {
+        let is_replaceable = |fetch: &Fetch| {
+            matches!(fetch.chunk_id, Some(ChunkId::Index { .. }))
+                && matches!(fetch.step, Step::Waiting { peer, .. } if !self.preferred_peers.contains(&peer))
+        };
+        let preferred = self.preferred_peers.iter().filter(|&&peer| context.is_reachable(peer));
+        let needed_count = self.fetches.iter().filter(|fetch| !is_replaceable(fetch)).count();
+        if is_replaceable(fetch) && preferred.count() > needed_count {
+            context.timing.resend_interval
+        } else {
+            RESPONSE_TIMEOUT
         }
     }
 
