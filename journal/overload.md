@@ -105,11 +105,23 @@ two cores of other work. The last column counts the trades in all blocks up to a
 The overloaded runs lasted about 21 s, so they settled 55,000 to 67,000 trades/s where 75,000 are sustained, against 33,000 before. That is
 still more than 10% below the peak. Terms change because the saturated nodes miss their timeouts, and the load generator shares their cores.
 
+On a quiet machine, 85,000 trades/s were sustained at a p99 of 947 ms, and of 140,000 offered 51,000 settled per second, with no change of term. So the
+terms are not the cause. The profiles, in percent of all 32 vCPU:
+
+| Offered | Execution | Receiving batches | Protocol | Log, index and journal | API and clients | Idle |
+|---|---|---|---|---|---|---|
+| 80,000 | 26 | 31 | 6 | 15 | 4 | 17 |
+| 140,000 | 54 | 17 | 5 | 13 | 8 | 2 |
+
+Blocks under that overload settle about one trade per two confirmations, as they should, but those are no longer the same trades: execution costs
+three times as much per trade, so most confirmations still wait for a later block. Its largest named items are lookups among the pending
+confirmations. Closing the gap needs both confirmations of a trade in one block, which admission cannot arrange while each party has a backlog of its own.
+
 ## What bounds throughput on one machine
 
 **The disk.** At 80,000 two-sided trades/s the chain stalled after about 10 s in three of three runs. We suspected the index. But
 `vmstat` showed 1.3 GB/s until then and 0.3 GB/s afterwards, and `dd` alone writes 3 GB/s for 13 GB and then 0.55 GB/s. 110 nodes
-write about 150 bytes per trade each, so this disk sustains about 33,000 trades/s.
+wrote about 150 bytes per trade each, so this disk sustained about 33,000 trades/s before [compression](log.md#compression).
 
 **The CPU.** On tmpfs, 150,000 agent trades/s take 26 cores and leave none for the load generator at 170,000.
 [The cost of a trade](trade-path.md) has the profile and the floor.
