@@ -110,4 +110,4 @@ settles once and the earlier receipt stands. The API does not show a single vote
 | `slow:MS` counts from the start of the build | Easier than before, by the duration of the build. Accepted, because the mode is specified as MS per block and was MS plus the build. [The stricter timing is back](scenario-findings.md#a-slow-producer-that-was-late-once-never-got-a-slot-back) |
 | The second stream after a stall (8ef5783) | As strict: it still ends after exactly 10 s of timely blocks. The stall is one more case, also for a producer that streams nothing again. Neither version checks an instant just before the end |
 | Hashed `trade_id`s in the storage fixture (f353618) | As strict: the guard of four disk blocks and every assertion are unchanged. The damage tests now meet compressed block records only |
-| Leads in place of the pending surplus (5c16d23) | Weaker in one case. The exact boundary, the end after 5 s and the exclusion of earlier confirmations are kept, and two properties are added. The old test also had a limit above one batch, and no new one does, so `LEAD_BUDGET_DIVISOR` has no unit test. Neither have the end of a backlog and its start at half the limit |
+| Leads in place of the pending surplus (5c16d23) | Weaker in one case. The exact boundary, the end after 5 s and the exclusion of earlier confirmations are kept, and two properties are added. The old test also had a limit above one batch, and no new one does, so `LEAD_BUDGET_DIVISOR` has no unit test. Neither have the end of a backlog and its start at half the limit. Tests for all three have since been added |

@@ -183,7 +183,7 @@ impl Leader {
         }
         self.size_limit.finish_measurement(context, replica);
         let required_block = self.lead_term(context, replica);
-        self.forward_orphaned_block(context, replica);
+        self.forward_block_of_dead_producer(context, replica);
         let justify_view = self.proposer.as_ref().and_then(Proposer::get_open_justify_view);
         let is_carried = justify_view == Some(replica.certificates.high_qc().view());
         self.announcer.advance(context, replica, has_new_qc, is_carried);

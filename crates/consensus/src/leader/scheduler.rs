@@ -87,11 +87,11 @@ impl Scheduler {
         let started_by = context
             .convert_to_instant(chain.get_slot_start(request.slot) + timing.clock_skew_allowance);
         // The empty block that ends a stall costs nothing, and its leader has no time for turns.
-        let is_overdue = request.size_limit == 0 || context.has_passed(assignment.deadline);
+        let asks_all = request.size_limit == 0 || context.has_passed(assignment.deadline);
         for rank in 0..chain.count_nodes(Role::Producer) as u16 {
             let producer = chain.get_producer(request.slot, rank);
             let is_alive = liveness.is_alive(context, producer.into());
-            if (is_alive || is_overdue) && assignment.asked_producers.insert(producer) {
+            if (is_alive || asks_all) && assignment.asked_producers.insert(producer) {
                 context.send(producer.into(), Message::BuildRequest(request));
                 // A producer that is still starting must not lose its first slot for that.
                 if is_alive {
@@ -108,7 +108,7 @@ impl Scheduler {
                 // heartbeats pause earlier keeps it.
                 context.starts_within(request.slot, timing.network_delay * 2)
             };
-            if !is_overdue && !needs_backup {
+            if !asks_all && !needs_backup {
                 break;
             }
         }

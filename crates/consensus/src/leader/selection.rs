@@ -68,7 +68,11 @@ impl Leader {
 
     /// Sends the proposed block once if its producer is dead, and so may have reached only some nodes.
     /// Their fetch would start late, because they cannot tell a dead producer from a slow one.
-    pub(super) fn forward_orphaned_block(&mut self, context: &mut Context, replica: &Replica) {
+    pub(super) fn forward_block_of_dead_producer(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+    ) {
         if let Some(proposed) = self.proposer.as_ref().and_then(Proposer::get_open_block)
             && proposed.id != self.forwarded_block_id
             && let Some(Entry { block, state: BlockState::Executed, .. }) =

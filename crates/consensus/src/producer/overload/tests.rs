@@ -52,6 +52,25 @@ fn signer_whose_counterparty_never_follows_keeps_the_minimum_share() {
 }
 
 #[test]
+fn lead_limit_is_a_share_of_a_quarter_of_a_large_mempool() {
+    let mut overload = start_overload();
+    record_batch(&mut overload, 0, [0, 1], true);
+    assert!(overload.is_ahead(0, 1_001, 32_000) && !overload.is_ahead(0, 1_000, 32_000));
+}
+
+#[test]
+fn lead_over_half_the_limit_makes_its_signer_backlogged_for_30_s() {
+    for (lead, is_backlogged) in [(500, false), (501, true)] {
+        let mut overload = start_overload();
+        overload.record_batch(START, 1, [].into_iter(), true, CAPACITY);
+        overload.record_batch(START, 0, repeat_n([0, 1], lead), false, CAPACITY);
+        overload.record_batch(START, 0, [].into_iter(), false, CAPACITY);
+        let states = [29, 30].map(|s| overload.is_backlogged(START + Duration::from_secs(s), 0));
+        assert_eq!(states, [is_backlogged, false], "lead is {lead}");
+    }
+}
+
+#[test]
 fn leads_end_with_the_overload() {
     let mut overload = start_overload();
     record_batch(&mut overload, 0, [0, 1], true);

@@ -1,0 +1,153 @@
+//! The changes that one block makes to the pending confirmations.
+
+use std::hint::black_box;
+use std::sync::Arc;
+
+use hinterland_types::merkle::LeafHasher;
+use hinterland_types::{Batch, Hash, Height, QuarterHour};
+
+use super::group::{BatchOrigin, TradeSet};
+use super::level::Levels;
+use super::{PendingGroup, PendingIndex, PendingRecord, PendingSet};
+use crate::request::{Request, ResolvedBatch};
+use crate::trie::Trie;
+
+/// What the rules read of a pending confirmation.
+pub(crate) struct PendingRef<'a> {
+    /// The participant index of the signer.
+    pub submitter: usize,
+    pub delivery_start: QuarterHour,
+    pub trade_digest: &'a Hash,
+}
+
+/// A confirmation of the draft's block.
+struct NewPending<'a> {
+    /// A copy, so that a match takes one cache miss.
+    trade_digest: Hash,
+    batch: &'a Arc<Batch>,
+    trade_index: u32,
+    confirmation_index: u32,
+    submitter: u32,
+    delivery_start: QuarterHour,
+    is_removed: bool,
+}
+
+impl NewPending<'_> {
+    fn get_origin(&self, height: Height) -> BatchOrigin {
+        let confirmation_index = self.confirmation_index - self.trade_index;
+        BatchOrigin { height, confirmation_index, submitter: self.submitter }
+    }
+
+    fn to_record(&self, height: Height) -> PendingRecord {
+        let &Self { trade_digest, trade_index, delivery_start, .. } = self;
+        let identity = self.batch.get_digests().identities[trade_index as usize];
+        let origin = self.get_origin(height);
+        PendingRecord { identity, trade_digest, origin, trade_index, delivery_start }
+    }
+}
+
+/// A [`PendingSet`] with the changes of one block.
+pub(crate) struct PendingDraft<'a> {
+    parent: &'a PendingSet,
+    levels: Levels,
+    added: Vec<NewPending<'a>>,
+    /// The pending confirmation of each identity of the block, by identity index.
+    current: Vec<Option<PendingIndex>>,
+}
+
+impl<'a> PendingDraft<'a> {
+    pub fn new(parent: &'a PendingSet, capacity: usize) -> Self {
+        let (added, current) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
+        Self { parent, levels: parent.levels.clone(), added, current }
+    }
+
+    pub fn add_identities(&mut self, inherited: &[Option<PendingIndex>]) {
+        self.current.extend_from_slice(inherited);
+    }
+
+    /// Adds the new identities of `batch`, and loads the confirmations that it can match into the
+    /// processor's cache. The misses overlap here, whereas execution would wait for each.
+    pub fn prepare_batch(&mut self, batch: &ResolvedBatch) {
+        self.add_identities(&batch.inherited_pending);
+        let indexes: Vec<_> =
+            batch.identity_indexes.iter().map(|&i| self.current[i as usize]).collect();
+        let get_digest = |&index| self.get_confirmation(index).trade_digest;
+        let digests: Vec<_> = indexes.iter().flatten().map(get_digest).collect();
+        black_box(digests.iter().fold(0, |sum, digest| sum ^ digest.0[0]));
+    }
+
+    #[inline(always)]
+    pub fn find_confirmation(&self, identity_index: usize) -> Option<PendingRef<'_>> {
+        self.current[identity_index].map(|index| self.get_confirmation(index))
+    }
+
+    #[inline(always)]
+    fn get_confirmation(&self, index: PendingIndex) -> PendingRef<'_> {
+        let (submitter, delivery_start, trade_digest) = match index {
+            PendingIndex::Inherited(index) => {
+                let record = self.levels.get_record(index);
+                (record.origin.submitter, record.delivery_start, &record.trade_digest)
+            }
+            PendingIndex::Added(index) => {
+                let added = &self.added[index as usize];
+                (added.submitter, added.delivery_start, &added.trade_digest)
+            }
+        };
+        PendingRef { submitter: submitter as usize, delivery_start, trade_digest }
+    }
+
+    /// Returns the participant index of the signer of the confirmation that it removes.
+    #[inline]
+    pub fn remove_confirmation(&mut self, identity_index: usize) -> Option<usize> {
+        let submitter = match self.current[identity_index].take()? {
+            PendingIndex::Inherited(index) => {
+                self.levels.remove_record(index);
+                self.levels.get_record(index).origin.submitter
+            }
+            PendingIndex::Added(index) => {
+                let added = &mut self.added[index as usize];
+                added.is_removed = true;
+                added.submitter
+            }
+        };
+        Some(submitter as usize)
+    }
+
+    /// Adds the block's confirmation at `confirmation_index`, whose identity has none pending.
+    #[inline]
+    pub fn add_confirmation(&mut self, request: &Request<'a>, confirmation_index: usize) {
+        self.current[request.identity_index] = Some(PendingIndex::Added(self.added.len() as u32));
+        self.added.push(NewPending {
+            trade_digest: *request.trade_digest,
+            batch: request.batch,
+            trade_index: request.trade_index as u32,
+            confirmation_index: confirmation_index as u32,
+            submitter: request.submitter as u32,
+            delivery_start: request.trade.delivery_start,
+            is_removed: false,
+        });
+    }
+
+    /// Returns the set after the block at `height`.
+    pub fn commit(&self, hasher: &mut LeafHasher, height: Height) -> PendingSet {
+        let removed: Vec<_> = self.levels.iter_removed(&self.parent.levels).collect();
+        let removals = removed.chunk_by(|left, right| left.origin == right.origin).map(|records| {
+            let trades: TradeSet = records.iter().map(|r| r.trade_index as usize).collect();
+            (records[0].origin.get_key(), trades)
+        });
+        let removals: Vec<_> = removals.collect();
+        let retained =
+            self.parent.trie.update(hasher, &removals, &|old, trades| old?.remove_trades(trades));
+
+        let added: Vec<_> = self.added.iter().filter(|added| !added.is_removed).collect();
+        let batches = added.chunk_by(|left, right| Arc::ptr_eq(left.batch, right.batch));
+        let groups = batches.filter_map(|added| {
+            let trades = added.iter().map(|added| added.trade_index as usize).collect();
+            PendingGroup::new(added[0].get_origin(height), added[0].batch.clone(), trades)
+        });
+        let appended = Trie::from_sorted(hasher, groups.collect());
+        let mut levels = self.levels.clone();
+        levels.append_records(added.iter().map(|added| added.to_record(height)).collect());
+        PendingSet { trie: Trie::join(hasher, retained, appended), levels }
+    }
+}
