@@ -136,7 +136,28 @@ with 0.3. The stages of dissemination and votes took 74 and 218 ms against 29 an
 capacity. The groups lay within one region each, so the extra hop took about a millisecond. Groups across regions, other group counts and
 direct sending above 300,000 were not run, and the default of 100 is unchanged.
 
-With 24 groups, [the table](../docs/scaling.md#throughput) has the latencies up to 1,000,000. What grows with the rate:
+Each figure below is one run of 10 s after a warm-up of 6 s. No slot was missed and every trade settled, except in the last row.
+
+| Offered trades/s | `relay_group_count` | p50 (ms) | p99 (ms) | Seal to final p50 (ms) | Egress per producer (Gbit/s) | Cores per validator |
+|---|---|---|---|---|---|---|
+| 100,000 | 100 | 596 | 884 | 275 | | |
+| 200,000 | 100 | 639 | 954 | 299 | | |
+| 300,000 | 100 | 756 | 1,240 | 348 | 1.9 | 0.39 |
+| 100,000 | 24 | 569 | 838 | 274 | | |
+| 200,000 | 24 | 599 | 882 | 291 | | |
+| 300,000 | 24 | 608 | 895 | 291 | 0.6 | 0.41 |
+| 500,000, three runs on one chain | 24 | 664, 671, 652 | 963, 977, 967 | 316, 329, 320 | 1.0 | 0.70 |
+| 500,000, for 60 s on a new chain | 24 | 675 | 987 | 321 | | |
+| 600,000 | 24 | 709 | 1,009 | 358 | | |
+| 700,000 | 24 | 726 | 1,048 | 357 | 1.4 | 0.87 |
+| 850,000 | 24 | 824 | 1,191 | 425 | 1.7 | 1.19 |
+| 1,000,000 | 24 | 5,014 | No result | 636 | 1.1 | 1.22 |
+
+The highest rate with p50 ≤ 750 ms is 700,000 trades/s, and the highest that the chain kept up with is 850,000. There a block takes
+116 ms to build and 108 ms to replay on the median validator, so seal to final approaches the block interval. At 1,000,000 the chain missed
+6 slots and finalized about 600,000 trades/s.
+
+What grows with the rate, with 24 groups:
 
 | Offered | Build (ms) | Replay, median and slowest validator (ms) | Stage of votes (ms) | A validator's writes (MB/s) | Its index merges (cores) |
 |---|---|---|---|---|---|
@@ -152,7 +173,7 @@ trades had no result 8 s after the load. That step came after 22 million trades 
 
 ### Faults at 30,000 trades/s
 
-[The tables](../docs/scaling.md#faults-at-30000-tradess) have every run. A kill costs less than the rate does: on one-core validators p99 was 845 ms or more in
+[Later builds](partial-delivery.md) did better. A kill costs less than the rate does: on one-core validators p99 was 845 ms or more in
 the seconds before it. The third run's 1,678 ms in those seconds may be the kill's, because the window includes trades that waited for the block of that moment.
 The target of 700 ms is missed, and nothing was tried.
 
@@ -177,7 +198,7 @@ The audit downloads 32 blocks at a time, and took about 20 s for 1.2 million tra
 The plan was one validator on each of 1,000 machines, and its script passed on 100. The request for 1,000 machines failed after 11 minutes. One further request fitted
 the time that was left, and asked for 300, so we do not know the greatest number that was available.
 
-[The table](../docs/scaling.md#1000-validators) has the phases, at `56238de`. The kill of 300 validators, a producer and the leader cost one term change and no visible latency.
+At `56238de`, p99 was 667 ms without a fault, and the first block came 1.6 s after the restart of every node. The kill of 300 validators, a producer and the leader cost one term change and no visible latency.
 Unlike in the earlier runs, the validators were not paused first. The restart of every node cost no term change, and the backlog of 7.7 s was gone 3 s after the start.
 The history has 180,869 rows, 1,010 nodes and 124,818 observations, and passed the checker.
 
@@ -197,3 +218,29 @@ until a deadline, and then from 20,000,000 + 10,000 w, so the seeds are distinct
 - **14840793:** "producer-4 stores evidence that is invalid or accuses the honest node producer-1". That standby proposed height 4 in round 1699 of term 5 and was restarted 30 ms
   later. It then proposed height 3 in the same round, on the same certificate of round 1698.
 - **11091776:** "P5: no block after height 13 is final, although it could be since 8.187227s". It has 6 validators in one relay group and a delay of 50 ms. [Both are fixed](simulation-findings.md#the-second-and-third-long-runs).
+
+## The audit of the final build
+
+[The docs](../docs/scaling.md) have the figures, at `8ef5783` and `5128b34`, and [the promises](../docs/promises.md#separate-machines) the fault schedules.
+
+- **Clocks that are set back.** Every clock ran 8 s ahead for 6 s and was then corrected. The skew was then zero, yet no block was final for 8.5 s, and the term
+  rose by about 200. We infer that the last final slot was still in the future, since validators vote at most 100 ms before a slot. The fault model had
+  required only a small skew, and now also requires that the clocks are not behind the chain. No change to the code was tried.
+- **A producer's kill at 30,000 trades/s.** The p99 of 1,916 ms did not recur in three runs. The worst had 797 ms, from trades scheduled 5 to 7 s after the kill, and its
+  slowest block took 325 ms from seal to final. Every machine was sampled twice a second. In those seconds five had over 100 ms of CPU steal in one sample: those of
+  the leader, another leader, a producer and two validators. No sampler was delayed by more than 60 ms, and the term did not change. This does not prove a cause.
+- **The loss of a region.** In the third run one block reported 16.4 s from seal to final, although no trade took over 1.8 s. We infer that its producer was cut off before it had the proof.
+- **The power losses dropped writes.** Nodes logged 20 torn tails.
+- **Our scripts spoiled three starts.** A command reached the machines 2 and 8 s after a chain's start time. Ending one of those runs left clocks skewed for the third.
+  In one `bench` sent nothing, and the other two were stopped unchecked. Their schedules then ran unchanged.
+- **The audit of 1,010 nodes** took under a minute, with the checker. The simulator ran on the nodes' machines at the lowest priority from 10 s after the load.
+
+### Figures of earlier builds
+
+These were not measured again.
+
+- With CUBIC in place of BBR, `net.ipv4.tcp_slow_start_after_idle` changed seal to final by 1 ms at 3,000 trades/s.
+- In the simulator, cutting off the leader's region at 70 instants at 40,000 trades/s gave gaps of at most 1.2 s.
+- With five validators per core, the replay of the logs after a restart took up to 5 s, and the first block came 4.6 s after the start.
+- With ten validators on each of 100 four-core machines, the chain [survived a power loss on every machine, and settled 80,000 `agent` trades/s](relaying.md) at a p99 of 986 ms.
+- At `56238de` a data directory grew by 0.63 MB/s at 3,000 trades/s, against a median of 0.46 now. Both samples are 12 s long, and we did not find out why they differ.

@@ -129,6 +129,15 @@ had finalized 17, so the reference lacked the parent. The checker now checks the
 or not, which is stricter, and the seed passes with both blocks replayed. Catching up on a node's disk when its fault is removed was
 only reasoned about: it needs more code and checks fewer blocks.
 
+## The fourth long run
+
+At `8ef5783`, one of the 1,010,000 seeds from 40,000,000 failed, and none of the 1,050 from 42,000,000 with 100 validators. Seed 40039386 had a gap
+over 5 s, because of [a mute peer in a snapshot download](snapshots.md#a-mute-peer-at-the-end-of-a-download). The run took 3.5 to 6 min on each of
+50 machines with 8 cores.
+
+At `5128b34`, which has the fix, the same seeds and 30 more all passed, with 12.3 million final blocks. They are not new to that commit, so this
+shows that the fix broke no other schedule, and is no independent sample. About one seed in a million has failed in each of the last three runs of new seeds.
+
 ## Remaining risk
 
 Only reasoned about: a leader that restarts before any round of its term is certified, with its clock set back to
