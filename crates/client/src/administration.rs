@@ -10,7 +10,6 @@ use hinterland_types::{
 };
 use tokio::time::timeout;
 
-use crate::failover::query_nodes;
 use crate::reader::{MAX_READ_BYTES, check_min_height, convert_answer};
 use crate::transport::{NodeError, Payload, read_body};
 use crate::{ChainReader, ClientOptions, ConfigError, Credentials, ReadError, TransactionFailure};
@@ -102,8 +101,7 @@ impl ChainReader {
                 response.map_err(NodeError::from_malformed)?,
             )?)
         };
-        let producers = self.transport().list_nodes(&[Role::Producer], rand::random::<u8>().into());
-        let answer = query_nodes(&producers, usize::MAX, self.read_timeout(), submit).await;
+        let answer = self.query_roles(&[Role::Producer], rand::random::<u8>().into(), submit).await;
         Ok(convert_answer(PATH, answer)?)
     }
 

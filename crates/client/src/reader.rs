@@ -163,10 +163,6 @@ impl ChainReader {
         &self.0.chain
     }
 
-    pub(crate) fn read_timeout(&self) -> Duration {
-        self.0.read_timeout
-    }
-
     /// Returns the latest directory that this reader has verified, or that of genesis.
     pub fn get_directory(&self) -> Arc<Directory> {
         self.0.directory.lock().expect("no holder of the directory panics").1.clone()
@@ -281,16 +277,28 @@ impl ChainReader {
         self.query_read_nodes(query).await
     }
 
-    /// Starts again with the new nodes whenever an answer reveals a later epoch.
     async fn query_read_nodes<T, F: Future<Output = Result<T, NodeError>>>(
         &self,
         query: impl Fn(NodeId) -> F,
     ) -> Answer<T> {
-        let ReaderState { chain, transport, read_timeout, preferred_index, .. } = &*self.0;
         let roles = [Role::Validator, Role::Archive, Role::Producer];
-        let answer = loop {
+        let first_index = self.0.preferred_index.load(Ordering::Relaxed);
+        let answer = self.query_roles(&roles, first_index, query).await;
+        self.0.preferred_index.store(answer.0.index.into(), Ordering::Relaxed);
+        answer
+    }
+
+    /// Starts again with the new nodes whenever an answer reveals a later epoch.
+    pub(crate) async fn query_roles<T, F: Future<Output = Result<T, NodeError>>>(
+        &self,
+        roles: &[Role],
+        first_index: usize,
+        query: impl Fn(NodeId) -> F,
+    ) -> Answer<T> {
+        let ReaderState { chain, transport, read_timeout, .. } = &*self.0;
+        loop {
             let (chain, epoch_change) = (chain.get_latest_epoch(), Notify::new());
-            let nodes = transport.list_nodes(&roles, preferred_index.load(Ordering::Relaxed));
+            let nodes = transport.list_nodes(roles, first_index);
             let query_node = async |node| {
                 let result = query(node).await;
                 if let Err(error) = &result {
@@ -306,9 +314,7 @@ impl ChainReader {
                 () = epoch_change.notified() => {}
                 answer = query_nodes(&nodes, chain.fault_threshold(), *read_timeout, query_node) => break answer,
             }
-        };
-        preferred_index.store(answer.0.index.into(), Ordering::Relaxed);
-        answer
+        }
     }
 
     fn verify_account_header<'a>(
