@@ -52,3 +52,10 @@ of 10 validators, 3 producers and 2 leaders. The second run adds, then rekeys, t
 
 A validator that stayed was active again 89, 96 and 109 ms after it entered each epoch, which fits between two slots. A change
 on a larger cluster, and the cost of the epoch lookups at peak throughput, have not been measured.
+
+## A transaction right after a change
+
+`validator-replaced` ended with an error in one run with 100 validators. A payment followed the change of nodes within a slot, so its client read the
+directory of the last block of epoch 0 and got a result from epoch 1. Reads fetched epoch proofs in that case, and the submission did not: the payment
+executed, and its submitter was told for 10 s that the result was unknown. Both now share one loop. The first regression test passed on the old
+code, probably because validators that were still entering the epoch refused the read, which also makes a client fetch the proofs.

@@ -167,3 +167,17 @@ fn bench_accepts_a_rotated_key() {
     std::fs::rename(workspace.resolve_path("new.secret.json"), key_file).unwrap();
     workspace.run_command("bench --dir net --rate 20 --duration-s 1", 0);
 }
+
+/// It is checked against the last block of epoch 0, and gets a result from epoch 1.
+#[test]
+fn a_transaction_right_after_a_change_of_nodes_gets_its_receipt() {
+    let workspace = Workspace::with_devnet("--block-interval-ms 2000");
+    let action = "set-credit-limit utility-000 5";
+    workspace.run_command(&format!("transaction propose {GENESIS} --output a.json {action}"), 0);
+    [0, 1].into_iter().for_each(|index| workspace.sign_as_operator(index, "a.json"));
+    workspace.apply_action("change-nodes --epoch 0 --remove leader-1");
+    // A node that is still entering the epoch would refuse a read, and so reveal the epoch.
+    workspace.run_command(&format!("status {GENESIS} --wait-s 60"), 0);
+    workspace.run_command(&format!("transaction submit {GENESIS} --receipts out a.json"), 0);
+    workspace.run_command(&format!("verify {GENESIS} out"), 0);
+}
