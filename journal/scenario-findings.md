@@ -76,7 +76,7 @@ It broke P5 with a gap of 15 s, for [a reason of its own](simulation-findings.md
 ## The same findings on a quiet machine
 
 Same hardware, no other load, 100 validators, `--seed 2027`, commits `1ed15df` and `c298faa`.
-[The results](../docs/promises.md#results) are 34 scenarios without a violation. Both the load and the code differ from the runs
+The results were 34 scenarios without a violation. Both the load and the code differ from the runs
 above, so the gain of each fix cannot be separated here. [Overload](overload.md) measures the fixes.
 
 | Finding | Change | Result |
@@ -96,7 +96,7 @@ The change to `all-disks-full` in `1cd4b7d` had a second reading: f + 1 validato
 
 ## An independent audit of `7aa7a43`
 
-A model that wrote none of the code ran [all 46 scenarios](../docs/promises.md#results) once with `--seed 60443`,
+A model that wrote none of the code ran all 46 scenarios once with `--seed 60443`,
 and compared the catalog with the documents. No run violated a promise.
 
 | Promise or claim that no scenario covered | New schedule | Runs | Longest gap (ms) |
@@ -145,3 +145,21 @@ No test had asked whether a system returns to normal after a fault, only whether
 producers and killed or paused nodes asked that, and CI repeats 41 of them. It found one more lost slot: a leader that was paused counted its own delay against
 a producer, and remembered that in its next term. That memory now ends with the term. A request to a producer that sends no heartbeats
 has no deadline either, which was found by reading. The stricter timing stays.
+
+## An independent audit of the final build
+
+A model that wrote none of the code ran [all 69 scenarios](../docs/promises.md#results) once with `--seed 73519` on a quiet host: 25 on
+`8ef5783` and 44 on `5128b34`. 68 passed, and none violated a promise or missed a target.
+
+- **`validator-replaced` found a defect of the client.** `submit_transaction` did not fetch epoch proofs, as reads do. It reads the
+  directory first, which hides the defect unless that read is proven in the old epoch and the result in the new one. The payment
+  just after the change was then reported as unknown. The cause was found by reading. `82716d4` fixes it, and the scenario passed
+  there. One pass does not prove that a race is gone, so `ddfea25` adds a test.
+- **The four misses of `7aa7a43` did not recur.** `load-step` ran first and wrote 22 GiB; its slowest receipt took 1,666 ms, where it had
+  taken 32.7 s. The code, the host and the order all differ, so the gain of each is unknown. The margin to 2 s is small, and the run
+  used the disk's burst allowance.
+- **Two gaps on a saturated machine did not recur either.** At a load average of 127 to 175, with `--seed 92417`, `pruned-disks-empty` had
+  broken P5 with 5,988 ms and `short-blocks-random` with 7,957 ms. Here their gaps were at most 642 and 616 ms. That fits a shortage of
+  CPU, which the fault model excludes, and does not prove it.
+- **Two figures without a target are worse than at `7aa7a43`,** in one run each, and were not investigated. `producers-slow` had a p99 of
+  1,266 ms against 1,053. `worst-case-lying`, which now shared the machine, had a gap of 1,874 ms against 1,048.
