@@ -243,4 +243,4 @@ These were not measured again.
 - In the simulator, cutting off the leader's region at 70 instants at 40,000 trades/s gave gaps of at most 1.2 s.
 - With five validators per core, the replay of the logs after a restart took up to 5 s, and the first block came 4.6 s after the start.
 - With ten validators on each of 100 four-core machines, the chain [survived a power loss on every machine, and settled 80,000 `agent` trades/s](relaying.md) at a p99 of 986 ms.
-- At `56238de` a data directory grew by 0.63 MB/s at 3,000 trades/s, against a median of 0.46 now. Both samples are 12 s long, and we did not find out why they differ.
+- At `56238de` a data directory grew by 0.63 MB/s at 3,000 trades/s, against a median of 0.46 now. Both samples are 12 s long. [Compression of the log](log.md#compression) came in between, and explains about 0.12 MB/s.
