@@ -105,7 +105,7 @@ two cores of other work. The last column counts the trades in all blocks up to a
 The overloaded runs lasted about 21 s, so they settled 55,000 to 67,000 trades/s where 75,000 are sustained, against 33,000 before. That is
 still more than 10% below the peak. Terms change because the saturated nodes miss their timeouts, and the load generator shares their cores.
 
-On a quiet machine, 85,000 trades/s were sustained at a p99 of 947 ms, and of 140,000 offered 51,000 settled per second, with no change of term. So the
+On a quiet machine, 85,000 trades/s were sustained at a p99 of 947 ms, and of 140,000 offered about 72,000 settled per second (1.87 million in 26 s), with no change of term. So the
 terms are not the cause. The profiles, in percent of all 32 vCPU:
 
 | Offered | Execution | Receiving batches | Protocol | Log, index and journal | API and clients | Idle |
@@ -114,7 +114,7 @@ terms are not the cause. The profiles, in percent of all 32 vCPU:
 | 140,000 | 54 | 17 | 5 | 13 | 8 | 2 |
 
 Blocks under that overload settle about one trade per two confirmations, as they should, but those are no longer the same trades: execution costs
-three times as much per trade, so most confirmations still wait for a later block. Its largest named items are lookups among the pending
+twice as much per trade, so many confirmations probably still wait for a later block. Its largest named items are lookups among the pending
 confirmations. Closing the gap needs both confirmations of a trade in one block, which admission cannot arrange while each party has a backlog of its own.
 
 ## What bounds throughput on one machine

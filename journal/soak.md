@@ -96,7 +96,8 @@ data on tmpfs. That segment and the one with the new binary count as "without a 
 
 A second run on commit 7386f9f (`--seed 7 --trade-count 90000000`, load 4 to 45) had no intervention. It settled 96 million trades
 and met every target. A validator peaked at 378 MiB, and the p99 was 607 to 727 ms in every segment except the one that killed all
-nodes. The 260 million were not repeated on that commit.
+nodes. A third run, on `5128b34` with `--seed 2029`, settled 270 million with one binary and no intervention, and met
+every target with a peak of 474 MiB. Eight of the 22 segments without a fault had a p99 between 0.9 and 1.6 s, most of them on a nearly idle machine. We did not find the cause.
 
 ## Rolling upgrade
 

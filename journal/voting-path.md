@@ -85,6 +85,19 @@ where clients share a saturated machine with 100 validators.
 The baseline did far better here than in [an earlier comparison](data-path.md#baseline-against-result), where its p99 was over 1.1 s
 and it used 5.3 to 6.0 cores. This time 64 GiB of memory had been touched first. So the gain at 3,000 trades/s is 30 ms and no CPU.
 
+The same comparison with `ee80606`, in runs of 12 s on a quiet machine, and with `8ef5783`, in runs of 15 and 8 s on a busy host:
+
+| | Baseline | Result |
+|---|---|---|
+| Quiet: p99 | 584, 583, 592 | 556, 556, 554 |
+| Seal to final p50 | 65, 68, 73 | 45, 46, 46 |
+| Cores | 3.6, 3.6, 3.7 | 3.8, 3.8, 3.8 |
+| Busy: p99 | 632, 1,170, 1,280 | 565, 572, 576 |
+| p99 at 30,000/s, from a cold start | 67 to 82% without a result | 1,318, 1,310, 1,504 |
+
+With 40 ms blocks, `a944118` had a p99 of 70 to 74 ms against hotstuff's 117, on 14 cores. `ddfea25` had 111 to 115 against 120 to 123, on 18 cores, and on a
+busy host `8ef5783` had 135 to 158 against 144 to 170. Those were different virtual machines, so they do not show whether the code became slower.
+
 ## What bounds the rest
 
 **Seal to final, 41 to 45 ms.** Each round makes 100 validators sign, sync and, in the second, verify a certificate. The fsyncs on one

@@ -17,8 +17,8 @@ REPOSITORY = Path(__file__).resolve().parent.parent
 DATA_FILE = REPOSITORY / "docs/data/latency.csv"
 IMAGE_FILE = REPOSITORY / "docs/images/latency.png"
 RATES_BY_SIGNING = {
-    "two-sided": [3_000, 15_000, 30_000, 60_000, 80_000, 100_000],
-    "agent": [3_000, 30_000, 60_000, 100_000, 150_000, 180_000],
+    "two-sided": [3_000, 30_000, 60_000, 80_000, 100_000],
+    "agent": [3_000, 60_000, 100_000, 150_000, 180_000],
 }
 COLUMNS = ["signing", "rate", "missing_count", "p50_ms", "p99_ms"]
 
