@@ -96,7 +96,8 @@ The same comparison with `ee80606`, in runs of 12 s on a quiet machine, and with
 | p99 at 30,000/s, from a cold start | 67 to 82% without a result | 1,318, 1,310, 1,504 |
 
 With 40 ms blocks, `a944118` had a p99 of 70 to 74 ms against hotstuff's 117, on 14 cores. `ddfea25` had 111 to 115 against 120 to 123, on 18 cores, and on a
-busy host `8ef5783` had 135 to 158 against 144 to 170. Those were different virtual machines, so they do not show whether the code became slower.
+busy host `8ef5783` had 135 to 158 against 144 to 170. Those were different virtual machines. Alternately on one, whose host grew busier, `a944118` had 109, 114 and 166 ms
+and `ddfea25` 110, 127 and 178. So the machine explains most of the difference, and the code may have lost up to 10%.
 
 ## What bounds the rest
 
