@@ -66,6 +66,9 @@ pub struct Timing {
 }
 
 impl Timing {
+    /// The `clock_skew_allowance` of a chain whose δ is at most 50 ms.
+    pub const MIN_CLOCK_SKEW_ALLOWANCE: Duration = ms(100);
+
     pub fn new(chain: &Chain) -> Self {
         let (parameters, producer_count) = (chain.parameters(), chain.count_nodes(Role::Producer));
         let (group_count, hop_count) =
@@ -90,7 +93,7 @@ impl Timing {
             late_block_gap: 2 * interval + 5 * margin,
             omission_timeout: 2 * interval * producer_count.max(7) as u32,
             write_refusal_timeout: 2 * interval + 80 * margin,
-            clock_skew_allowance: 2 * margin,
+            clock_skew_allowance: Self::MIN_CLOCK_SKEW_ALLOWANCE.max(2 * delay),
             max_block_age: 3 * interval + 10 * margin,
             progress_poll_age: interval + 10 * margin,
             build_interval: parameters.block_interval() / 2,

@@ -2,8 +2,8 @@
 //! a false receipt, and none deletes a block that it must keep.
 
 use std::collections::{HashMap, HashSet};
-use std::time::Duration;
 
+use hinterland_consensus::Timing;
 use hinterland_node::HistoryConfig;
 use hinterland_types::api::{ErrorCode, TradeResponse};
 use hinterland_types::{Height, NodeId, Role, Timestamp, Trade};
@@ -15,8 +15,6 @@ use crate::history::{History, Observation, Response, may_prune};
 
 /// How many blocks an archive may store after its latest status.
 const ARCHIVE_POLL_ALLOWANCE: u64 = 4;
-/// How long before its slot a block may be final.
-const CLOCK_SKEW_ALLOWANCE: Duration = Duration::from_millis(100);
 
 pub fn check_lookups(
     history: &History,
@@ -110,8 +108,10 @@ fn is_beyond_retention(
 ) -> bool {
     let retention_blocks = history.conditions.retention_blocks;
     let retention_blocks = retention_blocks.unwrap_or(HistoryConfig::default().retention_blocks);
+    // A block may be final before its slot starts.
+    let latest_slot_start = time + Timing::MIN_CLOCK_SKEW_ALLOWANCE;
     final_chain.iter_headers().any(|header| {
         header.height.0 == height.0 + retention_blocks
-            && history.chain.get_slot_start(header.slot) <= time + CLOCK_SKEW_ALLOWANCE
+            && history.chain.get_slot_start(header.slot) <= latest_slot_start
     })
 }
