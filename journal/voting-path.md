@@ -93,6 +93,8 @@ The same comparison with `ee80606`, in runs of 12 s on a quiet machine, and with
 | Seal to final p50 | 65, 68, 73 | 45, 46, 46 |
 | Cores | 3.6, 3.6, 3.7 | 3.8, 3.8, 3.8 |
 | Busy: p99 | 632, 1,170, 1,280 | 565, 572, 576 |
+| Seal to final p50 and p99 | | 55 to 61, and 72 to 77 |
+| Cores | | 5.2 to 5.3 |
 | p99 at 30,000/s, from a cold start | 67 to 82% without a result | 1,318, 1,310, 1,504 |
 
 With 40 ms blocks, `a944118` had a p99 of 70 to 74 ms against hotstuff's 117, on 14 cores. `ddfea25` had 111 to 115 against 120 to 123, on 18 cores, and on a
