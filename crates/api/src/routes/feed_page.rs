@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::Response;
-use hinterland_types::api::{BINARY_MEDIA_TYPE, FeedPage, FeedPageBlock};
+use hinterland_types::api::{
+    BINARY_MEDIA_TYPE, FeedPage, FeedPageBlock, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES,
+};
 use hinterland_types::{Confirmation, FinalizedBlock, Height, Name, Outcome, iter_confirmations};
 
 use super::feed::find_feed_index;
@@ -17,9 +19,7 @@ use crate::extract::{Caller, QueryParameters, has_binary_media_type};
 use crate::scan::stream_scan;
 use crate::state::ServerState;
 
-/// A page ends with the block that reaches one of these limits.
-const MAX_PAGE_BLOCKS: usize = 1_000;
-const MAX_PAGE_ENTRIES: usize = 10_000;
+/// A page also ends with the block that reaches this limit.
 const MAX_PAGE_DURATION: Duration = Duration::from_millis(100);
 
 /// Returns a participant's results and the confirmations that await it.
@@ -66,9 +66,10 @@ fn read_page(
         let awaiting = list_awaiting(&finalized, participant);
         let block = state.blocks.get_provable(finalized);
         let proven = block.tree.prove_participant(participant_index, block.proof.clone());
-        entry_count += proven.results.len() + awaiting.len();
-        let proven_results = state.apply_fault(proven);
-        page.blocks.push(FeedPageBlock { height, proven_results, awaiting });
+        let page_block =
+            FeedPageBlock { height, proven_results: state.apply_fault(proven), awaiting };
+        entry_count += page_block.count_entries();
+        page.blocks.push(page_block);
         page.next_height = height.next();
         if entry_count >= MAX_PAGE_ENTRIES || start.elapsed() >= MAX_PAGE_DURATION {
             break;

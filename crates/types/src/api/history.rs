@@ -9,6 +9,10 @@ use crate::{
     ChainId, Confirmation, Epoch, Height, ProducerIndex, ProvenResults, SignerSet, Slot, Timestamp,
 };
 
+/// A page ends with the block that reaches one of these limits. Clients bound its length by them.
+pub const MAX_PAGE_BLOCKS: usize = 1_000;
+pub const MAX_PAGE_ENTRIES: usize = 10_000;
+
 /// The response of `GET /v1/feed/page`: a member's feed for consecutive heights.
 #[derive(
     Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
@@ -29,6 +33,16 @@ pub struct FeedPageBlock {
     pub proven_results: ProvenResults,
     /// The block's confirmations that await the member's own at its end. They have no proof.
     pub awaiting: Vec<Confirmation>,
+}
+
+impl FeedPageBlock {
+    /// Counts the entries of every list but the siblings, which the results bound.
+    pub fn count_entries(&self) -> usize {
+        let ProvenResults { summary, results, finality_proof, .. } = &self.proven_results;
+        let summary = summary.as_ref().map(|proven| &proven.summary);
+        let summary_count = summary.map_or(0, |s| s.batch_ids.len() + s.transactions.len());
+        results.len() + self.awaiting.len() + summary_count + finality_proof.headers.len()
+    }
 }
 
 /// The response of `GET /v1/overview`, which is public and feeds the dashboard.
