@@ -10,7 +10,8 @@ use hinterland_types::{
 };
 use tokio::time::timeout;
 
-use crate::reader::{MAX_READ_BYTES, check_min_height, convert_answer};
+use crate::limits::MAX_PROOF_BYTES;
+use crate::reader::{check_min_height, convert_answer};
 use crate::transport::{NodeError, Payload, read_body};
 use crate::{ChainReader, ClientOptions, ConfigError, Credentials, ReadError, TransactionFailure};
 
@@ -95,13 +96,15 @@ impl ChainReader {
         let json = bytes::Bytes::from(serde_json::to_vec(signed).expect("the request is JSON"));
         let submit = async |node| {
             let body = self.transport().send_request(node, PATH, None, Payload::Json(json.clone()));
-            let response = serde_json::from_slice(&read_body(body.await?, MAX_READ_BYTES).await?);
+            let response = serde_json::from_slice(&read_body(body.await?, MAX_PROOF_BYTES).await?);
             Ok(self.create_receipt(
                 &signed.transaction,
                 response.map_err(NodeError::from_malformed)?,
             )?)
         };
-        let answer = self.query_roles(&[Role::Producer], rand::random::<u8>().into(), submit).await;
+        let first_index = rand::random::<u8>().into();
+        let answer =
+            self.query_roles(&[Role::Producer], first_index, self.read_timeout(), submit).await;
         Ok(convert_answer(PATH, answer)?)
     }
 
@@ -126,8 +129,8 @@ impl ChainReader {
         TransactionResponse { result, .. }: TransactionResponse,
     ) -> Result<TransactionReceipt, ProofError> {
         let (format_version, transaction) = (RECEIPT_FORMAT_VERSION, transaction.clone());
-        let epoch_proofs = self.chain().list_epoch_proofs(result.finality_proof.get_epoch());
         result.finality_proof.verify(self.chain())?;
+        let epoch_proofs = self.chain().list_epoch_proofs(result.finality_proof.get_epoch());
         let receipt = TransactionReceipt { format_version, transaction, result, epoch_proofs };
         self.observe_header(receipt.verify(self.chain())?);
         Ok(receipt)

@@ -14,10 +14,11 @@ use crate::ChainReader;
 use crate::delivery::{Delivery, QueuedTrade};
 use crate::dispatcher::{Dispatcher, Request, RequestId};
 use crate::feed::Feed;
+use crate::limits::MAX_SMALL_BODY_BYTES;
 use crate::originals::OriginalFetcher;
 use crate::probe::probe_producer;
 use crate::router::Reply;
-use crate::transport::{MAX_SMALL_BODY_BYTES, NodeError, Payload, read_body};
+use crate::transport::{NodeError, Payload, read_body};
 
 /// The time after which a request is abandoned. Its batch is resent much earlier.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);

@@ -10,8 +10,6 @@ use tokio::time::timeout;
 use crate::ChainReader;
 use crate::transport::NodeError;
 
-/// An epoch proof in JSON has less than 256 KiB.
-const MAX_RESPONSE_BYTES: usize = MAX_EPOCH_PROOFS_PER_RESPONSE * 256 * 1024;
 const MAX_ASKED_NODE_COUNT: usize = 16;
 
 impl ChainReader {
@@ -30,7 +28,7 @@ impl ChainReader {
             let first_epoch = self.chain().get_latest_epoch().epoch();
             let path = format!("/v1/epochs?first_epoch={first_epoch}");
             let EpochsResponse { epoch, epoch_proofs, .. } =
-                self.transport().get_json(node, &path, None, MAX_RESPONSE_BYTES).await?;
+                self.transport().get_json(node, &path, None).await?;
             for proof in epoch_proofs.iter().take(MAX_EPOCH_PROOFS_PER_RESPONSE) {
                 self.chain().add_epoch(proof)?;
             }
@@ -42,10 +40,10 @@ impl ChainReader {
     }
 
     /// Fetches the epochs of `node` if a change can explain its `error`: a node that has left, or is
-    /// entering an epoch, refuses reads.
+    /// entering an epoch, refuses reads, and a receipt grows with each epoch.
     pub(crate) async fn follow_epochs(&self, node: NodeId, error: &NodeError) {
         let may_have_changed = match error {
-            NodeError::Proof(ProofError::UnknownEpoch { .. }) => true,
+            NodeError::Proof(ProofError::UnknownEpoch { .. }) | NodeError::TooLong { .. } => true,
             NodeError::Refused(refusal) => refusal.code == ErrorCode::Syncing,
             _ => false,
         };

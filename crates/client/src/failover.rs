@@ -30,7 +30,11 @@ pub(crate) async fn query_nodes<T, F: Future<Output = Result<T, NodeError>>>(
     query: impl Fn(NodeId) -> F,
 ) -> Answer<T> {
     let deadline = Instant::now() + total_timeout;
-    let mut last_failure = (nodes[0], NodeError::Timeout);
+    let Some(&first_node) = nodes.first() else {
+        let error = NodeError::from_transport("no node of the latest epoch has an api_url");
+        return (NodeId::new(Role::Producer, 0), Err(error));
+    };
+    let mut last_failure = (first_node, NodeError::Timeout);
     let start_request = |node| {
         let request = timeout(REQUEST_TIMEOUT, query(node));
         async move { (node, request.await.unwrap_or(Err(NodeError::Timeout))) }

@@ -5,13 +5,12 @@ mod frames;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use futures_util::future::join_all;
 use hinterland_types::api::{ErrorCode, StatusResponse};
 use hinterland_types::{
-    BlockHeader, CompactResults, Height, Name, NodeId, ProofError, Role, Timestamp, VerifiedResults,
+    CompactResults, Height, Name, NodeId, ProofError, Role, Timestamp, VerifiedResults,
 };
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
@@ -19,10 +18,10 @@ use tokio::time::{sleep, timeout};
 use self::frames::{FrameStream, SILENCE_TIMEOUT};
 use crate::ChainReader;
 use crate::clock::get_slot_time;
-use crate::failover::query_nodes;
 use crate::session::Session;
 use crate::transport::{NodeError, Payload};
 
+const FEED_ROLES: [Role; 3] = [Role::Producer, Role::Validator, Role::Archive];
 /// The time after a slot's start from which other nodes are asked whether they have its block, and
 /// the interval between those requests.
 const LAG_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -35,7 +34,13 @@ const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// A first block that is older than this may come from a stale node.
 const MAX_START_AGE: Duration = Duration::from_secs(2);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-const START_TIMEOUT: Duration = Duration::from_secs(1);
+/// The timeout of the search for a first block doubles, so that it gets past many silent nodes.
+const MIN_START_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_START_TIMEOUT: Duration = Duration::from_secs(16);
+/// The timeout of a request grows by its base after this many timeouts, so a few silent nodes do not
+/// slow the failover.
+const TIMEOUTS_PER_INCREASE: u32 = 8;
+const MAX_TIMEOUT_FACTOR: u32 = 4;
 /// The feed moves to a producer whose round trip is shorter by this much.
 const MIN_ROUND_TRIP_GAIN: Duration = Duration::from_millis(10);
 /// The least time between such moves, since a near node may be one that the feed had to leave.
@@ -65,11 +70,16 @@ pub(crate) struct Feed {
     next_slot_time: Duration,
     lag_tolerance: Duration,
     failure_count: u32,
+    /// The requests that have timed out since the last block.
+    timeout_count: u32,
+}
+
+fn get_first_index(reader: &ChainReader, participant: Name) -> usize {
+    reader.get_directory().find_participant_index(participant).unwrap_or(0)
 }
 
 fn list_feed_nodes(reader: &ChainReader, participant: Name) -> Vec<NodeId> {
-    let offset = reader.get_directory().find_participant_index(participant).unwrap_or(0);
-    reader.transport().list_nodes(&[Role::Producer, Role::Validator, Role::Archive], offset)
+    reader.transport().list_nodes(&FEED_ROLES, get_first_index(reader, participant))
 }
 
 impl Feed {
@@ -93,16 +103,19 @@ impl Feed {
             next_slot_time: Duration::ZERO,
             lag_tolerance: MIN_LAG_TOLERANCE,
             failure_count: 0,
+            timeout_count: 0,
         }
     }
 
     /// Sends every block from a recent one onward, until the task is cancelled or the key is rotated.
     pub async fn run(mut self) {
-        let (mut node_index, start) = self.find_start().await;
-        let directory = self.reader.get_directory();
+        let (start_node, start_height) = self.find_start().await;
+        self.refresh_nodes();
+        let mut node_index = self.nodes.iter().position(|&node| node == start_node).unwrap_or(0);
+        let (reader, directory) = (self.reader.clone(), self.reader.get_directory());
         let entry =
             directory.find_participant(self.participant).expect("the client has checked its name");
-        self.next_height = start.height.max(entry.admission_height.next());
+        self.next_height = start_height.max(entry.admission_height.next());
         loop {
             let first_height = self.next_height;
             let (node, result) = (self.nodes[node_index], self.follow_node(node_index).await);
@@ -114,8 +127,7 @@ impl Feed {
                 }
                 Err(error) => {
                     tracing::debug!(%node, %error, "the feed failed");
-                    let following = self.reader.follow_epochs(node, &error);
-                    let _ = timeout(SILENCE_TIMEOUT, following).await;
+                    let _ = self.await_request(reader.follow_epochs(node, &error)).await;
                     if self.is_key_rotated(&error).await {
                         return;
                     }
@@ -145,50 +157,57 @@ impl Feed {
         !nodes.is_empty() && std::mem::replace(&mut self.nodes, nodes) != self.nodes
     }
 
-    /// A refused token is only a hint. A verified directory is the proof.
-    async fn is_key_rotated(&self, error: &NodeError) -> bool {
-        matches!(error, NodeError::Refused(refusal) if refusal.code == ErrorCode::Unauthenticated)
-            && timeout(SILENCE_TIMEOUT, self.reader.refresh_directory()).await.is_ok()
-            && self.reader.check_credentials().is_err()
+    /// Applies the timeout of a request. It grows while requests time out and no block arrives, or
+    /// else a distant client would never connect.
+    async fn await_request<T>(&mut self, request: impl Future<Output = T>) -> Result<T, NodeError> {
+        let base = SILENCE_TIMEOUT + 4 * self.reader.chain().parameters().network_delay();
+        let factor = MAX_TIMEOUT_FACTOR.min(1 + self.timeout_count / TIMEOUTS_PER_INCREASE);
+        let result = timeout(base * factor, request).await;
+        self.timeout_count = self.timeout_count.saturating_add(result.is_err().into());
+        result.map_err(|_| NodeError::Timeout)
     }
 
-    /// Returns a final block and the index of a node that has it. Any final block is a correct
-    /// start, and a recent one avoids a long catch-up.
-    async fn find_start(&mut self) -> (usize, BlockHeader) {
-        let reader = &self.reader.clone();
-        let fetch_header = async |node| {
-            let result = reader.fetch_latest_header(node).await;
-            let Err(error) = &result else { return result };
-            let epoch = reader.chain().get_latest_epoch().epoch();
-            reader.follow_epochs(node, error).await;
-            if reader.chain().get_latest_epoch().epoch() == epoch {
-                return result;
+    /// A refused token is only a hint. A verified directory is the proof.
+    async fn is_key_rotated(&mut self, error: &NodeError) -> bool {
+        let reader = self.reader.clone();
+        matches!(error, NodeError::Refused(refusal) if refusal.code == ErrorCode::Unauthenticated)
+            && self.await_request(reader.refresh_directory()).await.is_ok()
+            && reader.check_credentials().is_err()
+    }
+
+    /// Returns a node and the height of a final block that it has. Any final block is a correct
+    /// start, and a recent one avoids a long catch-up. If none is recent, the start is the highest
+    /// one known when f + 1 validators have answered or the query has timed out.
+    async fn find_start(&self) -> (NodeId, Height) {
+        let (reader, chain) = (&self.reader, self.reader.chain());
+        let max_age = MAX_START_AGE + chain.parameters().block_interval();
+        let highest = Mutex::new(None);
+        let lock_highest = || highest.lock().expect("no holder of the start panics");
+        let query = async |node| {
+            let header = reader.fetch_latest_header(node).await?;
+            let mut highest = lock_highest();
+            if highest.is_none_or(|(_, height)| height < header.height) {
+                *highest = Some((node, header.height));
             }
-            reader.fetch_latest_header(node).await
+            let age_ms = Timestamp::now().0.abs_diff(chain.get_slot_start(header.slot).0);
+            if Duration::from_millis(age_ms) > max_age {
+                Err(NodeError::MayBeStale)
+            } else {
+                Ok(())
+            }
         };
-        let (node, header) = loop {
-            self.refresh_nodes();
-            match query_nodes(&self.nodes, usize::MAX, START_TIMEOUT, fetch_header).await {
-                (node, Ok(header)) => break (node, header),
-                (node, Err(error)) => tracing::debug!(%node, %error, "no node has a final block"),
+        let (first_index, mut total_timeout) =
+            (get_first_index(reader, self.participant), MIN_START_TIMEOUT);
+        loop {
+            let (node, result) =
+                reader.query_roles(&FEED_ROLES, first_index, total_timeout, query).await;
+            if let Some(start) = *lock_highest() {
+                return start;
             }
-        };
-        self.refresh_nodes();
-        let nodes = &self.nodes;
-        let mut start = (nodes.iter().position(|&other| other == node).unwrap_or(0), header);
-        let timestamp = reader.chain().get_slot_start(start.1.slot);
-        let max_age = MAX_START_AGE + reader.chain().parameters().block_interval();
-        if u128::from(Timestamp::now().0.abs_diff(timestamp.0)) > max_age.as_millis() {
-            let requests = nodes.iter().map(|&node| timeout(START_TIMEOUT, fetch_header(node)));
-            for (index, answer) in join_all(requests).await.into_iter().enumerate() {
-                if let Ok(Ok(header)) = answer
-                    && header.height > start.1.height
-                {
-                    start = (index, header);
-                }
-            }
+            tracing::debug!(%node, ?result, "no node has a final block");
+            total_timeout = MAX_START_TIMEOUT.min(2 * total_timeout);
+            sleep(MAX_RECONNECT_DELAY).await;
         }
-        start
     }
 
     /// Follows one node until it fails, or returns the index of a node that is ahead or nearer.
@@ -198,8 +217,7 @@ impl Feed {
         let (complete, token) = (self.needs_other_results, reader.create_token());
         let path = format!("/v1/feed?from_height={height}&session={session}&complete={complete}");
         let request = reader.transport().send_request(node, &path, token.as_ref(), Payload::None);
-        let connect_timeout = SILENCE_TIMEOUT + 4 * reader.chain().parameters().network_delay();
-        let body = timeout(connect_timeout, request).await.map_err(|_| NodeError::Timeout)??;
+        let body = self.await_request(request).await??;
         let mut stream = FrameStream::new(body, reader.chain().clone());
         loop {
             let proven = tokio::select! {
@@ -216,8 +234,7 @@ impl Feed {
                 proven.finality_proof.headers.last().is_some_and(|h| h.node_change.is_some());
             self.accept_results(proven).await?;
             if ends_epoch {
-                let fetching = timeout(connect_timeout, reader.fetch_epochs(node));
-                fetching.await.map_err(|_| NodeError::Timeout)??;
+                self.await_request(reader.fetch_epochs(node)).await??;
                 // The caller selects a node of the new epoch.
                 if list_feed_nodes(&reader, self.participant) != self.nodes {
                     return Ok(node_index);
@@ -283,7 +300,7 @@ impl Feed {
         self.next_height = header.height.next();
         self.next_slot_time = get_slot_time(self.reader.chain(), header.slot.next());
         self.lag_tolerance = MIN_LAG_TOLERANCE.max(self.lag_tolerance * 3 / 4);
-        self.failure_count = 0;
+        (self.failure_count, self.timeout_count) = (0, 0);
         let block = FeedBlock { results: Arc::new(results), verified_at: Instant::now() };
         // The receiver is dropped only together with this task.
         let _ = self.sender.send(block).await;

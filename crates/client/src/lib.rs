@@ -15,6 +15,9 @@ mod epochs;
 mod error;
 mod failover;
 mod feed;
+mod limits;
+#[cfg(test)]
+mod mock_node;
 mod options;
 mod originals;
 mod probe;
@@ -28,6 +31,7 @@ mod transport;
 
 pub use client::*;
 pub use error::*;
+pub use limits::get_max_statement_frame_bytes;
 pub use options::*;
 pub use reader::*;
 pub use resolution::*;

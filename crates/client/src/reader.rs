@@ -16,17 +16,16 @@ use hinterland_types::{
     VerifiedResults,
 };
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
 
 pub use self::history::*;
 use crate::clock::{ChainClock, Now, get_slot_time};
 use crate::failover::{Answer, query_nodes};
+use crate::limits::{JsonResponse, get_max_results_bytes};
 use crate::transport::{NodeError, Payload, Transport, read_body};
 use crate::{ClientOptions, ConfigError, ReadError};
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(300);
-pub(crate) const MAX_READ_BYTES: usize = 64 * 1024 * 1024;
 
 /// What authorises reads of private data.
 pub enum Credentials {
@@ -214,11 +213,12 @@ impl ChainReader {
     /// Returns the verified header of the block that `node` claims to be its latest.
     pub(crate) async fn fetch_latest_header(&self, node: NodeId) -> Result<BlockHeader, NodeError> {
         let height = self.fetch_status(node).await?.status.finalized_height;
+        self.fetch_header(node, height).await
+    }
+
+    async fn fetch_header(&self, node: NodeId, height: Height) -> Result<BlockHeader, NodeError> {
         let path = format!("/v1/blocks/{height}");
-        self.verify_block(
-            &self.transport().get_json(node, &path, None, MAX_READ_BYTES).await?,
-            height,
-        )
+        self.verify_block(&self.transport().get_json(node, &path, None).await?, height)
     }
 
     /// Returns exactly the results that `request` names, whose indexes are strictly increasing.
@@ -228,12 +228,12 @@ impl ChainReader {
     ) -> Result<VerifiedResults, ReadError> {
         const PATH: &str = "/v1/results";
         let token = self.create_token();
+        let max_bytes = get_max_results_bytes(request.leaf_indexes.len());
         let json = bytes::Bytes::from(serde_json::to_vec(request).expect("the request is JSON"));
         let query = async |node| {
             let payload = Payload::Json(json.clone());
             let body = self.transport().send_request(node, PATH, token.as_ref(), payload).await?;
-            let proven =
-                borsh::from_slice::<ProvenResults>(&read_body(body, MAX_READ_BYTES).await?);
+            let proven = borsh::from_slice::<ProvenResults>(&read_body(body, max_bytes).await?);
             let results = proven.map_err(NodeError::from_malformed)?.verify(self.chain())?;
             ProofError::check_field("height", results.header().height, request.height)?;
             if !results.results().iter().map(|result| &result.leaf_index).eq(&request.leaf_indexes)
@@ -245,7 +245,7 @@ impl ChainReader {
         convert_answer(PATH, self.query_read_nodes(query).await)
     }
 
-    pub(crate) async fn read_json<R: DeserializeOwned, T>(
+    pub(crate) async fn read_json<R: JsonResponse, T>(
         &self,
         path: &str,
         verify: impl Fn(R, Height) -> Result<T, NodeError>,
@@ -254,7 +254,7 @@ impl ChainReader {
     }
 
     /// Applies `verify` to each node's response and the `min_height` of the request.
-    pub(crate) async fn query_json<R: DeserializeOwned, T>(
+    pub(crate) async fn query_json<R: JsonResponse, T>(
         &self,
         path: &str,
         verify: impl Fn(R, Height) -> Result<T, NodeError>,
@@ -262,7 +262,7 @@ impl ChainReader {
         self.query_json_from(self.get_verified_height(), path, verify).await
     }
 
-    pub(crate) async fn query_json_from<R: DeserializeOwned, T>(
+    pub(crate) async fn query_json_from<R: JsonResponse, T>(
         &self,
         min_height: Height,
         path: &str,
@@ -271,7 +271,7 @@ impl ChainReader {
         let path = &format!("{path}?min_height={min_height}");
         let (token, verify) = (&self.create_token(), &verify);
         let query = |node| async move {
-            let response = self.transport().get_json(node, path, token.as_ref(), MAX_READ_BYTES);
+            let response = self.transport().get_json(node, path, token.as_ref());
             verify(response.await?, min_height)
         };
         self.query_read_nodes(query).await
@@ -283,9 +283,13 @@ impl ChainReader {
     ) -> Answer<T> {
         let roles = [Role::Validator, Role::Archive, Role::Producer];
         let first_index = self.0.preferred_index.load(Ordering::Relaxed);
-        let answer = self.query_roles(&roles, first_index, query).await;
+        let answer = self.query_roles(&roles, first_index, self.read_timeout(), query).await;
         self.0.preferred_index.store(answer.0.index.into(), Ordering::Relaxed);
         answer
+    }
+
+    pub(crate) fn read_timeout(&self) -> Duration {
+        self.0.read_timeout
     }
 
     /// Starts again with the new nodes whenever an answer reveals a later epoch.
@@ -293,9 +297,10 @@ impl ChainReader {
         &self,
         roles: &[Role],
         first_index: usize,
+        total_timeout: Duration,
         query: impl Fn(NodeId) -> F,
     ) -> Answer<T> {
-        let ReaderState { chain, transport, read_timeout, .. } = &*self.0;
+        let ReaderState { chain, transport, .. } = &*self.0;
         loop {
             let (chain, epoch_change) = (chain.get_latest_epoch(), Notify::new());
             let nodes = transport.list_nodes(roles, first_index);
@@ -312,7 +317,7 @@ impl ChainReader {
             tokio::select! {
                 biased;
                 () = epoch_change.notified() => {}
-                answer = query_nodes(&nodes, chain.fault_threshold(), *read_timeout, query_node) => break answer,
+                answer = query_nodes(&nodes, chain.fault_threshold(), total_timeout, query_node) => break answer,
             }
         }
     }

@@ -129,13 +129,17 @@ impl Tracker {
         follows_foreign_batch: bool,
         delivery: &mut Delivery,
     ) -> Vec<Duplicate> {
+        let mut may_be_ambiguous = follows_foreign_batch;
         for &key in executed {
             if let Some(entry) = self.entries.get_mut(key) {
                 entry.state = State::Executed;
+                may_be_ambiguous |= entry.may_be_stored;
             }
         }
         let superseded = self.apply_final_results(block, delivery);
-        self.retry_ambiguous_entries(block.results(), follows_foreign_batch);
+        if may_be_ambiguous {
+            self.retry_ambiguous_entries(block.results(), follows_foreign_batch);
+        }
         let duplicates = self.apply_other_results(block, delivery);
         for (key, result) in superseded {
             if self.entries.contains_key(key) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hinterland_types::api::{BINARY_MEDIA_TYPE, ErrorResponse};
 use hinterland_types::{Chain, Epoch, NodeId, ProofError, Role, Token};
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE};
 use hyper::{Method, Uri};
@@ -16,12 +16,10 @@ use hyper_util::client::legacy::{Client, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use rustls::RootCertStore;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
-use serde::de::DeserializeOwned;
 
+use crate::limits::{JsonResponse, MAX_SMALL_BODY_BYTES};
 use crate::{ClientOptions, ConfigError};
 
-/// The limit on a status, an acknowledgement or an error.
-pub(crate) const MAX_SMALL_BODY_BYTES: usize = 64 * 1024;
 /// Below the 30 s after which a node closes an idle connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -36,6 +34,8 @@ pub(crate) enum NodeError {
     Refused(ErrorResponse),
     #[error("the response is malformed: {0}")]
     Malformed(String),
+    #[error("the response exceeds {max_bytes} bytes")]
+    TooLong { max_bytes: usize },
     #[error("the response does not verify: {0}")]
     Proof(#[from] ProofError),
     #[error("the trade is pending")]
@@ -172,24 +172,37 @@ impl Transport {
             .map_or_else(|_| NodeError::Transport(format!("status {status}")), NodeError::Refused))
     }
 
-    pub async fn get_json<T: DeserializeOwned>(
+    pub async fn get_json<T: JsonResponse>(
         &self,
         node: NodeId,
         path: &str,
         token: Option<&Token>,
-        max_bytes: usize,
     ) -> Result<T, NodeError> {
         let body = self.send_request(node, path, token, Payload::None).await?;
-        serde_json::from_slice(&read_body(body, max_bytes).await?)
+        serde_json::from_slice(&read_body(body, T::get_max_bytes(&self.chain)).await?)
             .map_err(NodeError::from_malformed)
     }
 }
 
-pub(crate) async fn read_body(body: Incoming, max_bytes: usize) -> Result<Bytes, NodeError> {
-    let collected = Limited::new(body, max_bytes).collect().await;
-    Ok(collected
-        .map_err(|error| NodeError::from_transport(error as Box<dyn std::error::Error>))?
-        .to_bytes())
+pub(crate) async fn read_body(mut body: Incoming, max_bytes: usize) -> Result<Vec<u8>, NodeError> {
+    let mut bytes = Vec::new();
+    append_body(&mut body, &mut bytes, max_bytes).await.map(|()| bytes)
+}
+
+/// Appends the rest of `body` to `bytes`. After [`NodeError::TooLong`], a call with a greater
+/// `max_bytes` continues.
+pub(crate) async fn append_body(
+    body: &mut Incoming,
+    bytes: &mut Vec<u8>,
+    max_bytes: usize,
+) -> Result<(), NodeError> {
+    while bytes.len() <= max_bytes {
+        let Some(frame) = body.frame().await else { return Ok(()) };
+        if let Some(data) = frame.map_err(NodeError::from_transport)?.data_ref() {
+            bytes.extend_from_slice(data);
+        }
+    }
+    Err(NodeError::TooLong { max_bytes })
 }
 
 fn load_roots(pem: Option<&[u8]>) -> Result<RootCertStore, ConfigError> {

@@ -1,11 +1,12 @@
 use std::fs::File;
-use std::io::{self, BufRead, BufWriter, Read, Seek, Write};
+use std::io::{self, BufRead, BufWriter, Seek, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use hinterland_client::Verified;
+use borsh::BorshDeserialize;
+use hinterland_client::{Verified, get_max_statement_frame_bytes};
 use hinterland_reports::{DeliveryDay, StatementFormat, StatementScope, StatementWriter};
-use hinterland_types::api::{FeedFrame, MAX_FEED_FRAME_BYTES};
+use hinterland_types::api::FeedFrame;
 use hinterland_types::{Chain, Height, Name, ProvenResults};
 use rayon::prelude::*;
 use tempfile::NamedTempFile;
@@ -94,7 +95,8 @@ fn add_proven_results(
 ) -> Result<()> {
     let mut previous_height = Height(0);
     while !frames.fill_buf()?.is_empty() {
-        let group = read_group(&mut frames)?.into_par_iter().map(|proven| proven.verify(chain));
+        let group =
+            read_group(chain, &mut frames)?.into_par_iter().map(|proven| proven.verify(chain));
         for verified in group.collect::<Result<Vec<_>, _>>()? {
             let height = verified.header().height;
             ensure!(
@@ -110,19 +112,35 @@ fn add_proven_results(
     Ok(())
 }
 
-fn read_group(frames: &mut impl BufRead) -> Result<Vec<ProvenResults>> {
+fn read_group(chain: &Chain, frames: &mut impl BufRead) -> Result<Vec<ProvenResults>> {
     let (mut group, mut byte_count) = (Vec::new(), 0);
     while group.len() < MAX_GROUP_LENGTH
         && byte_count < MAX_GROUP_BYTES
         && !frames.fill_buf()?.is_empty()
     {
-        // A frame has the encoding of a byte vector.
-        let mut limited = frames.by_ref().take(MAX_FEED_FRAME_BYTES as u64);
-        let frame: Vec<u8> = borsh::BorshDeserialize::deserialize_reader(&mut limited)?;
+        let length = u32::deserialize_reader(frames)? as usize;
+        let limit = get_max_statement_frame_bytes(chain);
+        ensure!(length <= limit, "frame length is {length}; the limit is {limit}");
+        let mut frame = vec![0; length];
+        frames.read_exact(&mut frame)?;
         byte_count += frame.len();
         if let FeedFrame::Results(proven) = borsh::from_slice(&frame)? {
             group.push(*proven);
         }
     }
     Ok(group)
+}
+
+#[cfg(test)]
+mod tests {
+    use hinterland_types::testing::Fixture;
+
+    use super::*;
+
+    #[test]
+    fn refuses_a_frame_that_no_block_can_fill_before_reading_it() {
+        let prefix = (256_u32 << 20).to_le_bytes();
+        let error = read_group(&Fixture::default().chain, &mut &prefix[..]).unwrap_err();
+        assert_eq!(error.to_string(), "frame length is 268435456; the limit is 190557440");
+    }
 }

@@ -1,7 +1,7 @@
 //! The dispatcher and the tracker in virtual time, against the real ledger.
 
 mod cost;
-mod epochs;
+pub mod epochs;
 pub mod harness;
 mod resolutions;
 mod retries;

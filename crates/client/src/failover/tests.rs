@@ -47,3 +47,9 @@ async fn trade_is_not_unknown_if_one_validator_says_so_and_the_others_time_out()
     let (_, result) = query_nodes(&nodes, 1, Duration::from_millis(50), query).await;
     assert!(result.is_err_and(|error| !is_negative(&error)));
 }
+
+#[tokio::test]
+async fn fails_if_no_node_has_an_endpoint() {
+    let (_, result) = query_nodes(&[], 1, Duration::from_secs(60), async |_| Ok(())).await;
+    assert!(result.unwrap_err().to_string().contains("api_url"));
+}

@@ -11,17 +11,13 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::time::timeout;
 
+use crate::limits::{MAX_BYTES_PER_LEAF, MAX_PROOF_BYTES};
 use crate::transport::NodeError;
 
 /// Two and a half keep-alive intervals.
 pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 /// Each byte of a frame extends the tolerance by this time, which requires 1 MB/s.
 const TOLERANCE_PER_BYTE: Duration = Duration::from_micros(1);
-/// The bytes of a frame that are buffered before its finality proof is verified. They suffice for
-/// that proof and for the transactions of a summary.
-const MAX_UNVERIFIED_BYTES: usize = 1024 * 1024;
-/// Exceeds a result with the longest `trade_id` and names, and one sibling.
-const MAX_BYTES_PER_LEAF: usize = 640;
 /// Exceeds the id, the first leaf index and the lists of a batch of one pending confirmation.
 const MAX_BYTES_PER_CONFIRMATION: usize = 64;
 
@@ -53,7 +49,7 @@ impl FrameStream {
                     FeedFrame::KeepAlive => continue,
                 }
             }
-            if self.buffer.len() >= MAX_UNVERIFIED_BYTES && !self.is_length_verified {
+            if self.buffer.len() >= MAX_PROOF_BYTES && !self.is_length_verified {
                 self.verify_length(height)?;
                 self.is_length_verified = true;
             }
@@ -73,7 +69,7 @@ impl FrameStream {
             .map_err(NodeError::from_malformed)?;
         let header = proof.verify(&self.chain)?;
         ProofError::check_field("height", header.height, height)?;
-        let limit = MAX_UNVERIFIED_BYTES
+        let limit = MAX_PROOF_BYTES
             + MAX_BYTES_PER_LEAF * header.leaf_count as usize
             + MAX_BYTES_PER_CONFIRMATION * header.confirmation_count as usize;
         if length as usize > limit {

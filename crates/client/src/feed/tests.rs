@@ -1,20 +1,16 @@
-use hinterland_types::api::FeedFrame;
+use hinterland_types::api::{EpochsResponse, FeedFrame};
 use hinterland_types::testing::{Fixture, FixtureConfig, get_utility_name};
-use hinterland_types::{Batch, BatchContent, QuarterHour, Slot, Trade, TradeId};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpListener;
+use hinterland_types::*;
 
 use super::*;
+use crate::dispatcher::tests::epochs::replace_producers;
 use crate::dispatcher::tests::harness::{create_ledger, finalize_results};
+use crate::mock_node::{connect_to_mock, encode_block, encode_status};
 use crate::{ClientOptions, Credentials};
 
 fn create_feed(fixture: &Fixture, round_trips: BTreeMap<NodeId, Duration>) -> Feed {
-    create_feed_at(fixture, round_trips, "http://unused.invalid")
-}
-
-fn create_feed_at(fixture: &Fixture, round_trips: BTreeMap<NodeId, Duration>, url: &str) -> Feed {
     let nodes = [Role::Producer, Role::Validator].map(|role| fixture.chain.iter_node_ids(role));
-    let endpoints = nodes.into_iter().flatten().map(|node| (node, url.into()));
+    let endpoints = nodes.into_iter().flatten().map(|node| (node, "http://unused.invalid".into()));
     let options = ClientOptions { endpoints: endpoints.collect(), ..Default::default() };
     let reader = ChainReader::new(fixture.chain.clone(), Credentials::Anonymous, &options).unwrap();
     let (round_trips, sender) = (watch::Sender::new(round_trips), mpsc::channel(1).0);
@@ -73,15 +69,10 @@ fn create_frame(fixture: &Fixture, trade_count: usize) -> Vec<u8> {
 
 /// Reads one frame from a mock node that sends `bytes` and then closes the connection.
 async fn read_frame(fixture: &Fixture, bytes: Vec<u8>, height: Height) -> Result<usize, NodeError> {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(async move {
-        let (mut socket, _) = listener.accept().await?;
-        let _request_length = socket.read(&mut [0; 4_096]).await?;
-        socket.write_all(&[b"HTTP/1.1 200 OK\r\n\r\n", &bytes[..]].concat()).await
-    });
-    let Feed { reader, nodes, .. } = create_feed_at(fixture, BTreeMap::new(), &url);
-    let body = reader.transport().send_request(nodes[0], "/v1/feed", None, Payload::None).await?;
+    let reader =
+        connect_to_mock(fixture.chain.clone(), Duration::ZERO, move |_| bytes.clone()).await;
+    let node = NodeId::new(Role::Producer, 0);
+    let body = reader.transport().send_request(node, "/v1/feed", None, Payload::None).await?;
     let results = FrameStream::new(body, fixture.chain.clone()).read_results(height).await?;
     Ok(results.other_results.unwrap().len())
 }
@@ -111,4 +102,44 @@ async fn refuses_a_long_frame_before_its_end_unless_a_final_header_justifies_its
         let error = read_frame(&fixture, frame, Height(height)).await.unwrap_err().to_string();
         assert!(error.contains(expected), "error is {error:?}; expected {expected:?}");
     }
+}
+
+/// Returns a feed that knows only epoch 0, and whose nodes have block 2 of epoch 1.
+async fn create_feed_of_old_epoch(delay: Duration) -> Feed {
+    let fixture = Fixture::default();
+    let (chain, epoch, height) = (fixture.chain.detach_genesis(), Epoch(1), Height(2));
+    replace_producers(&fixture);
+    let epoch_proofs = fixture.chain.list_epoch_proofs(epoch);
+    let FinalityProof { certificate, headers } = &epoch_proofs[0].finality_proof;
+    let header = BlockHeader { epoch, height, node_change: None, ..headers[0].clone() };
+    let block = BlockRef { height, slot: header.slot, id: header.compute_id() };
+    let data = VoteData { epoch, block, justify_block: block, ..certificate.data };
+    let proof = FinalityProof { certificate: fixture.certify(data), headers: vec![header] };
+    let (status, epochs) =
+        (encode_status(&chain, height), EpochsResponse { height, epoch, epoch_proofs });
+    let create_body = move |path: &str| match path {
+        "/v1/status" => status.clone(),
+        "/v1/blocks/2" => encode_block(&proof),
+        _ => serde_json::to_vec(&epochs).unwrap(),
+    };
+    let reader = connect_to_mock(chain.into(), delay, create_body).await;
+    Feed { reader, ..create_feed(&fixture, BTreeMap::new()) }
+}
+
+#[tokio::test]
+async fn starts_in_a_later_epoch_even_if_every_node_is_slow() {
+    for delay in [Duration::ZERO, MIN_START_TIMEOUT * 6 / 10] {
+        let feed = create_feed_of_old_epoch(delay).await;
+        let start = timeout(Duration::from_secs(60), feed.find_start()).await;
+        assert_eq!(start.unwrap().1, Height(2), "delay {delay:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_slow_request_succeeds_after_repeated_timeouts() {
+    let mut feed = create_feed(&Fixture::default(), BTreeMap::new());
+    let round_trip = Duration::from_millis(600);
+    feed.timeout_count = TIMEOUTS_PER_INCREASE - 1;
+    assert!(feed.await_request(std::future::pending::<()>()).await.is_err());
+    assert!(feed.await_request(sleep(round_trip)).await.is_ok());
 }

@@ -3,8 +3,9 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
-use hinterland_types::api::{FeedPage, FeedPageBlock, MAX_FEED_FRAME_BYTES};
+use hinterland_types::api::{FeedPage, FeedPageBlock, MAX_PAGE_BLOCKS};
 use hinterland_types::{
     Confirmation, Height, Name, NodeId, ProofError, ProvenResult, Role, Transaction,
 };
@@ -14,7 +15,8 @@ use tokio::time::timeout;
 
 use super::{ChainReader, convert_answer};
 use crate::ReadError;
-use crate::transport::{NodeError, Payload, read_body};
+use crate::limits::{BASE_PAGE_BYTES, get_max_page_bytes};
+use crate::transport::{NodeError, Payload, append_body};
 
 /// What one final block holds for a member.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -61,8 +63,7 @@ impl ChainReader {
         let query = async |node| {
             let request =
                 self.transport().send_request(node, &path, token.as_ref(), Payload::AcceptBinary);
-            let bytes = read_body(request.await?, MAX_FEED_FRAME_BYTES).await?;
-            let page: FeedPage = borsh::from_slice(&bytes).map_err(NodeError::from_malformed)?;
+            let page = self.read_page(node, request.await?, from_height).await?;
             if page.blocks.is_empty() && from_height <= min_height {
                 return Err(NodeError::from_malformed("the page omits a verified height"));
             }
@@ -73,6 +74,32 @@ impl ChainReader {
             self.0.preferred_index.fetch_add(1, Ordering::Relaxed);
         }
         Ok(blocks)
+    }
+
+    /// Reads beyond [`BASE_PAGE_BYTES`] only as far as the verified header of the last block allows.
+    pub(crate) async fn read_page(
+        &self,
+        node: NodeId,
+        mut body: Incoming,
+        from_height: Height,
+    ) -> Result<FeedPage, NodeError> {
+        let mut bytes = Vec::new();
+        match append_body(&mut body, &mut bytes, BASE_PAGE_BYTES).await {
+            Err(NodeError::TooLong { .. }) => {
+                let (_height, next_height) = <(Height, Height)>::deserialize(&mut &bytes[..])
+                    .map_err(NodeError::from_malformed)?;
+                let block_count = next_height.0.saturating_sub(from_height.0);
+                if !(1..=MAX_PAGE_BLOCKS as u64).contains(&block_count) {
+                    return Err(NodeError::Malformed(format!(
+                        "next_height is {next_height} for from_height {from_height}"
+                    )));
+                }
+                let header = self.fetch_header(node, Height(next_height.0 - 1)).await?;
+                append_body(&mut body, &mut bytes, get_max_page_bytes(&header)).await?;
+            }
+            result => result?,
+        }
+        borsh::from_slice(&bytes).map_err(NodeError::from_malformed)
     }
 
     /// Verifies the last block's certificate. The hashes of the headers prove the earlier blocks.

@@ -3,9 +3,10 @@
 use hinterland_types::api::{NodeStatus, StatusResponse, TimingRecord, TimingsResponse};
 use hinterland_types::{Height, NodeId, ProofError};
 
-use super::{ChainReader, MAX_READ_BYTES, check_min_height, convert_answer};
+use super::{ChainReader, check_min_height, convert_answer};
 use crate::ReadError;
-use crate::transport::{MAX_SMALL_BODY_BYTES, NodeError, Payload, read_body};
+use crate::limits::MAX_METRICS_BYTES;
+use crate::transport::{NodeError, Payload, read_body};
 
 const STATUS_PATH: &str = "/v1/status";
 
@@ -40,7 +41,7 @@ impl ChainReader {
         from_height: Height,
     ) -> Result<Vec<TimingRecord>, ReadError> {
         let path = format!("/v1/timings?from_height={from_height}");
-        let response = self.transport().get_json(producer, &path, None, MAX_READ_BYTES).await;
+        let response = self.transport().get_json(producer, &path, None).await;
         convert_answer(&path, (producer, response.map(|body: TimingsResponse| body.timings)))
     }
 
@@ -49,13 +50,13 @@ impl ChainReader {
         const PATH: &str = "/metrics";
         let request = async {
             let body = self.transport().send_request(node, PATH, None, Payload::None).await?;
-            String::from_utf8(read_body(body, MAX_READ_BYTES).await?.into())
+            String::from_utf8(read_body(body, MAX_METRICS_BYTES).await?)
                 .map_err(NodeError::from_malformed)
         };
         convert_answer(PATH, (node, request.await))
     }
 
     pub(crate) async fn fetch_status(&self, node: NodeId) -> Result<StatusResponse, NodeError> {
-        self.transport().get_json(node, STATUS_PATH, None, MAX_SMALL_BODY_BYTES).await
+        self.transport().get_json(node, STATUS_PATH, None).await
     }
 }

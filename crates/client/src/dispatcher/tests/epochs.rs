@@ -9,7 +9,7 @@ use hinterland_types::*;
 use super::harness::{Harness, create_ledger};
 
 /// Adds the proof of an epoch whose only producer is the new `producer-7`.
-fn replace_producers(fixture: &Fixture) {
+pub fn replace_producers(fixture: &Fixture) {
     let (chain, slot) = (&fixture.chain, Slot(1));
     let update = NodeUpdate {
         node: NodeId::new(Role::Producer, 7),

@@ -1,0 +1,110 @@
+//! The longest honest response of each route. A response is decoded before it is verified, so these
+//! limits bound the memory that a lying node can make a client allocate.
+
+#[cfg(test)]
+mod tests;
+
+use hinterland_types::api::{
+    AccountResponse, BlockResponse, DirectoryResponse, EpochsResponse,
+    MAX_EPOCH_PROOFS_PER_RESPONSE, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES, PositionsResponse,
+    StatusResponse, TimingsResponse, TradeResponse, TransactionResponse,
+};
+use hinterland_types::{BlockHeader, Chain, MAX_BLOCK_BYTES, MAX_PARTICIPANT_COUNT, TradeId};
+use serde::de::DeserializeOwned;
+
+const KIB: usize = 1024;
+const MIB: usize = 1024 * KIB;
+
+/// The limit on a status, an acknowledgement or an error.
+pub(crate) const MAX_SMALL_BODY_BYTES: usize = 64 * KIB;
+pub(crate) const MAX_METRICS_BYTES: usize = 64 * MIB;
+/// Exceeds a finality proof of 1,024 headers, the longest that a node accepts, together with an
+/// account, a receipt or the transactions of a summary. It holds for JSON too.
+pub(crate) const MAX_PROOF_BYTES: usize = MIB;
+/// Exceeds a result with the longest `trade_id` and names, and one sibling.
+pub(crate) const MAX_BYTES_PER_LEAF: usize = 640;
+/// Adds the siblings of a leaf that shares none. A tree has at most 20 levels.
+const MAX_BYTES_PER_ISOLATED_LEAF: usize = MAX_BYTES_PER_LEAF + 20 * 32;
+/// Exceeds what a block of a page has besides its entries: a certificate and a summary's path.
+const MAX_BYTES_PER_PAGE_BLOCK: usize = 4 * KIB;
+/// Exceeds a page without the entries of its last block.
+pub(crate) const BASE_PAGE_BYTES: usize = MAX_PROOF_BYTES
+    + MAX_PAGE_ENTRIES * MAX_BYTES_PER_ISOLATED_LEAF
+    + MAX_PAGE_BLOCKS * MAX_BYTES_PER_PAGE_BLOCK;
+const MAX_EPOCH_PROOF_JSON_BYTES: usize = 256 * KIB;
+const MAX_POSITION_JSON_BYTES: usize = 160;
+/// Positions are retained for 7 days, and a trade can end after the delivery horizon.
+const POSITION_DAYS_BEYOND_HORIZON: usize = 8;
+const QUARTER_HOURS_PER_DAY: usize = 96;
+
+pub(crate) fn get_max_results_bytes(result_count: usize) -> usize {
+    MAX_PROOF_BYTES + result_count * MAX_BYTES_PER_ISOLATED_LEAF
+}
+
+/// A confirmation without a leaf can add an entry of `awaiting` or of `batch_ids`.
+pub(crate) fn get_max_page_bytes(last_header: &BlockHeader) -> usize {
+    let entry_count = last_header.leaf_count as usize + last_header.confirmation_count as usize;
+    BASE_PAGE_BYTES + entry_count * MAX_BYTES_PER_LEAF
+}
+
+/// Returns the limit on a frame of a proven statement, which has the settled trades of one block.
+pub fn get_max_statement_frame_bytes(chain: &Chain) -> usize {
+    const MAX_TRADE_ID_BYTES: usize = TradeId::MAX_CHARACTERS * char::MAX.len_utf8();
+    let result_count = chain.parameters().max_block_size as usize;
+    // The results are in the block, and `MAX_PROOF_BYTES` covers the siblings of 10,000 expiries.
+    let trade_id_bytes = MAX_BLOCK_BYTES.min(result_count * MAX_TRADE_ID_BYTES);
+    let leaf_count = result_count + MAX_PARTICIPANT_COUNT;
+    MAX_PROOF_BYTES + leaf_count * (MAX_BYTES_PER_LEAF - MAX_TRADE_ID_BYTES) + trade_id_bytes
+}
+
+pub(crate) trait JsonResponse: DeserializeOwned {
+    fn get_max_bytes(_chain: &Chain) -> usize {
+        MAX_PROOF_BYTES
+    }
+}
+
+impl JsonResponse for AccountResponse {}
+impl JsonResponse for BlockResponse {}
+impl JsonResponse for TransactionResponse {}
+
+impl JsonResponse for StatusResponse {
+    fn get_max_bytes(_: &Chain) -> usize {
+        MAX_SMALL_BODY_BYTES
+    }
+}
+
+impl JsonResponse for PositionsResponse {
+    fn get_max_bytes(chain: &Chain) -> usize {
+        let horizon_days = chain.parameters().delivery_horizon_days as usize;
+        let period_count = (horizon_days + POSITION_DAYS_BEYOND_HORIZON) * QUARTER_HOURS_PER_DAY;
+        MAX_PROOF_BYTES + chain.genesis().zones.len() * period_count * MAX_POSITION_JSON_BYTES
+    }
+}
+
+/// A receipt has the proof of every earlier epoch. A reader that refuses one for its length fetches
+/// the node's epochs, and asks again.
+impl JsonResponse for TradeResponse {
+    fn get_max_bytes(chain: &Chain) -> usize {
+        MAX_PROOF_BYTES + chain.get_latest_epoch().epoch().0 as usize * MAX_EPOCH_PROOF_JSON_BYTES
+    }
+}
+
+impl JsonResponse for EpochsResponse {
+    fn get_max_bytes(_: &Chain) -> usize {
+        MAX_EPOCH_PROOFS_PER_RESPONSE * MAX_EPOCH_PROOF_JSON_BYTES
+    }
+}
+
+/// 10,000 participants with 100 agents each take 33 MB. The rest is for gate extensions.
+impl JsonResponse for DirectoryResponse {
+    fn get_max_bytes(_: &Chain) -> usize {
+        64 * MIB
+    }
+}
+
+/// A node keeps 4,096 records, each of less than 512 bytes.
+impl JsonResponse for TimingsResponse {
+    fn get_max_bytes(_: &Chain) -> usize {
+        2 * MIB
+    }
+}

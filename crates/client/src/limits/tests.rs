@@ -1,0 +1,146 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use hinterland_ledger::BlockTemplate;
+use hinterland_types::api::{FeedPage, FeedPageBlock};
+use hinterland_types::testing::{Fixture, FixtureConfig, get_utility_name, parse_name};
+use hinterland_types::*;
+
+use super::*;
+use crate::dispatcher::tests::epochs::replace_producers;
+use crate::dispatcher::tests::harness::create_ledger;
+use crate::mock_node::{connect_to_mock, encode_block};
+use crate::transport::{NodeError, Payload};
+use crate::{ChainReader, TradeLookup};
+
+const NODE: NodeId = NodeId::new(Role::Validator, 0);
+
+/// Returns the page of block 1, which refuses `trade_count` trades with the longest `trade_id`.
+fn create_page(fixture: &Fixture, trade_count: u32) -> FeedPage {
+    let trade_id = "\u{10000}".repeat(TradeId::MAX_CHARACTERS);
+    let trade = Trade { delivery_start: QuarterHour(1), ..fixture.create_trade(&trade_id, 0, 1) };
+    let sign_batch = |index: u32| {
+        let (signer, nonce) = (trade.buyer, Nonce(u128::from(index).to_le_bytes()));
+        let trades = vec![trade.clone(); 250];
+        let content = BatchContent { signer, nonce, expiry_slot: Slot(9), trades };
+        Arc::new(Batch::sign(&fixture.chain, &fixture.member_keys[&signer], content))
+    };
+    let batches = Vec::from_iter((0..trade_count / 250).map(sign_batch));
+    let (chain, slot, mut ledger) = (&fixture.chain, Slot(1), create_ledger(fixture));
+    let (parent, producer) = (chain.genesis_block(), chain.get_producer(slot, 0));
+    let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit: 50_000 };
+    let key = fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
+    let block = ledger.build_block(&template, &batches, key).unwrap();
+    let index = chain.genesis_directory().find_participant_index(trade.buyer).unwrap();
+    let tree = ledger.finalize_block(block.id()).tree;
+    let proven_results = tree.prove_participant(index, fixture.prove_finality(&block));
+    let blocks = vec![FeedPageBlock { height: Height(1), proven_results, awaiting: Vec::new() }];
+    FeedPage { height: Height(1), next_height: Height(2), blocks }
+}
+
+/// Returns a reader whose nodes send `page`, padded with zeros to `min_length`.
+async fn serve_page(fixture: &Fixture, page: &FeedPage, min_length: usize) -> ChainReader {
+    let (block, mut bytes) =
+        (encode_block(&page.blocks[0].proven_results.finality_proof), encode(page));
+    bytes.resize(min_length.max(bytes.len()), 0);
+    let create_body =
+        move |path: &str| if path.contains("/page") { bytes.clone() } else { block.clone() };
+    connect_to_mock(fixture.chain.clone(), Duration::ZERO, create_body).await
+}
+
+#[tokio::test]
+async fn reads_a_long_page_whose_last_block_is_large() {
+    let parameters = Parameters { base_block_size: 50_000, ..Default::default() };
+    let fixture = Fixture::new(&FixtureConfig { parameters, ..Default::default() });
+    let page = create_page(&fixture, 40_000);
+    assert!(encode(&page).len() > BASE_PAGE_BYTES);
+    let reader = serve_page(&fixture, &page, 0).await;
+    let body = reader.transport().send_request(NODE, "/page", None, Payload::None).await.unwrap();
+    assert!(reader.read_page(NODE, body, Height(1)).await.unwrap() == page);
+}
+
+#[tokio::test]
+async fn refuses_a_long_page_unless_a_final_header_justifies_its_length() {
+    let fixture = Fixture::default();
+    let page = create_page(&fixture, 0);
+    let max_bytes = get_max_page_bytes(page.blocks[0].proven_results.finality_proof.header());
+    let other_chain = Fixture::new(&FixtureConfig { producer_count: 5, ..Default::default() });
+    for (page, expected) in [
+        (FeedPage { next_height: Height(0), ..page.clone() }, "next_height is 0"),
+        (FeedPage { next_height: Height(1_002), ..page.clone() }, "next_height is 1002"),
+        (FeedPage { next_height: Height(3), ..page.clone() }, "height is 1; expected 2"),
+        (create_page(&other_chain, 0), "the certificate is invalid"),
+        (page, &*format!("exceeds {max_bytes} bytes")),
+    ] {
+        let reader = serve_page(&fixture, &page, max_bytes + 1).await;
+        let body = reader.transport().send_request(NODE, "/page", None, Payload::None).await;
+        let error = reader.read_page(NODE, body.unwrap(), Height(1)).await.unwrap_err().to_string();
+        assert!(error.contains(expected), "error is {error:?}; expected {expected:?}");
+    }
+}
+
+async fn assert_limit<R: JsonResponse>(expected: usize) {
+    let create_body = move |_: &str| vec![b' '; expected + 1];
+    let reader = connect_to_mock(Fixture::default().chain, Duration::ZERO, create_body).await;
+    let error = reader.transport().get_json::<R>(NODE, "/", None).await.err();
+    assert!(matches!(error, Some(NodeError::TooLong { max_bytes }) if max_bytes == expected));
+}
+
+#[tokio::test]
+async fn refuses_a_json_response_beyond_the_limit_of_its_route() {
+    let zone_count = Fixture::default().chain.genesis().zones.len();
+    assert_limit::<StatusResponse>(64 * KIB).await;
+    assert_limit::<AccountResponse>(MIB).await;
+    assert_limit::<BlockResponse>(MIB).await;
+    assert_limit::<TradeResponse>(MIB).await;
+    assert_limit::<PositionsResponse>(MIB + zone_count * 225 * KIB).await;
+}
+
+#[tokio::test]
+async fn reads_a_trade_whose_length_only_a_later_epoch_justifies() {
+    let fixture = Fixture::default();
+    let trade = fixture.create_trade("a", 0, 1);
+    let (chain, identity) = (fixture.chain.detach_genesis(), trade.to_identity());
+    replace_producers(&fixture);
+    let (height, epoch, submitter) = (Height(1), Epoch(1), get_utility_name(0));
+    let epochs =
+        EpochsResponse { height, epoch, epoch_proofs: fixture.chain.list_epoch_proofs(epoch) };
+    let response =
+        TradeResponse { height, status: api::TradeState::Pending, trade, submitter, receipt: None };
+    let create_body = move |path: &str| match path.starts_with("/v1/epochs") {
+        true => serde_json::to_vec(&epochs).unwrap(),
+        false => [serde_json::to_vec(&response).unwrap(), vec![b' '; MIB]].concat(),
+    };
+    let reader = connect_to_mock(chain.into(), Duration::ZERO, create_body).await;
+    assert_eq!(reader.find_trade(&identity).await.unwrap(), TradeLookup::Pending);
+}
+
+#[test]
+fn the_longest_values_fit_their_limits() {
+    let (fixture, name) = (Fixture::default(), parse_name(&"n".repeat(Name::MAX_LENGTH)));
+    let ProvenResults { mut results, mut finality_proof, .. } =
+        create_page(&fixture, 250).blocks.remove(0).proven_results;
+    let mut result = results.remove(0);
+    result.outcome = Outcome::Duplicate(ResultLocation { height: Height(1), leaf_index: 0 });
+    (result.submitter, result.trade.zone) = (name, name);
+    (result.trade.buyer, result.trade.seller) = (name, name);
+    assert!(encode(&result).len() + size_of::<Hash>() <= MAX_BYTES_PER_LEAF);
+
+    let (delivery_start, net_quantity_mwh) = (QuarterHour(2_000_000), Amount(-i128::MAX));
+    let position = Position { zone: name, delivery_start, net_quantity_mwh };
+    assert!(serde_json::to_vec(&position).unwrap().len() < MAX_POSITION_JSON_BYTES);
+
+    let header = BlockHeader {
+        epoch: Epoch(u32::MAX),
+        height: Height(u64::MAX),
+        slot: Slot(u64::MAX),
+        attempt: u32::MAX,
+        confirmation_count: u32::MAX,
+        trade_count: u32::MAX,
+        leaf_count: u32::MAX,
+        node_change: Some(Hash::ZERO),
+        ..finality_proof.header().clone()
+    };
+    finality_proof.headers = vec![header; 1_024];
+    assert!(encode_block(&finality_proof).len() < MAX_PROOF_BYTES - 256 * KIB);
+}

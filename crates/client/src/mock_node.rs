@@ -1,0 +1,75 @@
+//! An HTTP server on loopback that stands for every node, with responses that a test chooses.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hinterland_types::api::{BlockResponse, NodeState, NodeStatus, StatusResponse};
+use hinterland_types::{Chain, FinalityProof, Height, NodeId, Role, Term, Timestamp};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+
+use crate::{ChainReader, ClientOptions, Credentials};
+
+/// Returns a reader whose nodes answer after `delay` with status 200 and `create_body(path)`.
+pub async fn connect_to_mock(
+    chain: Arc<Chain>,
+    delay: Duration,
+    create_body: impl Fn(&str) -> Vec<u8> + Send + Sync + 'static,
+) -> ChainReader {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let create_body = Arc::new(create_body);
+    tokio::spawn(async move {
+        while let Ok((mut socket, _)) = listener.accept().await {
+            let create_body = create_body.clone();
+            tokio::spawn(async move {
+                let mut request = [0; 4_096];
+                let length = socket.read(&mut request).await?;
+                let request = String::from_utf8_lossy(&request[..length]);
+                let Some(path) = request.split(' ').nth(1) else { return Ok(()) };
+                tokio::time::sleep(delay).await;
+                socket.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
+                socket.write_all(&create_body(path)).await
+            });
+        }
+    });
+    let nodes = Role::ALL.into_iter().flat_map(|role| chain.iter_node_ids(role));
+    let endpoints = nodes.map(|node| (node, url.clone())).collect();
+    let options = ClientOptions { endpoints, ..Default::default() };
+    ChainReader::new(chain, Credentials::Anonymous, &options).unwrap()
+}
+
+pub fn encode_status(chain: &Chain, height: Height) -> Vec<u8> {
+    let name = NodeId::new(Role::Producer, 0);
+    let status = NodeStatus {
+        name,
+        role: name.role,
+        state: NodeState::Active,
+        term: Term(0),
+        leader: name,
+        finalized_height: height,
+        known_height: height,
+    };
+    let response = StatusResponse { height, chain_id: chain.id(), time_ms: Timestamp(0), status };
+    serde_json::to_vec(&response).unwrap()
+}
+
+pub fn encode_block(finality_proof: &FinalityProof) -> Vec<u8> {
+    let header = finality_proof.header();
+    let response = BlockResponse {
+        height: header.height,
+        finalized_height: header.height,
+        block_id: header.compute_id(),
+        parent_id: header.parent_id,
+        slot: header.slot,
+        timestamp_ms: Timestamp(0),
+        producer: header.producer.into(),
+        producer_rank: 0,
+        confirmation_count: header.confirmation_count,
+        trade_count: header.trade_count,
+        results_root: header.results_root,
+        state_root: header.state_root,
+        finality_proof: finality_proof.clone(),
+    };
+    serde_json::to_vec(&response).unwrap()
+}
