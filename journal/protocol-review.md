@@ -146,6 +146,19 @@ refused each of the 11,760 single-bit changes to the chunks of a snapshot with a
 - A participant can flood as an agent, which gives it no lead, and withhold its own confirmations. A counterparty's trades with it then get
   1/32 of an equal share, and that counterparty's other trades wait behind them. This was only reasoned about.
 
+## Fifth pass: the clients
+
+| Defect | Fix |
+|---|---|
+| Feed pages, proven statements and the Python client's responses were decoded before they were verified, up to 512 MiB. The Rust client's other reads had 64 MiB, which honest positions in 1,000 zones can exceed | Each route has its own limit (`docs/security.md`) |
+| The Python client fetched epoch proofs only for a response that had a proof. If every validator of its epoch had left, it never found the new ones | It also fetches them after `syncing`, as the Rust client does |
+| The Rust client's search for a first block had 1 s, and opening the feed had 450 ms. With slower nodes it never started, and with more than eight silent ones it never asked the rest | Both timeouts grow |
+| A Rust read panicked if no node of the latest epoch had an `api_url` | It returns an error |
+
+A page had no useful bound, because its `batch_ids` and headers did not count as entries: only the 100 ms limited them. They now
+count, so all but the last block fit in 18 MB, and `next_height` names the header that bounds the rest. A limit from
+`max_block_size` alone was only reasoned about: it would be over 300 MB with the default genesis.
+
 ## Open
 
 These were found by reading, and have no test.
@@ -158,4 +171,4 @@ These were found by reading, and have no test.
 | A proposal that repeats an older certificate is replaced once if its round takes over 2δ + 10 ms | The leader cannot tell whether a validator has a higher lock. It costs one round |
 | A faulty producer or leader that streams a producer's batch first, and then floods its own share of the pool, evicts that batch | It costs one request for the missing batches per block, and nothing for a small block during a stall |
 | Each dedicated leader can fill 192 MiB of every node's pool, as a producer can | A leader that forwards a dead producer's block answers the requests for its batches, and those answers enter the pool |
-| Feed pages, proven statements and the Python client's responses are decoded before they are verified, up to 512 MiB | Their formats have the proof last or are JSON |
+| A directory of up to 64 MiB, and a proven statement's frame of up to 191 MB with the default genesis, are decoded before they are verified | No header bounds the directory, and a statement's frame has its height and proof last |

@@ -2,8 +2,9 @@
 
 import pytest
 
-from devnet import create_trade
-from hinterland import UnavailableError, submission
+from devnet import create_trade, start_devnet
+from hinterland import UnavailableError, limits, submission
+from hinterland.transport import NodeError, Transport
 
 
 @pytest.mark.parametrize(
@@ -134,3 +135,50 @@ def test_feed_with_a_hidden_result_is_read_again_from_another_node(create_client
     client = create_client("exchange", endpoints=proxy.endpoints, verified_height=exchange.verified_height)
     assert next(client.read_feed(first.result.height - 1)).results == [first.result, second.result]
     assert len(nodes) == 2
+
+
+@pytest.mark.parametrize(
+    ("path_prefix", "length", "read"),
+    [
+        ("/v1/accounts", 1 << 20, lambda client: client.get_account()),
+        ("/v1/accounts", 8 << 20, lambda client: client.get_account(with_positions=True)),
+        ("/v1/trades", 1 << 20, lambda client: client.find_trade("utility-000", "utility-001", "a")),
+        ("/v1/feed", 36_000_000, lambda client: next(client.read_feed())),
+    ],
+    ids=["account", "positions", "trade", "page"],
+)
+def test_response_beyond_the_limit_of_its_route_is_refused(create_client, proxy, path_prefix, length, read):
+    def intercept(node, path, forward):
+        if path.startswith(path_prefix):
+            return 200, {"height": 1, "next_height": 2, "padding": " " * length}
+        return forward()
+
+    height = create_client("exchange").get_account().height
+    proxy.intercept = intercept
+    with pytest.raises(UnavailableError, match="the response exceeds"):
+        read(create_client("exchange", endpoints=proxy.endpoints, verified_height=height, read_timeout_s=0))
+
+
+def test_long_page_is_read_if_its_last_block_is_large(create_client, monkeypatch):
+    """The longest trades of one block fit the allowance for that block's entries."""
+    client = create_client("exchange")
+    trades = [create_trade(trade_id=f"{index:03}" + "\U00010000" * 97) for index in range(200)]
+    results = [resolution.result for resolution in client.submit(trades).get_resolutions()]
+    monkeypatch.setattr(limits, "BASE_PAGE_BYTES", 20_000)
+    block = next(client.read_feed(results[0].height - 1))
+    assert block.results == results
+
+
+def test_new_validator_is_found_if_all_those_of_genesis_refuse_reads(monkeypatch):
+    request_json = Transport.request_json
+
+    def refuse_reads(transport, node, path, *arguments, **options):
+        if node != "validator-8" and path != "/v1/epochs":
+            raise NodeError("the node has left", "syncing")
+        return request_json(transport, node, path, *arguments, **options)
+
+    with start_devnet("--block-interval-ms", 200) as devnet:
+        devnet.change_nodes("--add", "validator-8")
+        monkeypatch.setattr(Transport, "request_json", refuse_reads)
+        with devnet.create_client("exchange") as client:
+            assert client.get_account().participant == "exchange"

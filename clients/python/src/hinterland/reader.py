@@ -1,5 +1,6 @@
 """Verified reads at monotonic heights. Each `deadline` is a value of `time.monotonic`."""
 
+import re
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -7,6 +8,7 @@ from dataclasses import dataclass
 from typing import TypeVar
 from urllib.parse import quote
 
+from hinterland import limits
 from hinterland.accounts import Account, verify_account, verify_directory, verify_positions
 from hinterland.chain import Chain
 from hinterland.encoding import Json, require_type
@@ -55,14 +57,17 @@ class Reader:
         """Returns a final header, and the entries of its directory by name."""
 
         def request(node: str) -> tuple[Json, dict[str, Json]]:
-            header, response = self._read_state(node, "/v1/directory")
+            header, response = self._read_state(node, "/v1/directory", limits.MAX_DIRECTORY_BYTES)
             return header, verify_directory(header, response)
 
         return self._failover.call_until_success(request, deadline)
 
     def get_account(self, participant: str, deadline: float, *, with_positions: bool) -> Account:
+        path = f"/v1/accounts/{participant}" + "/positions" * with_positions
+        max_bytes = limits.get_max_positions_bytes(self._chain) if with_positions else limits.MAX_PROOF_BYTES
+
         def request(node: str) -> Account:
-            header, response = self._read_state(node, f"/v1/accounts/{participant}" + "/positions" * with_positions)
+            header, response = self._read_state(node, path, max_bytes)
             positions = verify_positions(self._chain.zones, response) if with_positions else None
             return verify_account(header, response, participant, positions)
 
@@ -91,7 +96,9 @@ class Reader:
 
         def request(node: str) -> list[FinalResult]:
             body = {"height": height, "leaf_indexes": leaf_indexes}
-            response = self._transport.request_json(node, "/v1/results", body=body)
+            response = self._request_json(
+                node, "/v1/results", limits.get_max_results_bytes(len(leaf_indexes)), body=body
+            )
             proof = self._verify_results(node, response["proven_results"], parse_trade)
             results = proof.list_final_results()
             require_equal("height", proof.header["height"], height)
@@ -106,7 +113,14 @@ class Reader:
         """Waits for `from_height`, and returns one or more consecutive blocks from it."""
 
         def request(node: str) -> list[tuple[ProvenResults, list[Confirmation]]]:
-            page = self._transport.request_json(node, "/v1/feed/page", from_height=from_height, min_height=from_height)
+            page = self._request_json(
+                node,
+                "/v1/feed/page",
+                limits.BASE_PAGE_BYTES,
+                extend_limit=lambda content: self._fetch_page_limit(node, from_height, content),
+                from_height=from_height,
+                min_height=from_height,
+            )
             blocks = []
             for height, block in enumerate(page["blocks"], from_height):
                 proof = self._verify_results(node, block["proven_results"], parse_trade)
@@ -118,11 +132,39 @@ class Reader:
 
         return self._failover.call_until_success(request, deadline)
 
-    def _read_state(self, node: str, path: str) -> tuple[Json, Json]:
-        """Returns the response with its final header, which is not older than `verified_height`."""
-        response = self._transport.request_json(node, path, min_height=self.verified_height)
+    def _request_json(self, node: str, path: str, max_bytes: int, **options: Json) -> Json:
+        """A node that has left refuses reads with `syncing`, and its epoch proofs name the nodes to ask instead."""
+        try:
+            return self._transport.request_json(node, path, max_bytes, **options)
+        except NodeError as error:
+            if error.code == "syncing":
+                self._fetch_epochs(node)
+            raise
+
+    def _fetch_page_limit(self, node: str, from_height: int, content: bytearray) -> int:
+        """Returns the length that the verified header of the page's last block allows."""
+        match = re.search(rb'"next_height":\s*(\d+)', content[:100])
+        next_height = int(match[1]) if match else 0
+        if not 1 <= next_height - from_height <= limits.MAX_PAGE_BLOCKS:
+            raise VerificationError(f"next_height is {next_height} for from_height {from_height}")
+        header = self._verify_header(
+            node, self._request_json(node, f"/v1/blocks/{next_height - 1}", limits.MAX_PROOF_BYTES)
+        )
+        require_equal("height", header["height"], next_height - 1)
+        return limits.get_max_page_bytes(header)
+
+    def _fetch_trade_limit(self, node: str) -> int:
+        self._update_epochs(node, self._fetch_epochs(node))
+        return limits.get_max_trade_bytes(self._chain)
+
+    def _verify_header(self, node: str, response: Json) -> Json:
         self._update_epochs(node, response["finality_proof"]["certificate"]["data"]["epoch"])
-        header = self._chain.verify_finality(response["finality_proof"]).header
+        return self._chain.verify_finality(response["finality_proof"]).header
+
+    def _read_state(self, node: str, path: str, max_bytes: int) -> tuple[Json, Json]:
+        """Returns the response with its final header, which is not older than `verified_height`."""
+        response = self._request_json(node, path, max_bytes, min_height=self.verified_height)
+        header = self._verify_header(node, response)
         if header["height"] < self.verified_height:
             raise VerificationError(f"height is {header['height']}, expected at least {self.verified_height}")
         self._record_header(node, header)
@@ -132,7 +174,13 @@ class Reader:
         # Dots are encoded too, because URL normalisation removes the segments "." and "..".
         path = "/v1/trades/" + "/".join(quote(part, safe="").replace(".", "%2E") for part in identity)
         try:
-            response = self._transport.request_json(node, path, min_height=self.verified_height)
+            response = self._request_json(
+                node,
+                path,
+                limits.get_max_trade_bytes(self._chain),
+                extend_limit=lambda _: self._fetch_trade_limit(node),
+                min_height=self.verified_height,
+            )
         except NodeError as error:
             if error.code == "unknown_trade":
                 return TradeStatus("unknown")
@@ -160,10 +208,17 @@ class Reader:
     def _update_epochs(self, node: str, epoch: int) -> None:
         """Fetches and verifies epoch proofs until the node set of `epoch` is known."""
         while (first_epoch := len(self._chain.epoch_proof_texts)) < epoch:
-            for proof in self._transport.request_json(node, "/v1/epochs", first_epoch=first_epoch)["epoch_proofs"]:
-                self._chain.add_epoch_proof(proof)
+            self._fetch_epochs(node)
             if len(self._chain.epoch_proof_texts) == first_epoch:
                 raise VerificationError(f"the node has no proof of the end of epoch {first_epoch}")
+
+    def _fetch_epochs(self, node: str) -> int:
+        """Verifies one response's epoch proofs, and returns the latest epoch that `node` claims to know."""
+        first_epoch = len(self._chain.epoch_proof_texts)
+        response = self._transport.request_json(node, "/v1/epochs", limits.MAX_EPOCHS_BYTES, first_epoch=first_epoch)
+        for proof in response["epoch_proofs"]:
+            self._chain.add_epoch_proof(proof)
+        return require_type(response["epoch"], int)
 
 
 def _parse_confirmation(value: Json) -> Confirmation:

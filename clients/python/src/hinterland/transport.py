@@ -13,12 +13,14 @@ import httpx
 from hinterland.chain import Chain
 from hinterland.encoding import Json
 from hinterland.errors import AccessDeniedError, UnavailableError
+from hinterland.limits import MAX_SMALL_BODY_BYTES
 from hinterland.signing import Signer
 
 T = TypeVar("T")
+# Returns the final limit on a response that exceeds `max_bytes`, given the bytes that have arrived.
+LimitExtension = Callable[[bytearray], int]
 
 _TOKEN_LIFETIME_S = 300
-_MAX_RESPONSE_BYTES = 512 << 20
 _MAX_RESPONSE_TIME_S = 60
 # A node waits up to 2 s for `min_height`.
 _READ_TIMEOUT = httpx.Timeout(4, connect=1)
@@ -53,29 +55,54 @@ class Transport:
     def close(self) -> None:
         self._http.close()
 
-    def request_json(self, node: str, path: str, *, body: Json = None, **query: int) -> Json:
+    def request_json(
+        self,
+        node: str,
+        path: str,
+        max_bytes: int,
+        *,
+        extend_limit: LimitExtension | None = None,
+        body: Json = None,
+        **query: int,
+    ) -> Json:
         """Sends an authenticated GET, or a POST if `body` is given."""
         token = self._signer.create_token(self._chain, int((time.time() + _TOKEN_LIFETIME_S) * 1000))
         method, headers = "GET" if body is None else "POST", {"Authorization": f"Bearer {token}"}
-        return self._send_request(node, method, path, params=query, json=body, headers=headers, timeout=_READ_TIMEOUT)
+        return self._send_request(
+            node, method, path, max_bytes, extend_limit, params=query, json=body, headers=headers, timeout=_READ_TIMEOUT
+        )
 
     def send_batch(self, node: str, body: bytes) -> None:
         headers = {"Content-Type": "application/octet-stream"}
-        self._send_request(node, "POST", "/v1/batches", content=body, headers=headers, timeout=_SEND_TIMEOUT)
+        self._send_request(
+            node, "POST", "/v1/batches", MAX_SMALL_BODY_BYTES, content=body, headers=headers, timeout=_SEND_TIMEOUT
+        )
 
     def _get_url(self, node: str) -> str:
         urls = (node_set.nodes[node]["api_url"] for node_set in self._chain.node_sets[::-1] if node in node_set.nodes)
         return (self._endpoints.get(node) or next(urls)).rstrip("/")
 
-    def _send_request(self, node: str, method: str, path: str, **options: Json) -> Json:
+    def _send_request(
+        self,
+        node: str,
+        method: str,
+        path: str,
+        max_bytes: int,
+        extend_limit: LimitExtension | None = None,
+        **options: Json,
+    ) -> Json:
         deadline = time.monotonic() + _MAX_RESPONSE_TIME_S
         content = bytearray()
         try:
             with self._http.stream(method, self._get_url(node) + path, **options) as response:
+                if not response.is_success:
+                    max_bytes, extend_limit = MAX_SMALL_BODY_BYTES, None
                 for chunk in response.iter_raw():
                     content += chunk
-                    if len(content) > _MAX_RESPONSE_BYTES or time.monotonic() > deadline:
-                        raise NodeError(f"the response exceeds {_MAX_RESPONSE_BYTES} bytes or {_MAX_RESPONSE_TIME_S} s")
+                    if len(content) > max_bytes and extend_limit:
+                        max_bytes, extend_limit = extend_limit(content), None
+                    if len(content) > max_bytes or time.monotonic() > deadline:
+                        raise NodeError(f"the response exceeds {max_bytes} bytes or {_MAX_RESPONSE_TIME_S} s")
         except (httpx.HTTPError, httpx.InvalidURL) as error:
             raise NodeError(f"{type(error).__name__}: {error}") from error
         value = json.loads(content)
