@@ -172,3 +172,5 @@ These were found by reading, and have no test.
 | A faulty producer or leader that streams a producer's batch first, and then floods its own share of the pool, evicts that batch | It costs one request for the missing batches per block, and nothing for a small block during a stall |
 | Each dedicated leader can fill 192 MiB of every node's pool, as a producer can | A leader that forwards a dead producer's block answers the requests for its batches, and those answers enter the pool |
 | A directory of up to 64 MiB, and a proven statement's frame of up to 191 MB with the default genesis, are decoded before they are verified | No header bounds the directory, and a statement's frame has its height and proof last |
+| If an agent is revoked between a `duplicate` and the Rust client's request for the original result, the nodes refuse that request. The client repeats it with a warning until the agent is authorised again, and so holds back the other duplicates in the request | It reports nothing wrong. A new client's resubmission gets `unauthorised`. Doing that automatically needs a path from the fetch back to the tracker |
+| The Rust client's feed fails after 250 ms of silence. With a longer round trip to every node, a frame that exceeds TCP's initial window can always time out | A longer timeout slows every failover |
