@@ -42,12 +42,9 @@ impl<T: Identified> IdentityTable<T> {
     pub fn from_items(items: Vec<T>) -> Self {
         let buckets = vec![EMPTY_BUCKET; (2 * items.len()).next_power_of_two()];
         let mut table = Self { items, buckets, hasher: RandomState::default() };
-        let mask = table.buckets.len() - 1;
         for (item, item_number) in table.items.iter().zip(1..) {
-            let (mut bucket_index, tag) = table.hash_identity(item.identity());
-            while table.buckets[bucket_index] != EMPTY_BUCKET {
-                bucket_index = (bucket_index + 1) & mask;
-            }
+            let (bucket_index, tag) = table.hash_identity(item.identity());
+            let (bucket_index, _) = table.probe_buckets((bucket_index, tag), |_| false);
             table.buckets[bucket_index] = tag | item_number;
         }
         table
@@ -60,16 +57,12 @@ impl<T: Identified> IdentityTable<T> {
     /// Returns those of `identities` that have an item, each as its index and that of the item.
     pub fn find_matches(&self, identities: &[IdentityDigest]) -> Vec<(usize, usize)> {
         self.prefetch_buckets(identities);
-        let (mut matches, mask) = (Vec::new(), self.buckets.len() - 1);
+        let mut matches = Vec::new();
         for (index, &identity) in identities.iter().enumerate() {
-            let (mut bucket_index, tag) = self.hash_identity(identity);
-            while self.buckets[bucket_index] != EMPTY_BUCKET {
-                let item_number = (self.buckets[bucket_index] ^ tag) as usize;
-                if item_number <= mask {
-                    matches.push((index, item_number - 1));
-                }
-                bucket_index = (bucket_index + 1) & mask;
-            }
+            self.probe_buckets(self.hash_identity(identity), |item_index| {
+                matches.push((index, item_index));
+                false
+            });
         }
         // Equal tags nearly always mean equal identities, so the cache misses of this loop overlap.
         matches
@@ -78,7 +71,7 @@ impl<T: Identified> IdentityTable<T> {
     }
 
     pub fn push_item(&mut self, item: T) {
-        self.push_at_bucket(self.probe_buckets(item.identity()).0, item);
+        self.push_at_bucket(self.find_bucket(item.identity()).0, item);
     }
 
     /// Loads the buckets into the processor's cache. This loop has no branch on loaded data, so its
@@ -97,14 +90,25 @@ impl<T: Identified> IdentityTable<T> {
 
     /// Returns the index of the bucket for `identity`, and that of the item which it holds.
     #[inline]
-    fn probe_buckets(&self, identity: IdentityDigest) -> (usize, Option<usize>) {
-        let ((mut bucket_index, tag), mask) =
-            (self.hash_identity(identity), self.buckets.len() - 1);
+    fn find_bucket(&self, identity: IdentityDigest) -> (usize, Option<usize>) {
+        let is_match = |item_index: usize| self.items[item_index].identity() == identity;
+        self.probe_buckets(self.hash_identity(identity), is_match)
+    }
+
+    /// Passes the index of each item with `tag` to `is_match`, from `bucket_index` up to a match or
+    /// an empty bucket. Returns the index of that bucket, and that of the matching item.
+    #[inline]
+    fn probe_buckets(
+        &self,
+        (mut bucket_index, tag): (usize, u32),
+        mut is_match: impl FnMut(usize) -> bool,
+    ) -> (usize, Option<usize>) {
+        let mask = self.buckets.len() - 1;
         while self.buckets[bucket_index] != EMPTY_BUCKET {
             // Another tag leaves bits above the mask.
-            let item_index = ((self.buckets[bucket_index] ^ tag) as usize).wrapping_sub(1);
-            if self.items.get(item_index).is_some_and(|item| item.identity() == identity) {
-                return (bucket_index, Some(item_index));
+            let item_number = (self.buckets[bucket_index] ^ tag) as usize;
+            if item_number <= mask && is_match(item_number - 1) {
+                return (bucket_index, Some(item_number - 1));
             }
             bucket_index = (bucket_index + 1) & mask;
         }
@@ -127,7 +131,7 @@ impl IdentityTable<IdentityDigest> {
     pub fn intern_identities(&mut self, identities: &[IdentityDigest]) -> Vec<u32> {
         self.prefetch_buckets(identities);
         let intern_identity = |&identity| {
-            let (bucket_index, item_index) = self.probe_buckets(identity);
+            let (bucket_index, item_index) = self.find_bucket(identity);
             item_index.unwrap_or_else(|| self.push_at_bucket(bucket_index, identity)) as u32
         };
         identities.iter().map(intern_identity).collect()
