@@ -5,7 +5,7 @@ mod common;
 
 use std::sync::Barrier;
 use std::time::{Duration, Instant};
-use std::{env, thread};
+use std::{env, fs, thread};
 
 use hinterland_storage::Store;
 use hinterland_types::{ChainId, FinalizedBlock, encode};
@@ -47,6 +47,9 @@ fn main() {
         let writers: Vec<_> = (0..WRITER_COUNT).map(spawn_writer).collect();
         writers.into_iter().map(|writer| writer.join().unwrap()).collect()
     });
+    let files = fs::read_dir(directory.path().join("0")).unwrap();
+    let log_length: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
+    println!("log: {} bytes per block, with its other records", log_length / BLOCK_COUNT);
     for (round, name) in ["block vote", "confirmation vote"].into_iter().enumerate() {
         let get_quorum_latency = |block: usize| {
             let mut values: Vec<_> = latencies.iter().map(|writer| writer[block][round]).collect();
