@@ -126,6 +126,7 @@ These options were only reasoned about:
 - The session's frame already says which results are whose, but no proof covers that, so a lying node could swap them.
 - A leaf that commits to its batch would be exact, and would change every receipt. Refusing a participant for the rest of a block
   after its first `quota_exceeded` would need no client logic, and would change the ledger's rules.
+  [Small groups now stay encoded](pending-memory.md) instead.
 - Confirming again after every refusal in a block with another process's batch would let two processes at their quota retry for ever.
   The rule therefore needs a foreign batch that comes first, and either a later release of quota or two different refusals.
 - A frame limit from `max_block_size` would still be about 360 MB with the default genesis, whatever the blocks hold.
@@ -143,6 +144,7 @@ refused each of the 11,760 single-bit changes to the chunks of a snapshot with a
 - A group has a fixed cost that `pending_quota` does not count. In a temporary test, one ledger's resident memory grew by 257, 368 and
   1,504 bytes per pending confirmation with batches of 1,000, 10 and 1 (100,000 confirmations, one run each). At the default quota that is
   750 MB per participant. Counting groups against the quota would bound it, and would change the ledger's rules.
+  [Small groups now stay encoded](pending-memory.md) instead.
 - A participant can flood as an agent, which gives it no lead, and withhold its own confirmations. A counterparty's trades with it then get
   1/32 of an equal share, and that counterparty's other trades wait behind them. This was only reasoned about.
 

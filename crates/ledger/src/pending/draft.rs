@@ -6,9 +6,9 @@ use std::sync::Arc;
 use hinterland_types::merkle::LeafHasher;
 use hinterland_types::{Batch, Hash, Height, QuarterHour};
 
-use super::group::{BatchOrigin, TradeSet};
+use super::group::{BatchOrigin, PendingGroup, TradeSet};
 use super::level::Levels;
-use super::{PendingGroup, PendingIndex, PendingRecord, PendingSet};
+use super::{GroupEntry, PendingIndex, PendingRecord, PendingSet};
 use crate::request::{Request, ResolvedBatch};
 use crate::trie::Trie;
 
@@ -136,8 +136,9 @@ impl<'a> PendingDraft<'a> {
             (records[0].origin.get_key(), trades)
         });
         let removals: Vec<_> = removals.collect();
-        let retained =
-            self.parent.trie.update(hasher, &removals, &|old, trades| old?.remove_trades(trades));
+        let retained = self.parent.trie.update(hasher, &removals, &|old, trades| {
+            old?.get_group().remove_trades(trades).map(GroupEntry::new)
+        });
 
         let added: Vec<_> = self.added.iter().filter(|added| !added.is_removed).collect();
         let batches = added.chunk_by(|left, right| Arc::ptr_eq(left.batch, right.batch));
@@ -145,7 +146,7 @@ impl<'a> PendingDraft<'a> {
             let trades = added.iter().map(|added| added.trade_index as usize).collect();
             PendingGroup::new(added[0].get_origin(height), added[0].batch.clone(), trades)
         });
-        let appended = Trie::from_sorted(hasher, groups.collect());
+        let appended = Trie::from_sorted(hasher, groups.map(GroupEntry::new).collect());
         let mut levels = self.levels.clone();
         levels.append_records(added.iter().map(|added| added.to_record(height)).collect());
         PendingSet { trie: Trie::join(hasher, retained, appended), levels }

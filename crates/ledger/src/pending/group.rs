@@ -10,11 +10,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::{LeafHasher, LeafKind};
 use hinterland_types::{
     Batch, BatchContent, Confirmation, Hash, Height, MAX_BATCH_CONFIRMATIONS, Nonce, QuarterHour,
-    Signature,
+    Signature, encode,
 };
 
 use super::PendingRecord;
-use crate::trie::Entry;
 
 /// At least one of this many stored trades of a group is pending, which bounds its memory.
 const MAX_STORED_RATIO: usize = 4;
@@ -72,7 +71,7 @@ impl BatchOrigin {
 }
 
 #[derive(Clone, BorshSerialize)]
-pub(crate) struct PendingGroup {
+pub(super) struct PendingGroup {
     origin: BatchOrigin,
     /// The trades that `batch` holds.
     stored: TradeSet,
@@ -87,7 +86,7 @@ pub(crate) struct PendingGroup {
 
 impl PendingGroup {
     /// Returns the group of the `pending` trades of the executed `batch`, unless there is none.
-    pub(super) fn new(origin: BatchOrigin, batch: Arc<Batch>, pending: TradeSet) -> Option<Self> {
+    pub fn new(origin: BatchOrigin, batch: Arc<Batch>, pending: TradeSet) -> Option<Self> {
         let stored = (0..batch.trade_count()).collect();
         Some(Self::from_parts(origin, stored, pending, batch)?.compact_if_sparse())
     }
@@ -102,8 +101,46 @@ impl PendingGroup {
         Some(Self { earliest: group.find_earliest()?, ..group })
     }
 
+    /// Encodes all but the origin, with lists of indexes instead of the bitmaps.
+    pub fn encode_sparse(&self) -> Box<[u8]> {
+        let [stored, pending] = [&self.stored, &self.pending]
+            .map(|set| set.iter_indexes().map(|index| index as u16).collect::<Vec<_>>());
+        // A copy, because an allocator may keep the spare capacity of a vector that shrinks.
+        encode(&(stored, pending, &self.batch)).as_slice().into()
+    }
+
+    /// Panics unless `bytes` are a result of [`Self::encode_sparse`].
+    pub fn decode_sparse(origin: BatchOrigin, bytes: &[u8]) -> Self {
+        let (sets, batch): ([Vec<u16>; 2], _) =
+            borsh::from_slice(bytes).expect("an encoded group decodes");
+        let [stored, pending] = sets.map(|set| set.into_iter().map(usize::from).collect());
+        Self::from_parts(origin, stored, pending, batch).expect("a group has a pending trade")
+    }
+
+    pub fn origin(&self) -> BatchOrigin {
+        self.origin
+    }
+
+    pub fn earliest_delivery(&self) -> QuarterHour {
+        self.earliest.0
+    }
+
+    pub fn count_pending(&self) -> usize {
+        self.pending.count_indexes()
+    }
+
+    pub fn encoded_length(&self) -> usize {
+        size_of::<BatchOrigin>() + 2 * size_of::<TradeSet>() + self.batch.encoded_length()
+    }
+
+    pub fn compute_leaf(&self, hasher: &mut LeafHasher) -> Hash {
+        let Self { origin, stored, pending, batch, .. } = self;
+        let leaf = (origin, stored, pending, batch.id(), batch.signature());
+        hasher.hash_leaf(LeafKind::InternalState, &leaf)
+    }
+
     /// Returns the group without the `removed` trades, unless none remains.
-    pub(super) fn remove_trades(&self, removed: &TradeSet) -> Option<Self> {
+    pub fn remove_trades(&self, removed: &TradeSet) -> Option<Self> {
         let mut group = Self { pending: self.pending.subtract_set(removed), ..self.clone() };
         if removed.contains(self.earliest.1) {
             group.earliest = group.find_earliest()?;
@@ -141,7 +178,7 @@ impl PendingGroup {
 
     fn compact_if_sparse(self) -> Self {
         let batch = &self.batch;
-        if MAX_STORED_RATIO * self.pending.count_indexes() >= batch.trade_count() {
+        if MAX_STORED_RATIO * self.count_pending() >= batch.trade_count() {
             return self;
         }
         let trades = self.iter_pending().map(|(index, _)| batch.get_trade(index).to_trade());
@@ -163,28 +200,5 @@ impl BorshDeserialize for PendingGroup {
         let is_complete = stored.count_indexes() == batch.trade_count();
         let group = is_complete.then(|| Self::from_parts(origin, stored, pending, batch)).flatten();
         group.ok_or_else(|| io::Error::other("the bitmaps of a group do not match its batch"))
-    }
-}
-
-impl Entry for PendingGroup {
-    const BUCKET_SIZE: usize = 1;
-
-    fn get_key(&self) -> u128 {
-        self.origin.get_key()
-    }
-
-    fn get_expiry(&self) -> u64 {
-        self.earliest.0.0.into()
-    }
-
-    /// The length of the encoding.
-    fn get_weight(&self) -> usize {
-        size_of::<BatchOrigin>() + 2 * size_of::<TradeSet>() + self.batch.encoded_length()
-    }
-
-    fn hash_bucket(hasher: &mut LeafHasher, entries: &[Self]) -> Hash {
-        let Self { origin, stored, pending, batch, .. } = &entries[0];
-        let leaf = (origin, stored, pending, batch.id(), batch.signature());
-        hasher.hash_leaf(LeafKind::InternalState, &leaf)
     }
 }

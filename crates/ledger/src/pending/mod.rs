@@ -6,13 +6,14 @@
 
 mod draft;
 mod group;
+mod group_entry;
 mod level;
 
 use hinterland_types::{Confirmation, Hash, IdentityDigest, QuarterHour};
 
 pub(crate) use self::draft::PendingDraft;
 use self::group::BatchOrigin;
-pub(crate) use self::group::PendingGroup;
+pub(crate) use self::group_entry::GroupEntry;
 use self::level::{Levels, RecordIndex};
 use crate::identity_table::Identified;
 use crate::trie::Trie;
@@ -38,25 +39,27 @@ impl Identified for PendingRecord {
 /// An immutable set of pending confirmations with distinct identities.
 #[derive(Clone)]
 pub(crate) struct PendingSet {
-    trie: Trie<PendingGroup>,
+    trie: Trie<GroupEntry>,
     levels: Levels,
 }
 
 impl PendingSet {
-    pub fn new(trie: Trie<PendingGroup>) -> Self {
-        let mut levels = Levels::default();
-        let groups = trie.list_entries();
-        levels.append_records(groups.iter().flat_map(PendingGroup::iter_records).collect());
+    pub fn new(trie: Trie<GroupEntry>) -> Self {
+        let (mut levels, mut records) = (Levels::default(), Vec::new());
+        for entry in trie.list_entries() {
+            records.extend(entry.get_group().iter_records());
+        }
+        levels.append_records(records);
         Self { trie, levels }
     }
 
-    pub fn trie(&self) -> &Trie<PendingGroup> {
+    pub fn trie(&self) -> &Trie<GroupEntry> {
         &self.trie
     }
 
     pub fn find_confirmation(&self, identity: IdentityDigest) -> Option<Confirmation> {
         let record = self.levels.get_record(self.levels.find_indexes(&[identity])[0]?);
-        Some(self.trie.find_entry(record.origin.get_key())?.get_confirmation(record))
+        Some(self.trie.find_entry(record.origin.get_key())?.get_group().get_confirmation(record))
     }
 
     /// Returns the first `limit` confirmations, in order of execution, whose delivery is before
@@ -66,10 +69,10 @@ impl PendingSet {
         first_open: QuarterHour,
         limit: usize,
     ) -> Vec<(PendingRecord, Confirmation)> {
-        let groups = self.trie.list_expired(first_open.0.into(), limit).into_iter();
-        let expired = groups.flat_map(|group| {
+        let entries = self.trie.list_expired(first_open.0.into(), limit).into_iter();
+        let expired = entries.map(GroupEntry::get_group).flat_map(|group| {
             let records = group.iter_records().filter(|record| record.delivery_start < first_open);
-            records.map(|record| (record, group.get_confirmation(&record)))
+            records.map(|record| (record, group.get_confirmation(&record))).collect::<Vec<_>>()
         });
         expired.take(limit).collect()
     }

@@ -11,7 +11,7 @@ use hinterland_types::{
 use super::{
     ChunkId, FORMAT_VERSION, IndexChunk, MAX_CHUNK_BYTES, Manifest, Outline, SnapshotError,
 };
-use crate::pending::{PendingGroup, PendingSet};
+use crate::pending::{GroupEntry, PendingSet};
 use crate::state::{AccountEntry, Accumulator, State};
 use crate::trie::{Entry, Trie};
 use crate::{Ledger, LedgerView};
@@ -33,7 +33,7 @@ pub struct SnapshotImporter {
     hasher: LeafHasher,
     state: State,
     accounts: Vec<AccountEntry>,
-    pending: Trie<PendingGroup>,
+    pending: Trie<GroupEntry>,
     /// The destination and root of each chunk of the state that is still missing.
     state_chunks: Vec<(Destination, Hash)>,
     indexed_height: Height,

@@ -4,6 +4,7 @@ mod administration;
 mod blocks;
 mod epochs;
 mod harness;
+mod memory;
 mod model;
 mod rules;
 mod snapshots;

@@ -1,0 +1,84 @@
+//! A group as the trie holds it in memory. Its representation affects no root and no snapshot.
+
+use std::borrow::Cow;
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_types::merkle::LeafHasher;
+use hinterland_types::{Hash, QuarterHour};
+
+use super::group::{BatchOrigin, PendingGroup};
+use crate::trie::Entry;
+
+/// A group with at most this many pending trades stays encoded. Decoding adds about 1 KB to a
+/// group, and a larger group divides that among its trades. See `journal/pending-memory.md`.
+const MAX_ENCODED_PENDING_COUNT: usize = 4;
+
+#[derive(Clone)]
+pub(crate) struct GroupEntry {
+    origin: BatchOrigin,
+    earliest_delivery: QuarterHour,
+    snapshot_length: u32,
+    content: Content,
+}
+
+#[derive(Clone)]
+enum Content {
+    Decoded(Box<PendingGroup>),
+    /// The result of [`PendingGroup::encode_sparse`], which each access decodes.
+    Encoded(Box<[u8]>),
+}
+
+impl GroupEntry {
+    pub(super) fn new(group: PendingGroup) -> Self {
+        Self {
+            origin: group.origin(),
+            earliest_delivery: group.earliest_delivery(),
+            snapshot_length: group.encoded_length() as u32,
+            content: if group.count_pending() <= MAX_ENCODED_PENDING_COUNT {
+                Content::Encoded(group.encode_sparse())
+            } else {
+                Content::Decoded(Box::new(group))
+            },
+        }
+    }
+
+    pub(super) fn get_group(&self) -> Cow<'_, PendingGroup> {
+        match &self.content {
+            Content::Decoded(group) => Cow::Borrowed(group),
+            Content::Encoded(bytes) => Cow::Owned(PendingGroup::decode_sparse(self.origin, bytes)),
+        }
+    }
+}
+
+impl BorshSerialize for GroupEntry {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.get_group().serialize(writer)
+    }
+}
+
+impl BorshDeserialize for GroupEntry {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        PendingGroup::deserialize_reader(reader).map(Self::new)
+    }
+}
+
+impl Entry for GroupEntry {
+    const BUCKET_SIZE: usize = 1;
+
+    fn get_key(&self) -> u128 {
+        self.origin.get_key()
+    }
+
+    fn get_expiry(&self) -> u64 {
+        self.earliest_delivery.0.into()
+    }
+
+    fn get_weight(&self) -> usize {
+        self.snapshot_length as usize
+    }
+
+    fn hash_bucket(hasher: &mut LeafHasher, entries: &[Self]) -> Hash {
+        entries[0].get_group().compute_leaf(hasher)
+    }
+}

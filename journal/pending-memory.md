@@ -1,0 +1,64 @@
+# The memory of pending confirmations
+
+## Problem
+
+A [review](protocol-review.md#fifth-pass-groups-leads-compression-and-frames) measured 1,500 bytes per confirmation that is pending in
+a batch of its own, or 750 MB per participant at the default quota. A member who submits trades one at a time causes that without
+any malice. The trade itself is under 100 bytes. The rest was two bitmaps of 128 bytes, a decoded `Batch` with its tables of names,
+records and digests and its verdict, two nodes of the trie, and the record in the index.
+
+## Decision
+
+A group with at most 4 pending trades is one byte string in memory: two lists of indexes and the encoded batch. Each access decodes
+it. The limit is on the pending trades and not on the batch's length, because a batch of 4 with one pending trade is never compacted.
+With 4, the smallest decoded group costs about as much per confirmation as a batch of one. No root, rule or snapshot changes.
+
+These options were only reasoned about:
+
+| Option | Why not |
+|---|---|
+| A quota on groups | A member who submits single trades would reach it long before `pending_quota`, and accounts would need a new committed field |
+| Merging small groups in the commitment | It changes `state_root` and the snapshot's format |
+| Bitmaps of variable length alone | It saves about 250 of the 1,500 bytes |
+
+## Measurements
+
+A temporary program left 200,000 confirmations pending in one ledger, in blocks of 1,000, and read the growth of its resident memory
+with `mimalloc`. A *padded* batch repeats each trade 4 times, so that a quarter is pending. AMD EPYC, 32 vCPU, load average about 80,
+one run each. Both versions gave the same block ids, before and after expiries, in all 14 cases that ran.
+
+| Pending trades per batch | Bytes of `trade_id` | Bytes before | Bytes after | Padded, before | Padded, after |
+|---|---|---|---|---|---|
+| 1 | 20 | 1,582 | 620 | 1,858 | 758 |
+| 2 | 20 | 946 | 469 | | |
+| 4 | 20 | 615 | 493 | | |
+| 5 | 20 | 626 | 655 | 930 | 930 |
+| 10 | 20 | 453 | 466 | | |
+| 1,000, or 250 if padded | 20 | 373 | 370 | 699 | 697 |
+| 1 | 376 | 1,889 | 1,134 | 3,462 | 2,253 |
+| 5 | 376 | | | 2,635 | 2,599 |
+
+The price is decoding. A block in which 10,000 batches of one expire took 49 ms instead of 25, and 205 ms instead of 43 if they were
+padded and had the long ids.
+
+The wall time of `cargo run --release -p hinterland-ledger --example replay FILTER` varied by a factor of two on that machine. The table
+therefore has the instructions of the whole program in millions, from `valgrind --tool=cachegrind`, which include generating and
+building the blocks. In parentheses is the median of nine runs of `total`, in µs per trade, whose ranges all overlap. The last column
+adds the change that gave `IdentityTable` one probing loop instead of three.
+
+| `FILTER` | Before | Encoded groups | And one probing loop |
+|---|---|---|---|
+| `Agent/100000` | 11,099 (1.15) | 11,123 (1.23) | 11,125 (1.18) |
+| `TwoSided/100000` | 15,659 (1.87) | 15,699 (1.93) | 15,693 (1.92) |
+| `Delayed/100000` | 16,086 (2.42) | 16,134 (2.54) | 16,139 (2.58) |
+| `Delayed/1500` | 16,395 (6.11) | 16,829 (5.76) | 16,831 (6.08) |
+
+Small blocks have many small groups, and take 2.7% more instructions.
+
+## What remains
+
+The review had taken a batch of one for the worst case. It is not: a `trade_id` of 100 characters can have 400 bytes, and padding stores
+it four times, in a batch of any size. That is 2,600 bytes with the ids above, and by extrapolation 2,700 with the longest, or 1.4 GB at
+the default quota. No representation in memory removes
+the padding, because a snapshot must reproduce the batch id. Compacting by bytes instead of by count would bring it down to the 1,100
+bytes of an unpadded batch, and a quota in bytes further. Both change `state_root`, and neither was built.
