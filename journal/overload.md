@@ -117,6 +117,66 @@ Blocks under that overload settle about one trade per two confirmations, as they
 twice as much per trade, so many confirmations probably still wait for a later block. Its largest named items are lookups among the pending
 confirmations. Closing the gap needs both confirmations of a trade in one block, which admission cannot arrange while each party has a backlog of its own.
 
+## A member that withholds its confirmations
+
+A member that floods as an agent is backlogged, so its counterparties' trades with it count towards their leads. If it never confirms
+them, a counterparty was left with 1/32 of an equal share: 39 confirmations of a block of 50,000 among 41 participants. A client sends
+its trades in order, so the other trades waited too. We first suspected that the member could do this by naming the victim in its own
+confirmations. It cannot: those only lower the victim's lead. The victim must itself confirm trades with that member.
+
+The minimum share assumed that every participant is ahead at once. Now the positive leads divide a fraction of each block among them, so
+a few victims get much more, and a general overload loses about as much as before.
+
+The devnet had 4 validators, 3 producers, a leader, 40 participants and `max_block_size` 50,000, on tmpfs, on an AMD EPYC with 32 vCPU.
+The variants of a comparison ran at the same time. Other work held the load average at 50 to 225, so single figures are noisy.
+
+**Two-sided throughput.** `bench --rate 100000 --duration-s 30 --drain-timeout-s 1` can settle about 1,500,000 trades. The table gives
+the change in settled trades against the simultaneous run of the old rule. A run counts as bound by the block size if the old rule settled
+over 1,400,000. In the others the CPU was the limit, and it settled 260,000 to 1,356,000.
+
+| Fraction of a block | Bound by the block size (%) | Bound by the CPU (%) |
+|---|---|---|
+| 1/32, without the minimum share | −1.3, −2.8, −0.8 | −16, −6 |
+| 1/64 (chosen) | +0.4, −1.5, −0.1, −0.4, −1.7 | +16, −19, +25, −4, −5, −7, +15, −5 |
+| 1/128 | +0.3, −0.7, −0.5 | +15, 0, +3, −15, −1, +3, −21 |
+
+1/32 was slower in all five runs. 1/64 costs about 0.7% and gives a victim twice as much as 1/128. The runs that were bound by the CPU
+are too noisy to show a cost of a few percent.
+
+**Victims and small participants.** The flood was `bench --rate 200000 --signing agent --shard 1/2`. For 20 s, each victim confirmed 500
+trades/s with the agent, which never followed, and 20 with an honest party. That load came from a temporary program on the Rust client.
+The small participants were `bench --rate 500 --shard 0/2`. The figures are p50 / p99 in seconds of the trades between honest parties.
+
+| Load during the flood | Before | 1/64 |
+|---|---|---|
+| One victim | 3.1 / 10.8, 1.4 / 4.5, 4.4 / 13.7. In a fourth run, 106 of 400 had a result after 25 s | 0.6 / 1.6, 0.7 / 3.3, 0.6 / 1.3 |
+| Two victims | 3.2 / 12.2 | 0.5 / 1.4 |
+| Ten victims | 3.3 / 12.6 | 3.3 / 10.5 |
+| Small participants | 0.6 / 1.9, 0.7 / 2.2, 0.5 / 0.9 | 0.6 / 1.6, 0.7 / 1.6, 0.5 / 1.0 |
+
+Ten victims send three times the 1/64, and are throttled as before. These ways to remove the effect were only reasoned about:
+
+| Option | Why not |
+|---|---|
+| A flood as an agent does not make a member backlogged | Two members that confirm each other's trades are backlogged too, and look like two large honest parties |
+| Leave out each participant's largest lead over one counterparty | Under Zipf's law that is the lead over the largest participant, which the rule exists to limit. It also needs a count per pair |
+| Admit a batch without a trade that counts | A client mixes counterparties in a batch, and sends its batches in order |
+
+## The cost of selecting batches
+
+`Mempool::select_batches` collects every queue into a vector for each build, also without an overload. A temporary test took the best of
+50 calls on the same busy machine, with batches of one confirmation. Half of them were excluded as part of an unfinalized block, and a quarter in the last row.
+
+| Signers × batches | Whole call | Filtering and collecting | Filtering alone |
+|---|---|---|---|
+| 40 × 4 | 27 µs | 19 µs | 17 µs |
+| 1,000 × 4 | 0.93 ms | 0.58 ms | 0.50 ms |
+| 40 × 150 | 3.2 ms | 2.4 ms | 2.4 ms |
+| 40 × 5,000, for a block of 50,000 | 187 ms | 201 ms | 222 ms |
+
+The vectors cost 2 µs in the usual case, so they stay. The time goes to looking each batch up among the excluded ones. Without an overload a
+block takes the whole mempool, so a lazy iterator would make the same lookups. The last row needs an overload of single-trade batches.
+
 ## What bounds throughput on one machine
 
 **The disk.** At 80,000 two-sided trades/s the chain stalled after about 10 s in three of three runs. We suspected the index. But

@@ -22,6 +22,9 @@ const BACKLOG_DURATION: Duration = Duration::from_secs(30);
 const LEAD_BUDGET_DIVISOR: usize = 4;
 /// A participant whose counterparties never follow keeps this fraction of an equal share.
 const MIN_SHARE_DIVISOR: usize = 32;
+/// Such participants divide this fraction of each block among them, if that gives each more. A
+/// member that withholds its confirmations therefore throttles only counterparties that exceed it.
+const TOTAL_DECAY_DIVISOR: usize = 64;
 
 #[derive(Clone, Default)]
 struct Participant {
@@ -75,14 +78,22 @@ impl Overload {
         }
     }
 
-    /// Ends an overload that has passed, or else lowers each positive lead by the minimum share.
+    /// Ends an overload that has passed, or else lowers the positive leads by equal parts of the
+    /// total decay, and each by at least the minimum share. Larger leads get what smaller ones leave.
     pub fn record_final_block(&mut self, now: Instant, confirmation_count: usize) {
         if now >= self.ends_at {
             self.participants.clear();
         }
         let divisor = MIN_SHARE_DIVISOR * self.participants.len();
-        for participant in self.participants.iter_mut().filter(|participant| participant.lead > 0) {
-            participant.lead -= confirmation_count.div_ceil(divisor) as i64;
+        let leads = self.participants.iter_mut().map(|participant| &mut participant.lead);
+        let mut leads: Vec<_> = leads.filter(|lead| **lead > 0).collect();
+        leads.sort();
+        let mut remaining_decay = confirmation_count / TOTAL_DECAY_DIVISOR;
+        for (remaining_count, lead) in (1..=leads.len()).rev().zip(leads) {
+            let share = confirmation_count.div_ceil(divisor).max(remaining_decay / remaining_count);
+            let decay = share.min(*lead as usize);
+            *lead -= decay as i64;
+            remaining_decay = remaining_decay.saturating_sub(decay);
         }
     }
 
