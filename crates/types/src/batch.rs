@@ -155,6 +155,11 @@ impl Batch {
         self.trades.records.len()
     }
 
+    /// Returns the number of names in the encoded trades. An encoding may repeat a name.
+    pub fn name_count(&self) -> usize {
+        self.trades.names.len()
+    }
+
     /// Panics unless `index` is less than `trade_count`.
     #[inline]
     pub fn get_trade(&self, index: usize) -> TradeRef<'_> {
