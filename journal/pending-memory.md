@@ -55,10 +55,58 @@ adds the change that gave `IdentityTable` one probing loop instead of three.
 
 Small blocks have many small groups, and take 2.7% more instructions.
 
-## What remains
+## Quota units and compaction by size
 
 The review had taken a batch of one for the worst case. It is not: a `trade_id` of 100 characters can have 400 bytes, and padding stores
 it four times, in a batch of any size. That is 2,600 bytes with the ids above, and by extrapolation 2,700 with the longest, or 1.4 GB at
-the default quota. No representation in memory removes
-the padding, because a snapshot must reproduce the batch id. Compacting by bytes instead of by count would bring it down to the 1,100
-bytes of an unpadded batch, and a quota in bytes further. Both change `state_root`, and neither was built.
+the default quota. The extrapolation was too low: the measurement below gave 1.7 GB. No representation in memory removes the
+padding, because a snapshot must reproduce the batch id. Two [ledger rules](../docs/ledger.md#confirmations) now bound it:
+
+- A confirmation uses one unit of `pending_quota` per started 40 bytes of its `trade_id`. The account's `pending_count` holds the sum, so
+  no format changes, and checkpoints, snapshots and write sets carry it.
+- A group is also compacted when its batch exceeds 256 bytes per pending unit. The size includes 32 bytes per name, because an encoding
+  may repeat a name for each trade, and the decoded table then does too. A compacted batch has at most 190 bytes per unit, so a group
+  must lose a quarter of its units before this rule copies it again.
+
+These options were only reasoned about:
+
+| Option | Why not |
+|---|---|
+| Charging the signer for the bytes that its groups retain | A replacement in a padded batch would need quota, so `quota_exceeded` could answer a confirmation that is pending, which clients do not expect. An honest member whose batches are three quarters matched needs the same budget, so the bound is no lower |
+| Refusing a confirmation whose units exceed the rest of the quota | It saves at most 9 units, and a short id would be accepted after a long one was refused |
+| Compaction by size alone | With ids of 400 bytes it must either copy a group at each match, or allow about 1,500 bytes per confirmation |
+
+A temporary program submitted batches of one signer to one ledger until the first `quota_exceeded` at the default quota, and read the
+growth of its resident memory with `mimalloc`. Padding is three refused trades per pending one. AMD EPYC, 32 vCPU, load average about
+100, one run each. The cases include the worst of a sweep over 135 combinations at a quota of 50,000.
+
+| Pending trades per batch | Bytes of `trade_id` | Padding | MB before | MB after | Pending after |
+|---|---|---|---|---|---|
+| 1,000 | 40 | None | 190 | 191 | 500,000 |
+| 1 | 40 | None | 365 | 366 | 500,000 |
+| 5 | 40 | Ids of 40 bytes | 568 | 564 | 500,000 |
+| 5 | 40 | Ids of 56 bytes | 567 | 570 | 500,000 |
+| 5 | 40 | Ids of 8 bytes, and 30% of the trades repeat their names | 549 | 568 | 500,000 |
+| 5 | 40 | Ids of 40 bytes, and all trades repeat their names | 732 | 321 | 500,000 |
+| 5 | 40 | Ids of 400 bytes | 1,262 | 319 | 500,000 |
+| 1 | 400 | None | 528 | 65 | 50,000 |
+| 5 | 400 | Ids of 400 bytes | 1,699 | 172 | 50,000 |
+
+The worst case is now that of the third row, which an honest member reaches when three quarters of each batch are matched. Only the
+last two rows are limited by the units, and the two before them by compaction alone.
+
+The `replay` example, in millions of instructions as above:
+
+| `FILTER` | Before | After |
+|---|---|---|
+| `Agent/100000` | 14,806 | 14,803 |
+| `TwoSided/100000` | 21,065 | 21,096 |
+| `Delayed/100000` | 21,756 | 21,795 |
+| `Delayed/1500` | 19,304 | 19,320 |
+
+These builds had no link-time optimization, so their counts are not comparable with the earlier table.
+
+## What remains
+
+Nothing limits the sum over participants. The index also keeps up to three removed records per live one, of about 90 bytes each,
+whatever the ids. The measurements above remove none.

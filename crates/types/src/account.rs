@@ -33,7 +33,7 @@ pub struct AccountLeaf<'a> {
 #[serde(deny_unknown_fields)]
 pub struct AccountProof {
     pub salt: Salt,
-    /// The number of the participant's pending confirmations.
+    /// The participant's pending confirmations, each counted once per started 40 bytes of its id.
     pub pending_count: u64,
     pub positions_root: Hash,
     /// What `positions_root` covers in addition to the trie. Only a check of positions needs it.

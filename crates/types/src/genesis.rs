@@ -52,7 +52,8 @@ pub struct Parameters {
     pub gate_closure_min: u32,
     /// How far ahead `delivery_start` may be.
     pub delivery_horizon_days: u32,
-    /// The number of unmatched confirmations that one participant may have.
+    /// The number of unmatched confirmations that one participant may have. Each counts once per
+    /// started 40 bytes of its `trade_id`.
     pub pending_quota: u32,
     /// The number of validators to which a producer sends a batch itself. They relay it to any
     /// others. The chain id omits it, as it omits the addresses.

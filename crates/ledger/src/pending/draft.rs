@@ -8,7 +8,7 @@ use hinterland_types::{Batch, Hash, Height, QuarterHour};
 
 use super::group::{BatchOrigin, PendingGroup, TradeSet};
 use super::level::Levels;
-use super::{GroupEntry, PendingIndex, PendingRecord, PendingSet};
+use super::{GroupEntry, PendingIndex, PendingRecord, PendingSet, count_quota_units};
 use crate::request::{Request, ResolvedBatch};
 use crate::trie::Trie;
 
@@ -29,6 +29,7 @@ struct NewPending<'a> {
     confirmation_index: u32,
     submitter: u32,
     delivery_start: QuarterHour,
+    quota_units: u8,
     is_removed: bool,
 }
 
@@ -39,10 +40,10 @@ impl NewPending<'_> {
     }
 
     fn to_record(&self, height: Height) -> PendingRecord {
-        let &Self { trade_digest, trade_index, delivery_start, .. } = self;
+        let &Self { trade_digest, trade_index, delivery_start, quota_units, .. } = self;
         let identity = self.batch.get_digests().identities[trade_index as usize];
         let origin = self.get_origin(height);
-        PendingRecord { identity, trade_digest, origin, trade_index, delivery_start }
+        PendingRecord { identity, trade_digest, origin, trade_index, delivery_start, quota_units }
     }
 }
 
@@ -96,21 +97,22 @@ impl<'a> PendingDraft<'a> {
         PendingRef { submitter: submitter as usize, delivery_start, trade_digest }
     }
 
-    /// Returns the participant index of the signer of the confirmation that it removes.
+    /// Returns the signer's participant index and the quota units of the removed confirmation.
     #[inline]
-    pub fn remove_confirmation(&mut self, identity_index: usize) -> Option<usize> {
-        let submitter = match self.current[identity_index].take()? {
+    pub fn remove_confirmation(&mut self, identity_index: usize) -> Option<(usize, u8)> {
+        let (submitter, quota_units) = match self.current[identity_index].take()? {
             PendingIndex::Inherited(index) => {
                 self.levels.remove_record(index);
-                self.levels.get_record(index).origin.submitter
+                let record = self.levels.get_record(index);
+                (record.origin.submitter, record.quota_units)
             }
             PendingIndex::Added(index) => {
                 let added = &mut self.added[index as usize];
                 added.is_removed = true;
-                added.submitter
+                (added.submitter, added.quota_units)
             }
         };
-        Some(submitter as usize)
+        Some((submitter as usize, quota_units))
     }
 
     /// Adds the block's confirmation at `confirmation_index`, whose identity has none pending.
@@ -124,6 +126,7 @@ impl<'a> PendingDraft<'a> {
             confirmation_index: confirmation_index as u32,
             submitter: request.submitter as u32,
             delivery_start: request.trade.delivery_start,
+            quota_units: count_quota_units(&request.trade),
             is_removed: false,
         });
     }

@@ -13,10 +13,15 @@ use hinterland_types::{
     Signature, encode,
 };
 
-use super::PendingRecord;
+use super::{PendingRecord, count_quota_units};
 
 /// At least one of this many stored trades of a group is pending, which bounds its memory.
 const MAX_STORED_RATIO: usize = 4;
+/// The size of a group's batch is at most this per quota unit of its pending trades, plus this once
+/// for its header. A compacted batch has at most 190 per unit, so compactions are amortized.
+const MAX_STORED_BYTES_PER_UNIT: usize = 256;
+/// What each name of a batch adds to its size, for the entry in the decoded table of names.
+const DECODED_NAME_BYTES: usize = 32;
 
 /// A set of indexes of the trades of an executed batch.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -156,6 +161,7 @@ impl PendingGroup {
             origin: self.origin,
             trade_index: trade_index as u32,
             delivery_start: self.batch.get_trade(stored_index).delivery_start,
+            quota_units: count_quota_units(&self.batch.get_trade(stored_index)),
         })
     }
 
@@ -176,11 +182,23 @@ impl PendingGroup {
         self.iter_pending().map(|(stored_index, index)| (get_delivery(stored_index), index)).min()
     }
 
+    /// Returns whether `batch` exceeds [`MAX_STORED_RATIO`] or [`MAX_STORED_BYTES_PER_UNIT`].
+    fn is_sparse(&self) -> bool {
+        let (batch, pending_count) = (&self.batch, self.count_pending());
+        let size = batch.encoded_length() + DECODED_NAME_BYTES * batch.name_count();
+        let is_oversized = |unit_count| size > MAX_STORED_BYTES_PER_UNIT * (unit_count + 1);
+        let count_units = |(index, _)| usize::from(count_quota_units(&batch.get_trade(index)));
+        // A trade has at least one unit, so most groups need no pass over their trades.
+        MAX_STORED_RATIO * pending_count < batch.trade_count()
+            || (is_oversized(pending_count)
+                && is_oversized(self.iter_pending().map(count_units).sum()))
+    }
+
     fn compact_if_sparse(self) -> Self {
-        let batch = &self.batch;
-        if MAX_STORED_RATIO * self.count_pending() >= batch.trade_count() {
+        if !self.is_sparse() {
             return self;
         }
+        let batch = &self.batch;
         let trades = self.iter_pending().map(|(index, _)| batch.get_trade(index).to_trade());
         let content = BatchContent {
             signer: batch.signer(),

@@ -15,6 +15,7 @@ pub(crate) struct AccountEntry {
     /// Renewed whenever the account changes.
     pub salt: Salt,
     pub account: Account,
+    /// The sum of the quota units of the participant's pending confirmations.
     pub pending_count: u64,
     pub positions: Positions,
 }

@@ -15,7 +15,7 @@ use hinterland_types::{
 
 use crate::cutoffs::Cutoffs;
 use crate::entries::BlockEntries;
-use crate::pending::{PendingDraft, PendingRecord};
+use crate::pending::{PendingDraft, PendingRecord, count_quota_units};
 use crate::records::Record;
 use crate::request::{Request, ResolvedBatch};
 use crate::state::{AccountEntry, State};
@@ -113,6 +113,8 @@ impl<'a> Transition<'a> {
         self.pending.prepare_batch(batch);
     }
 
+    /// The result does not depend on the confirmation, whose units may therefore exceed the rest of
+    /// the quota. Clients rely on it: after a refusal, only a final result can release quota.
     pub fn has_pending_quota(&self, participant_index: usize) -> bool {
         let pending_count = match &self.accounts[participant_index] {
             Some(draft) => draft.pending_count,
@@ -143,7 +145,7 @@ impl<'a> Transition<'a> {
         }
         if outcome == Outcome::Pending {
             self.remove_pending(identity_index);
-            self.edit_account(submitter).pending_count += 1;
+            self.edit_account(submitter).pending_count += u64::from(count_quota_units(trade));
             return self.pending.add_confirmation(request, self.outcomes.len() - 1);
         }
         if outcome == Outcome::Settled {
@@ -197,8 +199,8 @@ impl<'a> Transition<'a> {
 
     #[inline]
     fn remove_pending(&mut self, identity_index: usize) {
-        if let Some(submitter) = self.pending.remove_confirmation(identity_index) {
-            self.edit_account(submitter).pending_count -= 1;
+        if let Some((submitter, quota_units)) = self.pending.remove_confirmation(identity_index) {
+            self.edit_account(submitter).pending_count -= u64::from(quota_units);
         }
     }
 

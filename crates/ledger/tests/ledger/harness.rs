@@ -86,6 +86,18 @@ impl Harness {
             .collect()
     }
 
+    /// Returns a trade from utility 1 to utility 0 whose id has `id_length` bytes, at least 4.
+    pub fn create_sized_trade(&self, index: usize, id_length: usize) -> Trade {
+        let to_character = |value| char::from_u32(0x2_0000 + value as u32).unwrap();
+        let mut trade_id = to_character(index).to_string().repeat(id_length / 4);
+        trade_id.push_str(&"x".repeat(id_length % 4));
+        self.fixture.create_trade(&trade_id, 0, 1)
+    }
+
+    pub fn get_pending_count(&self, utility: u16) -> u64 {
+        self.get_view().prove_account(get_utility_name(utility)).unwrap().1.pending_count
+    }
+
     /// Signs `trades` in full batches with new nonces.
     pub fn sign_batches(&self, signer: u16, expiry_slot: u64, trades: &[Trade]) -> Vec<Arc<Batch>> {
         let sign_batch = |trades: &[Trade]| {

@@ -91,6 +91,30 @@ fn outcomes_follow_the_rules_within_a_block_and_across_blocks() {
 }
 
 #[test]
+fn pending_confirmation_uses_one_quota_unit_per_40_bytes_of_its_trade_id() {
+    let parameters = Parameters { pending_quota: 6, ..Parameters::default() };
+    for (id_length, unit_count, accepted_count) in [(4, 1, 6), (40, 1, 6), (41, 2, 3), (400, 10, 1)]
+    {
+        let mut harness = Harness::new(parameters.clone(), Amount(TRADE_AMOUNT));
+        let trades: Vec<_> = (0..7).map(|i| harness.create_sized_trade(i, id_length)).collect();
+        let confirmations: Vec<_> = trades.iter().map(|trade| (0, trade)).collect();
+        let expected = [vec![Pending; accepted_count], vec![QuotaExceeded; 7 - accepted_count]];
+        assert_eq!(harness.submit_confirmations(1, &confirmations), expected.concat());
+        assert_eq!(harness.get_pending_count(0), unit_count * accepted_count as u64);
+        assert_eq!(harness.get_view().find_trade(&trades[6].to_identity()), TradeStatus::Unknown);
+
+        // A replacement needs no quota, and a match releases the units of one confirmation.
+        let confirmations = [(0, &trades[0]), (0, &trades[6]), (1, &trades[0])];
+        let outcomes = harness.submit_confirmations(2, &confirmations);
+        assert_eq!(outcomes, [Pending, QuotaExceeded, Settled]);
+        assert_eq!(harness.get_pending_count(0), unit_count * (accepted_count as u64 - 1));
+        assert_eq!(harness.submit_confirmations(3, &[(0, &trades[6])]), [Pending]);
+        harness.append_block(GATE_SLOT, &[]);
+        assert_eq!(harness.get_pending_count(0), 0);
+    }
+}
+
+#[test]
 fn final_result_is_retained_until_one_hour_after_gate_closure() {
     for gate_closure_min in [0, 5, 60] {
         let parameters = Parameters { gate_closure_min, ..Parameters::default() };

@@ -133,6 +133,50 @@ fn partly_matched_batches_survive_an_import_and_expire_in_order_of_execution() {
     assert!(pending.is_empty());
 }
 
+/// Batches mix short and long ids, so the quota refuses trades and groups are compacted by size.
+#[test]
+fn replay_apply_and_import_agree_on_the_quota_units_of_long_trade_ids() {
+    let parameters = Parameters { pending_quota: 600, ..Parameters::default() };
+    let mut harness = Harness::new(parameters, Amount(10i128.pow(11)));
+    let (mut random, mut imported) = (ChaCha8Rng::seed_from_u64(1), None::<Ledger>);
+    let (mut pending, mut refused_count) = (Vec::<Trade>::new(), 0);
+    let count_units = |trades: &[Trade]| -> u64 {
+        trades.iter().map(|trade| trade.trade_id.as_str().len().div_ceil(40) as u64).sum()
+    };
+    for slot in 1..=30 {
+        let is_selected = |random: &mut ChaCha8Rng, trade: &Trade| {
+            random.random_bool(if trade.trade_id.as_str().len() > 40 { 0.5 } else { 0.05 })
+        };
+        let matched: Vec<_> = pending.extract_if(.., |t| is_selected(&mut random, t)).collect();
+        let replaced: Vec<_> =
+            pending.iter().filter(|_| random.random_bool(0.05)).cloned().collect();
+        let mut expected =
+            [vec![Outcome::Settled; matched.len()], vec![Outcome::Pending; replaced.len()]]
+                .concat();
+        let mut added = Vec::new();
+        for index in 0..60 {
+            let id_length = [8, 40, 41, 396, 400][random.random_range(0..5)];
+            added.push(harness.create_sized_trade(60 * slot as usize + index, id_length));
+            let has_quota = count_units(&pending) < 600;
+            expected.push(if has_quota { Outcome::Pending } else { Outcome::QuotaExceeded });
+            pending.extend(has_quota.then(|| added[index].clone()));
+            refused_count += usize::from(!has_quota);
+        }
+        let batches = [(1, &matched), (0, &replaced), (0, &added)]
+            .map(|(signer, trades)| harness.sign_batches(signer, slot, trades));
+
+        let Finalization { block, view, tree, .. } = harness.append_block(slot, &batches.concat());
+        assert_eq!(tree.results().outcomes, expected);
+        assert_eq!(harness.get_pending_count(0), count_units(&pending));
+        imported.iter_mut().for_each(|ledger| ledger.replay_block(&block).unwrap());
+        let snapshot = export_snapshot(&harness, (&view, block.header()), Height(0));
+        imported = Some(import_snapshot(&harness, block.header(), &snapshot).unwrap());
+    }
+    assert!(refused_count > 0);
+    imported.unwrap().replay_block(&harness.append_block(GATE_SLOT, &[]).block).unwrap();
+    assert_eq!(harness.get_pending_count(0), 0);
+}
+
 #[test]
 fn few_pending_confirmations_do_not_retain_their_whole_batch() {
     let mut harness = Harness::default();
