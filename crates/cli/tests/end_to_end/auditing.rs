@@ -34,12 +34,20 @@ fn exported_evidence_verifies_offline_and_a_changed_offender_does_not() {
     let faults = "--fault producer-1=invalid --fault producer-2=equivocate";
     let workspace = Workspace::with_devnet(faults);
     let verify = "evidence verify --genesis net/genesis.json evidence.json";
-    let text = wait_for_value("both kinds of evidence", || {
+    let text = wait_for_value("evidence against both producers", || {
         let path = workspace.resolve_path("evidence.json");
         fs::remove_file(&path).ok();
         workspace.run_command("evidence export --dir net --as auditor --output evidence.json", 0);
         let text = fs::read_to_string(path).unwrap();
-        (text.contains("invalid_block") && text.contains("conflicting_blocks")).then_some(text)
+        let file: serde_json::Value = serde_json::from_str(&text).unwrap();
+        let has_record = |offender: &str, kind: &str| {
+            let mut records = file["evidence"].as_array().unwrap().iter();
+            records.any(|record| record["offender"] == offender && record["kind"] == kind)
+        };
+        // producer-2 signs invalid blocks too, because an empty block has no valid rival.
+        (has_record("producer-1", "invalid_block")
+            && has_record("producer-2", "conflicting_blocks"))
+        .then_some(text)
     });
     let verdicts = workspace.run_command(verify, 1).stdout;
     assert!(
