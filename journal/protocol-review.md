@@ -156,6 +156,8 @@ refused each of the 11,760 single-bit changes to the chunks of a snapshot with a
 | The Python client fetched epoch proofs only for a response that had a proof. If every validator of its epoch had left, it never found the new ones | It also fetches them after `syncing`, as the Rust client does |
 | The Rust client's search for a first block had 1 s, and opening the feed had 450 ms. With slower nodes it never started, and with more than eight silent ones it never asked the rest | Both timeouts grow |
 | A Rust read panicked if no node of the latest epoch had an `api_url` | It returns an error |
+| If an agent was revoked between a `duplicate` and the Rust client's request for the original result, the client repeated the refused request indefinitely, and held back the other duplicates in it | After `forbidden` from f + 1 validators it submits those trades again, so the ledger proves each answer |
+| With a round trip over 250 ms to every node, a feed frame that exceeded TCP's initial window always timed out, and so did the request for another node's height | Both wait 1.5 times as long as opening the feed took, if that is longer. Between frames the timeout stays 250 ms. The tests' mock delays the bytes beyond the window; no real network was measured |
 
 A page had no useful bound, because its `batch_ids` and headers did not count as entries: only the 100 ms limited them. They now
 count, so all but the last block fit in 18 MB, and `next_height` names the header that bounds the rest. A limit from
@@ -174,5 +176,3 @@ These were found by reading, and have no test.
 | A faulty producer or leader that streams a producer's batch first, and then floods its own share of the pool, evicts that batch | It costs one request for the missing batches per block, and nothing for a small block during a stall |
 | Each dedicated leader can fill 192 MiB of every node's pool, as a producer can | A leader that forwards a dead producer's block answers the requests for its batches, and those answers enter the pool |
 | A directory of up to 64 MiB, and a proven statement's frame of up to 191 MB with the default genesis, are decoded before they are verified | No header bounds the directory, and a statement's frame has its height and proof last |
-| If an agent is revoked between a `duplicate` and the Rust client's request for the original result, the nodes refuse that request. The client repeats it with a warning until the agent is authorised again, and so holds back the other duplicates in the request | It reports nothing wrong. A new client's resubmission gets `unauthorised`. Doing that automatically needs a path from the fetch back to the tracker |
-| The Rust client's feed fails after 250 ms of silence. With a longer round trip to every node, a frame that exceeds TCP's initial window can always time out | A longer timeout slows every failover |

@@ -74,7 +74,7 @@ pub(crate) async fn run_driver(
     inbox: Arc<Inbox>,
     is_ready: watch::Sender<bool>,
 ) {
-    let originals = OriginalFetcher::new(reader.clone(), inbox.queued_bytes.clone());
+    let originals = OriginalFetcher::new(reader.clone(), inbox.clone());
     let (block_sender, mut blocks) = mpsc::channel(1);
     let (mut tasks, mut requests) = (JoinSet::new(), JoinSet::new());
     let (session, round_trips) = (dispatcher.session.clone(), watch::Sender::default());

@@ -72,6 +72,8 @@ pub(crate) struct Feed {
     failure_count: u32,
     /// The requests that have timed out since the last block.
     timeout_count: u32,
+    /// Exceeds the time that opening the feed took, which is at least one round trip.
+    round_trip_timeout: Duration,
 }
 
 fn get_first_index(reader: &ChainReader, participant: Name) -> usize {
@@ -104,6 +106,7 @@ impl Feed {
             lag_tolerance: MIN_LAG_TOLERANCE,
             failure_count: 0,
             timeout_count: 0,
+            round_trip_timeout: SILENCE_TIMEOUT,
         }
     }
 
@@ -217,8 +220,10 @@ impl Feed {
         let (complete, token) = (self.needs_other_results, reader.create_token());
         let path = format!("/v1/feed?from_height={height}&session={session}&complete={complete}");
         let request = reader.transport().send_request(node, &path, token.as_ref(), Payload::None);
+        let sent_at = Instant::now();
         let body = self.await_request(request).await??;
-        let mut stream = FrameStream::new(body, reader.chain().clone());
+        self.round_trip_timeout = SILENCE_TIMEOUT.max(sent_at.elapsed() * 3 / 2);
+        let mut stream = FrameStream::new(body, reader.chain().clone(), self.round_trip_timeout);
         loop {
             let proven = tokio::select! {
                 biased;
@@ -272,7 +277,7 @@ impl Feed {
             // which a later flush would have to open again.
             if index != node_index
                 && let Ok(Ok(Ok(Ok(StatusResponse { status, .. })))) =
-                    timeout(SILENCE_TIMEOUT, tokio::spawn(request)).await
+                    timeout(self.round_trip_timeout, tokio::spawn(request)).await
                 && status.state.may_answer_reads()
                 && status.finalized_height >= self.next_height
             {

@@ -10,7 +10,10 @@ use tokio::net::TcpListener;
 
 use crate::{ChainReader, ClientOptions, Credentials};
 
-/// Returns a reader whose nodes answer after `delay` with status 200 and `create_body(path)`.
+pub const INITIAL_WINDOW_BYTES: usize = 14_600;
+
+/// Returns a reader whose nodes answer after `delay` with status 200 and `create_body(path)`. As
+/// with TCP and a round trip of `delay`, what exceeds the initial window arrives `delay` later.
 pub async fn connect_to_mock(
     chain: Arc<Chain>,
     delay: Duration,
@@ -29,7 +32,13 @@ pub async fn connect_to_mock(
                 let Some(path) = request.split(' ').nth(1) else { return Ok(()) };
                 tokio::time::sleep(delay).await;
                 socket.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
-                socket.write_all(&create_body(path)).await
+                let body = create_body(path);
+                let (window, rest) = body.split_at(body.len().min(INITIAL_WINDOW_BYTES));
+                socket.write_all(window).await?;
+                if !rest.is_empty() {
+                    tokio::time::sleep(delay).await;
+                }
+                socket.write_all(rest).await
             });
         }
     });

@@ -1,15 +1,16 @@
 //! Fetches the original results of resubmitted trades, in bulk per height.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
-use hinterland_types::api::{MAX_LEAF_INDEXES, ResultsRequest};
+use hinterland_types::api::{ErrorCode, MAX_LEAF_INDEXES, ResultsRequest};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::delivery::Delivery;
+use crate::driver::Inbox;
 use crate::tracker::Duplicate;
+use crate::transport::NodeError;
 use crate::{ChainReader, Resolution, ResultHandle};
 
 const MAX_CONCURRENT_FETCHES: usize = 8;
@@ -17,13 +18,13 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub(crate) struct OriginalFetcher {
     reader: ChainReader,
-    queued_bytes: Arc<AtomicUsize>,
+    inbox: Arc<Inbox>,
     permits: Semaphore,
 }
 
 impl OriginalFetcher {
-    pub fn new(reader: ChainReader, queued_bytes: Arc<AtomicUsize>) -> Arc<Self> {
-        Arc::new(Self { reader, queued_bytes, permits: Semaphore::new(MAX_CONCURRENT_FETCHES) })
+    pub fn new(reader: ChainReader, inbox: Arc<Inbox>) -> Arc<Self> {
+        Arc::new(Self { reader, inbox, permits: Semaphore::new(MAX_CONCURRENT_FETCHES) })
     }
 
     pub fn spawn_fetches(
@@ -48,8 +49,18 @@ impl OriginalFetcher {
         let results = loop {
             let permit = self.permits.acquire().await;
             match self.reader.fetch_results(&request).await {
-                Ok(results) => break Arc::new(results),
-                Err(error) => tracing::warn!(%error, "original results are unavailable"),
+                (_, Ok(results)) => break Arc::new(results),
+                // A party has revoked this agent. The refusal has no proof, so the trades are
+                // submitted again, and the ledger answers `unauthorised` or `duplicate` for each.
+                (_, Err(NodeError::Refused(error))) if error.code == ErrorCode::Forbidden => {
+                    for Duplicate { queued, .. } in duplicates {
+                        self.inbox.push_trade(queued);
+                    }
+                    return;
+                }
+                (node, Err(error)) => {
+                    tracing::warn!(%node, %error, "original results are unavailable");
+                }
             }
             drop(permit);
             tokio::time::sleep(RETRY_DELAY).await;
@@ -65,6 +76,6 @@ impl OriginalFetcher {
             };
             delivery.add_resolution(queued, resolution);
         }
-        delivery.send_updates(&self.queued_bytes);
+        delivery.send_updates(&self.inbox.queued_bytes);
     }
 }

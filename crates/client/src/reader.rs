@@ -222,10 +222,7 @@ impl ChainReader {
     }
 
     /// Returns exactly the results that `request` names, whose indexes are strictly increasing.
-    pub(crate) async fn fetch_results(
-        &self,
-        request: &ResultsRequest,
-    ) -> Result<VerifiedResults, ReadError> {
+    pub(crate) async fn fetch_results(&self, request: &ResultsRequest) -> Answer<VerifiedResults> {
         const PATH: &str = "/v1/results";
         let token = self.create_token();
         let max_bytes = get_max_results_bytes(request.leaf_indexes.len());
@@ -242,7 +239,7 @@ impl ChainReader {
             }
             Ok(results)
         };
-        convert_answer(PATH, self.query_read_nodes(query).await)
+        self.query_read_nodes(query).await
     }
 
     pub(crate) async fn read_json<R: JsonResponse, T>(

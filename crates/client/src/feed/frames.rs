@@ -25,13 +25,15 @@ pub(super) struct FrameStream {
     body: Incoming,
     chain: Arc<Chain>,
     buffer: BytesMut,
+    /// The timeout within a frame, whose remainder may wait for a TCP acknowledgement.
+    round_trip_timeout: Duration,
     /// Whether a verified header justifies the length of the first frame in `buffer`.
     is_length_verified: bool,
 }
 
 impl FrameStream {
-    pub fn new(body: Incoming, chain: Arc<Chain>) -> Self {
-        Self { body, chain, buffer: BytesMut::new(), is_length_verified: false }
+    pub fn new(body: Incoming, chain: Arc<Chain>, round_trip_timeout: Duration) -> Self {
+        Self { body, chain, buffer: BytesMut::new(), round_trip_timeout, is_length_verified: false }
     }
 
     /// Returns the next results, which are expected for `height`. Cancellation loses no data.
@@ -53,7 +55,9 @@ impl FrameStream {
                 self.verify_length(height)?;
                 self.is_length_verified = true;
             }
-            let chunk = timeout(SILENCE_TIMEOUT, self.body.frame()).await;
+            let max_silence =
+                if self.buffer.is_empty() { SILENCE_TIMEOUT } else { self.round_trip_timeout };
+            let chunk = timeout(max_silence, self.body.frame()).await;
             let chunk = chunk.map_err(|_| NodeError::Timeout)?;
             let chunk = chunk.ok_or_else(|| NodeError::from_transport("the feed ended"))?;
             if let Some(data) = chunk.map_err(NodeError::from_transport)?.data_ref() {

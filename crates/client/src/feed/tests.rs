@@ -5,7 +5,7 @@ use hinterland_types::*;
 use super::*;
 use crate::dispatcher::tests::epochs::replace_producers;
 use crate::dispatcher::tests::harness::{create_ledger, finalize_results};
-use crate::mock_node::{connect_to_mock, encode_block, encode_status};
+use crate::mock_node::{INITIAL_WINDOW_BYTES, connect_to_mock, encode_block, encode_status};
 use crate::{ClientOptions, Credentials};
 
 fn create_feed(fixture: &Fixture, round_trips: BTreeMap<NodeId, Duration>) -> Feed {
@@ -73,7 +73,8 @@ async fn read_frame(fixture: &Fixture, bytes: Vec<u8>, height: Height) -> Result
         connect_to_mock(fixture.chain.clone(), Duration::ZERO, move |_| bytes.clone()).await;
     let node = NodeId::new(Role::Producer, 0);
     let body = reader.transport().send_request(node, "/v1/feed", None, Payload::None).await?;
-    let results = FrameStream::new(body, fixture.chain.clone()).read_results(height).await?;
+    let mut stream = FrameStream::new(body, fixture.chain.clone(), SILENCE_TIMEOUT);
+    let results = stream.read_results(height).await?;
     Ok(results.other_results.unwrap().len())
 }
 
@@ -142,4 +143,47 @@ async fn a_slow_request_succeeds_after_repeated_timeouts() {
     feed.timeout_count = TIMEOUTS_PER_INCREASE - 1;
     assert!(feed.await_request(std::future::pending::<()>()).await.is_err());
     assert!(feed.await_request(sleep(round_trip)).await.is_ok());
+}
+
+/// Returns a feed whose nodes have block 1, and a round trip that exceeds `SILENCE_TIMEOUT`.
+async fn create_distant_feed(fixture: &Fixture, feed_body: Vec<u8>) -> Feed {
+    let status = encode_status(&fixture.chain, Height(1));
+    let create_body =
+        move |path: &str| if path == "/v1/status" { status.clone() } else { feed_body.clone() };
+    let reader = connect_to_mock(fixture.chain.clone(), 2 * SILENCE_TIMEOUT, create_body).await;
+    Feed { reader, timeout_count: u32::MAX, ..create_feed(fixture, BTreeMap::new()) }
+}
+
+#[tokio::test]
+async fn reads_a_frame_that_exceeds_the_initial_window_from_a_distant_node() {
+    let fixture = Fixture::default();
+    let frame = create_frame(&fixture, 250);
+    assert!(frame.len() > INITIAL_WINDOW_BYTES);
+    let mut feed = create_distant_feed(&fixture, frame).await;
+    let following = async {
+        while feed.next_height == Height(1) {
+            let _ = feed.follow_node(0).await;
+        }
+    };
+    timeout(Duration::from_secs(30), following).await.expect("no frame within 30 s");
+}
+
+#[tokio::test]
+async fn finds_a_node_that_is_ahead_when_every_node_is_distant() {
+    let mut feed = create_distant_feed(&Fixture::default(), Vec::new()).await;
+    assert!(feed.follow_node(0).await.is_err());
+    timeout(Duration::from_secs(30), feed.find_faster_node(0)).await.expect("no node within 30 s");
+}
+
+#[tokio::test]
+async fn a_long_round_trip_does_not_extend_the_timeout_between_frames() {
+    let (chain, hour) = (Fixture::default().chain, Duration::from_secs(3_600));
+    let keep_alive = FeedFrame::KeepAlive.encode_prefixed();
+    assert!(INITIAL_WINDOW_BYTES.is_multiple_of(keep_alive.len()));
+    let create_body = move |_: &str| keep_alive.repeat(INITIAL_WINDOW_BYTES);
+    let reader = connect_to_mock(chain.clone(), 8 * SILENCE_TIMEOUT, create_body).await;
+    let node = NodeId::new(Role::Producer, 0);
+    let body = reader.transport().send_request(node, "/v1/feed", None, Payload::None).await;
+    let result = FrameStream::new(body.unwrap(), chain, hour).read_results(Height(1)).await;
+    assert!(matches!(result, Err(NodeError::Timeout)));
 }

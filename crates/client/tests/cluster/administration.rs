@@ -1,5 +1,6 @@
+use futures_util::future::join_all;
 use hinterland_client::*;
-use hinterland_types::testing::get_utility_name;
+use hinterland_types::testing::{get_utility_name, parse_name};
 use hinterland_types::*;
 
 use crate::harness::{Cluster, resolve_trade, wait_for};
@@ -88,4 +89,29 @@ async fn a_new_participant_signs_and_connects_before_the_validators_publish_its_
     );
     assert_eq!(receipt.unwrap().result.outcome, TransactionOutcome::Applied);
     assert_eq!(client.err().map(|error| error.to_string()), None);
+}
+
+#[tokio::test]
+async fn an_agent_that_is_revoked_after_a_duplicate_resolves_every_resubmission() {
+    let cluster = Cluster::start();
+    let (fixture, client) = (&cluster.fixture, cluster.create_client("exchange"));
+    let trades = [fixture.create_trade("a", 0, 1), fixture.create_trade("b", 1, 2)];
+    let submit_trades = || join_all(trades.clone().map(|trade| client.submit(trade).unwrap()));
+    let originals = wait_for(submit_trades()).await;
+    let originals = Vec::from_iter(originals.into_iter().map(Result::unwrap));
+    assert!(originals.iter().all(|original| original.outcome() == Outcome::Settled));
+
+    cluster.stall_chain();
+    let accepted_count = cluster.count_accepted_batches();
+    let resubmissions = submit_trades();
+    cluster.wait_until(|cluster| cluster.count_accepted_batches() > accepted_count).await;
+    let (participant, agent) = (get_utility_name(0), parse_name("exchange"));
+    let slot = fixture.chain.get_slot_at(Timestamp::now());
+    let signed = fixture.sign_transaction(AdminAction::RevokeAgent { participant, agent }, slot);
+    cluster.resume_chain_with(Batch::from_transaction(signed, Slot(slot.0 + 600)).unwrap());
+
+    let [revoked, authorised] = &wait_for(resubmissions).await[..] else { unreachable!() };
+    assert!(matches!(revoked, Ok(Resolution::Refused(r)) if r.outcome() == Outcome::Unauthorised));
+    let expected = originals[1].result().create_receipt();
+    assert!(matches!(authorised, Ok(Resolution::Final(r)) if r.create_receipt() == expected));
 }

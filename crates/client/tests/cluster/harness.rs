@@ -202,6 +202,21 @@ impl Cluster {
         self.mempool.lock().unwrap().clear();
     }
 
+    /// Resumes with a block of the queued batches and then a block of `batch`. On a runtime with one
+    /// thread, no request is served between them.
+    pub fn resume_chain_with(&self, batch: Batch) {
+        let produce_next_block = || {
+            let mut replica = self.replica.lock().unwrap();
+            replica.is_stalled = false;
+            replica.skipped_time += Duration::from_millis(BLOCK_INTERVAL_MS);
+            drop(replica);
+            self.produce_block();
+        };
+        produce_next_block();
+        self.mempool.lock().unwrap().push(batch.into());
+        produce_next_block();
+    }
+
     pub fn count_queued_batches(&self) -> usize {
         self.mempool.lock().unwrap().len()
     }
