@@ -126,6 +126,7 @@ The simulator ran 4 validators at 10,000 trades/s for 22 s, with six producers t
   The second is now kept, and a stall no longer uses up the 10 s of the second stream. In 33 s the four delays then finalize 709, 545, 557 and 449
   thousand confirmations, against 467, 532, 384 and 363 with the first change alone and 110, 86, 64 and 247 with neither. The longest gaps are 8.8, 5.0,
   8.6 and 7.9 s, because a dedicated leader gets its turn only after the last producer's standby, which can take 13 terms.
+  [Stall blocks](stall-blocks.md) have since reduced that.
 - **Open.** One such faulty producer can still cost a 450 ms producer a slot: one of five at a delay of 50 ms and 3,000 trades/s, as before.
-- **Read, not run.** A standby in a stall sends a dead producer's small block twice, from `push_block` and `forward_block_of_dead_producer`. With relays, all validators ask
+- **Read, not run.** With relays, all validators ask
   the leader directly for the missing batches of a forwarded block. Each dedicated leader can now fill 192 MiB of every node's pool, as a producer can.

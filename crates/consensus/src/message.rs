@@ -151,9 +151,14 @@ pub struct BuildRequest {
 }
 
 impl BuildRequest {
+    pub(crate) fn is_for_empty_block(&self) -> bool {
+        self.size_limit == 0
+    }
+
     /// Returns whether an honest answer to this request can have the size of `header`.
     pub(crate) fn admits_size(&self, header: &BlockHeader) -> bool {
-        let batch_limit = if self.size_limit == 0 { 0 } else { MAX_BATCH_CONFIRMATIONS as u32 };
+        let batch_limit =
+            if self.is_for_empty_block() { 0 } else { MAX_BATCH_CONFIRMATIONS as u32 };
         header.confirmation_count <= self.size_limit.max(batch_limit)
     }
 }

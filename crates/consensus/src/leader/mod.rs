@@ -9,15 +9,14 @@ mod proposer;
 mod scheduler;
 mod selection;
 mod size_limit;
+mod stall;
 mod statuses;
 mod timeouts;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hinterland_types::{
-    BlockId, BlockRef, Chain, Evidence, NodeId, Role, SigningKey, ValidatorIndex, Vote,
-};
+use hinterland_types::{BlockRef, Chain, Evidence, NodeId, Role, SigningKey, ValidatorIndex, Vote};
 
 use self::announcer::Announcer;
 use self::collector::Suspects;
@@ -26,11 +25,12 @@ use self::liveness::Liveness;
 use self::proposer::Proposer;
 use self::scheduler::Scheduler;
 use self::size_limit::SizeLimit;
+use self::stall::StallBlockSource;
 use self::statuses::StatusAggregator;
 use self::timeouts::TimeoutAggregator;
+use crate::Message;
 use crate::context::{Context, PeerError, Ticker};
 use crate::replica::{Replica, VerifiedQc};
-use crate::{BuildRequest, Message};
 
 pub(crate) struct Leader {
     leader_key: SigningKey,
@@ -38,10 +38,7 @@ pub(crate) struct Leader {
     proposer: Option<Proposer>,
     /// The highest certificate whose block this node has executed.
     executed_qc: Option<VerifiedQc>,
-    /// What a standby has asked its own producer for during a stall.
-    stall_request: Option<BuildRequest>,
-    /// The latest block that this node has sent in place of its producer.
-    forwarded_block_id: BlockId,
+    stall_blocks: StallBlockSource,
     scheduler: Scheduler,
     size_limit: SizeLimit,
     liveness: Liveness,
@@ -61,8 +58,7 @@ impl Leader {
             leader_key,
             proposer: None,
             executed_qc: None,
-            stall_request: None,
-            forwarded_block_id: BlockId::ZERO,
+            stall_blocks: StallBlockSource::default(),
             scheduler: Scheduler::default(),
             size_limit: SizeLimit::new(chain),
             liveness: Liveness::default(),
@@ -183,10 +179,11 @@ impl Leader {
         }
         self.size_limit.finish_measurement(context, replica);
         let required_block = self.lead_term(context, replica);
-        self.forward_block_of_dead_producer(context, replica);
+        self.forward_proposed_block(context, replica);
         let justify_view = self.proposer.as_ref().and_then(Proposer::get_open_justify_view);
         let is_carried = justify_view == Some(replica.certificates.high_qc().view());
         self.announcer.advance(context, replica, has_new_qc, is_carried);
+        self.size_limit.finish_measurement(context, replica);
         self.size_limit.start_measurement(context, replica);
         self.send_heartbeats(context, replica);
         required_block

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_types::{
-    BlockRef, NodeId, QuorumCertificate, Role, Round, SignedProposal, SigningKey, Term,
-    ValidatorIndex, View, Vote, VoteData,
+    Block, BlockId, BlockRef, NodeId, QuorumCertificate, Role, Round, SignedProposal, SigningKey,
+    Term, ValidatorIndex, View, Vote, VoteData,
 };
 
 use super::collector::{SignatureCollector, Suspects};
@@ -34,6 +34,8 @@ pub(super) struct Proposer {
     abandoned_count: u32,
     /// Whether the latest proposal names a block that has since failed replay.
     has_invalid_proposal: bool,
+    /// The latest block that this leader has sent in place of its producer.
+    forwarded_block_id: BlockId,
 }
 
 impl Proposer {
@@ -44,10 +46,11 @@ impl Proposer {
             last_round: None,
             abandoned_count: 0,
             has_invalid_proposal: false,
+            forwarded_block_id: BlockId::ZERO,
         }
     }
 
-    pub fn has_proposed(&self) -> bool {
+    fn has_proposed(&self) -> bool {
         self.last_round.is_some()
     }
 
@@ -63,6 +66,24 @@ impl Proposer {
     /// Returns the block of the proposal that awaits its certificate.
     pub fn get_open_block(&self) -> Option<BlockRef> {
         self.open_proposal.as_ref().map(|open| open.proposal.signed.data.block)
+    }
+
+    /// Returns whether the open proposal has had a round trip without a certificate.
+    pub fn is_overdue(&self) -> bool {
+        self.open_proposal.as_ref().is_some_and(|open| open.has_all_replies)
+    }
+
+    /// Sends `block`, which the open proposal names, once to the peers that have not certified it.
+    pub fn forward_block(&mut self, context: &mut Context, block: &Arc<Block>) {
+        let Some(OpenProposal { justify, .. }) = &self.open_proposal else { return };
+        if std::mem::replace(&mut self.forwarded_block_id, block.id()) != block.id() {
+            let has_voted = |peer: &NodeId| {
+                justify.block().id == block.id()
+                    && peer.as_validator().is_some_and(|v| justify.votes.signers.contains(v))
+            };
+            let recipients = context.connected_peers.iter().copied().filter(|p| !has_voted(p));
+            context.multicast(recipients, Message::Block(block.clone()));
+        }
     }
 
     pub fn handle_vote(&mut self, sender: ValidatorIndex, vote: &Vote, suspects: &Suspects) {

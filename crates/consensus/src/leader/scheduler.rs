@@ -9,7 +9,7 @@ use hinterland_types::{BlockHeader, BlockId, BlockRef, ProducerIndex, Role, Slot
 
 use super::liveness::Liveness;
 use crate::context::Context;
-use crate::replica::{BlockState, BlockTree, Entry};
+use crate::replica::{BlockState, Entry, Replica};
 use crate::{BuildRequest, Instant, Message};
 
 /// A slot that is further behind the current one is skipped.
@@ -29,7 +29,7 @@ pub(super) struct Scheduler {
     assignment: Option<Assignment>,
     /// The deadline of each unanswered request.
     deadlines: BTreeMap<(ProducerIndex, Slot, BlockId), Instant>,
-    /// The producers whose last block was late or invalid. They get a backup early in the slot.
+    /// The producers whose last block was late. Like proven offenders, they get a backup early in the slot.
     unreliable_producers: BTreeSet<ProducerIndex>,
 }
 
@@ -52,7 +52,7 @@ impl Scheduler {
     pub fn request_block(
         &mut self,
         context: &mut Context,
-        tree: &BlockTree,
+        replica: &Replica,
         liveness: &Liveness,
         (term, parent, size_limit): (Term, BlockRef, u32),
     ) {
@@ -78,16 +78,10 @@ impl Scheduler {
             assignment.asked_producers.clear();
         }
         let request = assignment.request;
-        for entry in tree.iter_children(parent) {
-            if entry.state == BlockState::Invalid {
-                self.unreliable_producers.insert(entry.block.header().producer);
-            }
-        }
 
         let started_by = context
             .convert_to_instant(chain.get_slot_start(request.slot) + timing.clock_skew_allowance);
-        // The empty block that ends a stall costs nothing, and its leader has no time for turns.
-        let asks_all = request.size_limit == 0 || context.has_passed(assignment.deadline);
+        let asks_all = context.has_passed(assignment.deadline);
         for rank in 0..chain.count_nodes(Role::Producer) as u16 {
             let producer = chain.get_producer(request.slot, rank);
             let is_alive = liveness.is_alive(context, producer.into());
@@ -102,7 +96,9 @@ impl Scheduler {
             let needs_backup = if is_alive {
                 // The producer must get to start its block, or it could never show that it is
                 // reliable again: a faster backup's block would be final before then.
-                self.unreliable_producers.contains(&producer) && context.has_passed(started_by)
+                (self.unreliable_producers.contains(&producer)
+                    || replica.evidence.is_offender(producer.into()))
+                    && context.has_passed(started_by)
             } else {
                 // Just early enough to seal at the start of the slot, so that a primary whose
                 // heartbeats pause earlier keeps it.
@@ -118,13 +114,13 @@ impl Scheduler {
     pub fn find_candidate<'a>(
         &self,
         context: &Context,
-        tree: &'a BlockTree,
+        replica: &'a Replica,
         parent: BlockRef,
     ) -> Option<&'a Entry> {
         let Assignment { request, asked_producers, .. } = self.assignment.as_ref()?;
         let get_rank =
             |header: &BlockHeader| context.chain.get_producer_rank(header.slot, header.producer);
-        let candidates = tree.iter_children(parent).filter(|entry| {
+        let candidates = replica.tree.iter_children(parent).filter(|entry| {
             let header = entry.block.header();
             entry.state != BlockState::Invalid
                 && (header.slot, header.parent_id) == (request.slot, request.parent.id)
@@ -133,8 +129,9 @@ impl Scheduler {
         });
         // Validators replay the primary's block as it arrives, so it goes before an executed one.
         candidates.min_by_key(|entry| {
-            let rank = get_rank(entry.block.header());
-            (rank != 0, entry.state != BlockState::Executed, rank)
+            let (header, is_executed) = (entry.block.header(), entry.state == BlockState::Executed);
+            let is_doubtful = !is_executed && replica.evidence.is_offender(header.producer.into());
+            (is_doubtful, get_rank(header) != 0, !is_executed, get_rank(header))
         })
     }
 }

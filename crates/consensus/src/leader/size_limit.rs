@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use hinterland_types::{BlockId, Chain, View};
+use hinterland_types::{BlockId, Chain, Height, View};
 
 use crate::Instant;
 use crate::context::Context;
@@ -35,6 +35,8 @@ pub(super) struct SizeLimit {
     measured_view: View,
     last_measured_at: Instant,
     last_arrival: (BlockId, Instant),
+    /// The height of the latest stall block with which this leader averted a stall.
+    stall_block_height: Option<Height>,
 }
 
 impl SizeLimit {
@@ -47,6 +49,7 @@ impl SizeLimit {
             measured_view: View::default(),
             last_measured_at: Instant::default(),
             last_arrival: (BlockId::ZERO, Instant::default()),
+            stall_block_height: None,
         }
     }
 
@@ -58,17 +61,29 @@ impl SizeLimit {
         self.last_arrival = (block_id, context.now.monotonic);
     }
 
-    /// Updates the limit if the measured proposal is certified or its term has ended.
+    /// Starts again from a small limit if the regular blocks of two heights in a row came too late.
+    /// The backlog would otherwise make each later one larger, and later still.
+    pub fn handle_stall_block(&mut self, chain: &Chain, height: Height) {
+        if self.stall_block_height.replace(height).is_some_and(|last| last.next() == height) {
+            self.limit = self.limit.min(chain.parameters().base_block_size);
+            self.recent_overruns |= 0b11;
+        }
+    }
+
+    /// Updates the limit if the measured proposal is certified or replaced, or its term has ended.
     pub fn finish_measurement(&mut self, context: &Context, replica: &Replica) {
         let now = context.now.monotonic;
         let (high_view, term) =
             (replica.certificates.high_qc().view(), replica.certificates.term());
-        if let Some(ended) = self.measurement.take_if(|m| m.view <= high_view || m.view.term < term)
-        {
+        let proposed_view = replica.get_proposal().map(|proposal| proposal.data().view);
+        let has_ended = |Measurement { view, .. }: &mut Measurement| {
+            *view <= high_view || view.term < term || Some(*view) < proposed_view
+        };
+        if let Some(ended) = self.measurement.take_if(has_ended) {
             let latency = now.duration_since(ended.started_at);
             match ended.confirmation_count {
                 Some(size) if ended.view == high_view => self.update_limit(context, size, latency),
-                // A term that ends first shows only that the replay takes at least this long.
+                // A proposal that ends first shows only that the replay takes at least this long.
                 Some(size) => {
                     let previous_limit = self.limit;
                     self.update_limit(context, size, latency);

@@ -6,6 +6,7 @@ mod overload;
 mod stream;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hinterland_ledger::BlockTemplate;
 use hinterland_types::{Block, BlockRef, NodeId, Nonce, ProducerIndex, Role, Term};
@@ -28,9 +29,10 @@ pub(crate) struct Producer {
     mempool: Mempool,
     overload: Overload,
     stream: BatchStream,
-    /// The latest request that has not been answered.
-    request: Option<BuildRequest>,
-    is_building: bool,
+    /// The latest unanswered request for an empty block, and then the latest for one with batches.
+    requests: Vec<BuildRequest>,
+    /// The request that the executor is answering.
+    current_build: Option<BuildRequest>,
     request_limiter: RateLimiter<Term>,
     /// The `attempt` of the latest build. It starts at a random value, so that a producer that
     /// restarts does not repeat one, whatever its clock and its disk hold.
@@ -47,8 +49,8 @@ impl Producer {
             mempool: Mempool::default(),
             overload: Overload::default(),
             stream: BatchStream::default(),
-            request: None,
-            is_building: false,
+            requests: Vec::new(),
+            current_build: None,
             request_limiter: RateLimiter::new(),
             attempt: u32::from_le_bytes(nonce.0.as_chunks().0[0]),
             inclusion: (Term::default(), now),
@@ -73,13 +75,18 @@ impl Producer {
             && sender == context.chain.get_leader(request.term)
             && request.slot > request.parent.slot
         {
-            self.request = Some(request);
+            self.requests.retain(|held| held.is_for_empty_block() != request.is_for_empty_block());
+            self.requests.push(request);
+            self.requests.sort_by_key(|held| held.size_limit);
         }
     }
 
     pub fn handle_built_block(&mut self, context: &mut Context, block: Option<&Arc<Block>>) {
-        self.is_building = false;
-        if let Some(block) = block {
+        let (Some(request), Some(block)) = (self.current_build.take(), block) else { return };
+        if request.is_for_empty_block() {
+            // Most such blocks are never proposed, and the leader forwards those that are.
+            context.send(context.chain.get_leader(request.term), Message::Block(block.clone()));
+        } else {
             self.stream.remove_batches(block.batches());
             self.stream.flush_batches(context);
             let recipients = context.connected_peers.iter().copied().chain([context.node]);
@@ -90,7 +97,7 @@ impl Producer {
     /// Passes on the accepted batches, since this node may be leaving, and keeps them itself.
     pub fn end_epoch(&mut self, context: &mut Context) {
         self.stream.flush_backlog(context);
-        (self.request, self.inclusion.1) = (None, context.now.monotonic);
+        (self.requests, self.inclusion.1) = (Vec::new(), context.now.monotonic);
     }
 
     pub fn handle_final_block(&mut self, context: &Context, block: &Block) {
@@ -109,26 +116,20 @@ impl Producer {
         self.stream.advance(context, self.get_excess_size(context, replica));
         self.complain_if_omitted(context, replica);
         let finalized = replica.tree.finalized();
-        self.request.take_if(|request| {
-            request.parent.height < finalized.height
-                || replica.tree.ends_epoch(request.parent, context.chain.epoch())
-                || context.get_slot_age(request.slot) > context.timing.max_block_age
+        self.requests.retain(|request| {
+            request.parent.height >= finalized.height
+                && !replica.tree.ends_epoch(request.parent, context.chain.epoch())
+                && context.get_slot_age(request.slot) <= context.timing.max_block_age
         });
-        let request = self.request?;
-        let parent = replica.tree.find_executed(request.parent).map(|parent| parent.block());
-        if parent == Some(request.parent)
-            && !self.is_building
-            && context.starts_within(request.slot, Default::default())
-            && self.request_limiter.try_acquire(
-                context,
-                request.term,
-                context.timing.build_interval,
-            )
+        let build_interval = context.timing.build_interval;
+        if self.current_build.is_none()
+            && let Some(index) = self.requests.iter().position(|r| is_due(context, replica, r))
+            && self.request_limiter.try_acquire(context, self.requests[index].term, build_interval)
         {
-            self.request = None;
+            let request = self.requests.remove(index);
             self.answer_request(context, replica, request);
         }
-        Some(request.parent)
+        self.requests.last().map(|request| request.parent)
     }
 
     fn answer_request(
@@ -151,7 +152,7 @@ impl Producer {
         }
 
         let attempt = self.attempt.wrapping_add(1);
-        (self.attempt, self.is_building) = (attempt, true);
+        (self.attempt, self.current_build) = (attempt, Some(request));
         let ancestors = replica.tree.iter_ancestors(get_key(parent));
         let included = ancestors.flat_map(|entry| entry.block.batches()).map(|batch| batch.id());
         // Spare candidates replace the batches that the ledger skips.
@@ -188,6 +189,17 @@ impl Producer {
             context.send_to_role(Role::Validator, Message::Complaint { term });
         }
     }
+}
+
+/// Returns whether the parent is executed and the slot has started. An empty block may be early,
+/// because it misses no batch by that.
+fn is_due(context: &mut Context, replica: &Replica, request: &BuildRequest) -> bool {
+    let lead_time = match request.is_for_empty_block() {
+        true => context.timing.producer_timeout,
+        false => Duration::ZERO,
+    };
+    replica.tree.find_executed(request.parent).is_some_and(|found| found.block() == request.parent)
+        && context.starts_within(request.slot, lead_time)
 }
 
 fn get_size_limit(context: &Context, replica: &Replica) -> usize {

@@ -42,7 +42,8 @@ pub(crate) struct Pacemaker {
     progress: (Height, Instant),
     /// The number of terms that have started since then.
     failed_term_count: u32,
-    /// The number of those that were a standby's and started during a stall.
+    /// The number of those that were a standby's, started during a stall and followed the last turn
+    /// of a dedicated leader.
     failed_standby_count: usize,
     /// The later terms that f + 1 validators have asked for.
     joined_terms: BTreeSet<Term>,
@@ -119,6 +120,12 @@ impl Pacemaker {
         let (now, term) = (context.now.monotonic, replica.certificates.term());
         if self.started_at.is_none() || term != self.current.term {
             self.started_at.get_or_insert(now);
+            // A shorter term was no turn: validators that had counted fewer standbys ended it.
+            if context.chain.get_leader(self.current.term).role == Role::Leader
+                && now >= self.current.started_at + context.timing.first_proposal_timeout
+            {
+                self.failed_standby_count = 0;
+            }
             self.current =
                 TermState { term, started_at: now, heartbeat_at: now, ..Default::default() };
             self.failed_term_count = self.failed_term_count.saturating_add(1);
@@ -161,15 +168,16 @@ impl Pacemaker {
             let timeout = match (chain.get_leader(current.term).role, current.has_proposal) {
                 // The 5 s allow for seven standbys only.
                 (Role::Leader, _) if !is_retry => Duration::ZERO,
+                (Role::Leader, _) => timing.first_finality_timeout + timing.producer_timeout,
                 (_, false) => timing.first_proposal_timeout * factor,
-                (Role::Leader, true) => timing.first_finality_timeout + timing.producer_timeout,
                 (_, true) => timing.first_finality_timeout * factor,
             };
             let has_failed = is_leader_dead
                 || current.invalid_since.is_some()
                 || context.has_passed(current.started_at + timeout);
-            let get_next_term = if is_retry { get_next_retry_term } else { get_next_standby_term };
-            has_failed.then(|| get_next_term(chain, current.term))
+            let retry_term = Some(get_next_retry_term(chain, current.term))
+                .filter(|&term| is_retry && context.is_reachable(chain.get_leader(term)));
+            has_failed.then(|| retry_term.unwrap_or(get_next_standby_term(chain, current.term)))
         } else if is_leader_dead
             || current
                 .invalid_since

@@ -25,15 +25,16 @@ pub(super) fn get_next_leader_term(chain: &Chain, term: Term) -> Term {
     }
 }
 
-/// Returns the term that follows `term` once every standby has failed. The dedicated leaders take
-/// turns between the last standby and the first, because one of them may be the only leader that is
+/// Returns the term that follows `term` once every standby has failed. The dedicated leaders then
+/// take turns, because one of them may be the only leader that is
 /// not overloaded.
 pub(super) fn get_next_retry_term(chain: &Chain, term: Term) -> Term {
-    if !term.next().0.is_multiple_of(chain.rotation_length()) {
+    if chain.get_leader(term).role == Role::Leader {
         return get_next_standby_term(chain, term);
     }
-    let cycle = term.0 / chain.rotation_length() / chain.count_nodes(Role::Producer) as u64;
-    Term(term.next().0 + cycle % chain.count_nodes(Role::Leader) as u64)
+    let rotation = term.0 / chain.rotation_length() + 1;
+    let cycle = rotation / chain.count_nodes(Role::Producer) as u64;
+    Term(rotation * chain.rotation_length() + cycle % chain.count_nodes(Role::Leader) as u64)
 }
 
 #[cfg(test)]

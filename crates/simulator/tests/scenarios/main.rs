@@ -13,6 +13,7 @@ mod regions;
 mod relays;
 mod replay_lag;
 mod snapshots;
+mod stalls;
 mod support;
 mod validators;
 mod worst_case;

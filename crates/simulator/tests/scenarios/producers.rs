@@ -2,8 +2,6 @@
 
 use crate::support::*;
 
-const SLOW_BLOCKS: Fault = Fault::Slow(Duration::from_millis(450));
-
 #[test]
 fn faultless_devnet_fills_every_slot_with_p99_under_1_s() -> TestResult {
     let mut cluster = start_cluster(ClusterConfig::for_devnet())?;
@@ -70,60 +68,6 @@ fn every_primary_regains_its_slots_after_a_disruption() -> TestResult {
         assert_eq!(slots, [], "case {case:#x}");
     }
     Ok(())
-}
-
-/// Starts a cluster with 10,000 trades/s in which six producers send data to producer-6 alone.
-fn start_with_withheld_streams(config: ClusterConfig) -> Result<Cluster, Violation> {
-    let load = Load { trade_count: 200, ..FULL_LOAD };
-    let (config, faulty) = (ClusterConfig { load, ..config }, (0..6).map(producer));
-    // The fault only tells the checker which nodes the interceptor makes faulty.
-    let mut cluster = start_cluster(config.with_fault(faulty, Fault::Slow(Duration::ZERO)))?;
-    cluster.set_interceptor(|Envelope { sender, recipient, message, .. }| {
-        let is_withheld = sender.role == Role::Producer
-            && ![sender, recipient].contains(&producer(6))
-            && message.is_bulk();
-        (!is_withheld).then_some(Duration::ZERO)
-    });
-    Ok(cluster)
-}
-
-/// Every other node has to fetch the batches of its first block, which is therefore late.
-#[test]
-fn only_honest_producer_keeps_its_slots_although_the_others_stream_to_it_alone() -> TestResult {
-    let link = LinkQuality::with_delay_ms(0, 2);
-    let mut cluster = start_with_withheld_streams(ClusterConfig { link, ..create_config(4) })?;
-    cluster.run_for_ms(22_000)?;
-    let mut slots = list_irregular_slots(&cluster);
-    slots.retain(|&(slot, _)| cluster.chain().get_producer(slot, 0) == ProducerIndex(6));
-    assert_eq!(slots, []);
-    Ok(())
-}
-
-/// Its standby is too slow for P5, so only a dedicated leader ends each stall.
-#[test]
-fn most_trades_settle_through_a_slow_producer_to_which_the_others_stream_alone() -> TestResult {
-    let config = ClusterConfig { link: LinkQuality::with_delay_ms(0, 45), ..create_config(4) };
-    let mut cluster = start_with_withheld_streams(config.with_fault([producer(6)], SLOW_BLOCKS))?;
-    cluster.run_for_ms(30_000)?;
-    let headers = cluster.final_blocks().iter().map(|entry| entry.block.header());
-    let trade_count: u32 = headers.map(|header| header.trade_count).sum();
-    assert!(trade_count > 33 * 10_000 / 2, "trade_count is {trade_count}");
-    Ok(())
-}
-
-/// Their standbys need 450 ms per certificate too, so none of them ends a stall in its first term.
-#[test]
-fn dedicated_leader_ends_a_stall_in_which_every_standby_is_slow() -> TestResult {
-    let mut cluster =
-        start_cluster(create_config(4).with_fault((0..7).map(producer), SLOW_BLOCKS))?;
-    (0..2).for_each(|index| cluster.pause_process(validator(index)));
-    cluster.run_for_ms(1_600)?;
-    let height = cluster.get_final_height();
-    cluster.heal_cluster();
-    cluster.run_for_ms(4_000)?;
-    assert!(cluster.get_final_height() > height);
-    assert_eq!(get_status(&cluster, validator(3)).leader.role, Role::Leader);
-    cluster.run_until_converged()
 }
 
 #[test]

@@ -16,6 +16,7 @@ pub type TestResult = Result<(), Violation>;
 pub const SECOND: Duration = Duration::from_secs(1);
 /// 3,000 trades/s.
 pub const FULL_LOAD: Load = Load { interval: Duration::from_millis(20), trade_count: 60 };
+pub const SLOW_BLOCKS: Fault = Fault::Slow(Duration::from_millis(450));
 pub const NO_LOAD: Load = Load { interval: SECOND, trade_count: 0 };
 
 pub const fn leader(index: u16) -> NodeId {

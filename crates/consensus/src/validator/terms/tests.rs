@@ -44,5 +44,5 @@ fn dead_leaders_are_followed_by_the_dedicated_leaders_then_the_standbys() {
 
 #[test]
 fn retry_gives_each_dedicated_leader_a_term_and_skips_no_standby() {
-    assert_eq!(list_terms(2, 8, get_next_retry_term), [8, 14, 15, 17, 23, 29, 31, 32].map(Term));
+    assert_eq!(list_terms(2, 8, get_next_retry_term), [5, 8, 10, 14, 16, 17, 21, 23].map(Term));
 }
