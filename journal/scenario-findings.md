@@ -163,3 +163,10 @@ A model that wrote none of the code ran [all 69 scenarios](../docs/promises.md#r
   CPU, which the fault model excludes, and does not prove it.
 - **Two figures without a target are worse than at `7aa7a43`,** in one run each, and were not investigated. `producers-slow` had a p99 of
   1,266 ms against 1,053. `worst-case-lying`, which now shared the machine, had a gap of 1,874 ms against 1,048.
+
+## Evidence as a load
+
+Two runs of `worst-case-lying` at once, at a load average of 113, had gaps of 3.4 to 6.7 s in four runs, and one broke P5. The logs
+were full of evidence. Each node verified two BLS signatures and wrote a record for up to eight conflicts per equivocating validator,
+on its consensus thread and during the stall. One conflict is proof, so a node now stores one per offender. Four more such
+runs passed, with gaps of 2.3 to 4.3 s. Alone, the scenario uses 6 cores.

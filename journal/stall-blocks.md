@@ -21,9 +21,12 @@ settled, in thousands of 330.
 | A stall block 200 ms before the stall, and a dedicated leader after any seven standbys | 4, 5.7, 28 | 5, 5.7, 65 | 4, 3.5, 11 |
 | 250 ms before, and the empty blocks go to the leader alone | 1, 2.7, 276 | 4, 5.7, 75 | 2, 3.6, 61 |
 | The request 50 ms earlier, and offenders' blocks are replayed last | 3, 5.1, 45 | 5, 5.1, 149 | 1, 2.9, 320 |
-| The size limit falls after two stall blocks (chosen) | 1, 5.7, 139 | 5, 5.1, 149 | Not run |
+| The size limit falls after two stall blocks | 1, 5.7, 139 | 5, 5.1, 149 | Not run |
+| The changes for P6 below | 7, 5.7, 198 | 6, 5.7, 108 | 8, 3.6, 146 |
+| The peak latency of rounds, and only slow producers omit the empty block (chosen) | 2, 5.7, 155 | 7, 5.7, 109 | 1, 2.9, 318 |
 
-The runs are chaotic: a few milliseconds decide whether a term is lost, so a row can be worse than the one above it.
+The runs are chaotic: a few milliseconds decide whether a term is lost, so a row can be worse than the one above it. Of the 63
+runs, 24 had a gap over 5 s at first, and 4 do now.
 
 - **The dedicated leader's turn.** Our first guess was that this alone would do. The traces showed otherwise: all seven standbys used their
   480 ms, which with the stall timeout is 4.86 s before any dedicated leader can start. So the leader has to avert the stall.
@@ -32,6 +35,19 @@ The runs are chaotic: a few milliseconds decide whether a term is lost, so a row
   after the other in every slot, and replayed 50,000 confirmations for each while the honest block waited.
 - **The size limit.** Stall blocks brought a failure of their own. Each let the backlog grow, the next regular block was larger and
   later, and only empty blocks were final: 45,000 trades settled at a delay of 2 ms. No block was proposed, so none was measured.
+
+## What it cost P6
+
+`slow:450` delays a block's departure and leaves the executor free. A model that had written none of the change delayed the builds
+instead, and found that it broke P6.
+
+| Case | Fault | Fix |
+|---|---|---|
+| The only producer is slow | It built the empty block first, and missed four slots in a row | The regular request goes first, and a slow producer then omits the empty sibling |
+| Two adjacent producers are slow | The second was busy with the empty block: 6 backup blocks in 25 s | Its deadline allows for that build |
+| A primary is mute, and its backups take 120 ms | The stall block came first, and the slot was missed | On a fast network the leader waits up to 150 ms longer |
+
+None of the first two cases now has a missed slot or a backup block, in 18 runs. A mute primary whose backups all take 450 ms still costs its slot.
 
 ## Only reasoned about
 
@@ -49,3 +65,7 @@ Once a faulty standby has the term, no leader can avert the stall. Seven standby
 for faulty dedicated leaders, so it needs a fast standby in any case. Validators that learn of the last final block late count fewer
 failed standbys, and end the dedicated leader's term at once. Our first version then waited for seven more standbys. Such a term no
 longer counts as a turn, so it is repeated after each standby until they have caught up.
+
+The review also showed an older limit. If the honest producer's messages resume without a reconnection, the timeouts stay doubled, and
+the next block took 6.0 to 7.4 s against leaders that waste every term. The bound of 13 s is computed: seven terms of 4 × 380 ms + 2δ,
+and a short dedicated term after each. Without the doubling, validators that are slower than 380 ms would never finalize a block.

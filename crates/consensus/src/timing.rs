@@ -27,8 +27,8 @@ pub struct Timing {
     pub resend_interval: Duration,
     /// 650 ms for a live producer to deliver: a 450 ms block time and a margin for the network.
     pub producer_timeout: Duration,
-    /// 250 ms before a stall, a leader proposes only what can be final at once: two rounds, and δ.
-    pub urgency_lead_time: Duration,
+    /// From at most 250 ms before a stall, a leader proposes only what can be final at once.
+    pub max_urgency_lead_time: Duration,
     /// 600 ms from a request for an empty block to the answer of a producer that takes 450 ms.
     pub empty_block_lead_time: Duration,
     /// 1.5 s without a new final block make validators turn to the standby leaders.
@@ -89,7 +89,7 @@ impl Timing {
             heartbeat_timeout: 2 * margin + ms(150),
             resend_interval: 2 * margin + ms(150),
             producer_timeout: parameters.get_producer_timeout(),
-            urgency_lead_time: 5 * margin,
+            max_urgency_lead_time: 5 * margin,
             empty_block_lead_time: parameters.get_producer_timeout() - margin,
             stall_timeout: 2 * interval + 10 * margin,
             recovery_time: 10 * margin,

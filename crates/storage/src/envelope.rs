@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::ignore_data_loss;
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 /// Encodes `value` between the format version and a checksum of both.
 pub fn encode_envelope(value: &impl BorshSerialize) -> Vec<u8> {

@@ -162,10 +162,10 @@ fn other_chain_node_or_version_is_refused_without_a_change() {
 
     let path = &list_files(&directory, "log")[0];
     let mut bytes = fs::read(path).unwrap();
-    bytes[0] = 3;
+    bytes[0] = 4;
     let checksum = xxh3_64(&bytes[..47]);
     bytes[47..55].copy_from_slice(&checksum.to_le_bytes());
     fs::write(path, bytes).unwrap();
     let error = get_open_error(get_chain_id(), NODE);
-    assert!(matches!(error, StorageError::UnsupportedVersion { actual: 3, expected: 2, .. }));
+    assert!(matches!(error, StorageError::UnsupportedVersion { actual: 4, expected: 3, .. }));
 }

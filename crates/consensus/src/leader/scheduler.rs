@@ -48,13 +48,14 @@ impl Scheduler {
         }
     }
 
-    /// Asks producers for a child of `parent`.
+    /// Asks producers for a child of `parent`. Their time for it starts no earlier than `busy_until`.
     pub fn request_block(
         &mut self,
         context: &mut Context,
         replica: &Replica,
         liveness: &Liveness,
         (term, parent, size_limit): (Term, BlockRef, u32),
+        busy_until: Instant,
     ) {
         let (chain, timing) = (context.chain, context.timing);
         for ((producer, ..), _) in self.deadlines.extract_if(.., |_, at| context.has_passed(*at)) {
@@ -65,7 +66,7 @@ impl Scheduler {
         });
         let assignment = self.assignment.get_or_insert_with(|| {
             let slot = choose_slot(context, parent);
-            let deadline = get_deadline(context, slot);
+            let deadline = get_deadline(context, slot, busy_until);
             let request = BuildRequest { term, slot, parent, size_limit };
             Assignment { request, deadline, asked_producers: BTreeSet::new() }
         });
@@ -89,7 +90,7 @@ impl Scheduler {
                 context.send(producer.into(), Message::BuildRequest(request));
                 // A producer that is still starting must not lose its first slot for that.
                 if is_alive {
-                    let deadline = get_deadline(context, request.slot);
+                    let deadline = get_deadline(context, request.slot, busy_until);
                     self.deadlines.insert((producer, request.slot, parent.id), deadline);
                 }
             }
@@ -149,6 +150,7 @@ pub(super) fn choose_slot(context: &Context, parent: BlockRef) -> Slot {
     if current_slot.0.saturating_sub(next_slot.0) > MAX_SLOT_LAG { current_slot } else { next_slot }
 }
 
-fn get_deadline(context: &Context, slot: Slot) -> Instant {
-    context.convert_to_instant(context.chain.get_slot_start(slot)) + context.timing.producer_timeout
+fn get_deadline(context: &Context, slot: Slot, busy_until: Instant) -> Instant {
+    let started_at = context.convert_to_instant(context.chain.get_slot_start(slot));
+    started_at.max(busy_until) + context.timing.producer_timeout
 }

@@ -1,10 +1,11 @@
 //! Selects what the leader proposes next: a producer's block, a confirmation round or, to avert or
 //! end a stall, a block that can be final at once.
 
-use hinterland_types::{Block, BlockRef, NodeId, Term};
+use std::time::Duration;
+
+use hinterland_types::{Block, BlockRef, NodeId, Role, Term};
 
 use super::Leader;
-use super::stall::get_urgency_start;
 use crate::context::Context;
 use crate::replica::{BlockState, Entry, Replica, get_key};
 use crate::validator::MAX_UNFINALIZED_HEIGHTS;
@@ -104,8 +105,15 @@ impl Leader {
 
     /// Returns whether validators will replace this leader unless it finalizes a block at once.
     fn is_urgent(&self, context: &mut Context, replica: &Replica) -> bool {
-        context.has_passed(get_urgency_start(context, replica))
-            || self.timeouts.is_stall_reported(context, replica)
+        let timing = context.timing;
+        // That takes two rounds and a margin. On a fast network, a late backup gets the rest.
+        let lead_time = match context.node.role {
+            Role::Leader => self.size_limit.get_peak_round_latency() * 2 + timing.network_delay * 2,
+            _ => Duration::MAX,
+        };
+        context.has_passed(
+            replica.get_stall_start(timing) - lead_time.min(timing.max_urgency_lead_time),
+        ) || self.timeouts.is_stall_reported(context, replica)
     }
 
     fn find_next_block<'a>(
@@ -119,7 +127,8 @@ impl Leader {
             return None;
         }
         let assignment = (term, parent, self.size_limit.get_limit());
-        self.scheduler.request_block(context, replica, &self.liveness, assignment);
+        let busy_until = self.stall_blocks.busy_until();
+        self.scheduler.request_block(context, replica, &self.liveness, assignment, busy_until);
         self.scheduler.find_candidate(context, replica, parent)
     }
 }

@@ -29,6 +29,8 @@ pub(super) struct SizeLimit {
     limit: u32,
     /// The duration of a confirmation round while the validators are not busy.
     round_latency: Duration,
+    /// The longest of the latest confirmation rounds, less an eighth for each later one.
+    peak_round_latency: Duration,
     /// One bit for each of the latest blocks, set if its replay exceeded the budget.
     recent_overruns: u16,
     measurement: Option<Measurement>,
@@ -44,6 +46,7 @@ impl SizeLimit {
         Self {
             limit: chain.parameters().base_block_size,
             round_latency: Duration::ZERO,
+            peak_round_latency: chain.parameters().network_delay() * 2,
             recent_overruns: 0,
             measurement: None,
             measured_view: View::default(),
@@ -55,6 +58,10 @@ impl SizeLimit {
 
     pub fn get_limit(&self) -> u32 {
         self.limit
+    }
+
+    pub fn get_peak_round_latency(&self) -> Duration {
+        self.peak_round_latency
     }
 
     pub fn handle_block(&mut self, context: &Context, block_id: BlockId) {
@@ -119,6 +126,7 @@ impl SizeLimit {
     fn update_round_latency(&mut self, latency: Duration) {
         let max_latency = self.round_latency * 9 / 8 + Duration::from_millis(10);
         self.round_latency = latency.min(max_latency);
+        self.peak_round_latency = latency.max(self.peak_round_latency * 7 / 8);
     }
 
     fn update_limit(&mut self, context: &Context, confirmation_count: u32, latency: Duration) {

@@ -11,17 +11,18 @@ use crate::context::Context;
 use crate::replica::{BlockState, Entry, Replica};
 use crate::{BuildRequest, Instant, Message};
 
-/// Returns when a leader has just enough time left to finalize a block before the stall.
-pub(super) fn get_urgency_start(context: &Context, replica: &Replica) -> Instant {
-    replica.get_stall_start(context.timing) - context.timing.urgency_lead_time
-}
-
 #[derive(Default)]
 pub(super) struct StallBlockSource {
     last_request: Option<BuildRequest>,
+    /// Until when a slow producer may be busy with `last_request`.
+    busy_until: Instant,
 }
 
 impl StallBlockSource {
+    pub fn busy_until(&self) -> Instant {
+        self.busy_until
+    }
+
     /// If `is_urgent`, returns the child of the final block `parent` to propose, or else one to
     /// execute first. Requests one when that is due, at most once per slot.
     pub fn obtain_block<'a>(
@@ -34,22 +35,30 @@ impl StallBlockSource {
         if is_urgent && let Some(entry) = find_block(context, replica, parent) {
             return Some(entry);
         }
-        let urgent_at = get_urgency_start(context, replica);
+        let (timing, now) = (context.timing, context.now);
+        let needed_at = replica.get_stall_start(timing) - timing.max_urgency_lead_time;
         let is_dedicated = context.node.role == Role::Leader;
-        let due_at = urgent_at - context.timing.empty_block_lead_time;
-        if is_urgent || (is_dedicated && context.has_passed(due_at)) {
-            // In advance, that is a later slot than the scheduler's, so their answers do not compete.
-            let needed_at = context.now.wall + urgent_at.duration_since(context.now.monotonic);
-            let slot = match is_dedicated {
-                true => context.chain.get_slot_at(needed_at).max(parent.slot.next()),
-                false => choose_slot(context, parent),
-            };
-            let request = BuildRequest { term, slot, parent, size_limit: 0 };
-            if self.last_request.replace(request) != Some(request) {
-                let (node, producers) = (context.node, context.chain.iter_node_ids(Role::Producer));
-                let recipients = producers.filter(|&producer| is_dedicated || producer == node);
-                context.multicast(recipients, Message::BuildRequest(request));
+        let slot = match (is_dedicated, is_urgent) {
+            (false, true) => choose_slot(context, parent),
+            (true, true) => context.chain.get_slot_at(now.wall),
+            // This slot is later than the scheduler's, so the answers do not compete.
+            (true, false) if context.has_passed(needed_at - timing.empty_block_lead_time) => {
+                context.chain.get_slot_at(now.wall + needed_at.duration_since(now.monotonic))
             }
+            (_, false) => return None,
+        };
+        let request =
+            BuildRequest { term, slot: slot.max(parent.slot.next()), parent, size_limit: 0 };
+        let is_repeated = self.last_request.is_some_and(|last| {
+            (last.term, last.parent) == (term, parent) && (!is_urgent || last.slot == request.slot)
+        });
+        if !is_repeated {
+            self.last_request = Some(request);
+            self.busy_until =
+                now.monotonic + timing.empty_block_lead_time - timing.network_delay * 2;
+            let (node, producers) = (context.node, context.chain.iter_node_ids(Role::Producer));
+            let recipients = producers.filter(|&producer| is_dedicated || producer == node);
+            context.multicast(recipients, Message::BuildRequest(request));
         }
         None
     }

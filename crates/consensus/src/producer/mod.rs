@@ -29,10 +29,10 @@ pub(crate) struct Producer {
     mempool: Mempool,
     overload: Overload,
     stream: BatchStream,
-    /// The latest unanswered request for an empty block, and then the latest for one with batches.
+    /// The latest unanswered request for a block with batches, and then the latest for an empty one.
     requests: Vec<BuildRequest>,
-    /// The request that the executor is answering.
-    current_build: Option<BuildRequest>,
+    /// The request that the executor is answering, and since when.
+    current_build: Option<(BuildRequest, Instant)>,
     request_limiter: RateLimiter<Term>,
     /// The `attempt` of the latest build. It starts at a random value, so that a producer that
     /// restarts does not repeat one, whatever its clock and its disk hold.
@@ -75,18 +75,32 @@ impl Producer {
             && sender == context.chain.get_leader(request.term)
             && request.slot > request.parent.slot
         {
-            self.requests.retain(|held| held.is_for_empty_block() != request.is_for_empty_block());
+            self.requests.retain(|held| {
+                held.term == request.term
+                    && held.is_for_empty_block() != request.is_for_empty_block()
+            });
             self.requests.push(request);
-            self.requests.sort_by_key(|held| held.size_limit);
+            self.requests.sort_by_key(BuildRequest::is_for_empty_block);
         }
     }
 
     pub fn handle_built_block(&mut self, context: &mut Context, block: Option<&Arc<Block>>) {
-        let (Some(request), Some(block)) = (self.current_build.take(), block) else { return };
+        let (Some((request, started_at)), Some(block)) = (self.current_build.take(), block) else {
+            return;
+        };
+        let leader = context.chain.get_leader(request.term);
         if request.is_for_empty_block() {
             // Most such blocks are never proposed, and the leader forwards those that are.
-            context.send(context.chain.get_leader(request.term), Message::Block(block.clone()));
+            context.send(leader, Message::Block(block.clone()));
         } else {
+            // A slow producer has no time for a second block. Only a standby depends on that one.
+            let is_slow = context.now.monotonic > started_at + context.timing.build_interval;
+            if is_slow && leader != context.node {
+                self.requests.retain(|held| {
+                    !held.is_for_empty_block()
+                        || (held.term, held.parent) != (request.term, request.parent)
+                });
+            }
             self.stream.remove_batches(block.batches());
             self.stream.flush_batches(context);
             let recipients = context.connected_peers.iter().copied().chain([context.node]);
@@ -129,7 +143,7 @@ impl Producer {
             let request = self.requests.remove(index);
             self.answer_request(context, replica, request);
         }
-        self.requests.last().map(|request| request.parent)
+        self.requests.first().map(|request| request.parent)
     }
 
     fn answer_request(
@@ -152,7 +166,7 @@ impl Producer {
         }
 
         let attempt = self.attempt.wrapping_add(1);
-        (self.attempt, self.current_build) = (attempt, Some(request));
+        (self.attempt, self.current_build) = (attempt, Some((request, context.now.monotonic)));
         let ancestors = replica.tree.iter_ancestors(get_key(parent));
         let included = ancestors.flat_map(|entry| entry.block.batches()).map(|batch| batch.id());
         // Spare candidates replace the batches that the ledger skips.

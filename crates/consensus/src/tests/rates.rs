@@ -67,3 +67,45 @@ fn false_recovery_certificate_is_penalized_and_one_for_an_earlier_start_is_not()
         assert_eq!(validator.get_status().state == NodeState::Recovering, is_penalized);
     }
 }
+
+#[test]
+fn flood_of_conflicting_votes_is_stored_once_per_offender() {
+    let (mut validator, justify) = (TestNode::start_recovered(VALIDATOR), create_genesis_qc());
+    let blocks = [0, 1].map(|attempt| build_block(attempt).to_ref());
+    let mut count_records = |voter: u16, round: u64| {
+        let votes = Box::new(blocks.map(|block| {
+            let data = create_vote_data(round, block, &justify);
+            Vote { data, share: FIXTURE.chain.sign_share(get_voting_key(voter), &data) }
+        }));
+        let evidence = Evidence::ConflictingVotes { voter: ValidatorIndex(voter), votes };
+        let message = Message::Evidence(evidence);
+        let actions = validator.list_actions(Event::MessageReceived { sender: LEADER, message });
+        actions.iter().filter(|action| matches!(action, Action::StoreEvidence(_))).count()
+    };
+    assert_eq!([count_records(1, 1), count_records(1, 2), count_records(2, 2)], [1, 0, 1]);
+}
+
+/// The empty block would delay its next regular one, and so on in every slot.
+#[test]
+fn only_a_slow_producer_omits_the_empty_sibling_of_its_block() {
+    for (build_time_ms, expected) in [(10, 1), (450, 0)] {
+        let mut producer = TestNode::start_recovered(PRODUCER);
+        let parent = FIXTURE.chain.genesis_block();
+        let create_request = |slot, size_limit| {
+            let request = BuildRequest { term: Term(0), slot: Slot(slot), parent, size_limit };
+            Event::MessageReceived { sender: LEADER, message: Message::BuildRequest(request) }
+        };
+        let find_template = |action| match action {
+            Action::Execute(Task::Build { template, .. }) => Some(template),
+            _ => None,
+        };
+        let actions = producer.list_actions(create_request(3, 100));
+        let template = actions.into_iter().find_map(find_template).unwrap();
+        producer.deliver_event(create_request(4, 0));
+        producer.advance_time_ms(build_time_ms);
+        let report = ExecutionReport::Built { template, result: Ok(build_block(0)) };
+        let actions = producer.list_actions(Event::Executed(report));
+        let build_count = actions.into_iter().filter_map(find_template).count();
+        assert_eq!(build_count, expected, "build_time_ms is {build_time_ms}");
+    }
+}

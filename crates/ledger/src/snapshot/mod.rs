@@ -16,7 +16,7 @@ pub use import::SnapshotImporter;
 
 use crate::state::{Accumulator, Scalars};
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 pub const MAX_CHUNK_BYTES: usize = 4 * 1024 * 1024;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
