@@ -29,7 +29,7 @@ pub(super) struct Scheduler {
     assignment: Option<Assignment>,
     /// The deadline of each unanswered request.
     deadlines: BTreeMap<(ProducerIndex, Slot, BlockId), Instant>,
-    /// The producers whose last block was late. Like proven offenders, they get a backup early in the slot.
+    /// The producers whose last block was late. They get a backup early in the slot.
     unreliable_producers: BTreeSet<ProducerIndex>,
 }
 

@@ -14,8 +14,8 @@ use crate::validator::MAX_UNFINALIZED_HEIGHTS;
 const MAX_BYTES_PER_CONFIRMATION: usize = 1024;
 
 impl Leader {
-    /// Proposes if this node leads and no proposal is open or must be replaced, and then asks for the next block.
-    /// Returns the block that it needs executed next.
+    /// Proposes if this node leads, unless an open proposal must stand, and then asks for the next
+    /// block. Returns the block that it needs executed next.
     pub(super) fn lead_term(
         &mut self,
         context: &mut Context,
@@ -70,9 +70,9 @@ impl Leader {
         self.prepare_next_block(context, replica, is_urgent)
     }
 
-    /// Sends the proposed block once to the nodes that may lack it, if its producer is dead or no time
-    /// is left. Their fetch would start late, because they cannot tell a faulty producer from a slow
-    /// one.
+    /// Sends the proposed block once to the nodes that may lack it, if its producer is dead or no
+    /// time is left. Their fetch would start late, because they cannot tell a faulty producer from a
+    /// slow one.
     pub(super) fn forward_proposed_block(&mut self, context: &mut Context, replica: &Replica) {
         let is_urgent = self.is_urgent(context, replica);
         let Some(proposer) = &mut self.proposer else { return };

@@ -25,9 +25,9 @@ pub(super) fn get_next_leader_term(chain: &Chain, term: Term) -> Term {
     }
 }
 
-/// Returns the term that follows `term` once every standby has failed. The dedicated leaders then
-/// take turns, because one of them may be the only leader that is
-/// not overloaded.
+/// Returns the term that follows `term` once every standby has failed. A dedicated leader then gets
+/// a turn, because it may be the only leader that is not overloaded. Which one changes with each
+/// cycle of the standbys.
 pub(super) fn get_next_retry_term(chain: &Chain, term: Term) -> Term {
     if chain.get_leader(term).role == Role::Leader {
         return get_next_standby_term(chain, term);
