@@ -221,7 +221,7 @@ until a deadline, and then from 20,000,000 + 10,000 w, so the seeds are distinct
 
 ## The audit of the final build
 
-[The docs](../docs/scaling.md) have the figures, at `8ef5783` and `5128b34`, and [the promises](../docs/promises.md#separate-machines) the fault schedules.
+The figures and fault schedules are in `docs/scaling.md` and `docs/promises.md` at `f11a296`. Later versions of those pages have a newer audit.
 One-core validators ran `8ef5783`. The others ran `5128b34`, which differs only in the download of snapshots.
 
 - **Clocks that are set back.** Every clock ran 8 s ahead for 6 s and was then corrected. The skew was then zero, yet no block was final for 8.5 s, and the term
