@@ -146,9 +146,9 @@ producers and killed or paused nodes asked that, and CI repeats 41 of them. It f
 a producer, and remembered that in its next term. That memory now ends with the term. A request to a producer that sends no heartbeats
 has no deadline either, which was found by reading. The stricter timing stays.
 
-## An independent audit of the final build
+## An independent audit on a quiet host
 
-A model that wrote none of the code ran [all 69 scenarios](../docs/promises.md#results) once with `--seed 73519` on a quiet host: 25 on
+A model that wrote none of the code ran all 69 scenarios once with `--seed 73519` on a quiet host: 25 on
 `8ef5783` and 44 on `5128b34`. 68 passed, and none violated a promise or missed a target.
 
 - **`validator-replaced` found a defect of the client.** `submit_transaction` did not fetch epoch proofs, as reads do. It reads the
@@ -170,3 +170,33 @@ Two runs of `worst-case-lying` at once, at a load average of 113, had gaps of 3.
 were full of evidence. Each node verified two BLS signatures and wrote a record for up to eight conflicts per equivocating validator,
 on its consensus thread and during the stall. One conflict is proof, so a node now stores one per offender. Four more such
 runs passed, with gaps of 2.3 to 4.3 s. Alone, the scenario uses 6 cores.
+
+## The audit after stall blocks
+
+Another such model ran [all 69 scenarios](../docs/promises.md#results) on `f11a296`. None violated a promise. Several figures were worse
+than before, so we ran five scenarios once more with the same seed, alternately with `82716d4`. None shows a regression.
+
+| p99 in seconds | Audit | `82716d4` | `f11a296` |
+|---|---|---|---|
+| `partition-quorum-inbound` | 19.5 | 15.3 | 15.5 |
+| `partition-minority-inbound` | 3.4 | 3.3 | 3.3 |
+| `all-restored` | 8.7 | 8.0 | 6.6 |
+| `short-blocks-validators-invalid` | 0.34 | 0.24 | 0.19 |
+| `pruned-disks-empty` | 0.82 | 0.67 | 0.63 |
+
+The receipts on separate machines were slower too, and we suspected the client's changes. On one machine, three alternating runs
+of each load do not confirm that. The earlier code is `9a6c1eb`, or `82716d4` in the last two pairs of the last row.
+
+| Load | Earlier code | `f11a296` |
+|---|---|---|
+| 3,000/s: p99 in ms, on a busy host that always ran the earlier code first | 576, 587, 569 | 610, 589, 589 |
+| The same on a quieter host, in changing order | 565, 561, 562 | 558, 558, 564 |
+| 30,000/s: mean receipt stage in ms | 25, 22, 24 | 22, 23, 25 |
+| 400,000/s by an agent, 7 validators: the same | 102, 105, 104 | 104, 105, 100 |
+| 400,000/s by an agent, 100 validators, two pairs: thousands settled per second | 122, 113 | 112, 127 |
+| The same: longest gap at the client in seconds | 1.6, 1.5 | 5.3, 4.8 |
+| 140,000/s two-sided: thousands settled per second | At least 76, then 46, 48 | 56, 37, 45 |
+
+**The last two rows may be regressions, and their cause is unknown.** The run with the gap of 5.3 s missed no slot, so the chain did not
+stall for that long, and we suspect the client's growing timeouts. One more run of `f11a296` on a quieter host had a gap of 1.8 s, and
+one settled at least 76,000 two-sided trades/s. The blocks of the last two pairs had similar sizes and few stall blocks.

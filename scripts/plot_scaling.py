@@ -37,7 +37,7 @@ def main() -> None:
     with DATA_FILE.open(newline="") as file:
         rows = list(csv.DictReader(file))
     figure = Figure(figsize=(9, 6), layout="constrained")
-    figure.suptitle("3,000 trades/s at one site, on 100 and 300 machines")
+    figure.suptitle("3,000 trades/s at one site, with the validators on 100 machines")
     for index, (metric, title) in enumerate(TITLES_BY_METRIC.items(), start=1):
         axes = figure.add_subplot(2, 2, index, title=title)
         plot_metric(axes, [row for row in rows if row["metric"] == metric])
