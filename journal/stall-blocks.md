@@ -69,3 +69,13 @@ longer counts as a turn, so it is repeated after each standby until they have ca
 The review also showed an older limit. If the honest producer's messages resume without a reconnection, the timeouts stay doubled, and
 the next block took 6.0 to 7.4 s against leaders that waste every term. The bound of 13 s is computed: seven terms of 4 × 380 ms + 2δ,
 and a short dedicated term after each. Without the doubling, validators that are slower than 380 ms would never finalize a block.
+
+## Tests whose first limits failed
+
+Three new cases in `stalls.rs` failed as first written, and were changed instead of the system.
+
+| Case | First version | Result | Now |
+|---|---|---|---|
+| All seven producers are slow, and validators that missed a final block return | A final block within 4 s | 5.4 s, even after the change above | 6 s. This exceeds the 5 s of P5, and is open |
+| Six producers send invalid blocks | No gap of 1.5 s | 2.9 s at the start, before the leader has evidence | 5 s throughout, and 1.5 s after the first 6 s |
+| A large proposed block reaches no validator | No node declared faulty | The checker reported the missed slot | The leader, whose messages the test drops, is declared faulty |
