@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use hinterland_types::merkle::LeafHasher;
 use hinterland_types::{
-    Batch, BlockHeader, Chain, IdentityDigest, IndexEntry, Outcome, ResultTree,
-    compute_payload_root, iter_transactions,
+    Batch, Block, BlockHeader, Chain, IdentityDigest, IndexEntry, Outcome, ResultTree,
+    RulesVersion, compute_payload_root, iter_transactions,
 };
 
 use crate::entries::BlockEntries;
@@ -15,7 +15,7 @@ use crate::request::ResolvedBatch;
 use crate::rules::decide_outcome;
 use crate::state::State;
 use crate::transition::Transition;
-use crate::validation::find_child_epoch;
+use crate::validation::{check_header, find_child_epoch};
 use crate::{BlockTemplate, InvalidBlock, LedgerView};
 
 /// The final results of the ancestors of a block.
@@ -53,24 +53,47 @@ pub(crate) struct Execution {
     identities: IdentityTable<IdentityDigest>,
 }
 
+/// Executes `block` under its parent's rules version and then under each later one, until one
+/// reproduces its header. `state_root` commits to the version, so at most one does.
+pub(crate) fn reproduce_block(
+    chain: &Chain,
+    parent: &State,
+    template: &BlockTemplate,
+    block: &Block,
+    source: &OutcomeSource,
+) -> Result<Execution, InvalidBlock> {
+    let mut rules_version = parent.rules_version;
+    loop {
+        let result = execute_block(chain, parent, template, rules_version, block.batches(), source)
+            .and_then(|execution| {
+                check_header(block.header(), &execution.header).map(|()| execution)
+            });
+        match rules_version.get_next() {
+            Some(next_version) if result.is_err() => rules_version = next_version,
+            _ => return result,
+        }
+    }
+}
+
 /// Executes `batches`, which a `PayloadValidator` has admitted, and derives the block's header.
 pub(crate) fn execute_block(
     chain: &Chain,
     parent: &State,
     template: &BlockTemplate,
+    rules_version: RulesVersion,
     batches: &[Arc<Batch>],
-    source: OutcomeSource,
+    source: &OutcomeSource,
 ) -> Result<Execution, InvalidBlock> {
     let confirmation_count: usize = batches.iter().map(|batch| batch.trade_count()).sum();
     if matches!(source, OutcomeSource::WriteSet(outcomes) if outcomes.len() != confirmation_count) {
         return Err(InvalidBlock::WrongWriteSet { field: "the length of outcomes" });
     }
     let chain = &find_child_epoch(chain, parent)?;
-    let mut transition = Transition::begin(chain, parent, template.slot, batches);
+    let mut transition = Transition::begin(chain, parent, template.slot, rules_version, batches);
     let expired = &transition.entries().added;
     let mut identities = IdentityTable::with_capacity(expired.len() + confirmation_count);
     expired.iter().for_each(|entry| identities.push_item(entry.identity));
-    let (history, mut given_outcomes) = match &source {
+    let (history, mut given_outcomes) = match source {
         OutcomeSource::Rules(history) => (Some(history), [].iter()),
         OutcomeSource::WriteSet(outcomes) => (None, outcomes.iter()),
     };

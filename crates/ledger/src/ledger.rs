@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use hinterland_types::{
     Batch, Block, BlockHeader, BlockId, BlockRef, BlockResults, Chain, IndexEntry, ProducerIndex,
-    ResultTree, SignedHeader, SigningKey, Slot, TradeIndex,
+    ResultTree, RulesVersion, SignedHeader, SigningKey, Slot, TradeIndex,
 };
 
-use crate::execution::{Execution, History, OutcomeSource, execute_block};
+use crate::execution::{Execution, History, OutcomeSource, execute_block, reproduce_block};
 use crate::state::State;
-use crate::validation::{PayloadValidator, check_header, check_write_set};
+use crate::validation::{PayloadValidator, check_write_set};
 use crate::{ExecutionError, InvalidBlock, LedgerView};
 
 /// What a producer decides about a block before it is executed.
@@ -38,6 +38,7 @@ pub struct Ledger {
     finalized: LedgerView,
     /// Boxed, because a node of the map has room for 11 values and rarely holds more than 2.
     executed: BTreeMap<BlockId, (Arc<Block>, Box<Execution>)>,
+    build_version: RulesVersion,
 }
 
 impl Ledger {
@@ -48,7 +49,12 @@ impl Ledger {
     }
 
     pub(crate) fn from_view(finalized: LedgerView) -> Self {
-        Self { finalized, executed: BTreeMap::new() }
+        Self { finalized, executed: BTreeMap::new(), build_version: RulesVersion::LATEST }
+    }
+
+    /// Builds blocks as an earlier release did, for tests of the chains that it has stored.
+    pub fn set_build_version(&mut self, rules_version: RulesVersion) {
+        self.build_version = rules_version;
     }
 
     /// Checks every rule, batch signature and root of `block`, whose producer signature the caller
@@ -62,8 +68,7 @@ impl Ledger {
         Batch::verify_all(chain, &parent.directory, batches.iter().map(Arc::as_ref))
             .map_err(InvalidBlock::from)?;
         let source = OutcomeSource::Rules(self.get_history(template.parent.id));
-        let execution = execute_block(chain, parent, &template, batches, source)?;
-        check_header(block.header(), &execution.header)?;
+        let execution = reproduce_block(chain, parent, &template, block, &source)?;
         self.executed.insert(block.id(), (block.clone(), execution.into()));
         Ok(())
     }
@@ -80,8 +85,7 @@ impl Ledger {
         }
         let (template, parent) = self.validate_payload(block)?;
         let (chain, source) = (&self.finalized.chain, OutcomeSource::WriteSet(&results.outcomes));
-        let execution = execute_block(chain, parent, &template, block.batches(), source)?;
-        check_header(block.header(), &execution.header)?;
+        let execution = reproduce_block(chain, parent, &template, block, &source)?;
         check_write_set(&results, execution.tree.results())?;
         self.executed.insert(block.id(), (block.clone(), execution.into()));
         Ok(())
@@ -106,7 +110,8 @@ impl Ledger {
         };
         let batches: Vec<_> = candidates.iter().filter(is_admitted).cloned().collect();
         let source = OutcomeSource::Rules(self.get_history(template.parent.id));
-        let execution = execute_block(chain, parent, template, &batches, source)?;
+        let rules_version = self.build_version.max(parent.rules_version);
+        let execution = execute_block(chain, parent, template, rules_version, &batches, &source)?;
         let header = execution.header.clone();
         let signed_header = SignedHeader { signature: chain.sign(producer_key, &header), header };
         let block =

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use hinterland_types::merkle::LeafHasher;
 use hinterland_types::{
     Account, AccountProof, Amount, BlockRef, Chain, Confirmation, Directory, DirectoryProof,
-    IdentityDigest, IndexEntry, Name, Position, ResultLocation, TradeIdentity, TradeIndex,
-    TransactionId,
+    IdentityDigest, IndexEntry, Name, Position, ResultLocation, RulesVersion, TradeIdentity,
+    TradeIndex, TransactionId,
 };
 
 use crate::records::get_transaction_key;
@@ -41,6 +41,11 @@ impl LedgerView {
     /// The directory under which the next block executes.
     pub fn directory(&self) -> &Arc<Directory> {
         &self.state.directory
+    }
+
+    /// The version under which the block executed.
+    pub fn rules_version(&self) -> RulesVersion {
+        self.state.rules_version
     }
 
     pub fn clearing_balance(&self) -> Amount {

@@ -42,6 +42,7 @@ impl LedgerView {
             batches: export_trie(&self.state.batches, RECORDS_PER_CHUNK, write_chunk)?,
             records: export_trie(&self.state.records, TRANSACTION_RECORDS_PER_CHUNK, write_chunk)?,
             accumulators: self.state.accumulators.list_entries(),
+            rules_version: self.state.rules_version,
         }))
     }
 

@@ -8,9 +8,7 @@ use hinterland_types::{
     AccountLeaf, BlockHeader, BlockRef, Chain, Directory, Hash, Height, ResultLocation, TradeIndex,
 };
 
-use super::{
-    ChunkId, FORMAT_VERSION, IndexChunk, MAX_CHUNK_BYTES, Manifest, Outline, SnapshotError,
-};
+use super::{ChunkId, IndexChunk, MAX_CHUNK_BYTES, Manifest, Outline, SnapshotError};
 use crate::pending::{GroupEntry, PendingSet};
 use crate::state::{AccountEntry, Accumulator, State};
 use crate::trie::{Entry, Trie};
@@ -50,9 +48,8 @@ impl SnapshotImporter {
         indexed_height: Height,
         manifest: &[u8],
     ) -> Result<Self, SnapshotError> {
-        let manifest = borsh::from_slice(manifest).ok().filter(|manifest: &Manifest| {
-            manifest.format_version == FORMAT_VERSION
-                && manifest.accounts.len() == manifest.directory.participants.len()
+        let manifest = Manifest::decode(manifest).filter(|manifest| {
+            manifest.accounts.len() == manifest.directory.participants.len()
                 && !manifest.accounts.is_empty()
         });
         let manifest = manifest.ok_or(SnapshotError::MalformedManifest)?;
@@ -79,7 +76,7 @@ impl SnapshotImporter {
             leaves.push(hasher.hash_leaf(LeafKind::Account, &leaf));
             accounts.push(entry);
         }
-        state.scalars = manifest.scalars;
+        (state.rules_version, state.scalars) = (manifest.rules_version, manifest.scalars);
         state.accumulators = build_trie(&mut hasher, manifest.accumulators.clone())
             .ok_or(SnapshotError::MalformedManifest)?;
         let roots = [
@@ -88,7 +85,7 @@ impl SnapshotImporter {
             state.accumulators.root(),
             expect_chunks(Destination::Records, &manifest.records)?,
         ];
-        let private_digest = state.scalars.compute_private_digest(&mut hasher, roots);
+        let private_digest = state.hash_private_state(&mut hasher, roots);
         let internal_digest = hash_node(&state.directory.digest(), &private_digest);
         let actual = hash_node(&MerkleTree::new(leaves).root(), &internal_digest);
         if actual != header.state_root {

@@ -8,7 +8,8 @@ mod import;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::hash_node;
 use hinterland_types::{
-    Amount, DirectoryState, Hash, PositionChange, QuarterHour, ResultLocation, Salt,
+    Amount, DirectoryState, Hash, PositionChange, QuarterHour, ResultLocation, RulesVersion, Salt,
+    encode,
 };
 
 pub use chunk::IndexChunk;
@@ -16,7 +17,9 @@ pub use import::SnapshotImporter;
 
 use crate::state::{Accumulator, Scalars};
 
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
+/// A manifest of this version ends before `rules_version`, which is then 1.
+const OLDEST_FORMAT_VERSION: u32 = 3;
 pub const MAX_CHUNK_BYTES: usize = 4 * 1024 * 1024;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -29,7 +32,7 @@ pub enum ChunkId {
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum SnapshotError {
-    #[error("the manifest is not in format_version {FORMAT_VERSION}")]
+    #[error("the manifest is not in format_version {OLDEST_FORMAT_VERSION} or {FORMAT_VERSION}")]
     MalformedManifest,
     #[error("the manifest leads to state_root {actual}; expected {expected}")]
     WrongStateRoot { actual: Hash, expected: Hash },
@@ -50,6 +53,19 @@ struct Manifest {
     batches: Outline,
     records: Outline,
     accumulators: Vec<Accumulator>,
+    rules_version: RulesVersion,
+}
+
+impl Manifest {
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        match u32::deserialize(&mut &*bytes).ok()? {
+            FORMAT_VERSION => borsh::from_slice(bytes).ok(),
+            OLDEST_FORMAT_VERSION => {
+                borsh::from_slice(&[bytes, &encode(&RulesVersion::V1)].concat()).ok()
+            }
+            _ => None,
+        }
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::{LeafHasher, LeafKind, hash_node};
-use hinterland_types::{Amount, Chain, Directory, Epoch, Hash, Height, Slot};
+use hinterland_types::{Amount, Chain, Directory, Epoch, Hash, Height, RulesVersion, Slot};
 
 pub(crate) use self::trie_entries::{AccountEntry, Accumulator, BatchEntry};
 use crate::pending::PendingSet;
@@ -19,6 +19,8 @@ const RECENT_SIZE_COUNT: usize = 14;
 /// All that execution reads. A clone shares the tries.
 #[derive(Clone)]
 pub(crate) struct State {
+    /// The version under which the block executed.
+    pub rules_version: RulesVersion,
     pub scalars: Scalars,
     pub directory: Arc<Directory>,
     pub accounts: Trie<AccountEntry>,
@@ -43,20 +45,13 @@ pub(crate) struct Scalars {
     pub epoch: Epoch,
 }
 
-impl Scalars {
-    /// Returns the digest of all state other than the accounts and the directory, given the roots
-    /// of the pending confirmations, the batch ids, the accumulators and the records.
-    pub fn compute_private_digest(&self, hasher: &mut LeafHasher, roots: [Hash; 4]) -> Hash {
-        hasher.hash_leaf(LeafKind::InternalState, &(self, roots))
-    }
-}
-
 impl State {
     pub fn for_genesis(chain: &Chain) -> Self {
         let participants = chain.genesis().participants.iter().enumerate();
         let accounts =
             participants.map(|(index, p)| AccountEntry::new(index, p.name, p.credit_limit));
         Self {
+            rules_version: RulesVersion::V1,
             scalars: Scalars {
                 salt_seed: Hash(chain.id().0),
                 height: Height(0),
@@ -85,7 +80,17 @@ impl State {
             self.accumulators.root(),
             self.records.root(),
         ];
-        self.scalars.compute_private_digest(hasher, roots)
+        self.hash_private_state(hasher, roots)
+    }
+
+    /// Returns the digest of all state other than the accounts and the directory, given the roots
+    /// of the pending confirmations, the batch ids, the accumulators and the records.
+    pub fn hash_private_state(&self, hasher: &mut LeafHasher, roots: [Hash; 4]) -> Hash {
+        let content = (&self.scalars, roots);
+        match self.rules_version {
+            RulesVersion::V1 => hasher.hash_leaf(LeafKind::InternalState, &content),
+            version => hasher.hash_leaf(LeafKind::InternalState, &(content, version)),
+        }
     }
 
     pub fn compute_internal_digest(&self, hasher: &mut LeafHasher) -> Hash {

@@ -45,6 +45,7 @@ impl Transition<'_> {
             },
         );
         let state = State {
+            rules_version: self.rules_version,
             scalars,
             accounts,
             batches: self.commit_batches(batches),

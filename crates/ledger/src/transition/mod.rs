@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use hinterland_types::{
     Amount, Batch, Chain, Confirmation, DirectoryState, Hash, IdentityDigest, IndexEntry, Outcome,
-    PositionChange, Quantity, QuarterHour, ResultLocation, Slot, TransactionOutcome,
+    PositionChange, Quantity, QuarterHour, ResultLocation, RulesVersion, Slot, TransactionOutcome,
     iter_transactions,
 };
 
@@ -39,6 +39,8 @@ pub(crate) struct Transition<'a> {
     pub chain: &'a Chain,
     pub parent: &'a State,
     pub slot: Slot,
+    /// A rule that differs between versions reads this, so that stored blocks keep their outcomes.
+    pub rules_version: RulesVersion,
     cutoffs: Cutoffs,
     /// Indexed by participant.
     accounts: Vec<Option<AccountDraft>>,
@@ -59,7 +61,13 @@ pub(crate) struct Transition<'a> {
 impl<'a> Transition<'a> {
     /// Starts the block of `slot` on `parent` by expiring confirmations whose gate has closed.
     /// Their identities are the first of the block.
-    pub fn begin(chain: &'a Chain, parent: &'a State, slot: Slot, batches: &[Arc<Batch>]) -> Self {
+    pub fn begin(
+        chain: &'a Chain,
+        parent: &'a State,
+        slot: Slot,
+        rules_version: RulesVersion,
+        batches: &[Arc<Batch>],
+    ) -> Self {
         let cutoffs = Cutoffs::new(chain, &parent.directory, slot);
         let expired = parent.pending.list_expired(cutoffs.first_open, MAX_EXPIRIES_PER_BLOCK);
         let capacity = batches.iter().fold(expired.len(), |sum, batch| sum + batch.trade_count());
@@ -70,6 +78,7 @@ impl<'a> Transition<'a> {
             chain,
             parent,
             slot,
+            rules_version,
             cutoffs,
             accounts: vec![None; participant_count],
             pending: PendingDraft::new(&parent.pending, capacity),

@@ -7,5 +7,6 @@ mod harness;
 mod memory;
 mod model;
 mod rules;
+mod rules_versions;
 mod snapshots;
 mod transactions;

@@ -16,7 +16,7 @@ use crate::model::run_traffic;
 type Snapshot = Vec<Vec<u8>>;
 
 /// Exports the state of `view`, and the entries of the harness's index above `indexed_height`.
-fn export_snapshot(
+pub fn export_snapshot(
     harness: &Harness,
     (view, header): (&LedgerView, &BlockHeader),
     indexed_height: Height,
@@ -48,7 +48,7 @@ fn export_snapshot(
     snapshot
 }
 
-fn import_snapshot(
+pub fn import_snapshot(
     harness: &Harness,
     header: &BlockHeader,
     snapshot: &[Vec<u8>],

@@ -1,0 +1,87 @@
+//! The activation of a rules version.
+
+use hinterland_ledger::{ExecutionError, Finalization, InvalidBlock, SnapshotError};
+use hinterland_types::*;
+
+use crate::harness::{AGENT, Harness};
+use crate::snapshots::{export_snapshot, import_snapshot};
+
+/// Returns a harness whose producer has built a block with settled and pending trades under
+/// version 1.
+fn start_version_1_chain() -> (Harness, Finalization) {
+    let mut harness = Harness::default();
+    harness.producer.set_build_version(RulesVersion::V1);
+    let batches = [(AGENT, "t"), (0, "p")]
+        .map(|(signer, prefix)| harness.sign_batches(signer, 9, &harness.create_trades(prefix, 3)));
+    let finalization = harness.append_block(1, &batches.concat());
+    (harness, finalization)
+}
+
+fn list_versions(harness: &Harness) -> [RulesVersion; 3] {
+    [&harness.producer, &harness.validator, &harness.follower]
+        .map(|ledger| ledger.get_view().rules_version())
+}
+
+#[test]
+fn new_chain_has_the_latest_version_from_its_first_block() {
+    let mut harness = Harness::default();
+    harness.append_block(1, &[]);
+    assert_eq!(list_versions(&harness), [RulesVersion::LATEST; 3]);
+}
+
+#[test]
+fn first_block_of_an_upgraded_producer_activates_the_latest_version() {
+    let (mut harness, _) = start_version_1_chain();
+    assert_eq!(list_versions(&harness), [RulesVersion::V1; 3]);
+    harness.producer.set_build_version(RulesVersion::LATEST);
+    let trade = harness.fixture.create_trade("p0", 0, 1);
+    assert_eq!(harness.submit_confirmations(2, &[(1, &trade)]), [Outcome::Settled]);
+    assert_eq!(list_versions(&harness), [RulesVersion::LATEST; 3]);
+}
+
+#[test]
+fn block_with_a_lower_version_than_its_parent_is_invalid() {
+    let mut old_harness = Harness::default();
+    old_harness.producer.set_build_version(RulesVersion::V1);
+    old_harness.append_block(1, &[]);
+    let Finalization { block, tree, .. } = old_harness.append_block(2, &[]);
+    // The two chains differ only in their version.
+    let mut harness = Harness::default();
+    let parent_id = harness.append_block(1, &[]).block.id();
+    let header = BlockHeader { parent_id, ..block.header().clone() };
+    let block = harness.fixture.sign_block(header, Vec::new());
+    let error = harness.validator.replay_block(&block).unwrap_err();
+    assert!(matches!(
+        error,
+        ExecutionError::Invalid(InvalidBlock::WrongHeaderField { field: "state_root", .. })
+    ));
+    assert_eq!(harness.follower.apply_block(&block, tree.results().clone()), Err(error));
+
+    harness.producer.set_build_version(RulesVersion::V1);
+    assert_eq!(harness.append_block(2, &[]).view.rules_version(), RulesVersion::LATEST);
+}
+
+#[test]
+fn snapshot_keeps_its_version_and_a_manifest_of_format_3_has_version_1() {
+    let (mut harness, Finalization { block, view, .. }) = start_version_1_chain();
+    let mut snapshot = export_snapshot(&harness, (&view, block.header()), Height(0));
+    harness.producer.set_build_version(RulesVersion::LATEST);
+    let next = harness.append_block(2, &[]);
+    let convert_to_format_3 = |manifest: &mut Vec<u8>| {
+        manifest[0] = 3;
+        manifest.pop();
+    };
+    for _ in 0..2 {
+        let mut ledger = import_snapshot(&harness, block.header(), &snapshot).unwrap();
+        assert_eq!(ledger.get_view().rules_version(), RulesVersion::V1);
+        assert_eq!(ledger.replay_block(&next.block), Ok(()));
+        convert_to_format_3(&mut snapshot[0]);
+    }
+
+    let mut snapshot = export_snapshot(&harness, (&next.view, next.block.header()), Height(0));
+    let ledger = import_snapshot(&harness, next.block.header(), &snapshot).unwrap();
+    assert_eq!(ledger.get_view().rules_version(), RulesVersion::LATEST);
+    convert_to_format_3(&mut snapshot[0]);
+    let result = import_snapshot(&harness, next.block.header(), &snapshot);
+    assert!(matches!(result, Err(SnapshotError::WrongStateRoot { .. })));
+}
