@@ -19,6 +19,8 @@ pub const PROTOCOL_VERSION: u32 = 3;
 pub const SYNC_RESPONSE_BYTES: usize = 4 * 1024 * 1024;
 /// The size at which a [`Message::Batches`] of the stream takes no further batch.
 pub const MAX_STREAM_MESSAGE_BYTES: usize = 1024 * 1024;
+/// The smallest limit on a block with batches, in confirmations.
+pub(crate) const MIN_SIZE_LIMIT: u32 = 200;
 pub const MAX_CONTROL_MESSAGE_BYTES: usize = 256 * 1024;
 /// The largest block with its results, after a full sync response of other blocks.
 pub const MAX_BULK_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + 32 * 1024 * 1024;

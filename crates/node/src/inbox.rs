@@ -3,14 +3,17 @@
 use std::sync::Arc;
 
 use hinterland_api::Api;
-use hinterland_consensus::{Event, Message};
+use hinterland_consensus::{Event, MAX_STREAM_MESSAGE_BYTES, Message};
 use hinterland_network::{Credit, Handler, Lane};
-use hinterland_types::{Batch, BatchError, Chain, Directory, NodeId};
+use hinterland_types::{Batch, BatchError, Chain, Directory, MAX_BATCH_BYTES, NodeId};
 use tokio::sync::mpsc;
 
 use crate::NodeError;
 use crate::metrics::Metrics;
 use crate::outbound::get_lane;
+
+/// Bounds the signatures that one frame makes the node verify.
+const MAX_BATCHES_FRAME_BYTES: usize = MAX_STREAM_MESSAGE_BYTES + 2 * MAX_BATCH_BYTES;
 
 pub(crate) enum Input {
     /// The credit is returned to the sending peer once the event is handled.
@@ -50,6 +53,8 @@ enum FrameError {
     Malformed(#[from] std::io::Error),
     #[error("the message does not belong on lane {lane:?}")]
     WrongLane { lane: Lane },
+    #[error("the message has {length} bytes; the limit of its kind is {limit}")]
+    TooLong { length: usize, limit: usize },
     #[error(transparent)]
     InvalidBatch(#[from] BatchError),
 }
@@ -99,6 +104,10 @@ fn decode_message(
     let mut message = borsh::from_slice(frame)?;
     if get_lane(&message) != lane {
         return Err(FrameError::WrongLane { lane });
+    }
+    let has_batches = matches!(message, Message::Batches(_) | Message::RelayedBatches(_));
+    if has_batches && frame.len() > MAX_BATCHES_FRAME_BYTES {
+        return Err(FrameError::TooLong { length: frame.len(), limit: MAX_BATCHES_FRAME_BYTES });
     }
     let verify_all = |batches: &[Arc<Batch>]| {
         Batch::verify_all(chain, directory, batches.iter().map(Arc::as_ref))

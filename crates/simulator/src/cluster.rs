@@ -207,6 +207,12 @@ impl Cluster {
         self.checker.evidence.get(&offender)
     }
 
+    /// Returns how many blocks of `producer` the disk of `host` holds, final or not.
+    pub fn count_stored_blocks(&self, host: impl Into<HostId>, producer: NodeId) -> usize {
+        let blocks = self.hosts[self.find_host(host.into())].disk.blocks.values();
+        blocks.filter(|block| producer == block.header().producer.into()).count()
+    }
+
     pub fn client_statistics(&self) -> &ClientStatistics {
         &self.clients.statistics
     }

@@ -17,7 +17,7 @@ use hinterland_types::api::NodeStatus;
 use hinterland_types::{Block, BlockId, Chain, Height, NodeId, Role};
 
 use self::assembly::IncompleteBlock;
-use self::outbound::split_batches;
+pub(crate) use self::outbound::split_batches;
 use self::pool::BatchPool;
 use crate::{
     Action, Event, ExecutionReport, ImportTask, Instant, Message, Output, Protocol, Task, Time,

@@ -48,7 +48,7 @@ impl CompactionLayer {
 }
 
 /// Divides `batches` into the messages of a stream.
-pub(super) fn split_batches(batches: Vec<Arc<Batch>>) -> impl Iterator<Item = Vec<Arc<Batch>>> {
+pub(crate) fn split_batches(batches: Vec<Arc<Batch>>) -> impl Iterator<Item = Vec<Arc<Batch>>> {
     let mut batches = batches.into_iter();
     std::iter::from_fn(move || {
         let (mut message, mut byte_count) = (Vec::new(), 0);

@@ -9,12 +9,9 @@ use std::time::Duration;
 
 use hinterland_types::{BlockId, Chain, Height, View};
 
-use crate::Instant;
 use crate::context::Context;
 use crate::replica::{Replica, get_key};
-
-/// The smallest limit, in confirmations.
-const MIN_SIZE_LIMIT: u32 = 200;
+use crate::{Instant, MIN_SIZE_LIMIT};
 
 /// A proposal whose certificate is awaited.
 struct Measurement {

@@ -17,7 +17,7 @@ use self::stream::BatchStream;
 use crate::context::{Context, Ticker};
 use crate::rate_limiter::RateLimiter;
 use crate::replica::{BlockState, Replica, get_key};
-use crate::{BuildRequest, Instant, Message};
+use crate::{BuildRequest, Instant, MIN_SIZE_LIMIT, Message};
 
 /// The mempool holds this many blocks of the leader's current size limit.
 const MEMPOOL_BLOCK_COUNT: usize = 4;
@@ -37,7 +37,7 @@ pub(crate) struct Producer {
     /// The `attempt` of the latest build. It starts at a random value, so that a producer that
     /// restarts does not repeat one, whatever its clock and its disk hold.
     attempt: u32,
-    /// The current term, and when it started or last finalized a block of this producer.
+    /// The current term, and when it started or last finalized batches in a block of this producer.
     inclusion: (Term, Instant),
     complaint: Ticker,
 }
@@ -119,7 +119,7 @@ impl Producer {
         self.stream.remove_final_batches(block);
         let confirmation_count = block.header().confirmation_count as usize;
         self.overload.record_final_block(context.now.monotonic, confirmation_count);
-        if block.header().producer == self.index {
+        if block.header().producer == self.index && !block.batches().is_empty() {
             self.inclusion.1 = context.now.monotonic;
         }
     }
@@ -153,7 +153,9 @@ impl Producer {
         request: BuildRequest,
     ) {
         let BuildRequest { term, slot, parent, size_limit } = request;
-        let size_limit = size_limit.min(context.chain.parameters().max_block_size);
+        let min_size_limit = if request.is_for_empty_block() { 0 } else { MIN_SIZE_LIMIT };
+        let size_limit =
+            size_limit.max(min_size_limit).min(context.chain.parameters().max_block_size);
         // A new leader may ask for a block that the previous one has already received.
         let existing = replica.tree.iter_children(parent).find(|entry| {
             let header = entry.block.header();

@@ -69,9 +69,12 @@ impl Replica {
     }
 
     /// Overlaps the write of `block` with its execution and the first round. Only the first block
-    /// of a height is written so, which limits the disk space that faulty nodes can waste.
+    /// of a height is written so, and none of a producer against which there is evidence. That limits
+    /// the disk space that faulty nodes can waste.
     fn store_early(&mut self, context: &mut Context, block: &Arc<Block>) {
-        if block.header().height > self.early_stored_height {
+        if block.header().height > self.early_stored_height
+            && !self.evidence.is_offender(block.header().producer.into())
+        {
             self.early_stored_height = block.header().height;
             context.emit(Action::StoreBlock(block.clone()));
         }

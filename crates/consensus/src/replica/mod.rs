@@ -31,6 +31,7 @@ use self::penalties::Penalties;
 use self::recovery::Recovery;
 use self::snapshot::SnapshotSync;
 use self::sync::Synchronizer;
+use crate::compaction::split_batches;
 use crate::context::{Context, PeerError, Ticker};
 use crate::rate_limiter::RateLimiter;
 use crate::{Action, Instant, Message, NodeSetup, Proposal, RecoveryCertificate, Time, Timing};
@@ -256,7 +257,8 @@ impl Replica {
             Message::BatchRequest { height, block_id, indexes } => {
                 if let Some(block) = self.admit_request(context, sender, height, block_id) {
                     let batches = indexes.iter().map_while(|&i| block.batches().get(i as usize));
-                    context.send(sender, Message::Batches(batches.cloned().collect()));
+                    split_batches(batches.cloned().collect())
+                        .for_each(|batches| context.send(sender, Message::Batches(batches)));
                 }
             }
             Message::SyncRequest { first_height, max_count } => {

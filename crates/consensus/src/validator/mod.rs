@@ -100,7 +100,9 @@ impl Validator {
     }
 
     pub fn handle_final_block(&mut self, context: &Context, block: &Block) {
-        self.pacemaker.suspicion.record_final_block(context, block.header().producer);
+        if !block.batches().is_empty() {
+            self.pacemaker.suspicion.record_final_block(context, block.header().producer);
+        }
     }
 
     pub fn handle_message(

@@ -55,3 +55,15 @@ fn drops_a_forwarded_batch_with_a_wrong_signature() {
     );
     assert!(matches!(result, Err(FrameError::InvalidBatch(_))), "{result:?}");
 }
+
+#[test]
+fn drops_a_long_frame_of_batches_without_verifying_one() {
+    let fixture = Fixture::default();
+    let forged = Batch::new(create_batch(&fixture).to_content(), Signature([1; 64]));
+    let mut batches = vec![create_batch(&fixture); 20_000];
+    batches.push(forged.into());
+    let frame = encode(&Message::Batches(batches));
+    let result =
+        decode_message(&fixture.chain, fixture.chain.genesis_directory(), Lane::Bulk, &frame);
+    assert!(matches!(result, Err(FrameError::TooLong { .. })), "{:?}", result.err());
+}

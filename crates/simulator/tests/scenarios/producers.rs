@@ -199,3 +199,15 @@ fn producer_that_forwards_proposals_with_another_justification_delays_no_block()
     assert_slots_filled(&cluster, &[]);
     Ok(())
 }
+
+#[test]
+fn producer_of_invalid_blocks_gets_only_its_first_one_stored() -> TestResult {
+    let mut cluster = start_cluster(create_config(4).with_fault([producer(1)], Fault::Invalid))?;
+    cluster.run_for_ms(20_000)?;
+    assert!(cluster.get_evidence(producer(1)).is_some());
+    for node in list_nodes(0..3, 2..7, 0..4) {
+        let block_count = cluster.count_stored_blocks(node, producer(1));
+        assert!(block_count <= 1, "{node} has stored {block_count} invalid blocks");
+    }
+    Ok(())
+}
