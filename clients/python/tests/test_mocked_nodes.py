@@ -1,6 +1,8 @@
 """Cases that a devnet does not produce on demand."""
 
 import contextlib
+import dataclasses
+from datetime import timedelta
 from unittest.mock import Mock, patch
 
 import pytest
@@ -61,3 +63,29 @@ def test_refusal_that_may_be_for_another_process_does_not_resolve_a_trade(blocks
             submission.wait_until_executed()
         assert submission.get_resolutions()[0].outcome == expected
     assert transport.send_batch.call_count == len(blocks)
+
+
+@pytest.mark.parametrize(
+    ("blocks", "expected_outcomes"),
+    [
+        ([(False, "old", "settled"), (True, "new", "settled")], ["unknown", "settled"]),
+        ([(True, "old", "expired"), (False, "new", "settled")], ["pending", "settled"]),
+        ([(True, None, None), (False, "old", "settled")], ["pending", "conflict"]),
+        ([(True, "old", "settled")], ["conflict"]),
+    ],
+)
+def test_result_with_other_terms_is_a_conflict_only_for_an_executed_confirmation(blocks, expected_outcomes):
+    """Each block is: whether it executes the submission's batch, and the terms and outcome of its final result."""
+    trade = Trade.from_json(SIGNING["batch"]["content"]["trades"][0])
+    terms = {"new": trade, "old": dataclasses.replace(trade, delivery_start=trade.delivery_start - timedelta(days=1))}
+    reader, producers = Mock(verified_height=10), Mock()
+    signer = Mock(wraps=SIGNER, **{"sign_batch.return_value": Mock(id="own", expiry_slot=70)})
+    submission = Submission(Chain(GENESIS), signer, Mock(), reader, producers, {"height": 10, "slot": 10}, [trade])
+    for height, ((is_executed, key, outcome), expected) in enumerate(zip(blocks, expected_outcomes, strict=True), 11):
+        results = [Mock(trade=terms[key], outcome=outcome)] if key else []
+        header, summary = {"height": height, "slot": height}, {"batch_ids": ["own"] * is_executed}
+        block = Mock(header=header, summary=summary, leaves=[], list_final_results=results.copy)
+        reader.get_feed_page.side_effect = [[(block, [])], InterruptedError]
+        with contextlib.suppress(InterruptedError):
+            submission.wait_until_resolved()
+        assert submission.get_resolutions()[0].outcome == expected

@@ -138,7 +138,13 @@ class Submission:
                 outstanding_batches.append(batch)
 
         for result in block.list_final_results():
-            self._resolve_final(result)
+            # A result with other terms may belong to an earlier use of the identity. It decides only a confirmation
+            # that may have been pending, and expiry precedes the block's batches. The ledger answers any other.
+            identity = result.trade.identity
+            was_pending = identity in self._resolutions
+            has_executed = identity in executed_trades and result.outcome != "expired"
+            if was_pending or has_executed or self._unresolved.get(identity) == result.trade:
+                self._resolve_final(result)
         ambiguous = self._find_ambiguous(block.leaves, executed_trades, is_foreign != sorted(is_foreign))
         retried_trades = [executed_trades.pop(identity) for identity in ambiguous]
         for leaf in block.leaves:
