@@ -12,6 +12,9 @@ use crate::Publication;
 
 /// The number of hash chains that are fetched at a time, each from another peer.
 const MAX_PARALLEL_CHUNK_COUNT: usize = 8;
+/// A fetched proof is stored and copied into receipts, and any later certificate would give a valid
+/// one. An honest proof spans only the blocks that its author held at one time.
+pub(crate) const MAX_PROOF_HEADERS: usize = 1_024;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum SnapshotRequest {
@@ -53,6 +56,8 @@ pub enum ImportError {
     Snapshot(#[from] SnapshotError),
     #[error("the producer's signature of the block at height {height} does not verify")]
     Signature { height: Height },
+    #[error("the finality proof has {header_count} headers; the limit is {MAX_PROOF_HEADERS}")]
+    ProofTooLong { header_count: usize },
 }
 
 pub enum ImportOutput {
@@ -85,6 +90,9 @@ pub fn verify_finalized_block(
     finalized: &FinalizedBlock,
 ) -> Result<ResultTree, ImportError> {
     let FinalizedBlock { block, proof, .. } = finalized;
+    if proof.headers.len() > MAX_PROOF_HEADERS {
+        return Err(ImportError::ProofTooLong { header_count: proof.headers.len() });
+    }
     let header = proof.verify(chain)?;
     ProofError::check_field("block_id", block.id(), header.compute_id())?;
     if !block.signed_header().verify(chain) {

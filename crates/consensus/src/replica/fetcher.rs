@@ -1,6 +1,6 @@
 //! Requests to peers, repeated with a growing fan-out until one of them answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hinterland_types::{Hash, NodeId, Role};
@@ -23,6 +23,8 @@ pub(super) struct Request {
     transfer_time: Duration,
     /// The peers that the latest attempt asked.
     recipients: Vec<NodeId>,
+    /// The peers that any attempt has asked and that have not answered since.
+    pending_peers: BTreeSet<NodeId>,
 }
 
 impl Request {
@@ -61,11 +63,17 @@ impl Request {
                 ),
             };
         context.multicast(self.recipients.iter().copied(), message());
+        self.pending_peers.extend(&self.recipients);
         self.attempt_count = self.attempt_count.saturating_add(1);
         let timeout = (context.timing.first_proposal_timeout + self.transfer_time)
             * self.attempt_count.min(4);
         self.next_at = context.now.monotonic + timeout;
         context.has_passed(self.next_at);
+    }
+
+    /// Returns whether an answer of `peer` is expected. One attempt admits one answer per recipient.
+    pub fn admit_answer(&mut self, peer: NodeId) -> bool {
+        self.pending_peers.remove(&peer)
     }
 
     /// Notes that `peer` lacks the data. Once every recipient has said so, others are asked soon.

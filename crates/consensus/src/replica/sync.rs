@@ -6,19 +6,17 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use hinterland_types::{FinalizedBlock, Height, NodeId, ProofError};
+use hinterland_types::{FinalizedBlock, Height, NodeId, ProofError, Role};
 
 use super::Replica;
 use super::fetcher::{Request, select_random_peers};
 use crate::context::{Context, PeerError, Ticker};
+use crate::snapshot::MAX_PROOF_HEADERS;
 use crate::{Action, Instant, Message};
 
 const MAX_BLOCKS_PER_RESPONSE: u32 = 64;
 /// The least size that a missing block is assumed to have, in confirmations.
 const TYPICAL_BLOCK_SIZE: u32 = 3_000;
-/// A fetched proof is stored and copied into receipts, and any later certificate would give a valid
-/// one. An honest proof spans only the blocks that its author held at one time.
-const MAX_PROOF_HEADERS: usize = 1_024;
 
 #[derive(Default)]
 pub(super) struct Synchronizer {
@@ -28,7 +26,8 @@ pub(super) struct Synchronizer {
     request_deadline: Instant,
     /// The blocks of the latest response that are still to be applied, with their sender.
     queue: VecDeque<(NodeId, FinalizedBlock)>,
-    /// The requested part of a gap in the store, below the finalized height.
+    /// The requested part of a gap in the store, below the finalized height. An answer may be
+    /// false, so the request ends only when the driver reports another gap.
     repair: Option<(RangeInclusive<Height>, Request)>,
     progress_poll: Ticker,
 }
@@ -59,7 +58,10 @@ impl Replica {
             _ => Request::default(),
         };
         let max_count = (last.0 - first_height.0) as u32 + 1;
-        request.send_if_due(context, None, || Message::SyncRequest { first_height, max_count });
+        // The other peers of an archive may have pruned the blocks.
+        let archive_count = usize::from(context.node.role == Role::Archive);
+        let archive = select_random_peers(context, archive_count, Some(Role::Archive)).pop();
+        request.send_if_due(context, archive, || Message::SyncRequest { first_height, max_count });
         self.sync.repair = Some((first_height..=last, request));
     }
 
@@ -91,7 +93,12 @@ impl Replica {
             return;
         };
         let first_height = first.block.header().height;
-        if let Some((heights, _)) = self.sync.repair.take_if(|(h, _)| *h.start() == first_height) {
+        if let Some((heights, request)) = &mut self.sync.repair
+            && *heights.start() == first_height
+        {
+            if !request.admit_answer(sender) {
+                return;
+            }
             blocks.truncate(MAX_BLOCKS_PER_RESPONSE as usize);
             blocks.retain(|finalized| heights.contains(&finalized.block.header().height));
             context.emit(Action::RepairBlocks { blocks, directory: self.directory.clone() });

@@ -5,5 +5,6 @@ pub(crate) mod harness;
 mod limits;
 mod rates;
 mod recovery;
+mod repair;
 mod rotation;
 mod stream;
