@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -35,7 +36,9 @@ pub async fn run_bench(
     if !has_repeated_identities && parties.len() < 2 {
         return Err(BenchError::TooFewParticipants { count: parties.len() });
     }
-    let history = options.history_file.clone().map(|path| match File::create(&path) {
+    let mut file_options = File::options();
+    file_options.write(true).create(true).truncate(true).mode(0o600);
+    let history = options.history_file.clone().map(|path| match file_options.open(&path) {
         Ok(file) => Ok(HistoryWriter::new(file)),
         Err(source) => Err(BenchError::History { path, source }),
     });

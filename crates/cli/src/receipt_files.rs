@@ -1,12 +1,14 @@
-//! Receipt files: their names, and verification of many at a time.
+//! Receipt files: their names, their storage, and verification of many at a time.
 
 use std::collections::HashMap;
-use std::fs::{self, File};
-use std::io::Write;
-use std::path::Path;
+use std::fs::{self, File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use anyhow::{Context, Result, ensure};
+use hinterland_devnet::files::SECRET_MODE;
 use hinterland_types::{
     Chain, CompressedSignature, Hash, Receipt, Signature, SignatureClaim, SignatureScheme,
     SignatureShare, SigningKey, Trade, TransactionReceipt, ValidatorIndex, VotingKey,
@@ -15,20 +17,24 @@ use hinterland_types::{
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+#[cfg(test)]
+mod tests;
+
 const MAX_RECEIPT_BYTES: u64 = 16 << 20;
 const MAX_NAME_PREFIX_LENGTH: usize = 52;
 const NAME_HASH_LENGTH: usize = 24;
+const NAME_BLOCK_ID_LENGTH: usize = 8;
 
 /// Returns a readable, portable prefix of the `trade_id` and a hash of the chain and the trade's
 /// identity. The hash keeps names distinct, also on a case-insensitive file system.
-pub fn format_file_name(chain: &Chain, trade: &Trade) -> String {
+fn format_file_stem(chain: &Chain, trade: &Trade) -> String {
     let characters = trade.trade_id.as_str().chars().take(MAX_NAME_PREFIX_LENGTH).enumerate();
     let is_safe = |index, c: char| c.is_ascii_alphanumeric() || (c == '-' && index > 0);
     let prefix: String =
         characters.map(|(index, c)| if is_safe(index, c) { c } else { '_' }).collect();
     let identity = (chain.id(), trade.buyer, trade.seller, &trade.trade_id);
     let hash = Hash::of_value("hinterland/receipt-file-name", &identity).to_string();
-    format!("{prefix}_{}.json", &hash[..NAME_HASH_LENGTH])
+    format!("{prefix}_{}", &hash[..NAME_HASH_LENGTH])
 }
 
 pub enum VerifiedReceipt {
@@ -76,21 +82,59 @@ impl ReceiptVerifier {
         Ok(VerifiedReceipt::Trade(receipt))
     }
 
-    /// Writes `receipt` to `path`, unless that file already proves the same result.
+    /// Saves `receipt` in `output_directory`, and returns its path. An identity can be used again
+    /// once its result has left the state, so a name that is taken gets the block as a suffix.
+    pub fn save_in_directory(&self, output_directory: &Path, receipt: &Receipt) -> Result<PathBuf> {
+        let stem = format_file_stem(&self.chain, &receipt.trade);
+        let path = output_directory.join(format!("{stem}.json"));
+        if self.try_save_receipt(&path, receipt)? {
+            return Ok(path);
+        }
+        let block_id = &receipt.block_id.to_string()[..NAME_BLOCK_ID_LENGTH];
+        let path = output_directory.join(format!("{stem}_{}_{block_id}.json", receipt.height));
+        self.save_receipt(&path, receipt).map(|()| path)
+    }
+
+    /// Writes `receipt` to `path`, unless that file already proves a result of the same identity.
     pub fn save_receipt(&self, path: &Path, receipt: &Receipt) -> Result<()> {
-        let get_position = |receipt: &Receipt| (receipt.block_id, receipt.leaf_index);
-        let is_saved = || {
-            matches!(self.verify_file(path), Ok(VerifiedReceipt::Trade(saved))
-                if get_position(&saved) == get_position(receipt))
+        ensure!(
+            self.try_save_receipt(path, receipt)?,
+            "{} holds the receipt of another trade with the identity {}; name another file",
+            path.display(),
+            receipt.trade.to_identity()
+        );
+        Ok(())
+    }
+
+    /// Returns false, and writes nothing, if `path` proves another result of the same identity.
+    fn try_save_receipt(&self, path: &Path, receipt: &Receipt) -> Result<bool> {
+        let save = || {
+            let mut options = File::options();
+            options.write(true).mode(SECRET_MODE);
+            // Creating first spares a new file a lookup under the directory's lock.
+            let mut file = match options.clone().create_new(true).open(path) {
+                Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error)?,
+                Err(_) if !path.is_file() => options.create(true).open(path)?,
+                Err(_) => match self.verify_file(path) {
+                    Ok(VerifiedReceipt::Trade(saved))
+                        if saved.trade.to_identity() == receipt.trade.to_identity() =>
+                    {
+                        let get_position = |r: &Receipt| (r.block_id, r.leaf_index);
+                        return Ok(get_position(&saved) == get_position(receipt));
+                    }
+                    // A file that cannot be read may be a valid receipt.
+                    Err(error) if error.is::<io::Error>() => return Err(error),
+                    _ => {
+                        fs::set_permissions(path, Permissions::from_mode(SECRET_MODE))?;
+                        options.truncate(true).open(path)?
+                    }
+                },
+                Ok(file) => file,
+            };
+            file.write_all((serde_json::to_string(receipt)? + "\n").as_bytes())?;
+            Ok(true)
         };
-        let text = serde_json::to_string(receipt)? + "\n";
-        // Creating first spares a new file a lookup under the directory's lock.
-        let result = match File::create_new(path) {
-            Ok(mut file) => file.write_all(text.as_bytes()),
-            Err(_) if is_saved() => Ok(()),
-            Err(_) => fs::write(path, text),
-        };
-        result.with_context(|| format!("cannot write {}", path.display()))
+        save().with_context(|| format!("cannot write {}", path.display()))
     }
 }
 

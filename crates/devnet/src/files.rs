@@ -1,15 +1,15 @@
 //! Files, with errors that name the path.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub(crate) const SECRET_MODE: u32 = 0o600;
+pub const SECRET_MODE: u32 = 0o600;
 pub const PUBLIC_MODE: u32 = 0o644;
 
 pub fn read_file(path: &Path) -> Result<Vec<u8>> {
@@ -27,6 +27,12 @@ pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 pub fn create_directory(path: &Path) -> Result<()> {
     fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// Creates `path` and its missing parents for their owner alone. An existing one keeps its mode.
+pub fn create_private_directory(path: &Path) -> Result<()> {
+    let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    result.with_context(|| format!("cannot create {}", path.display()))
 }
 
 /// Durably writes `value` to a new file with permissions `mode`. Fails if `path` exists.

@@ -1,4 +1,4 @@
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use hinterland_client::{ChainReader, Client, ClientOptions, Credentials, Resolution, Updates};
-use hinterland_devnet::files::create_directory;
-use hinterland_types::{Chain, Directory, Height, Outcome, Trade};
+use hinterland_devnet::files::create_private_directory;
+use hinterland_ledger::Cutoffs;
+use hinterland_types::{Directory, Height, Outcome, Timestamp, Trade};
 use rayon::prelude::*;
 use tokio::sync::mpsc;
 
 use super::UsageError;
 use crate::identity::{ConnectionArgs, DIRECTORY_TIMEOUT, Identity, IdentityArgs};
-use crate::receipt_files::{ReceiptVerifier, format_file_name};
+use crate::receipt_files::ReceiptVerifier;
 use crate::terminal::{
     create_progress_bar, intercept_termination, open_standard_output, wait_until_interrupted,
 };
@@ -39,7 +40,7 @@ pub struct Args {
     receipts: Option<PathBuf>,
     #[command(flatten)]
     connection: ConnectionArgs,
-    /// Checks the file and prints its trades as JSON lines, without sending them
+    /// Checks the file, including the delivery window, and prints its trades as JSON lines, without sending them
     #[arg(long)]
     dry_run: bool,
     #[command(flatten)]
@@ -76,7 +77,7 @@ pub fn run(args: Args) -> Result<()> {
     let Some(output_directory) = args.receipts.as_ref().filter(|_| !args.dry_run) else {
         return print_trades(&rows);
     };
-    create_directory(output_directory)?;
+    create_private_directory(output_directory)?;
 
     // A repeated row is sent once, and is reported with the result of its first occurrence.
     let mut trades = Vec::new();
@@ -88,13 +89,21 @@ pub fn run(args: Args) -> Result<()> {
         });
     }
     let statuses = runtime.block_on(submit_trades(&args, identity, &trades, output_directory))?;
+    if let repeated_count @ 1.. = rows.len() - trades.len() {
+        eprintln!("{repeated_count} rows repeat an earlier row, and are not further trades");
+    }
     report_statuses(rows.iter().map(|trade| (trade, &statuses[indexes[trade]])))
 }
 
 /// Reads the file. A network is needed only if the genesis file does not suffice to accept it.
 async fn check_file(args: &Args, Identity { chain, name, .. }: &Identity) -> Result<Vec<Trade>> {
-    let read_rows =
-        |directory: &Directory| read_trades(&args.file, &args.read_options, directory, *name);
+    let read_rows = |directory: &Directory| {
+        // A real run leaves the window to the ledger, which returns a trade's original result
+        // even after its gate has closed.
+        let cutoffs = Cutoffs::new(chain, directory, chain.get_slot_at(Timestamp::now()));
+        let window = args.dry_run.then_some(cutoffs.first_open..=cutoffs.last_open);
+        read_trades(&args.file, &args.read_options, directory, *name, window)
+    };
     let genesis_error = match read_rows(chain.genesis_directory()) {
         Ok(rows) => return Ok(rows),
         Err(error) => error,
@@ -155,7 +164,7 @@ async fn submit_trades(
             outcome.get_or_insert(Outcome::Pending);
         }
         let new_statuses = resolutions.par_iter().map(|(tag, resolution)| {
-            Ok((*tag, save_resolution(&chain, &verifier, resolution, output_directory)?))
+            Ok((*tag, save_resolution(&verifier, resolution, output_directory)?))
         });
         for (tag, status) in writers.install(|| new_statuses.collect::<Result<Vec<_>>>())? {
             statuses[tag as usize] = status;
@@ -171,15 +180,13 @@ async fn submit_trades(
 
 /// Writes the receipt of a final result. A refusal or a conflict gets no file.
 fn save_resolution(
-    chain: &Chain,
     verifier: &ReceiptVerifier,
     resolution: &Resolution,
     output_directory: &Path,
 ) -> Result<TradeStatus> {
     let mut status = TradeStatus { outcome: Some(resolution.outcome()), ..TradeStatus::default() };
     if let Resolution::Final(result) = resolution {
-        let path = output_directory.join(format_file_name(chain, result.trade()));
-        verifier.save_receipt(&path, &result.create_receipt())?;
+        let path = verifier.save_in_directory(output_directory, &result.create_receipt())?;
         (status.height, status.receipt_file) = (Some(result.height()), Some(path));
     }
     Ok(status)
@@ -188,23 +195,25 @@ fn save_resolution(
 fn report_statuses<'a>(rows: impl Iterator<Item = (&'a Trade, &'a TradeStatus)>) -> Result<()> {
     let mut stdout = open_standard_output();
     let mut counts: BTreeMap<String, (usize, Option<Outcome>)> = BTreeMap::new();
-    for (Trade { trade_id, buyer, seller, .. }, status) in rows {
+    let mut counted_trades = HashSet::new();
+    for (trade @ Trade { trade_id, buyer, seller, .. }, status) in rows {
         let result = status.outcome.map_or("unknown".into(), |outcome| outcome.to_string());
         write!(stdout, "{trade_id}\t{result}\t{buyer}\t{seller}")?;
         if let Some((height, receipt_file)) = status.height.zip(status.receipt_file.as_ref()) {
             write!(stdout, "\t{height}\t{}", receipt_file.display())?;
         }
         writeln!(stdout)?;
-        counts.entry(result).or_insert((0, status.outcome)).0 += 1;
+        counts.entry(result).or_insert((0, status.outcome)).0 +=
+            usize::from(counted_trades.insert(trade));
     }
     stdout.flush()?;
-    let (mut row_count, mut failed_count) = (0, 0);
+    let (mut trade_count, mut failed_count) = (0, 0);
     for (result, (count, outcome)) in counts {
         eprintln!("{count} {result}{}", explain_outcome(outcome));
-        row_count += count;
+        trade_count += count;
         failed_count += if outcome == Some(Outcome::Settled) { 0 } else { count };
     }
-    ensure!(failed_count == 0, "{failed_count} of {row_count} trades did not settle");
+    ensure!(failed_count == 0, "{failed_count} of {trade_count} trades did not settle");
     Ok(())
 }
 

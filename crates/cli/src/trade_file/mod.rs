@@ -1,53 +1,64 @@
 //! Reads trades from CSV as spreadsheets and people save it. A value has exactly one
 //! interpretation, or is refused with its row, its column and the option that resolves it.
 
+mod convention;
 mod number;
+#[cfg(test)]
+mod property_tests;
+mod row_kind;
 mod table;
 #[cfg(test)]
 mod tests;
 mod time;
+mod trade_id;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::Read;
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use hinterland_types::{Directory, Name, Quantity, QuarterHour, Trade, TradeError, TradeIdentity};
+use hinterland_types::{Directory, Name, QuarterHour, Trade, TradeError, TradeIdentity};
 use jiff::tz::TimeZone;
 
-use number::{DecimalMark, NumberFormat};
+use convention::Convention;
+use number::{DecimalMark, NumberFormat, parse_duration};
 use table::{COLUMNS, Row, Table};
 use time::DateOrder;
 
 const MAX_FILE_BYTES: u64 = 256 << 20;
 const MAX_ROW_COUNT: usize = 1_000_000;
 const MAX_REPORTED_ERRORS: usize = 50;
+/// The date order is inferred from this many distinct times, which cover 100 days.
+const MAX_SAMPLED_TIMES: usize = 9_600;
 
 #[derive(Default, clap::Args)]
 pub struct ReadOptions {
     /// The time zone of times without a UTC offset, such as UTC or Europe/Berlin
     #[arg(long, value_name = "ZONE", value_parser = TimeZone::get)]
     time_zone: Option<TimeZone>,
-    /// How to read a date such as 01/02/2030
+    /// How to read a date such as 01/02/2030 [default: as the other dates of the file show]
     #[arg(long, value_name = "ORDER")]
     date_order: Option<DateOrder>,
-    /// How to read a number such as 1.234 [default: comma in a file separated by semicolons]
+    /// How to read a number such as 1.234 [default: as the other numbers of the file show]
     #[arg(long, value_name = "MARK")]
     decimal_mark: Option<DecimalMark>,
 }
 
 /// Returns the trade of every row, each of which `signer` may confirm, or lists the errors.
+/// With a `window`, a delivery outside it is an error.
 pub fn read_trades(
     path: &Path,
     options: &ReadOptions,
     directory: &Directory,
     signer: Name,
+    window: Option<RangeInclusive<QuarterHour>>,
 ) -> Result<Vec<Trade>> {
     let mut bytes = Vec::new();
     File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
     ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "the file exceeds {MAX_FILE_BYTES} bytes");
-    parse_trades(&bytes, options, directory, signer)
+    parse_trades(&bytes, options, directory, signer, window)
 }
 
 fn parse_trades(
@@ -55,17 +66,24 @@ fn parse_trades(
     options: &ReadOptions,
     directory: &Directory,
     signer: Name,
+    window: Option<RangeInclusive<QuarterHour>>,
 ) -> Result<Vec<Trade>> {
-    let Table { separator, rows } = Table::parse(bytes)?;
-    let numbers = rows.iter().flat_map(|row| {
+    let Table { separator, rows } = Table::parse(bytes, directory)?;
+    let intact_rows = rows.iter().filter(|row| row.defect.is_none());
+    let numbers = intact_rows.clone().flat_map(|row| {
         let [.., quantity, price] = &row.cells;
-        [&**quantity, &**price]
+        [(row.number, &**quantity), (row.number, &**price)]
     });
+    let mut distinct_times = HashSet::new();
+    let times = intact_rows.map(|row| (row.number, &*row.cells[4]));
+    let times = times.filter(|&(_, text)| distinct_times.insert(text)).take(MAX_SAMPLED_TIMES);
     let mut parser = RowParser {
         options,
         directory,
         signer,
         number_format: NumberFormat::select(options.decimal_mark, separator, numbers),
+        date_order: Convention::select(options.date_order, times, time::interpret_time),
+        window,
         quarter_hours: HashMap::new(),
         errors: Vec::new(),
     };
@@ -82,6 +100,13 @@ fn parse_trades(
         if trades.get(index).is_some_and(|first_trade| *first_trade != trade) {
             let error = format!("row {first_row} has {} with other terms", trade.to_identity());
             parser.report_error(row, "trade_id", error);
+        } else if first_row != row.number && trade_id::may_be_rounded(trade.trade_id.as_str()) {
+            let error = format!(
+                "row {first_row} also has {}, which a spreadsheet may have rounded; {}",
+                trade.trade_id,
+                trade_id::REMEDY
+            );
+            parser.report_error(row, "trade_id", error);
         }
         trades.push(trade);
     }
@@ -94,6 +119,8 @@ struct RowParser<'a> {
     directory: &'a Directory,
     signer: Name,
     number_format: NumberFormat,
+    date_order: Convention<DateOrder>,
+    window: Option<RangeInclusive<QuarterHour>>,
     /// A file has few distinct times, and a time is tried against many formats.
     quarter_hours: HashMap<&'a str, QuarterHour>,
     errors: Vec<String>,
@@ -106,21 +133,23 @@ impl<'a> RowParser<'a> {
             self.errors.push(format!("row {}: {defect}", row.number));
             return None;
         }
-        let (directory, format) = (self.directory, self.number_format);
+        let directory = self.directory;
         let parse_party = |_: &mut Self, text: &str| {
             let names = directory.participants().iter().map(|participant| participant.name);
             let exact_match = text.parse().ok().and_then(|name| directory.find_participant(name));
             exact_match.map_or_else(|| find_name(text, names, "participant"), |p| Ok(p.name))
         };
         let zones = directory.zones().iter().copied();
-        let trade_id = self.parse_cell(row, 0, |_, text| Ok(text.parse()?));
+        let trade_id = self.parse_cell(row, 0, |_, text| trade_id::parse_trade_id(text));
         let buyer = self.parse_cell(row, 1, parse_party);
         let seller = self.parse_cell(row, 2, parse_party);
         let zone = self.parse_cell(row, 3, |_, text| find_name(text, zones, "zone"));
         let delivery_start = self.parse_cell(row, 4, Self::parse_quarter_hour);
-        let duration_min = self.parse_cell(row, 5, |_, text| parse_duration(format, text));
-        let quantity_mwh = self.parse_cell(row, 6, |_, text| format.parse_number(text));
-        let price_per_mwh = self.parse_cell(row, 7, |_, text| format.parse_number(text));
+        let duration_min = self.parse_cell(row, 5, |_, text| Ok(parse_duration(text)?));
+        let quantity_mwh =
+            self.parse_cell(row, 6, |parser, text| parser.number_format.parse_number(text));
+        let price_per_mwh =
+            self.parse_cell(row, 7, |parser, text| parser.number_format.parse_number(text));
         let trade = Trade {
             trade_id: trade_id?,
             buyer: buyer?,
@@ -151,8 +180,16 @@ impl<'a> RowParser<'a> {
         if let Some(&quarter_hour) = self.quarter_hours.get(text) {
             return Ok(quarter_hour);
         }
-        let ReadOptions { time_zone, date_order, .. } = self.options;
-        let quarter_hour = time::parse_time(text, time_zone.as_ref(), *date_order)?.try_into()?;
+        let time_zone = self.options.time_zone.as_ref();
+        let quarter_hour = time::parse_time(text, time_zone, &self.date_order)?.try_into()?;
+        if let Some(window) = &self.window {
+            ensure!(
+                window.contains(&quarter_hour),
+                "{text:?} is {quarter_hour}, outside the delivery window from {} to {}",
+                window.start(),
+                window.end()
+            );
+        }
         self.quarter_hours.insert(text, quarter_hour);
         Ok(quarter_hour)
     }
@@ -170,14 +207,6 @@ fn find_name(text: &str, names: impl Iterator<Item = Name>, kind: &str) -> Resul
         (Some(&name), _) | (None, &[name]) => Ok(name),
         _ => bail!(hinterland_types::ParseError::new(text, format!("a {kind} of this chain"))),
     }
-}
-
-/// Parses a whole number of minutes, which a spreadsheet may have formatted with decimals.
-fn parse_duration(format: NumberFormat, text: &str) -> Result<u8> {
-    let thousandths = format.parse_number(text).ok().map(|Quantity(thousandths)| thousandths);
-    let minutes = thousandths.filter(|value| value % 1_000 == 0).map(|value| value / 1_000);
-    let minutes = minutes.and_then(|minutes| minutes.try_into().ok());
-    Ok(minutes.ok_or_else(|| hinterland_types::ParseError::new(text, "15, 30 or 60"))?)
 }
 
 fn get_column(error: &TradeError) -> &'static str {

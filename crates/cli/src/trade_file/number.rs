@@ -5,7 +5,10 @@ use std::str::FromStr;
 use anyhow::{Result, bail};
 use hinterland_types::ParseError;
 
+use super::convention::{Convention, Interpretations, Style, list_interpretations};
+
 const NEUTRAL_GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{2009}', '\u{202f}', '\'', '’'];
+const DASHES: [char; 4] = ['-', '−', '–', '—'];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum DecimalMark {
@@ -15,59 +18,65 @@ pub enum DecimalMark {
     Comma,
 }
 
-#[derive(Debug, Clone, Copy)]
-pub enum NumberFormat {
-    /// The user named the mark, and the other one only groups digits.
-    Declared(DecimalMark),
-    /// The file implies this mark, if any. A number with the other one must be unambiguous.
-    Implied(Option<DecimalMark>),
+impl Style for DecimalMark {
+    const OPTION: &str = "--decimal-mark";
+}
+
+pub struct NumberFormat {
+    convention: Convention<DecimalMark>,
+    /// The mark of a file that shows none: only the standard format, with commas, implies one.
+    default_mark: Option<DecimalMark>,
+    /// Whether the option or a number such as `1,234.5` shows that the other mark groups digits.
+    has_grouping: bool,
 }
 
 impl NumberFormat {
+    /// `cells` are the row number and the text of every quantity and price.
     pub fn select<'a>(
         declared_mark: Option<DecimalMark>,
         separator: u8,
-        numbers: impl Iterator<Item = &'a str> + Clone,
+        cells: impl Iterator<Item = (u64, &'a str)> + Clone,
     ) -> Self {
-        use DecimalMark::{Comma, Point};
-        let is_required = |mark: DecimalMark, other: DecimalMark| {
-            let mut numbers = numbers.clone().filter(|text| text.contains(mark.to_char()));
-            numbers.any(|text| mark.normalize(text).is_some() && other.normalize(text).is_none())
-        };
-        match declared_mark {
-            Some(mark) => Self::Declared(mark),
-            None if separator == b';' => {
-                // Some locales, such as the Swiss ones, combine semicolons with decimal points.
-                let has_comma = numbers.clone().any(|text| text.contains(','));
-                let mark = if !has_comma && is_required(Point, Comma) { Point } else { Comma };
-                Self::Implied(Some(mark))
-            }
-            None if !is_required(Comma, Point) => Self::Implied(Some(Point)),
-            None => Self::Implied((!is_required(Point, Comma)).then_some(Comma)),
+        let shows_grouping = |(_, text): (u64, &str)| text.matches(['.', ',']).count() > 1;
+        Self {
+            has_grouping: declared_mark.is_some() || cells.clone().any(shows_grouping),
+            convention: Convention::select(declared_mark, cells, interpret_number),
+            default_mark: (separator == b',').then_some(DecimalMark::Point),
         }
     }
 
-    pub fn parse_number<T: FromStr<Err = ParseError>>(self, text: &str) -> Result<T> {
-        let interpretations =
-            (DecimalMark::Point.normalize(text), DecimalMark::Comma.normalize(text));
-        let normalized = match (self, interpretations) {
-            (Self::Declared(mark), _) => mark.normalize(text),
-            (Self::Implied(mark), (Some(with_point), Some(with_comma)))
-                if with_point != with_comma =>
-            {
-                let Some(mark) = mark.filter(|mark| text.contains(mark.to_char())) else {
-                    bail!(
-                        "{text:?} is ambiguous: it is {with_point} with --decimal-mark point and \
-                         {with_comma} with --decimal-mark comma"
-                    );
-                };
-                mark.normalize(text)
-            }
-            (Self::Implied(_), (with_point, with_comma)) => with_point.or(with_comma),
+    pub fn parse_number<T: FromStr<Err = ParseError>>(&self, text: &str) -> Result<T> {
+        if text.strip_prefix(DASHES).is_some_and(|rest| rest.starts_with(['.', ','])) {
+            bail!("{text:?} is ambiguous: the dash is a minus sign or a zero; write the 0");
+        }
+        let mark = match self.convention {
+            Convention::Declared(style) | Convention::Inferred { style, .. } => Some(style),
+            Convention::Unknown => self.default_mark,
         };
-        let normalized = normalized.ok_or_else(|| ParseError::new(text, "a number"))?;
+        // `1,250` beside `84.20` may be a decimal comma that was typed by mistake.
+        let interpretations = interpret_number(text);
+        let normalized = if interpretations.len() > 1
+            && !self.has_grouping
+            && mark.is_some_and(|mark| !text.contains(mark.to_char()))
+        {
+            Convention::Unknown.resolve(text, interpretations, None)
+        } else {
+            self.convention.resolve(text, interpretations, mark)
+        };
+        let normalized = normalized?.ok_or_else(|| ParseError::new(text, "a number"))?;
         Ok(normalized.parse().map_err(|error: ParseError| ParseError::new(text, error.expected))?)
     }
+}
+
+fn interpret_number(text: &str) -> Interpretations<DecimalMark, String> {
+    list_interpretations(|mark: DecimalMark| mark.normalize(text))
+}
+
+/// Parses a whole number of minutes, which a spreadsheet may have formatted with decimals.
+pub fn parse_duration(text: &str) -> Result<u8, ParseError> {
+    let (whole, fraction) = text.split_once(['.', ',']).unwrap_or((text, ""));
+    let minutes = whole.parse().ok().filter(|_| fraction.bytes().all(|byte| byte == b'0'));
+    minutes.ok_or_else(|| ParseError::new(text, "15, 30 or 60"))
 }
 
 impl DecimalMark {
@@ -80,12 +89,17 @@ impl DecimalMark {
 
     /// Rewrites `text` as `-1234.5`, or returns `None` if it is not a number with this mark.
     fn normalize(self, text: &str) -> Option<String> {
-        let negated = (text.strip_prefix(['-', '−', '–']).or(text.strip_suffix('-')))
+        // Dashes directly after the mark, as in `84,-`, stand for zero decimals.
+        let undashed = text.trim_end_matches(DASHES);
+        let text = if undashed.ends_with(self.to_char()) { undashed } else { text };
+        let negated = (text.strip_prefix(DASHES).or(text.strip_suffix('-')))
             .or(text.strip_prefix('(').and_then(|text| text.strip_suffix(')')));
         let magnitude = negated.or(text.strip_prefix('+')).unwrap_or(text);
         let (whole, fraction) = magnitude.split_once(self.to_char()).unwrap_or((magnitude, ""));
-        let is_separator = |c| matches!(c, '.' | ',') || NEUTRAL_GROUP_SEPARATORS.contains(&c);
-        let groups: Vec<&str> = whole.split(is_separator).collect();
+        let is_separator =
+            |c: &char| matches!(c, '.' | ',') || NEUTRAL_GROUP_SEPARATORS.contains(c);
+        let separator = whole.chars().find(is_separator);
+        let groups: Vec<&str> = whole.split(|c| Some(c) == separator).collect();
         let (first_group, later_groups) = groups.split_first()?;
         let is_grouping_valid = later_groups.is_empty()
             || ((1..=3).contains(&first_group.len())

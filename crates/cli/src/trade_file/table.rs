@@ -2,8 +2,10 @@
 
 use anyhow::{Result, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
+use hinterland_types::Directory;
 
 use super::MAX_ROW_COUNT;
+use super::row_kind::{is_decoration, is_misplaced_trade, is_trailer};
 
 pub const COLUMNS: [&str; 8] = [
     "trade_id",
@@ -17,6 +19,10 @@ pub const COLUMNS: [&str; 8] = [
 ];
 const SEPARATORS: [u8; 4] = *b",;\t|";
 const MAX_TITLE_LINES: usize = 100;
+const MAX_TRAILER_ROWS: usize = 100;
+
+/// The trimmed cells of a row in the order of [`COLUMNS`].
+pub type Cells = [Box<str>; COLUMNS.len()];
 
 pub struct Table {
     pub separator: u8,
@@ -26,9 +32,8 @@ pub struct Table {
 pub struct Row {
     /// The line of the file on which the row starts, counted from 1.
     pub number: u64,
-    /// The trimmed cells in the order of [`COLUMNS`].
-    pub cells: [Box<str>; COLUMNS.len()],
-    /// Why the row's cells cannot be assigned to columns.
+    pub cells: Cells,
+    /// Why the row's cells cannot be read.
     pub defect: Option<String>,
 }
 
@@ -40,24 +45,42 @@ struct Header {
 }
 
 impl Table {
-    pub fn parse(bytes: &[u8]) -> Result<Self> {
+    pub fn parse(bytes: &[u8], directory: &Directory) -> Result<Self> {
+        // Invalid bytes become U+FFFD, which matters only in a cell that is used.
         let (text, encoding, has_errors) = encoding_rs::UTF_8.decode(bytes);
         let text = text.replace("\r\n", "\n").replace('\r', "\n");
-        if has_errors {
-            let row = text.lines().take_while(|line| !line.contains('\u{fffd}')).count() + 1;
-            bail!("row {row} is not valid {}; save the file as CSV UTF-8", encoding.name());
-        }
         let header = Header::find(&text)?;
         let column_indexes = header.find_column_indexes()?;
+        let select_cells = |record: &StringRecord| -> Cells {
+            column_indexes.map(|index| trim_cell(record.get(index).unwrap_or_default()).into())
+        };
+        for (line, number) in text.lines().take(header.line_index).zip(1..) {
+            let record = parse_line(line, header.separator)?;
+            ensure!(
+                !is_misplaced_trade(&record, &select_cells(&record), directory),
+                "row {number} has data above the header in row {}",
+                header.line_index + 1
+            );
+        }
+        let find_encoding_defect = |cells: &Cells| {
+            let index = cells.iter().position(|cell| has_errors && cell.contains('\u{fffd}'))?;
+            let (column, encoding) = (COLUMNS[index], encoding.name());
+            Some(format!("{column} is not valid {encoding}; save the file as CSV UTF-8"))
+        };
         let body = &text[header.byte_offset..];
-        let mut rows = Vec::new();
+        let (mut rows, mut trailer_count) = (Vec::new(), 0);
         for record in create_reader(body, header.separator).into_records().skip(1) {
             let record = record?;
-            let get_cell = |index| trim_cell(record.get(index).unwrap_or_default()).into();
-            let cells = column_indexes.map(get_cell);
+            let cells = select_cells(&record);
             let defect = header.find_defect(&record);
             if defect.is_none() && is_decoration(&record, &cells) {
                 continue;
+            }
+            let defect = defect.or_else(|| find_encoding_defect(&cells));
+            // Beyond the limit, such rows are reported as errors.
+            if trailer_count <= MAX_TRAILER_ROWS {
+                let is_trailer = is_trailer(&record, &cells, directory);
+                trailer_count = if is_trailer { trailer_count + 1 } else { 0 };
             }
             ensure!(rows.len() < MAX_ROW_COUNT, "the file has more than {MAX_ROW_COUNT} rows");
             // The position of a record precedes the empty lines that the reader skipped.
@@ -66,6 +89,9 @@ impl Table {
             let skipped_count = remainder.take_while(|&&byte| byte == b'\n').count();
             let number = position.line() + (header.line_index + skipped_count) as u64;
             rows.push(Row { number, cells, defect });
+        }
+        if trailer_count <= MAX_TRAILER_ROWS {
+            rows.truncate(rows.len() - trailer_count);
         }
         Ok(Self { separator: header.separator, rows })
     }
@@ -78,8 +104,8 @@ impl Header {
         let mut byte_offset = 0;
         for (line_index, line) in text.split_inclusive('\n').take(MAX_TITLE_LINES + 1).enumerate() {
             for separator in SEPARATORS {
-                let record = create_reader(line, separator).into_records().next().transpose()?;
-                let names: Vec<String> = record.iter().flatten().map(normalize_name).collect();
+                let record = parse_line(line, separator)?;
+                let names: Vec<String> = record.iter().map(normalize_name).collect();
                 let count =
                     COLUMNS.iter().filter(|&column| names.iter().any(|n| n == column)).count();
                 if count > best.as_ref().map_or(0, |(best_count, _)| *best_count) {
@@ -91,13 +117,6 @@ impl Header {
         let Some((_, header)) = best else {
             bail!("the file has no header row; expected the columns {}", COLUMNS.join(","));
         };
-        let is_trade_like = |line: &str| {
-            let cells = line.split(char::from(header.separator));
-            cells.filter(|cell| cell.contains(|c: char| c.is_ascii_digit())).count() >= 4
-        };
-        if let Some(index) = text.lines().take(header.line_index).position(is_trade_like) {
-            bail!("row {} has data above the header in row {}", index + 1, header.line_index + 1);
-        }
         Ok(header)
     }
 
@@ -141,6 +160,10 @@ fn create_reader(text: &str, separator: u8) -> csv::Reader<&[u8]> {
     builder.delimiter(separator).has_headers(false).flexible(true).from_reader(text.as_bytes())
 }
 
+fn parse_line(line: &str, separator: u8) -> Result<StringRecord> {
+    Ok(create_reader(line, separator).into_records().next().transpose()?.unwrap_or_default())
+}
+
 /// Trims white space, and the quotes that the reader keeps when a space precedes them.
 fn trim_cell(cell: &str) -> &str {
     let trimmed = cell.trim();
@@ -149,20 +172,7 @@ fn trim_cell(cell: &str) -> &str {
 }
 
 /// Maps `Trade ID` to `trade_id`, and `Quantity (MWh)` to `quantity_mwh`.
-fn normalize_name(name: &str) -> String {
+pub fn normalize_name(name: &str) -> String {
     let words = name.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty());
     words.collect::<Vec<_>>().join("_").to_lowercase()
-}
-
-/// Returns whether a row is empty, a rule, a comment, a total or a repetition of the header.
-fn is_decoration(record: &StringRecord, cells: &[Box<str>; COLUMNS.len()]) -> bool {
-    let mut texts =
-        record.iter().map(str::trim).filter(|text| text.contains(char::is_alphanumeric));
-    let Some(first_text) = texts.next() else { return true };
-    let [_, buyer, seller, zone, ..] = cells;
-    let name_count = [buyer, seller, zone].iter().filter(|name| !name.is_empty()).count();
-    let is_label = first_text.starts_with('#')
-        || ["total", "totals", "sum", "grand_total"].contains(&&*normalize_name(first_text));
-    (is_label && name_count <= 1)
-        || cells.iter().zip(COLUMNS).all(|(cell, column)| normalize_name(cell) == column)
 }

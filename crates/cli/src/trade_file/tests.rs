@@ -1,3 +1,4 @@
+use hinterland_types::Quantity;
 use hinterland_types::testing::{Fixture, parse_name};
 
 use super::*;
@@ -8,8 +9,14 @@ const ROW: &str = "T-1,utility-000,utility-001,zone-0,2030-01-31T14:15:00Z,15,12
 
 fn parse_file(bytes: impl AsRef<[u8]>, options: &ReadOptions) -> Result<Vec<Trade>, String> {
     let chain = Fixture::default().chain;
-    parse_trades(bytes.as_ref(), options, chain.genesis_directory(), parse_name("utility-000"))
-        .map_err(|error| format!("{error:#}"))
+    parse_trades(
+        bytes.as_ref(),
+        options,
+        chain.genesis_directory(),
+        parse_name("utility-000"),
+        None,
+    )
+    .map_err(|error| format!("{error:#}"))
 }
 
 fn assert_refused(text: &str, expected: &str) {
@@ -18,7 +25,7 @@ fn assert_refused(text: &str, expected: &str) {
 }
 
 fn parse_quantity(separator: u8, numbers: &[&str]) -> Option<String> {
-    let format = NumberFormat::select(None, separator, numbers.iter().copied());
+    let format = NumberFormat::select(None, separator, numbers.iter().map(|&text| (2, text)));
     format.parse_number::<Quantity>(numbers[0]).ok().map(|quantity| quantity.to_string())
 }
 
@@ -37,7 +44,7 @@ fn reads_saved_variants_like_the_clean_file() {
         clean.replace('\n', "\r"),
         clean.replace(',', "\t"),
         clean.replace(',', ";").replace('.', ","),
-        format!("sep=;\n{}", clean.replace(',', ";").replace("1234.5", "1.234,5")),
+        format!("sep=;\n{}", clean.replace(',', ";").replace('.', ",").replace("1234", "1.234")),
         format!("Trades of \"January\n\n,,,\n{HEADER}\n\n,,,,,,,\n  \n{ROW}\n\n"),
         format!("{}\n{ROW}", HEADER.to_uppercase().replace('_', " ")),
         format!("note,{HEADER},\n\"two\nlines\",{ROW},\n"),
@@ -72,8 +79,9 @@ fn refuses_files_whose_rows_would_be_misread_or_lost() {
     assert_refused(&format!("{HEADER},Zone\n{ROW},zone-1"), "has the column zone twice");
     assert_refused(&HEADER.replace("buyer", "purchaser"), "has no column buyer");
     assert_refused("", "no header row");
-    let error = parse_file(b"trade_id\n\xe9", &ReadOptions::default()).unwrap_err();
-    assert!(error.starts_with("row 2 is not valid UTF-8"), "{error}");
+    let bytes = [HEADER.as_bytes(), b"\n\xe9", ROW.as_bytes()].concat();
+    let error = parse_file(bytes, &ReadOptions::default()).unwrap_err();
+    assert!(error.contains("row 2: trade_id is not valid UTF-8"), "{error}");
 }
 
 #[test]
@@ -86,16 +94,26 @@ fn refuses_other_terms_under_one_identity_and_trades_of_other_parties() {
 
 #[test]
 fn reads_a_number_only_if_it_is_unambiguous() {
-    let cases: [(u8, &[&str], Option<&str>); 13] = [
+    let cases: [(u8, &[&str], Option<&str>); _] = [
         (b',', &["1.234"], Some("1.234")),
         (b',', &["1,234"], None),
         (b',', &["1,234,567"], Some("1234567.000")),
         (b',', &["1,234", "50,25"], Some("1.234")),
         (b'\t', &["1.234", "50,25"], None),
-        (b';', &["1,234"], Some("1.234")),
+        (b';', &["1,234"], None),
+        (b'\t', &["1.234"], None),
+        (b';', &["1,234", "84,20"], Some("1.234")),
+        (b';', &["1,250", "1,249.75"], Some("1250.000")),
+        (b',', &["1.250", "1.249,75"], Some("1250.000")),
+        (b';', &["1,250", "84.20"], None),
+        (b';', &["1 234,567"], Some("1234.567")),
+        (b';', &["84,-"], Some("84.000")),
+        (b',', &["84.-"], Some("84.000")),
+        (b';', &["-1'084.––"], Some("-1084.000")),
+        (b';', &["84,50-"], Some("-84.500")),
+        (b';', &["-,50"], None),
         (b';', &["1.234"], None),
         (b';', &["1.234", "50.25"], Some("1.234")),
-        (b';', &["1.234", "50.25", "7,5"], None),
         (b';', &["0.125"], Some("0.125")),
         (b';', &["−1\u{a0}234,5"], Some("-1234.500")),
         (b';', &["12 5"], None),
@@ -104,8 +122,9 @@ fn reads_a_number_only_if_it_is_unambiguous() {
     for (separator, numbers, expected) in cases {
         assert_eq!(parse_quantity(separator, numbers).as_deref(), expected, "{numbers:?}");
     }
-    let format = NumberFormat::Declared(DecimalMark::Comma);
+    let format = NumberFormat::select(Some(DecimalMark::Comma), b',', [].into_iter());
     assert_eq!(format.parse_number::<Quantity>("1.234").unwrap(), Quantity(1_234_000));
+    assert!(format.parse_number::<Quantity>("1.5").is_err());
 }
 
 #[test]
@@ -117,6 +136,9 @@ fn reads_common_spellings_of_a_time() {
         "2030-01-31T19:45:00.000+0530",
         "2030-01-31 15:15:00 +01:00",
         "2030-01-31T15:15",
+        "2030-01-31T09:15:00-05:00",
+        "2030-01-31 04:15:00-10:00",
+        "2030-01-31 09:15-05:00",
         "2030/1/31 15:15",
         "31.01.2030 15:15",
         "31.01.30 15:15:00",
@@ -125,7 +147,8 @@ fn reads_common_spellings_of_a_time() {
         "31-Jan-2030 15:15",
         "January 31, 2030 3:15 pm",
     ] {
-        let actual = time::parse_time(text, Some(&time_zone), None).map_err(|e| e.to_string());
+        let actual = time::parse_time(text, Some(&time_zone), &Convention::Unknown)
+            .map_err(|e| e.to_string());
         assert_eq!(actual, Ok("2030-01-31T14:15:00Z".parse().unwrap()), "{text}");
     }
 }
@@ -140,9 +163,117 @@ fn refuses_an_ambiguous_time_and_names_the_remedy() {
         ("2030-03-31 02:15", Some(&time_zone), "add its UTC offset"),
         ("2030-01-31", Some(&time_zone), "is not a date and time"),
     ] {
-        let error = time::parse_time(text, time_zone, None).unwrap_err().to_string();
+        let error =
+            time::parse_time(text, time_zone, &Convention::Unknown).unwrap_err().to_string();
         assert!(error.contains(expected), "{text}: {error}");
     }
-    let actual = time::parse_time("01/02/2030 14:15Z", None, Some(DateOrder::DayFirst)).unwrap();
+    let actual =
+        time::parse_time("01/02/2030 14:15Z", None, &Convention::Declared(DateOrder::DayFirst))
+            .unwrap();
     assert_eq!(actual.to_string(), "2030-02-01T14:15:00Z");
+}
+
+/// Returns a file with one row per value, which replaces `original` in [`ROW`].
+fn create_file(original: &str, values: &[&str]) -> String {
+    let create_row = |(index, value)| {
+        ROW.replace(original, &format!("\"{value}\"")).replace("T-1", &format!("T-{index}")) + "\n"
+    };
+    format!("{HEADER}\n{}", values.iter().enumerate().map(create_row).collect::<String>())
+}
+
+#[test]
+fn refuses_a_period_whose_end_could_be_read_as_an_offset() {
+    let time_zone = TimeZone::get("Europe/Berlin").unwrap();
+    for period in [
+        "14:00-14:15",
+        "14-15",
+        "04-05",
+        "04:00-05:00",
+        "03:15-03:30",
+        "0400-0500",
+        "23:45-00:00",
+        "23:00-24:00",
+        "04:00 -05:00",
+        "04:00:00-05:00:00",
+        "04:00:00-04:15",
+        "2:00 PM-03:00",
+    ] {
+        for date in ["2027-01-10 ", "2027-01-10T", "10.01.2027 "] {
+            let text = format!("{date}{period}");
+            let result = time::parse_time(&text, Some(&time_zone), &Convention::Unknown);
+            assert!(result.is_err(), "{text}: {result:?}");
+        }
+    }
+    let file = create_file("2030-01-31T14:15:00Z", &["2027-01-10 14:00-14:15"]);
+    assert_refused(&file, "may be a period that ends at 14:15");
+    assert_refused(&file.replace("-14:15", "+00:15"), "which no time zone has");
+}
+
+#[test]
+fn applies_one_convention_to_the_whole_file() {
+    assert_refused(
+        &create_file("1234.5", &["1.5", "7,5"]),
+        "\"7,5\" needs --decimal-mark comma, but \"1.5\" in row 2 needs --decimal-mark point",
+    );
+    let parse_first_time = |times: &[&str], date_order| {
+        let options = ReadOptions { date_order, ..ReadOptions::default() };
+        let trades = parse_file(create_file("2030-01-31T14:15:00Z", times), &options)?;
+        Ok::<_, String>(trades[0].delivery_start.to_string()[..10].to_owned())
+    };
+    let month_first = Some(DateOrder::MonthFirst);
+    for (times, date_order, expected) in [
+        (&["01/02/2030 14:15Z", "31/01/2030 14:15Z"][..], None, "2030-02-01"),
+        (&["01.02.2030 14:15Z"], None, "2030-02-01"),
+        (&["01.02.2030 14:15Z"], month_first, "2030-01-02"),
+    ] {
+        assert_eq!(parse_first_time(times, date_order).as_deref(), Ok(expected));
+    }
+    let error = parse_first_time(&["31/01/2030 14:15Z", "01/31/2030 14:15Z"], None).unwrap_err();
+    assert!(error.contains("in row 2 needs --date-order day-first"), "{error}");
+    let error = parse_first_time(&["31.01.2030 14:15Z"], month_first).unwrap_err();
+    assert!(error.contains("is not valid with --date-order month-first"), "{error}");
+}
+
+#[test]
+fn refuses_trade_ids_that_a_spreadsheet_has_replaced() {
+    for trade_id in ["2.02701E+15", "2,02701E+15", "2E+15", "2.02701e15", "#REF!", "####"] {
+        assert_refused(&create_file("T-1", &[trade_id]), "row 2, column trade_id");
+    }
+    assert_refused(&create_file("T-1", &["2027011000000010"; 2]), "row 2 also has");
+    let file = create_file("T-1", &["2E15", "1E-2027", "2027011000000010", "#7"]);
+    assert_eq!(parse_file(file, &ReadOptions::default()).unwrap().len(), 4);
+}
+
+#[test]
+fn ignores_windows_1252_bytes_outside_the_used_cells() {
+    let text = format!("Gesch\u{e4}fte\n{HEADER},r\u{e9}f\n{ROW},caf\u{e9}\n");
+    let actual = parse_file(encoding_rs::WINDOWS_1252.encode(&text).0, &ReadOptions::default());
+    assert_eq!(actual.unwrap(), parse_file(text, &ReadOptions::default()).unwrap());
+}
+
+#[test]
+fn skips_control_records_but_never_a_damaged_trade() {
+    let expected = parse_file(format!("{HEADER}\n{ROW}"), &ReadOptions::default()).unwrap();
+    for record in [
+        "HDR,utility-000,20300131,120000,001,1",
+        "TRL,1,1234.5",
+        "99,1",
+        "C,\"END OF REPORT\",3",
+        "EOF",
+        "Record count: 1",
+        "Exported 2030-01-30 12:00 by utility-000",
+    ] {
+        let text = format!("{record}\n{HEADER}\n{ROW}\n{record}\n");
+        assert_eq!(parse_file(text, &ReadOptions::default()).as_ref(), Ok(&expected), "{record}");
+        assert_refused(&format!("{HEADER}\n{record}\n{ROW}"), "row 2");
+    }
+    let truncated_rows = (3..ROW.len() - "-50.25".len()).map(|length| ROW[..length].to_owned());
+    let damaged_rows = [
+        ROW.replace(',', ";"),
+        ROW.replace("utility", "u").replace("zone", "z"),
+        "T-2,,,,,,1,2".into(),
+    ];
+    for row in truncated_rows.chain(damaged_rows) {
+        assert_refused(&format!("{HEADER}\n{ROW}\n{row}\nEOF"), "row 3");
+    }
 }

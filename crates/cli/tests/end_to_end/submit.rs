@@ -1,4 +1,5 @@
 use std::collections::BTreeSet;
+use std::os::unix::fs::PermissionsExt;
 use std::thread;
 
 use crate::harness::Workspace;
@@ -44,6 +45,7 @@ fn resubmission_returns_the_original_result_and_other_terms_conflict() {
     let workspace = Workspace::with_devnet("");
     let output = workspace.submit_as_agent("first", &[("a", "50"), ("a", "50.00")], 0);
     assert_eq!(output.list_results(), ["settled", "settled"]);
+    assert!(output.stderr.lines().any(|line| line == "1 settled"), "{output:?}");
     workspace.submit_as_agent("second", &[("a", "50")], 0);
     let [first, second] = ["first", "second"].map(|directory| {
         let [path] = workspace.list_files(directory).try_into().unwrap();
@@ -107,5 +109,41 @@ fn closed_standard_output_leaves_the_exit_status_to_the_operation() {
         let (_, writer) = std::io::pipe().unwrap();
         let output = workspace.create_command(arguments).stdout(writer).output().unwrap();
         assert_eq!(output.status.code(), Some(expected_status), "{arguments}: {output:?}");
+    }
+}
+
+#[test]
+fn private_files_are_readable_only_by_their_owner() {
+    let workspace = Workspace::with_devnet("");
+    workspace.submit_as_agent("out", &[("a", "50")], 0);
+    workspace.write_file("replaced.json", "");
+    for arguments in [
+        "trade --dir net --as auditor --buyer utility-000 --seller utility-001 --receipt replaced.json a",
+        "statement --dir net --as utility-000 --day 2030-01-31 --time-zone UTC --output day.csv",
+        "audit export --dir net --as auditor --output chain.bin",
+        "transaction propose --dir net --output limit.json set-credit-limit utility-000 5",
+    ] {
+        workspace.run_command(arguments, 0);
+    }
+    let receipt_file = &workspace.list_files("out")[0];
+    for name in ["out", receipt_file, "replaced.json", "day.csv", "chain.bin", "limit.json"] {
+        let mode = workspace.resolve_path(name).metadata().unwrap().permissions().mode();
+        assert_eq!(mode & 0o077, 0, "{name} has mode {mode:o}");
+    }
+}
+
+#[test]
+fn dry_run_checks_the_delivery_window() {
+    let workspace = Workspace::with_devnet("");
+    workspace.write_trades("trades.csv", &[("a", "50")]);
+    let arguments = "submit --dir net --as exchange --dry-run trades.csv";
+    let trade: serde_json::Value =
+        serde_json::from_str(&workspace.run_command(arguments, 0).stdout).unwrap();
+    let text = std::fs::read_to_string(workspace.resolve_path("trades.csv")).unwrap();
+    for time in ["2020-01-31T14:15:00Z", "2099-01-31T14:15:00Z"] {
+        let delivery_start = trade["delivery_start"].as_str().unwrap();
+        workspace.write_file("trades.csv", &text.replace(delivery_start, time));
+        let output = workspace.run_command(arguments, 1);
+        assert!(output.stderr.contains("outside the delivery window"), "{output:?}");
     }
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use hinterland_client::{ChainReader, ClientOptions, Credentials};
 use hinterland_devnet::Devnet;
 use hinterland_devnet::files::{
-    PUBLIC_MODE, create_directory, create_json, read_json, replace_json,
+    SECRET_MODE, create_json, create_private_directory, read_json, replace_json,
 };
 use hinterland_types::{
     AdminAction, Authority, Chain, DateTime, Nonce, SignedTransaction, Timestamp, Transaction,
@@ -86,7 +86,7 @@ pub fn run(args: Args) -> Result<()> {
         Command::Propose { chain, output, expires_at, action } => {
             let chain = chain.load()?;
             let signed = create_transaction(&chain, action.into_action()?, expires_at)?;
-            create_json(&output, &signed, PUBLIC_MODE)?;
+            create_json(&output, &signed, SECRET_MODE)?;
             print_progress(&chain, &output, &signed)
         }
         Command::Sign { identity, files } => {
@@ -98,7 +98,7 @@ pub fn run(args: Args) -> Result<()> {
         }
         Command::Submit { chain, connection, receipts, files } => {
             let (chain, transactions) = (chain.load()?, merge_files(&files)?);
-            create_directory(&receipts)?;
+            create_private_directory(&receipts)?;
             submit_transactions(
                 chain,
                 &connection.create_options()?,

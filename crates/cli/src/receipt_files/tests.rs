@@ -1,0 +1,46 @@
+use hinterland_types::testing::{Fixture, parse_name};
+use hinterland_types::*;
+
+use super::*;
+
+/// Returns a receipt at `height`. All such receipts have one identity.
+fn create_receipt(fixture: &Fixture, height: u64) -> Receipt {
+    let trade = Trade { quantity_mwh: Quantity(height as i64), ..fixture.create_trade("a", 0, 1) };
+    let batches = vec![fixture.sign_batch(parse_name("exchange"), Slot(height), vec![trade])];
+    let results = Arc::new(fixture.create_results(vec![Outcome::Settled]));
+    let tree = ResultTree::new(fixture.chain.genesis_directory(), &batches, results);
+    let header = BlockHeader {
+        epoch: Epoch(0),
+        height: Height(height),
+        slot: Slot(height),
+        parent_id: fixture.chain.genesis_block().id,
+        producer: ProducerIndex(0),
+        attempt: 0,
+        confirmation_count: 1,
+        trade_count: 1,
+        leaf_count: tree.leaf_count(),
+        payload_root: compute_payload_root(&batches),
+        results_root: tree.root(),
+        state_root: Hash([9; 32]),
+        node_change: None,
+    };
+    let proof = fixture.prove_finality(&fixture.sign_block(header, batches));
+    tree.prove_participant(0, proof).verify(&fixture.chain).unwrap().create_receipt(0)
+}
+
+#[test]
+fn a_reused_identity_never_replaces_a_receipt() {
+    let (fixture, directory) = (Fixture::default(), tempfile::tempdir().unwrap());
+    let verifier = ReceiptVerifier::new(Arc::clone(&fixture.chain)).unwrap();
+    let receipts = [1, 2, 3].map(|height| create_receipt(&fixture, height));
+    let save = |receipt| verifier.save_in_directory(directory.path(), receipt).unwrap();
+    let paths = receipts.each_ref().map(save);
+    assert_eq!(receipts.each_ref().map(save), paths);
+
+    let error = verifier.save_receipt(&paths[0], &receipts[1]).unwrap_err().to_string();
+    assert!(error.contains("holds the receipt of another trade"), "{error}");
+    for (path, expected) in paths.iter().zip(&receipts) {
+        let actual: Receipt = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+        assert_eq!(&actual, expected);
+    }
+}

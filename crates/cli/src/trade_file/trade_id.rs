@@ -1,0 +1,44 @@
+//! Trade ids that a spreadsheet has replaced, which would merge distinct trades.
+
+use anyhow::{Result, ensure};
+use hinterland_types::TradeId;
+
+/// A spreadsheet keeps this many digits of a number, and replaces the others with zeros.
+const SPREADSHEET_DIGIT_COUNT: usize = 15;
+const SPREADSHEET_ERRORS: [&str; 7] =
+    ["#N/A", "#REF!", "#VALUE!", "#NAME?", "#NUM!", "#DIV/0!", "#NULL!"];
+pub const REMEDY: &str = "export the file again with the column formatted as text";
+
+pub fn parse_trade_id(text: &str) -> Result<TradeId> {
+    ensure!(
+        !is_scientific_notation(text),
+        "{text:?} is a number that a spreadsheet has rounded; {REMEDY}"
+    );
+    ensure!(
+        !SPREADSHEET_ERRORS.contains(&text) && !text.trim_start_matches('#').is_empty(),
+        "{text:?} is a spreadsheet's error value"
+    );
+    Ok(text.parse()?)
+}
+
+/// Returns whether `text` is a long number whose last digits a spreadsheet may have zeroed.
+pub fn may_be_rounded(text: &str) -> bool {
+    is_digits(text)
+        && text.len() > SPREADSHEET_DIGIT_COUNT
+        && text.trim_end_matches('0').len() <= SPREADSHEET_DIGIT_COUNT
+}
+
+/// Matches `2.02701E+15`, `2,02701e15` and `2E+15`, but not `2E15`, which may be hexadecimal.
+fn is_scientific_notation(text: &str) -> bool {
+    let Some((mantissa, exponent)) = text.split_once(['E', 'e']) else { return false };
+    match mantissa.split_once(['.', ',']) {
+        Some((whole, fraction)) => {
+            [whole, fraction, exponent.trim_start_matches(['+', '-'])].into_iter().all(is_digits)
+        }
+        None => is_digits(mantissa) && exponent.strip_prefix('+').is_some_and(is_digits),
+    }
+}
+
+fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}
