@@ -19,20 +19,33 @@ pub async fn connect_to_mock(
     delay: Duration,
     create_body: impl Fn(&str) -> Vec<u8> + Send + Sync + 'static,
 ) -> ChainReader {
+    let respond = move |_, path: &str| (200, create_body(path));
+    connect_to_nodes(chain, delay, ClientOptions::default(), respond).await
+}
+
+/// Like [`connect_to_mock`], with the status and the body that `respond(node, path)` returns.
+/// `archive-0` has an endpoint even if the genesis file lacks it.
+pub async fn connect_to_nodes(
+    chain: Arc<Chain>,
+    delay: Duration,
+    options: ClientOptions,
+    respond: impl Fn(NodeId, &str) -> (u16, Vec<u8>) + Send + Sync + 'static,
+) -> ChainReader {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let create_body = Arc::new(create_body);
+    let respond = Arc::new(respond);
     tokio::spawn(async move {
         while let Ok((mut socket, _)) = listener.accept().await {
-            let create_body = create_body.clone();
+            let respond = respond.clone();
             tokio::spawn(async move {
                 let mut request = [0; 4_096];
                 let length = socket.read(&mut request).await?;
                 let request = String::from_utf8_lossy(&request[..length]);
                 let Some(path) = request.split(' ').nth(1) else { return Ok(()) };
                 tokio::time::sleep(delay).await;
-                socket.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
-                let body = create_body(path);
+                let (node, path) = path.split_at(path[1..].find('/').unwrap() + 1);
+                let (status, body) = respond(node[1..].parse().unwrap(), path);
+                socket.write_all(format!("HTTP/1.1 {status} Mock\r\n\r\n").as_bytes()).await?;
                 let (window, rest) = body.split_at(body.len().min(INITIAL_WINDOW_BYTES));
                 socket.write_all(window).await?;
                 if !rest.is_empty() {
@@ -43,8 +56,9 @@ pub async fn connect_to_mock(
         }
     });
     let nodes = Role::ALL.into_iter().flat_map(|role| chain.iter_node_ids(role));
-    let endpoints = nodes.map(|node| (node, url.clone())).collect();
-    let options = ClientOptions { endpoints, ..Default::default() };
+    let nodes = nodes.chain([NodeId::new(Role::Archive, 0)]);
+    let endpoints = nodes.map(|node| (node, format!("{url}/{node}"))).collect();
+    let options = ClientOptions { endpoints, ..options };
     ChainReader::new(chain, Credentials::Anonymous, &options).unwrap()
 }
 

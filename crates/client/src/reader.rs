@@ -2,23 +2,21 @@
 
 mod history;
 mod monitoring;
+mod trades;
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use hinterland_types::api::{
-    AccountResponse, BlockResponse, ErrorCode, PositionsResponse, ResultsRequest, TradeResponse,
-};
+use hinterland_types::api::{AccountResponse, BlockResponse, PositionsResponse, ResultsRequest};
 use hinterland_types::{
     Account, BlockHeader, Chain, Directory, FinalityProof, Height, Name, NodeId, Position,
-    ProofError, ProvenResults, Receipt, Role, SigningKey, Timestamp, Token, TradeIdentity,
-    VerifiedResults,
+    ProofError, ProvenResults, Role, SigningKey, Timestamp, Token, VerifiedResults,
 };
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tokio::sync::Notify;
 
 pub use self::history::*;
+pub use self::trades::*;
 use crate::clock::{ChainClock, Now, get_slot_time};
 use crate::failover::{Answer, query_nodes};
 use crate::limits::{JsonResponse, get_max_results_bytes};
@@ -44,15 +42,6 @@ pub enum Credentials {
 pub struct Verified<T> {
     pub height: Height,
     pub value: T,
-}
-
-/// The state of a trade. Only `Final` has a proof. The other two mean that f + 1 validators know
-/// no final result.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum TradeLookup {
-    Unknown,
-    Pending,
-    Final(Box<Receipt>),
 }
 
 /// Verified reads with failover across nodes. The height of its answers never decreases.
@@ -132,26 +121,6 @@ impl ChainReader {
         self.read_json(&format!("/v1/accounts/{participant}/positions"), verify).await
     }
 
-    pub async fn find_trade(&self, identity: &TradeIdentity) -> Result<TradeLookup, ReadError> {
-        let trade_id = utf8_percent_encode(identity.trade_id.as_str(), NON_ALPHANUMERIC);
-        let path = format!("/v1/trades/{}/{}/{trade_id}", identity.buyer, identity.seller);
-        let verify = |response: TradeResponse, _| {
-            let receipt = response.receipt.ok_or(NodeError::Pending)?;
-            receipt.verify(self.chain())?;
-            ProofError::check_field("the identity", &receipt.trade.to_identity(), identity)?;
-            ProofError::check_field("the finality of result", receipt.result.is_final(), true)?;
-            self.observe_header(receipt.finality_proof.header());
-            Ok(TradeLookup::Final(Box::new(receipt)))
-        };
-        match self.query_json(&path, verify).await {
-            (_, Err(NodeError::Pending)) => Ok(TradeLookup::Pending),
-            (_, Err(NodeError::Refused(error))) if error.code == ErrorCode::UnknownTrade => {
-                Ok(TradeLookup::Unknown)
-            }
-            answer => convert_answer(&path, answer),
-        }
-    }
-
     /// Returns the header of the final block at `height`.
     pub async fn get_block(&self, height: Height) -> Result<BlockHeader, ReadError> {
         let verify = |response, _| self.verify_block(&response, height);
@@ -201,13 +170,16 @@ impl ChainReader {
     pub(crate) fn create_token(&self) -> Option<Token> {
         match &self.0.credentials {
             Credentials::Key { name, key } => {
-                // After an old block the estimate is behind, and so may the system clock be.
-                let now = Timestamp::now().max(Timestamp(0) + self.read_clock().estimate);
-                Some(Token::sign(self.chain(), key, *name, now + TOKEN_LIFETIME))
+                Some(Token::sign(self.chain(), key, *name, self.get_token_expiry()))
             }
             Credentials::Token(token) => Some(token.clone()),
             Credentials::Anonymous => None,
         }
+    }
+
+    fn get_token_expiry(&self) -> Timestamp {
+        // After an old block the estimate is behind, and so may the system clock be.
+        Timestamp::now().max(Timestamp(0) + self.read_clock().estimate) + TOKEN_LIFETIME
     }
 
     /// Returns the verified header of the block that `node` claims to be its latest.
@@ -311,10 +283,13 @@ impl ChainReader {
                 }
                 result
             };
-            tokio::select! {
+            let answer = tokio::select! {
                 biased;
-                () = epoch_change.notified() => {}
-                answer = query_nodes(&nodes, chain.fault_threshold(), total_timeout, query_node) => break answer,
+                () = epoch_change.notified() => continue,
+                answer = query_nodes(&nodes, chain.fault_threshold(), total_timeout, query_node) => answer,
+            };
+            if answer.1.is_ok() || chain.get_latest_epoch().epoch() == chain.epoch() {
+                return answer;
             }
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hinterland_types::api::{BINARY_MEDIA_TYPE, ErrorResponse};
+use hinterland_types::api::{BINARY_MEDIA_TYPE, ErrorCode, ErrorResponse};
 use hinterland_types::{Chain, Epoch, NodeId, ProofError, Role, Token};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
@@ -40,6 +40,8 @@ pub(crate) enum NodeError {
     Proof(#[from] ProofError),
     #[error("the trade is pending")]
     Pending,
+    #[error("the identity has neither a pending confirmation nor a retained result")]
+    NoCurrentTrade,
     #[error("the node may lack the latest block")]
     MayBeStale,
     /// A negative answer that f + 1 validators have not given.
@@ -56,6 +58,10 @@ impl NodeError {
 
     pub fn from_malformed(error: impl ToString) -> Self {
         Self::Malformed(error.to_string())
+    }
+
+    pub fn is_pruned(&self) -> bool {
+        matches!(self, Self::Refused(response) if response.code == ErrorCode::Pruned)
     }
 }
 

@@ -5,8 +5,6 @@ use std::time::Duration;
 use hinterland_types::{Chain, Directory, GateExtension, QuarterHour, Slot, Timestamp};
 
 const QUARTER_HOURS_PER_DAY: u32 = 96;
-/// How long after gate closure a final result decides its identity, in quarter-hours.
-const RESULT_RETENTION: u32 = 4;
 /// How long after its `delivery_start` a position stays in the state, in quarter-hours.
 const POSITION_RETENTION: u32 = 7 * QUARTER_HOURS_PER_DAY;
 
@@ -32,7 +30,7 @@ impl Cutoffs {
         let mut cutoffs = Self {
             first_open: QuarterHour(first_open),
             last_open: QuarterHour(current.saturating_add(horizon)),
-            oldest_result: QuarterHour(first_open.saturating_sub(RESULT_RETENTION)),
+            oldest_result: QuarterHour(first_open.saturating_sub(QuarterHour::RESULT_RETENTION)),
             oldest_position: QuarterHour(current.saturating_sub(POSITION_RETENTION - 1)),
         };
         for extension in &directory.state().gate_extensions {
@@ -49,6 +47,6 @@ impl Cutoffs {
 
 /// Returns whether the results of the deliveries that `extension` covers are retained because of it.
 pub(crate) fn is_in_retention(extension: &GateExtension, timestamp: Timestamp) -> bool {
-    let retention = Duration::from_millis(QuarterHour::LENGTH_MS) * RESULT_RETENTION;
+    let retention = Duration::from_millis(QuarterHour::LENGTH_MS) * QuarterHour::RESULT_RETENTION;
     timestamp < extension.closes_at.0 + retention
 }

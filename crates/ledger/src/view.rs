@@ -90,13 +90,17 @@ impl LedgerView {
         Some(positions)
     }
 
-    /// A final result past its retention is reported for as long as the local index holds it.
+    /// A final result past its retention is reported only if the local index holds it and cannot
+    /// have dropped a later result of the identity.
     pub fn find_trade(&self, identity: &TradeIdentity) -> TradeStatus {
         let digest = identity.compute_digest();
         if let Some(confirmation) = self.state.pending.find_confirmation(digest) {
             return TradeStatus::Pending(confirmation);
         }
-        let entry = self.find_entries(&[digest]).pop();
+        let entry = self.find_entries(&[digest]).pop().filter(|(_, entry)| {
+            entry.delivery_start >= self.get_oldest_retained()
+                || !self.index.may_hold_superseded_entries()
+        });
         entry.map_or(TradeStatus::Unknown, |(_, entry)| TradeStatus::Final(entry.location))
     }
 

@@ -6,6 +6,7 @@ use std::fs;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use common::*;
 use hinterland_ledger::*;
@@ -271,4 +272,40 @@ fn journal_restores_a_delivery_whose_entries_span_many_chunks() {
     let node = node.restart(|generation| fs::remove_dir_all(generation.join("index")).unwrap());
     assert!(node.restored_height > Height(4), "restored_height is {}", node.restored_height);
     assert_eq!(node.get_height(), Height(8));
+}
+
+#[test]
+fn lookup_does_not_return_the_older_trade_of_a_reused_identity() {
+    let create_reused =
+        |height| Trade { trade_id: "reused".parse().unwrap(), ..create_trades(height).remove(0) };
+    let chain = build_chain(21, |height, slot| {
+        let create_trade = |index| FIXTURE.create_trade(&format!("{height}-{index}"), 0, 1);
+        let mut trades = Vec::from_iter([1, 10].contains(&height).then(|| create_reused(height)));
+        // These do not expire, and fill the memtable at heights 1, 11 and 21.
+        let trade_count = match height {
+            1 => 6_000,
+            21 => 1_000,
+            _ => TRADES_PER_BLOCK,
+        };
+        trades.extend((0..trade_count).map(create_trade));
+        let signer = parse_name("exchange");
+        trades.chunks(1_000).map(|chunk| FIXTURE.sign_batch(signer, slot, chunk.into())).collect()
+    });
+    let directory = create_directory();
+    let mut index = DiskTradeIndex::open(directory.path(), Height(0)).unwrap();
+    index.set_memtable_capacity(10 * TRADES_PER_BLOCK);
+    index.set_small_merge_ratio(1);
+    let (index, identity) = (Arc::new(index), create_reused(1).to_identity());
+    let mut ledger = Ledger::new(FIXTURE.chain.clone(), index.clone());
+    for finalized in &chain {
+        ledger.replay_block(&finalized.block).unwrap();
+        ledger.finalize_block(finalized.block.id());
+    }
+    // The merge of the newer runs drops the later result, and the first run keeps the earlier one.
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while index.find_entry(identity.compute_digest()).unwrap().location.height() != Height(1) {
+        assert!(Instant::now() < deadline, "the runs were not merged within 60 s");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    assert_eq!(ledger.get_view().find_trade(&identity), TradeStatus::Unknown);
 }

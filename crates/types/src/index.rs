@@ -89,6 +89,12 @@ pub trait TradeIndex: Send + Sync {
         identities.iter().enumerate().filter_map(find_entry).collect()
     }
 
+    /// Returns whether an expired entry that was found before this call may have had a successor
+    /// with the same identity, which the index has dropped.
+    fn may_hold_superseded_entries(&self) -> bool {
+        false
+    }
+
     /// Adds the entries of the final block at `height`. Heights arrive in increasing order, and a
     /// height that the index already holds is ignored. The entries whose `delivery_start` is before
     /// `oldest_retained` have expired, and the index may drop them.

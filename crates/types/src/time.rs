@@ -60,6 +60,8 @@ impl Add<Duration> for Timestamp {
 pub struct QuarterHour(pub u32);
 
 impl QuarterHour {
+    /// The quarter-hours after its gate closure for which the ledger retains a final result.
+    pub const RESULT_RETENTION: u32 = 4;
     pub const LENGTH_MS: u64 =
         if cfg!(feature = "short-quarter-hours") { 10_000 } else { 15 * 60 * 1000 };
 

@@ -83,6 +83,7 @@ class Client:
         return submission
 
     def find_trade(self, buyer: str, seller: str, trade_id: str) -> TradeStatus:
+        """Returns the latest trade with this identity. Fails if only an archive can know it and none answers."""
         encode_name(buyer)
         encode_name(seller)
         return self._reader.find_trade((buyer, seller, trade_id), self._compute_deadline())

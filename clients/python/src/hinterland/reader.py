@@ -2,9 +2,10 @@
 
 import re
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
 from typing import TypeVar
 from urllib.parse import quote
 
@@ -15,12 +16,14 @@ from hinterland.encoding import Json, require_type
 from hinterland.errors import VerificationError, require_equal
 from hinterland.results import Confirmation, FinalResult, ProvenResults, TradeParser, verify_receipt
 from hinterland.trade import Identity, Trade
-from hinterland.transport import Failover, NodeError, Transport
+from hinterland.transport import TOKEN_LIFETIME_S, Failover, NodeError, Transport
 
 T = TypeVar("T")
 
 # The time that the nodes get to publish a block that one of them has reported as final.
 _PUBLICATION_DELAY_S = 0.5
+# How long after its gate closure the ledger retains a final result.
+_RESULT_RETENTION = timedelta(hours=1)
 
 
 @dataclass(frozen=True)
@@ -37,6 +40,7 @@ class Reader:
         self._chain = chain
         self._transport = transport
         self._failover = Failover(chain, "validator", "archive")
+        self._archives = Failover(chain, "archive")
 
     def check_directory(self, check: Callable[[Json, dict[str, Json]], T], deadline: float) -> T:
         """Applies `check` to the result of `get_directory`.
@@ -74,20 +78,46 @@ class Reader:
         return self._failover.call_until_success(request, deadline)
 
     def find_trade(self, identity: Identity, deadline: float) -> TradeStatus:
-        """Absence has no proof, so a status that is not final needs f + 1 validators without a final result."""
-        unproven_statuses: dict[str, TradeStatus] = {}
+        """Returns the latest trade with `identity`.
 
-        def request(node: str) -> TradeStatus:
-            status = self._read_trade(node, identity)
+        A receipt proves a result, but not that it is the latest: an identity can be reused once the ledger no longer
+        retains its result. Any answer but a retained result needs f + 1 validators.
+        """
+        # The pending confirmation that each validator reports, if any.
+        confirmations: dict[str, Confirmation | None] = {}
+        old_results: dict[str, FinalResult] = {}
+
+        def request(node: str) -> TradeStatus | None:
+            try:
+                status = self._read_trade(node, identity)
+            except NodeError as error:
+                if error.code != "pruned" or not self._archives.list_nodes():
+                    raise
+                status = TradeStatus("unknown")
             if status.result:
-                return status
-            if node.startswith("validator"):
-                unproven_statuses[node] = status
-            if len(unproven_statuses) <= self._chain.node_sets[-1].get_fault_tolerance():
-                raise NodeError(f"status {status.status} has no proof, and too few validators have responded")
-            return next((other for other in unproven_statuses.values() if other.pending), status)
+                if self._is_retained(status.result.trade):
+                    return status
+                old_results[node] = status.result
+            if not status.pending:
+                # An archive may have been added since the latest known epoch.
+                self._update_epochs(node, self._fetch_epochs(node))
+            confirmations[node] = status.pending
+            if not self._includes_honest_validator(
+                key for key in confirmations if confirmations[key] == status.pending
+            ):
+                raise NodeError(f"status {status.status} is not confirmed by f + 1 validators")
+            return status if status.pending else None
 
-        return self._failover.call_until_success(request, deadline)
+        def request_archive(node: str) -> None:
+            if result := self._read_trade(node, identity).result:
+                old_results[node] = result
+
+        if status := self._failover.call_until_success(request, deadline):
+            return status
+        if not self._includes_honest_validator(old_results):
+            self._archives.call_every_node(request_archive, deadline)
+        latest = max(old_results.values(), key=lambda result: result.height, default=None)
+        return TradeStatus(latest.outcome, result=latest) if latest else TradeStatus("unknown")
 
     def get_results(
         self, height: int, leaf_indexes: list[int], deadline: float, parse_trade: TradeParser
@@ -131,6 +161,15 @@ class Reader:
             return blocks
 
         return self._failover.call_until_success(request, deadline)
+
+    def _includes_honest_validator(self, nodes: Iterable[str]) -> bool:
+        node_set = self._chain.node_sets[-1]
+        return len(set(nodes).intersection(node_set.list_names("validator"))) > node_set.get_fault_tolerance()
+
+    def _is_retained(self, trade: Trade) -> bool:
+        """Uses the expiry of a new token, which is ahead of the chain's time or else honest nodes refuse it."""
+        gate_closure = trade.delivery_start - timedelta(minutes=self._chain.parameters["gate_closure_min"])
+        return datetime.now(UTC) + timedelta(seconds=TOKEN_LIFETIME_S) < gate_closure + _RESULT_RETENTION
 
     def _request_json(self, node: str, path: str, max_bytes: int, **options: Json) -> Json:
         """A node that has left refuses reads with `syncing`, and its epoch proofs name the nodes to ask instead."""

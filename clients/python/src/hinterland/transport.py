@@ -20,7 +20,7 @@ T = TypeVar("T")
 # Returns the final limit on a response that exceeds `max_bytes`, given the bytes that have arrived.
 LimitExtension = Callable[[bytearray], int]
 
-_TOKEN_LIFETIME_S = 300
+TOKEN_LIFETIME_S = 300
 _MAX_RESPONSE_TIME_S = 60
 # A node waits up to 2 s for `min_height`.
 _READ_TIMEOUT = httpx.Timeout(4, connect=1)
@@ -66,7 +66,7 @@ class Transport:
         **query: int,
     ) -> Json:
         """Sends an authenticated GET, or a POST if `body` is given."""
-        token = self._signer.create_token(self._chain, int((time.time() + _TOKEN_LIFETIME_S) * 1000))
+        token = self._signer.create_token(self._chain, int((time.time() + TOKEN_LIFETIME_S) * 1000))
         method, headers = "GET" if body is None else "POST", {"Authorization": f"Bearer {token}"}
         return self._send_request(
             node, method, path, max_bytes, extend_limit, params=query, json=body, headers=headers, timeout=_READ_TIMEOUT
@@ -131,6 +131,18 @@ class Failover:
 
     def demote_node(self, node: str) -> None:
         self._nodes.sort(key=lambda name: name == node)
+
+    def call_every_node(self, request: Callable[[str], None], deadline: float) -> None:
+        """Calls `request` once with each node. If every call fails, continues as `call_until_success` does."""
+        nodes, failure_count = self.list_nodes(), 0
+        for node in nodes:
+            try:
+                request(node)
+            except NODE_ERRORS as error:
+                failure_count += 1
+                _logger.info("request failed: %s: %.300r", node, error)
+        if nodes and failure_count == len(nodes):
+            self.call_until_success(request, deadline)
 
     def call_until_success(self, request: Callable[[str], T], deadline: float) -> T:
         """Calls `request` with one node after another. At `deadline`, raises `UnavailableError`."""

@@ -1,37 +1,37 @@
-use hinterland_types::api::ErrorResponse;
+use hinterland_types::api::{ErrorCode, ErrorResponse};
 
 use super::*;
 
 const ARCHIVE: NodeId = NodeId::new(Role::Archive, 0);
 
-/// Every validator refuses with `code` at once, and the archive answers later.
-async fn query_cluster(code: ErrorCode, is_archived: bool) -> Answer<()> {
+/// The validators refuse with `codes` in order, and the archive answers later.
+async fn query_cluster(codes: [ErrorCode; 4]) -> Answer<()> {
     let validators = (0..4).map(|index| NodeId::new(Role::Validator, index));
     let nodes: Vec<_> = validators.chain([ARCHIVE]).collect();
-    let query = |node| async move {
+    let query = |node: NodeId| async move {
         if node == ARCHIVE {
             sleep(Duration::from_millis(20)).await;
-            if is_archived {
-                return Ok(());
-            }
+            return Ok(());
         }
+        let code = codes[usize::from(node.index)];
         Err(NodeError::Refused(ErrorResponse { code, message: String::new(), height: None }))
     };
     query_nodes(&nodes, 1, Duration::from_secs(60), query).await
 }
 
 #[tokio::test]
-async fn archive_answers_for_pruned_blocks_and_expired_trades() {
-    for code in [ErrorCode::Pruned, ErrorCode::UnknownTrade] {
-        assert!(matches!(query_cluster(code, true).await, (ARCHIVE, Ok(()))), "{code:?}");
-    }
+async fn archive_answers_for_pruned_blocks() {
+    assert!(matches!(query_cluster([ErrorCode::Pruned; 4]).await, (ARCHIVE, Ok(()))));
 }
 
 #[tokio::test]
-async fn trade_is_unknown_once_the_archive_agrees() {
-    let (node, result) = query_cluster(ErrorCode::UnknownTrade, false).await;
-    assert_eq!(node.role, Role::Validator);
-    assert!(result.is_err_and(|error| is_negative(&error)));
+async fn refusal_of_one_validator_is_not_confirmed_by_other_refusals() {
+    for faulty_index in 0..4 {
+        let mut codes = [ErrorCode::Forbidden; 4];
+        codes[faulty_index] = ErrorCode::UnknownTransaction;
+        let (_, result) = query_cluster(codes).await;
+        assert!(matches!(result, Err(NodeError::Refused(e)) if e.code == ErrorCode::Forbidden));
+    }
 }
 
 #[tokio::test]

@@ -216,6 +216,11 @@ impl TradeIndex for DiskTradeIndex {
         entries
     }
 
+    /// A run keeps its expired entries until it is merged, while newer runs drop theirs.
+    fn may_hold_superseded_entries(&self) -> bool {
+        !self.keeps_expired && !self.shared.read_state().runs.is_empty()
+    }
+
     fn insert_entries(&self, height: Height, entries: &[IndexEntry], oldest_retained: QuarterHour) {
         let mut state = self.shared.write_state();
         if height <= state.memtable_heights.last {

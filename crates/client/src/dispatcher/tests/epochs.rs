@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hinterland_ledger::BlockTemplate;
+use hinterland_ledger::{BlockTemplate, Ledger};
 use hinterland_types::testing::Fixture;
 use hinterland_types::*;
 
@@ -10,21 +10,32 @@ use super::harness::{Harness, create_ledger};
 
 /// Adds the proof of an epoch whose only producer is the new `producer-7`.
 pub fn replace_producers(fixture: &Fixture) {
-    let (chain, slot) = (&fixture.chain, Slot(1));
+    let removals = fixture.chain.iter_node_ids(Role::Producer).collect();
+    change_nodes(fixture, &mut create_ledger(fixture), removals, NodeId::new(Role::Producer, 7));
+}
+
+/// Starts epoch 1, without `removals` and with `new_node`.
+pub fn change_nodes(
+    fixture: &Fixture,
+    ledger: &mut Ledger,
+    removals: Vec<NodeId>,
+    new_node: NodeId,
+) {
+    let (chain, parent) = (&fixture.chain, ledger.get_view().block());
+    let slot = parent.slot.next();
     let update = NodeUpdate {
-        node: NodeId::new(Role::Producer, 7),
+        node: new_node,
         address: String::new(),
         api_url: String::new(),
-        keys: NodeKeys::generate(Role::Producer).public_keys(),
+        keys: NodeKeys::generate(new_node.role).public_keys(),
     };
-    let removals = chain.iter_node_ids(Role::Producer).collect();
     let change = NodeChange { epoch: Epoch(0), removals, updates: vec![update] };
     let signed = fixture.sign_transaction(AdminAction::ChangeNodes(change), slot);
     let batch = Arc::new(Batch::from_transaction(signed, slot).unwrap());
-    let (parent, producer) = (chain.genesis_block(), chain.get_producer(slot, 0));
+    let producer = chain.get_producer(slot, 0);
     let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit: 1 };
     let key = fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
-    let block = create_ledger(fixture).build_block(&template, &[batch], key).unwrap();
+    let block = ledger.build_block(&template, &[batch], key).unwrap();
     let proof = EpochProof::for_block(&block, &fixture.prove_finality(&block).certificate);
     chain.add_epoch(&Arc::new(proof.unwrap())).unwrap();
 }

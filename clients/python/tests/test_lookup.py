@@ -1,0 +1,105 @@
+"""`find_trade` against nodes that disagree."""
+
+import dataclasses
+from datetime import UTC, datetime, timedelta
+from unittest.mock import Mock, patch
+
+import pytest
+
+from devnet import create_trade, start_devnet
+from hinterland import Chain, Client, Confirmation, TradeStatus, UnavailableError
+from hinterland.chain import NodeSet
+from hinterland.reader import Reader
+from hinterland.transport import NodeError, Transport
+from test_vectors import GENESIS, SIGNER
+
+TRADE = create_trade()
+
+
+def create_settled(day_offset):
+    delivery_start = datetime.now(UTC).replace(minute=0, second=0, microsecond=0) + timedelta(days=day_offset)
+    result = Mock(trade=dataclasses.replace(TRADE, delivery_start=delivery_start), outcome="settled")
+    result.height = 10 + day_offset
+    return TradeStatus("settled", result=result)
+
+
+# Three uses of one identity, of which the ledger retains only the last.
+REPLIES = {
+    "older": create_settled(-3),
+    "old": create_settled(-1),
+    "retained": create_settled(1),
+    "pending": TradeStatus("pending", pending=Confirmation(TRADE.buyer, TRADE)),
+    "other terms": TradeStatus("pending", pending=Confirmation(TRADE.buyer, create_trade(zone="zone-1"))),
+    "unknown": TradeStatus("unknown"),
+}
+
+
+def find_trade(validators, archives, read_timeout_s=30):
+    """Each node replies with a key of `REPLIES` or an error code. The validators are asked in order."""
+    replies = {f"validator-{index}": reply for index, reply in enumerate(validators)}
+    replies |= {f"archive-{index}": reply for index, reply in enumerate(archives)}
+    chain = Chain(GENESIS)
+    chain.node_sets = [NodeSet(dict.fromkeys(replies))]
+
+    def read_trade(node, identity):
+        if replies[node] not in REPLIES:
+            raise NodeError("refused", replies[node])
+        return REPLIES[replies[node]]
+
+    with (
+        patch.object(Reader, "_read_trade", side_effect=read_trade),
+        patch.object(Reader, "_fetch_epochs", return_value=0),
+        patch("random.sample", side_effect=lambda names, count: names),
+        Client(chain, SIGNER, read_timeout_s=read_timeout_s) as client,
+    ):
+        return client.find_trade(*TRADE.identity)
+
+
+@pytest.mark.parametrize(
+    ("honest", "archive"),
+    [("unknown", "old"), ("pruned", "old"), ("old", "old"), ("retained", "retained"), ("pending", "pending")],
+)
+def test_one_faulty_validator_does_not_change_a_lookup(honest, archive):
+    for faulty in ("older", "other terms", "unknown", "forbidden", "pruned"):
+        for faulty_index in range(2):
+            validators = [faulty if index == faulty_index else honest for index in range(4)]
+            assert find_trade(validators, [archive]) == REPLIES[archive], validators
+
+
+@pytest.mark.parametrize(
+    ("archives", "expected"),
+    [
+        (["older", "old"], "old"),
+        (["old", "older"], "old"),
+        (["unknown", "old"], "old"),
+        (["syncing", "old"], "old"),
+        (["syncing", "unknown"], "unknown"),
+        ([], "unknown"),
+    ],
+)
+def test_lookup_returns_the_latest_result_of_all_archives(archives, expected):
+    assert find_trade(["unknown"] * 4, archives) == REPLIES[expected]
+
+
+def test_trade_is_not_unknown_while_no_archive_answers():
+    with pytest.raises(UnavailableError, match="archive-0"):
+        find_trade(["unknown"] * 4, ["syncing"], read_timeout_s=1)
+
+
+def test_lookup_asks_an_archive_that_was_added_after_genesis(monkeypatch):
+    request_json = Transport.request_json
+
+    def hide_trades(transport, node, path, *arguments, **options):
+        if node != "archive-0" and path.startswith("/v1/trades"):
+            raise NodeError("the result is no longer retained", "unknown_trade")
+        return request_json(transport, node, path, *arguments, **options)
+
+    with start_devnet("--block-interval-ms", 200) as devnet:
+        with devnet.create_client("exchange") as client:
+            [resolution] = client.submit([TRADE]).get_resolutions()
+        devnet.change_nodes("--add", "archive-0")
+        with devnet.create_client("exchange") as client:
+            height = client.submit([create_trade()]).get_resolutions()[0].result.height
+        monkeypatch.setattr(Transport, "request_json", hide_trades)
+        with devnet.create_client("exchange", verified_height=height) as client:
+            assert client.find_trade(*TRADE.identity).result == resolution.result
