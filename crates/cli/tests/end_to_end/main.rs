@@ -14,5 +14,6 @@ mod security;
 mod separate_hosts;
 mod submit;
 mod transactions;
+mod upgrade;
 mod usage;
 mod verify;
