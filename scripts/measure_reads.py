@@ -73,8 +73,8 @@ def measure_reads():
     trade_path = f"/v1/trades/{trade['buyer']}/{trade['seller']}/{trade['trade_id']}"
     print(f"{len(events)} feed events; the node's peak memory is {read_peak_memory(node['pid'])}")
 
-    public_paths = ["/v1/status", "/metrics", "/v1/overview", "/v1/evidence", "/v1/directory"]
-    for path in [*public_paths, f"/v1/blocks/{height}", account, f"{account}/positions", trade_path]:
+    public_paths = ["/v1/status", "/metrics", "/v1/overview", "/v1/evidence"]
+    for path in [*public_paths, "/v1/directory", f"/v1/blocks/{height}", account, f"{account}/positions", trade_path]:
         measure_route(connection, path, token)
     receipt = json.loads(send_request(connection, trade_path, token)[1])["receipt"]
     location = json.dumps({"height": receipt["height"], "leaf_indexes": [receipt["leaf_index"]]})

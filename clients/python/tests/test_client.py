@@ -144,7 +144,7 @@ def test_feed_resumes_from_a_cursor_without_gap_or_duplicate(devnet, create_clie
 
 def test_admitted_member_follows_its_feed_through_every_kind_of_transaction(devnet, create_client):
     keys_directory = devnet.directory / "keys"
-    for name in ("initial", "admitted"):
+    for name in ("initial", "admitted", "dora", "erik"):
         run_command("keygen", "--role", "participant", "--output", keys_directory / name)
     actions = [
         ("admit", "admitted", "--public-key", keys_directory / "initial.public.json", "--credit-limit", "5"),
@@ -154,6 +154,9 @@ def test_admitted_member_follows_its_feed_through_every_kind_of_transaction(devn
         ("set-credit-limit", "admitted", "7"),
         ("authorise-agent", "admitted", "exchange"),
         ("revoke-agent", "admitted", "exchange"),
+        ("add-operator", "dora", "--public-key", keys_directory / "dora.public.json"),
+        ("add-auditor", "erik", "--public-key", keys_directory / "erik.public.json"),
+        ("set-operator-threshold", "3"),
         ("extend-gate", "--first-delivery", DELIVERY_START.isoformat(), "--closes-at", DELIVERY_START.isoformat()),
     ]
     for action in actions:

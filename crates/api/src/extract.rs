@@ -122,12 +122,19 @@ impl Caller {
             .trim()
             .parse()
             .map_err(|_| refuse(&"the token in the Authorization header is malformed"))?;
-        let directory = state.get_directory(min_height).await?;
+        let view = state.get_readable_view(min_height).await?;
+        let (directory, height) = (view.directory().clone(), view.block().height);
         let now = state.get_token_time();
         if now >= token.expiry() {
             state.check_clock(token.expiry())?;
         }
-        let reader = token.verify(&state.chain, &directory, now).map_err(|error| refuse(&error))?;
+        let reader = token.verify(&state.chain, &directory, now).map_err(|error| {
+            if error.is_caused_by_key() {
+                refuse(&error).with_height(height)
+            } else {
+                refuse(&error)
+            }
+        })?;
         let caller = Self { reader, expiry: token.expiry(), directory };
         state.read_limit.admit_request(caller.subject())?;
         Ok(caller)

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use hinterland_client::ClientOptions;
 use hinterland_devnet::Devnet;
 use hinterland_devnet::files::{read_file, read_json};
@@ -50,7 +50,7 @@ pub struct IdentityArgs {
     name: Name,
 }
 
-/// A member with its key. Only the ledger knows whether a participant's key is current.
+/// A member with its key. Only the ledger knows whether the key is current.
 pub struct Identity {
     pub chain: Arc<Chain>,
     pub name: Name,
@@ -72,12 +72,16 @@ impl IdentityArgs {
             }
             (None, None) => bail!(UsageError("--genesis requires --key".into())),
         };
-        if let Some(expected) = chain.genesis_directory().find_reader_key(name) {
-            let actual = key.public_key();
-            ensure!(
-                actual == expected,
-                "the key file has public key {actual}; {name} has {expected}"
-            );
+        let (directory, actual) = (chain.genesis_directory(), key.public_key());
+        if directory.find_reader_key(name).is_some() {
+            let readers = chain.genesis().iter_readers().map(|r| (r.name, r.public_key));
+            let mut members =
+                directory.participants().iter().map(|p| (p.name, p.public_key)).chain(readers);
+            if let Some((owner, _)) = members.find(|&(owner, key)| owner != name && key == actual) {
+                bail!(
+                    "the key file has public key {actual}, which is that of {owner}, not of {name}"
+                );
+            }
         }
         Ok(Identity { chain, name, key })
     }

@@ -3,45 +3,65 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_types::api::{DirectoryResponse, ErrorCode, TransactionResponse};
+use bytes::Bytes;
+use hinterland_types::api::{DirectoryResponse, ErrorCode, ErrorResponse, TransactionResponse};
 use hinterland_types::{
-    Batch, BatchError, Chain, Directory, Height, ProofError, RECEIPT_FORMAT_VERSION, Role,
-    SignedTransaction, Slot, Timestamp, Transaction, TransactionReceipt,
+    BatchError, Chain, Directory, Height, NodeId, ProofError, RECEIPT_FORMAT_VERSION, Role,
+    SignedTransaction, Timestamp, Transaction, TransactionReceipt,
 };
 use tokio::time::timeout;
 
+use crate::failover::Answer;
 use crate::limits::MAX_PROOF_BYTES;
 use crate::reader::{check_min_height, convert_answer};
 use crate::transport::{NodeError, Payload, read_body};
 use crate::{ChainReader, ClientOptions, ConfigError, Credentials, ReadError, TransactionFailure};
 
 const DIRECTORY_PATH: &str = "/v1/directory";
+const TRANSACTIONS_PATH: &str = "/v1/transactions";
+const READ_ROLES: [Role; 3] = [Role::Validator, Role::Archive, Role::Producer];
 /// How long after its slot the next block is waited for.
 const NEXT_BLOCK_MARGIN: Duration = Duration::from_secs(2);
 
 impl ChainReader {
     /// Like [`ChainReader::new`], but checks a key against the current directory, so it also
-    /// accepts a participant that was admitted, or whose key was rotated, after genesis.
+    /// accepts a member that was added, or whose key was rotated, after genesis.
     pub async fn connect(
         chain: Arc<Chain>,
         credentials: Credentials,
         options: &ClientOptions,
     ) -> Result<Self, ConfigError> {
         let reader = Self::new_unchecked(chain, credentials, options)?;
-        reader.check_directory(|_| reader.check_credentials()).await??;
+        match *reader.credentials() {
+            Credentials::Anonymous => {}
+            Credentials::Token(_) => drop(reader.refresh_directory().await?),
+            Credentials::Key { name, .. } => {
+                let is_key_valid = |min_height| reader.is_key_valid(min_height);
+                if !is_key_valid(reader.get_verified_height()).await?
+                    && !reader.query_next_block(is_key_valid).await?
+                {
+                    return Err(match reader.get_directory().find_member_key(name) {
+                        Some(_) => ConfigError::WrongKey { name },
+                        None => ConfigError::UnknownMember { name },
+                    });
+                }
+            }
+        }
         Ok(reader)
     }
 
     /// Reads the directory at or above the verified height, and checks later trades against it.
     pub async fn refresh_directory(&self) -> Result<Arc<Directory>, ReadError> {
-        let verify = |response, min_height| self.accept_directory(response, min_height);
-        self.read_json(DIRECTORY_PATH, verify).await?;
-        Ok(self.get_directory())
+        self.fetch_directory(self.get_verified_height()).await
     }
 
-    /// Applies `check` to the current directory. A node may not have published a change that is
-    /// already final, so after a failure it asks f + 1 validators, waits for their next block and
-    /// applies `check` again.
+    /// Like [`ChainReader::refresh_directory`], but waits for the validators' next block, so the
+    /// result includes a change that another process has just seen final.
+    pub async fn fetch_current_directory(&self) -> Result<Arc<Directory>, ReadError> {
+        self.query_next_block(|min_height| self.fetch_directory(min_height)).await
+    }
+
+    /// Applies `check` to the directory, and after a failure to that of the next block.
     pub async fn check_directory<T, E>(
         &self,
         check: impl Fn(&Directory) -> Result<T, E>,
@@ -49,23 +69,67 @@ impl ChainReader {
         if let Ok(value) = check(&*self.refresh_directory().await?) {
             return Ok(Ok(value));
         }
-        self.collect_directories(self.get_verified_height()).await?;
-        let next_block = self.collect_directories(self.get_verified_height().next());
-        // A stalled chain has no next block.
-        let _ = timeout(self.chain().parameters().block_interval() + NEXT_BLOCK_MARGIN, next_block)
-            .await;
-        Ok(check(&self.get_directory()))
+        Ok(check(&*self.fetch_current_directory().await?))
     }
 
-    /// Reads the directories of f + 1 validators at or above `min_height`, and keeps the latest.
-    async fn collect_directories(&self, min_height: Height) -> Result<(), ReadError> {
-        let verify = |response, min_height| {
-            self.accept_directory(response, min_height).and(Err(NodeError::MayBeStale))
-        };
+    async fn fetch_directory(&self, min_height: Height) -> Result<Arc<Directory>, ReadError> {
+        let answer = self.query_directory(min_height).await;
+        convert_answer(DIRECTORY_PATH, answer).map(|()| self.get_directory())
+    }
+
+    /// A token expires too early if the system clock is behind the chain, so after such a refusal
+    /// this learns the chain's time from the headers and signs another.
+    async fn query_directory(&self, min_height: Height) -> Answer<()> {
+        let verify = |response, min_height| self.accept_directory(response, min_height);
         match self.query_json_from(min_height, DIRECTORY_PATH, verify).await {
-            (_, Err(NodeError::MayBeStale)) => Ok(()),
-            answer => convert_answer(DIRECTORY_PATH, answer),
+            (_, Err(NodeError::Refused(error)))
+                if error.code == ErrorCode::Unauthenticated && error.height.is_none() =>
+            {
+                self.observe_latest_headers().await;
+                self.query_json_from(min_height, DIRECTORY_PATH, verify).await
+            }
+            answer => answer,
         }
+    }
+
+    /// Returns false if, at or above `min_height`, f + 1 validators refuse the key of this reader
+    /// or a verified directory lacks it.
+    pub(crate) async fn is_key_valid(&self, min_height: Height) -> Result<bool, ReadError> {
+        match self.query_directory(min_height).await {
+            // Without `height`, the cause is the token's expiry.
+            (_, Err(NodeError::Refused(error)))
+                if error.code == ErrorCode::Unauthenticated && error.height.is_some() =>
+            {
+                Ok(false)
+            }
+            answer => {
+                convert_answer(DIRECTORY_PATH, answer).map(|()| self.check_credentials().is_ok())
+            }
+        }
+    }
+
+    /// A node may not have published a change that is already final, so this calls `query` with the
+    /// height after the latest of f + 1 validators as `min_height`.
+    async fn query_next_block<F: Future>(&self, query: impl Fn(Height) -> F) -> F::Output {
+        self.observe_latest_headers().await;
+        match timeout(self.get_block_timeout(), query(self.get_verified_height().next())).await {
+            Ok(output) => output,
+            // A stalled chain has no next block.
+            Err(_) => query(self.get_verified_height()).await,
+        }
+    }
+
+    /// Verifies the latest headers of f + 1 validators, which raises the verified height.
+    async fn observe_latest_headers(&self) {
+        let observe_header = async |node| {
+            self.fetch_latest_header(node).await.and(Err::<(), _>(NodeError::MayBeStale))
+        };
+        let (first_index, total_timeout) = (rand::random::<u16>().into(), self.get_block_timeout());
+        let _ = self.query_roles(&READ_ROLES, first_index, total_timeout, observe_header).await;
+    }
+
+    fn get_block_timeout(&self) -> Duration {
+        self.chain().parameters().block_interval() + NEXT_BLOCK_MARGIN
     }
 
     fn accept_directory(
@@ -87,25 +151,56 @@ impl ChainReader {
         &self,
         signed: &SignedTransaction,
     ) -> Result<TransactionReceipt, TransactionFailure> {
-        const PATH: &str = "/v1/transactions";
-        let check = |directory: &Directory| check_transaction(self.chain(), directory, signed);
-        if let Err(error) = self.check_directory(check).await? {
-            // It may have executed before it expired, or before its signer's key was rotated.
-            return self.find_transaction(&signed.transaction).await?.ok_or(error.into());
+        let transaction = &signed.transaction;
+        if let Err(error) = transaction.check_expiry(Timestamp::now()) {
+            // It may have executed before it expired.
+            let receipt = self.find_transaction(transaction).await?;
+            return receipt.ok_or(BatchError::from(error).into());
         }
-        let json = bytes::Bytes::from(serde_json::to_vec(signed).expect("the request is JSON"));
-        let submit = async |node| {
-            let body = self.transport().send_request(node, PATH, None, Payload::Json(json.clone()));
-            let response = serde_json::from_slice(&read_body(body.await?, MAX_PROOF_BYTES).await?);
-            Ok(self.create_receipt(
-                &signed.transaction,
-                response.map_err(NodeError::from_malformed)?,
-            )?)
-        };
+        let find_refusal = |min_height| self.find_refusal(signed, min_height);
+        if find_refusal(self.get_verified_height()).await?.is_some()
+            && let Some(refusal) = self.query_next_block(find_refusal).await?
+        {
+            return Err(TransactionFailure::Refused(refusal));
+        }
+        let submit = |node| self.post_transaction(node, signed, self.get_verified_height());
         let first_index = rand::random::<u8>().into();
         let answer =
             self.query_roles(&[Role::Producer], first_index, self.read_timeout(), submit).await;
-        Ok(convert_answer(PATH, answer)?)
+        Ok(convert_answer(TRANSACTIONS_PATH, answer)?)
+    }
+
+    /// Returns the error with which f + 1 validators refuse `signed`, because a producer's refusal
+    /// proves nothing. Every node checks a transaction, and then answers `not_producer`.
+    async fn find_refusal(
+        &self,
+        signed: &SignedTransaction,
+        min_height: Height,
+    ) -> Result<Option<ErrorResponse>, ReadError> {
+        let check = async |node| match self.post_transaction(node, signed, min_height).await {
+            Err(NodeError::Refused(error)) if error.code == ErrorCode::NotProducer => Ok(None),
+            result => result.map(|_| None),
+        };
+        let first_index = rand::random::<u16>().into();
+        match self.query_roles(&READ_ROLES, first_index, self.read_timeout(), check).await {
+            (_, Err(NodeError::Refused(error))) if error.code.get_http_status() == 400 => {
+                Ok(Some(error))
+            }
+            answer => convert_answer(TRANSACTIONS_PATH, answer),
+        }
+    }
+
+    async fn post_transaction(
+        &self,
+        node: NodeId,
+        signed: &SignedTransaction,
+        min_height: Height,
+    ) -> Result<TransactionReceipt, NodeError> {
+        let path = format!("{TRANSACTIONS_PATH}?min_height={min_height}");
+        let json = Bytes::from(serde_json::to_vec(signed).expect("the request is JSON"));
+        let body = self.transport().send_request(node, &path, None, Payload::Json(json)).await?;
+        let response = serde_json::from_slice(&read_body(body, MAX_PROOF_BYTES).await?);
+        Ok(self.create_receipt(&signed.transaction, response.map_err(NodeError::from_malformed)?)?)
     }
 
     /// Returns `None` if f + 1 validators know no result of `transaction`.
@@ -135,14 +230,4 @@ impl ChainReader {
         self.observe_header(receipt.verify(self.chain())?);
         Ok(receipt)
     }
-}
-
-/// Makes the checks of a producer, because a producer's refusal proves nothing.
-fn check_transaction(
-    chain: &Chain,
-    directory: &Directory,
-    signed: &SignedTransaction,
-) -> Result<(), BatchError> {
-    Batch::from_transaction(signed.clone(), Slot(0))?.verify(chain, directory)?;
-    Ok(signed.transaction.check_expiry(Timestamp::now())?)
 }

@@ -1,10 +1,14 @@
 //! The errors of the public interface.
 
+use hinterland_types::api::ErrorResponse;
 use hinterland_types::{BatchError, Name, NodeId, TradeError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
-    #[error("{name} is not a participant, an auditor or an operator of this chain")]
+    /// Only a member reads the directory, so the two causes cannot be told apart.
+    #[error(
+        "{name} is not a participant, an auditor or an operator of this chain, or the signing key is not the key of {name} in the directory"
+    )]
     UnknownMember { name: Name },
     #[error("{name} is not a participant of this chain")]
     NotParticipant { name: Name },
@@ -31,9 +35,12 @@ pub enum SubmitError {
 
 #[derive(Debug, thiserror::Error)]
 pub enum TransactionFailure {
-    /// No producer accepts the transaction as it is, and it has no known result.
+    /// `expires_at` has passed or is too far ahead, and the transaction has no known result.
     #[error(transparent)]
     Invalid(#[from] BatchError),
+    /// The nodes refuse the transaction as it is, and it has no known result.
+    #[error(transparent)]
+    Refused(ErrorResponse),
     /// The transaction may still execute. Submitting it again is safe.
     #[error("the result is unknown, and submitting again is safe: {0}")]
     Unknown(ReadError),

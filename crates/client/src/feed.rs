@@ -170,12 +170,14 @@ impl Feed {
         result.map_err(|_| NodeError::Timeout)
     }
 
-    /// A refused token is only a hint. A verified directory is the proof.
+    /// One node's refusal of a token is only a hint.
     async fn is_key_rotated(&mut self, error: &NodeError) -> bool {
         let reader = self.reader.clone();
         matches!(error, NodeError::Refused(refusal) if refusal.code == ErrorCode::Unauthenticated)
-            && self.await_request(reader.refresh_directory()).await.is_ok()
-            && reader.check_credentials().is_err()
+            && matches!(
+                self.await_request(reader.is_key_valid(reader.get_verified_height())).await,
+                Ok(Ok(false))
+            )
     }
 
     /// Returns a node and the height of a final block that it has. Any final block is a correct

@@ -153,6 +153,10 @@ impl ChainReader {
         }
     }
 
+    pub(crate) fn credentials(&self) -> &Credentials {
+        &self.0.credentials
+    }
+
     pub(crate) fn transport(&self) -> &Transport {
         &self.0.transport
     }

@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use hinterland_node::{HistoryConfig, NodeConfig, init_node_with_chain};
-use hinterland_types::{Amount, Chain, Name, NodeId, Parameters, Role, Timestamp, Token};
+use hinterland_types::{
+    Amount, Chain, MAX_DEVELOPMENT_AUDITOR_TOKEN_LIFETIME, Name, NodeId, Parameters, Role,
+    Timestamp, Token,
+};
 use rayon::prelude::*;
 
 use crate::devnet::Descriptor;
@@ -28,7 +31,6 @@ const START_TIME_PER_NODE: Duration = Duration::from_millis(220);
 const MAX_NETWORK_DELAY: Duration = Duration::from_secs(5);
 const OPERATOR_COUNT: usize = 3;
 const OPERATOR_THRESHOLD: u32 = 2;
-const AUDITOR_TOKEN_LIFETIME: Duration = Duration::from_hours(24 * 365);
 
 #[derive(Debug, Clone)]
 pub struct DevnetOptions {
@@ -229,7 +231,12 @@ pub(crate) fn init_node(
 
 fn sign_auditor_token(layout: &Layout, chain: &Chain) -> Result<Token> {
     let key = read_member_secret_key(&layout.get_key_files(AUDITOR_NAME).secret_file)?;
-    Ok(Token::sign(chain, &key, AUDITOR_NAME.parse()?, Timestamp::now() + AUDITOR_TOKEN_LIFETIME))
+    Ok(Token::sign(
+        chain,
+        &key,
+        AUDITOR_NAME.parse()?,
+        Timestamp::now() + MAX_DEVELOPMENT_AUDITOR_TOKEN_LIFETIME,
+    ))
 }
 
 #[cfg(test)]

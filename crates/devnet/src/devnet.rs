@@ -1,5 +1,6 @@
 //! An existing devnet directory, and the control of its processes.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -99,16 +100,33 @@ impl Devnet {
         read_member_secret_key(&self.layout.get_key_files(name).secret_file)
     }
 
-    /// Adds the signatures that the action of `signed` requires.
+    /// Signs with every key of the devnet that may belong to the authority of `signed`. A node
+    /// drops the signatures of those who are not operators at present.
     pub fn sign_transaction(&self, signed: &mut SignedTransaction) -> Result<()> {
         let signers = match signed.transaction.action.get_authority() {
-            Authority::Operators => self.chain.genesis().operators.iter().map(|o| o.name).collect(),
+            Authority::Operators => self.list_possible_operators()?,
             Authority::Participant(name) => vec![name],
         };
-        for signer in signers.into_iter().take(signed.get_threshold(&self.chain)) {
+        for signer in signers {
             signed.add_signature(&self.chain, signer, &self.read_member_key(signer)?);
         }
         Ok(())
+    }
+
+    /// Returns the names with a member's secret key file and no other role in the genesis file.
+    fn list_possible_operators(&self) -> Result<Vec<Name>> {
+        let (directory, mut names) = (self.chain.genesis_directory(), Vec::new());
+        for entry in fs::read_dir(self.key_directory())? {
+            let file_name = entry?.file_name();
+            let stem = file_name.to_str().and_then(|name| name.strip_suffix(".secret.json"));
+            let name = stem.and_then(|stem| stem.parse().ok());
+            names.extend(name.filter(|&name| {
+                directory.find_signing_key(Authority::Operators, name).is_some()
+                    || (directory.find_member_key(name).is_none()
+                        && self.read_member_key(name).is_ok())
+            }));
+        }
+        Ok(names)
     }
 
     /// Returns whether the process of `node` exists, paused or not. A zombie counts as stopped.

@@ -8,13 +8,14 @@ use hinterland_types::{
 };
 
 use crate::cutoffs::is_in_retention;
+use crate::governance::ReaderRole;
 use crate::records::Record;
 use crate::transition::Transition;
 
 /// An error is the outcome of an action that has changed nothing.
-type ActionResult<T = ()> = Result<T, Outcome>;
+pub(crate) type ActionResult<T = ()> = Result<T, Outcome>;
 
-fn require(condition: bool, refusal: Outcome) -> ActionResult {
+pub(crate) fn require(condition: bool, refusal: Outcome) -> ActionResult {
     if condition { Ok(()) } else { Err(refusal) }
 }
 
@@ -43,7 +44,7 @@ impl Transition<'_> {
             }
             AdminAction::RotateKey { participant, public_key } => {
                 self.find_participant_index(participant)?;
-                self.require_unused_key(public_key)?;
+                self.require_unused_key(participant, public_key)?;
                 self.edit_participant(participant)?.public_key = public_key;
             }
             AdminAction::ExtendGate(extension) => self.extend_gate(extension)?,
@@ -55,6 +56,24 @@ impl Transition<'_> {
                     self.node_change.is_none() && self.chain.apply_node_change(change).is_ok();
                 require(is_valid, Outcome::InvalidNodeChange)?;
                 self.node_change = Some(change.compute_digest());
+            }
+            AdminAction::AddOperator { operator, public_key } => {
+                self.add_reader(ReaderRole::Operator, operator, public_key)?;
+            }
+            AdminAction::RemoveOperator { operator } => {
+                self.remove_reader(ReaderRole::Operator, operator)?;
+            }
+            AdminAction::SetOperatorThreshold { operator_threshold } => {
+                self.edit_settings(|settings| {
+                    settings.operator_threshold = operator_threshold;
+                    Ok(())
+                })?;
+            }
+            AdminAction::AddAuditor { auditor, public_key } => {
+                self.add_reader(ReaderRole::Auditor, auditor, public_key)?;
+            }
+            AdminAction::RemoveAuditor { auditor } => {
+                self.remove_reader(ReaderRole::Auditor, auditor)?;
             }
             AdminAction::AuthoriseAgent { participant, agent } => {
                 self.find_participant_index(agent)?;
@@ -79,9 +98,8 @@ impl Transition<'_> {
         public_key: PublicKey,
         credit_limit: Amount,
     ) -> ActionResult {
-        let is_reader = self.parent.directory.find_reader_key(name).is_some();
-        require(self.find_participant_index(name).is_err() && !is_reader, Outcome::NameInUse)?;
-        self.require_unused_key(public_key)?;
+        self.require_unused_name(name, false)?;
+        self.require_unused_key(name, public_key)?;
         require(self.directory.participants.len() < MAX_PARTICIPANT_COUNT, Outcome::LimitReached)?;
         let entry = DirectoryEntry::new(name, public_key, self.get_transaction_location().height);
         self.directory.to_mut().participants.push(entry);
@@ -139,9 +157,21 @@ impl Transition<'_> {
         Ok(&mut self.directory.to_mut().participants[index])
     }
 
-    fn require_unused_key(&self, public_key: PublicKey) -> ActionResult {
+    /// A name of the genesis file keeps its role, so that a client can rely on that role offline.
+    pub fn require_unused_name(&self, name: Name, is_genesis_role: bool) -> ActionResult {
+        let is_reserved =
+            !is_genesis_role && self.chain.genesis_directory().find_member_key(name).is_some();
+        let is_reader = self.get_settings().iter_readers().any(|reader| reader.name == name);
+        let is_participant = self.find_participant_index(name).is_ok();
+        require(!(is_reserved || is_reader || is_participant), Outcome::NameInUse)
+    }
+
+    /// The key of an auditor or an operator of the genesis file stays reserved for its name.
+    pub fn require_unused_key(&self, name: Name, public_key: PublicKey) -> ActionResult {
+        let settings = self.get_settings();
+        let reserved = self.chain.genesis().iter_readers().filter(|reader| reader.name != name);
+        let reader_keys = settings.iter_readers().chain(reserved).map(|reader| reader.public_key);
         let participant_keys = self.directory.participants.iter().map(|entry| entry.public_key);
-        let reader_keys = self.chain.genesis().iter_readers().map(|reader| reader.public_key);
         require(participant_keys.chain(reader_keys).all(|key| key != public_key), Outcome::KeyInUse)
     }
 }

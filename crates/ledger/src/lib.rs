@@ -9,6 +9,7 @@ mod cutoffs;
 mod entries;
 mod error;
 mod execution;
+mod governance;
 mod hash_chain;
 mod identity_table;
 mod ledger;

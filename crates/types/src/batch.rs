@@ -69,7 +69,7 @@ struct Verdict {
     chain_id: ChainId,
     /// The content is valid under this directory.
     directory_digest: Hash,
-    /// The signatures are valid while the signer has this key. Operators' keys never change.
+    /// The signature of a batch of trades is valid while the signer has this key.
     signer_key: Option<PublicKey>,
 }
 
@@ -263,7 +263,8 @@ impl Batch {
             let earlier = batch.verdict.get().filter(|verdict| verdict.chain_id == chain_id);
             let claims = batch.list_claims(chain, directory)?;
             let signer_key = directory.find_member_key(batch.signer());
-            if earlier.is_none_or(|verdict| verdict.signer_key != signer_key) {
+            // The key of any further signer of a transaction may have changed.
+            if claims.len() > 1 || earlier.is_none_or(|verdict| verdict.signer_key != signer_key) {
                 signed_claims.extend(claims);
                 verdicts.push((batch, Verdict { chain_id, directory_digest, signer_key }));
             }

@@ -83,8 +83,7 @@ impl Chain {
         &self.genesis.parameters
     }
 
-    /// The directory at height 0. Its zones, auditors and operators are permanent, but the current
-    /// participants are ledger state.
+    /// The directory at height 0. Its zones are permanent, but the current members are ledger state.
     pub fn genesis_directory(&self) -> &Arc<Directory> {
         &self.directory
     }

@@ -1,6 +1,8 @@
 //! Participants, auditors, operators and zones by name. Transactions change the directory, so each
 //! height has its own.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -8,8 +10,8 @@ use utoipa::ToSchema;
 
 use crate::merkle::hash_node;
 use crate::{
-    Auditor, Authority, BlockHeader, DateTime, Genesis, Hash, Height, Name, Operator, Price,
-    ProofError, PublicKey, Quantity, QuarterHour,
+    Auditor, Authority, BlockHeader, DateTime, Genesis, Hash, Height, Name, Price, ProofError,
+    PublicKey, Quantity, QuarterHour, Setting, Settings,
 };
 
 /// The number of agents, authorised or revoked, at which a participant can authorise no other.
@@ -62,15 +64,36 @@ pub struct GateExtension {
     pub closes_at: DateTime,
 }
 
-/// The part of a directory that transactions change. It is public, and under `state_root`.
-#[derive(
-    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
-)]
+/// The part of a directory that transactions change. It is under `state_root`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DirectoryState {
     /// In order of admission. No entry is ever removed, so an index is permanent.
     pub participants: Vec<DirectoryEntry>,
     pub gate_extensions: Vec<GateExtension>,
+    /// The values that differ from the genesis file.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub settings: Vec<Setting>,
+}
+
+/// An empty list of participants, which no directory has, marks the encoding with `settings`.
+impl BorshSerialize for DirectoryState {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if !self.settings.is_empty() {
+            BorshSerialize::serialize(&(0u32, &self.settings), writer)?;
+        }
+        BorshSerialize::serialize(&(&self.participants, &self.gate_extensions), writer)
+    }
+}
+
+impl BorshDeserialize for DirectoryState {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (mut settings, mut participants) = (Vec::new(), Vec::deserialize_reader(reader)?);
+        if participants.is_empty() {
+            (settings, participants) = BorshDeserialize::deserialize_reader(reader)?;
+        }
+        Ok(Self { participants, gate_extensions: Vec::deserialize_reader(reader)?, settings })
+    }
 }
 
 impl DirectoryState {
@@ -90,6 +113,12 @@ pub struct DirectoryProof {
 impl DirectoryProof {
     /// Checks `state` against the `state_root` of `header`, which the caller has proven final.
     pub fn verify(&self, header: &BlockHeader, state: &DirectoryState) -> Result<(), ProofError> {
+        // Without participants, the encoding could equal that of a directory with settings.
+        ProofError::check_field(
+            "the presence of participants",
+            !state.participants.is_empty(),
+            true,
+        )?;
         let internal_digest = hash_node(&state.compute_digest(), &self.private_digest);
         let state_root = hash_node(&self.accounts_root, &internal_digest);
         ProofError::check_root("state_root", state_root, header.state_root)
@@ -100,8 +129,7 @@ impl DirectoryProof {
 pub struct Directory {
     state: DirectoryState,
     digest: Hash,
-    auditors: Vec<Auditor>,
-    operators: Vec<Operator>,
+    settings: Settings,
     zones: Vec<Name>,
     participant_indexes: HashMap<Name, usize>,
     zone_indexes: HashMap<Name, usize>,
@@ -116,14 +144,14 @@ impl Directory {
             ..DirectoryEntry::new(participant.name, participant.public_key, Height(0))
         });
         let participants = participants.collect();
-        Self::from_state(genesis, DirectoryState { participants, gate_extensions: Vec::new() })
+        let (gate_extensions, settings) = Default::default();
+        Self::from_state(genesis, DirectoryState { participants, gate_extensions, settings })
     }
 
     pub fn from_state(genesis: &Genesis, state: DirectoryState) -> Self {
         Self {
             digest: state.compute_digest(),
-            auditors: genesis.auditors.clone(),
-            operators: genesis.operators.clone(),
+            settings: Settings::new(genesis, &state.settings),
             zones: genesis.zones.clone(),
             participant_indexes: state.participants.iter().map(|p| p.name).zip(0..).collect(),
             zone_indexes: genesis.zones.iter().copied().zip(0..).collect(),
@@ -135,6 +163,18 @@ impl Directory {
 
     pub fn state(&self) -> &DirectoryState {
         &self.state
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    /// Returns the number of signatures that `authority` requires. It is never zero.
+    pub fn get_threshold(&self, authority: Authority) -> usize {
+        match authority {
+            Authority::Operators => self.settings.operator_threshold.max(1) as usize,
+            Authority::Participant(_) => 1,
+        }
     }
 
     pub fn digest(&self) -> Hash {
@@ -163,7 +203,7 @@ impl Directory {
 
     /// Returns the key of the auditor or operator `name`.
     pub fn find_reader_key(&self, name: Name) -> Option<PublicKey> {
-        find_key(&self.auditors, name).or_else(|| find_key(&self.operators, name))
+        find_key(&self.settings.auditors, name).or_else(|| find_key(&self.settings.operators, name))
     }
 
     /// Returns the key of the participant, auditor or operator `name`.
@@ -175,7 +215,7 @@ impl Directory {
     /// Returns the key of `signer` if it may sign for `authority`.
     pub fn find_signing_key(&self, authority: Authority, signer: Name) -> Option<PublicKey> {
         match authority {
-            Authority::Operators => find_key(&self.operators, signer),
+            Authority::Operators => find_key(&self.settings.operators, signer),
             Authority::Participant(name) => {
                 self.find_participant(name).filter(|_| name == signer).map(|p| p.public_key)
             }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{
     Amount, ChainId, Hash, Name, NodeId, NodePublicKeys, Price, PublicKey, Quantity, Role,
@@ -106,7 +107,9 @@ pub struct Participant {
 }
 
 /// A key whose tokens may read every participant's data.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
+)]
 #[serde(deny_unknown_fields)]
 pub struct Auditor {
     pub name: Name,

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 
 use crate::{
     ChainId, GENESIS_FORMAT_VERSION, Genesis, GenesisNode, MAX_BATCH_CONFIRMATIONS,
-    MAX_BLOCK_CONFIRMATIONS, MAX_CREDIT_LIMIT, MAX_PARTICIPANT_COUNT, Name, NodeId, NodePublicKeys,
-    Parameters, Participant, PublicKey, Role,
+    MAX_BLOCK_CONFIRMATIONS, MAX_CREDIT_LIMIT, MAX_OPERATOR_COUNT, MAX_PARTICIPANT_COUNT, Name,
+    NodeId, NodePublicKeys, Parameters, Participant, PublicKey, Role,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -79,7 +79,7 @@ impl Genesis {
             participant_range,
         )?;
         let operator_count = self.operators.len() as i128;
-        check_range("the number of operators", operator_count, 0..=100)?;
+        check_range("the number of operators", operator_count, 0..=MAX_OPERATOR_COUNT as i128)?;
         let threshold_range = operator_count.min(1)..=operator_count;
         check_range("operator_threshold", self.operator_threshold, threshold_range)?;
         check_range("the number of zones", self.zones.len() as u64, 1..=1_000)?;

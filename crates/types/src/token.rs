@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -10,6 +11,12 @@ use crate::{
     Chain, Directory, Name, ParseError, Signable, Signature, SigningKey, Timestamp, encode,
     impl_serde_as_text,
 };
+
+pub const MAX_TOKEN_LIFETIME: Duration = Duration::from_hours(24);
+/// The limit for an auditor of a development chain, such as the token in `devnet.json`.
+pub const MAX_DEVELOPMENT_AUDITOR_TOKEN_LIFETIME: Duration = Duration::from_hours(365 * 24);
+/// How far the clock of a token's subject may be ahead of the verifier's.
+const MAX_CLOCK_SKEW: Duration = Duration::from_mins(5);
 
 #[derive(Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 struct TokenClaims {
@@ -43,8 +50,17 @@ pub enum TokenError {
     UnknownSubject { subject: Name },
     #[error("the token expired at {expiry} ms; the time is {now} ms")]
     Expired { expiry: Timestamp, now: Timestamp },
+    #[error("the token's expiry {expiry} ms is more than {max_lifetime:?} after the time {now} ms")]
+    ExpiryTooLate { expiry: Timestamp, now: Timestamp, max_lifetime: Duration },
     #[error("the token's signature does not verify under the key of {subject} on this chain")]
     InvalidSignature { subject: Name },
+}
+
+impl TokenError {
+    /// Returns whether every token of the same subject and key fails under the same directory.
+    pub fn is_caused_by_key(&self) -> bool {
+        matches!(self, Self::UnknownSubject { .. } | Self::InvalidSignature { .. })
+    }
 }
 
 impl Token {
@@ -69,6 +85,14 @@ impl Token {
             directory.find_member_key(subject).ok_or(TokenError::UnknownSubject { subject })?;
         if now >= expiry {
             return Err(TokenError::Expired { expiry, now });
+        }
+        let is_auditor = || directory.settings().auditors.iter().any(|a| a.name == subject);
+        let max_lifetime = match chain.genesis().development && is_auditor() {
+            true => MAX_DEVELOPMENT_AUDITOR_TOKEN_LIFETIME,
+            false => MAX_TOKEN_LIFETIME,
+        };
+        if expiry > now + max_lifetime + MAX_CLOCK_SKEW {
+            return Err(TokenError::ExpiryTooLate { expiry, now, max_lifetime });
         }
         if !chain.verify(key, &self.claims, self.signature) {
             return Err(TokenError::InvalidSignature { subject });

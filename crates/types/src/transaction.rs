@@ -94,12 +94,29 @@ pub enum AdminAction {
     },
     /// Ends the epoch. Its checks cost time, so they follow those of the signatures.
     ChangeNodes(NodeChange),
+    AddOperator {
+        operator: Name,
+        public_key: PublicKey,
+    },
+    RemoveOperator {
+        operator: Name,
+    },
+    SetOperatorThreshold {
+        operator_threshold: u32,
+    },
+    AddAuditor {
+        auditor: Name,
+        public_key: PublicKey,
+    },
+    RemoveAuditor {
+        auditor: Name,
+    },
 }
 
 /// Who signs an action.
 #[derive(Debug, Display, Clone, Copy, PartialEq, Eq, std::hash::Hash)]
 pub enum Authority {
-    /// `operator_threshold` of the genesis file's operators.
+    /// `operator_threshold` of the directory's operators.
     #[display("the operators")]
     Operators,
     #[display("participant {_0}")]
@@ -127,7 +144,13 @@ impl AdminAction {
             | Self::RecordPayment { participant, .. }
             | Self::AuthoriseAgent { participant, .. }
             | Self::RevokeAgent { participant, .. } => Some(participant),
-            Self::ExtendGate(_) | Self::ChangeNodes(_) => None,
+            Self::ExtendGate(_)
+            | Self::ChangeNodes(_)
+            | Self::AddOperator { .. }
+            | Self::RemoveOperator { .. }
+            | Self::SetOperatorThreshold { .. }
+            | Self::AddAuditor { .. }
+            | Self::RemoveAuditor { .. } => None,
         }
     }
 
@@ -135,7 +158,10 @@ impl AdminAction {
     pub fn check_values(&self) -> Result<(), TransactionError> {
         use TransactionError as Error;
         match *self {
-            Self::AdmitParticipant { public_key, .. } | Self::RotateKey { public_key, .. }
+            Self::AdmitParticipant { public_key, .. }
+            | Self::RotateKey { public_key, .. }
+            | Self::AddOperator { public_key, .. }
+            | Self::AddAuditor { public_key, .. }
                 if public_key.has_small_order() =>
             {
                 Err(Error::SmallOrderKey { public_key })
@@ -156,6 +182,7 @@ impl AdminAction {
             {
                 Err(Error::InvalidAmount { amount })
             }
+            Self::SetOperatorThreshold { operator_threshold: 0 } => Err(Error::ZeroThreshold),
             Self::AuthoriseAgent { participant, agent } if participant == agent => {
                 Err(Error::OwnAgent { agent })
             }
@@ -243,6 +270,8 @@ pub enum TransactionError {
     ExtensionTooLong { closes_at: DateTime },
     #[error("agent and participant are both {agent}")]
     OwnAgent { agent: Name },
+    #[error("operator_threshold is 0; it must be at least 1")]
+    ZeroThreshold,
     #[error("the batch of a transaction has trades, a nonce, a signature or another signer")]
     MalformedBatch,
 }
@@ -259,11 +288,16 @@ impl SignedTransaction {
         self.signatures.push(TransactionSignature { signer, signature });
     }
 
-    /// Returns the number of signatures that the action requires. It is never zero.
-    pub fn get_threshold(&self, chain: &Chain) -> usize {
-        match self.transaction.action.get_authority() {
-            Authority::Operators => chain.genesis().operator_threshold.max(1) as usize,
-            Authority::Participant(_) => 1,
+    /// Removes the signatures of those who may not sign under `directory`, such as a removed
+    /// operator, if the others reach the threshold.
+    pub fn remove_foreign_signatures(&mut self, directory: &Directory) {
+        let authority = self.transaction.action.get_authority();
+        let may_sign = |entry: &TransactionSignature| {
+            directory.find_signing_key(authority, entry.signer).is_some()
+        };
+        let signer_count = self.signatures.iter().filter(|entry| may_sign(entry)).count();
+        if signer_count >= directory.get_threshold(authority) {
+            self.signatures.retain(may_sign);
         }
     }
 
@@ -282,11 +316,11 @@ impl SignedTransaction {
         if let Some(pair) = signatures.windows(2).find(|pair| pair[0].signer >= pair[1].signer) {
             return Err(TransactionError::RepeatedSigner { signer: pair[1].signer });
         }
-        let (count, threshold) = (signatures.len(), self.get_threshold(chain));
+        let authority = transaction.action.get_authority();
+        let (count, threshold) = (signatures.len(), directory.get_threshold(authority));
         if count < threshold {
             return Err(TransactionError::TooFewSignatures { count, threshold });
         }
-        let authority = transaction.action.get_authority();
         let digest = chain.compute_digest(&transaction.compute_id());
         let create_claim = |&TransactionSignature { signer, signature }| {
             let public_key = directory.find_signing_key(authority, signer);
@@ -321,7 +355,7 @@ pub enum TransactionOutcome {
     NameInUse,
     /// A participant, an auditor or an operator has the key.
     KeyInUse,
-    /// The limit on participants, or on one participant's agents, is reached.
+    /// The limit on participants, auditors or operators, or on one participant's agents, is reached.
     LimitReached,
     /// A payment with the reference has been recorded.
     DuplicateReference,
@@ -333,4 +367,8 @@ pub enum TransactionOutcome {
     UnknownAgent,
     /// The change is for another epoch, or the resulting nodes break a rule of the genesis file.
     InvalidNodeChange,
+    /// The name to remove is not that of an operator, or not that of an auditor.
+    UnknownMember,
+    /// There would be fewer operators than `operator_threshold`.
+    TooFewOperators,
 }

@@ -68,7 +68,9 @@ class Client:
             self._check_signer(header, directory)
             return header, self._validate_trades(trade_list, directory)
 
-        header, distinct_trades = self._reader.check_directory(check_trades, self._compute_deadline())
+        header, distinct_trades = self._reader.check_directory(
+            self._signer.name, check_trades, self._compute_deadline()
+        )
         self._wait_for_earlier_terms(distinct_trades, timeout_s)
         submission = Submission(
             self._chain, self._signer, self._transport, self._reader, self._producers, header, trade_list
@@ -96,7 +98,9 @@ class Client:
 
     def read_feed(self, after_height: int = 0, *, follow: bool = False) -> Iterator[FeedBlock]:
         """Yields every block after the cursor `after_height`, up to the latest or, with `follow`, indefinitely."""
-        header, directory = self._reader.check_directory(self._check_signer, self._compute_deadline())
+        header, directory = self._reader.check_directory(
+            self._signer.name, self._check_signer, self._compute_deadline()
+        )
         height = max(after_height, directory[self._signer.name]["admission_height"])
         while follow or height < header["height"]:
             for block, awaiting in self._reader.get_feed_page(self._signer.name, height + 1, self._compute_deadline()):

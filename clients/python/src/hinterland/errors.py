@@ -13,6 +13,10 @@ class AccessDeniedError(Exception):
     """A quorum of validators refused the signer's token, or the participant that the request names."""
 
 
+class KeyRefusedError(AccessDeniedError, ValueError):
+    """A quorum of validators refused the signer's token for the directory, which every member may read."""
+
+
 def require_equal(field_name: str, actual: object, expected: object) -> None:
     if actual != expected:
         actual, expected = (value.hex() if isinstance(value, bytes) else value for value in (actual, expected))

@@ -161,7 +161,26 @@ encode_finality_proof = create_struct_encoder(
 )
 encode_epoch_proof = create_struct_encoder(change=encode_node_change, finality_proof=encode_finality_proof)
 
-encode_directory = create_struct_encoder(
+# In order of tag.
+_SETTING_ENCODERS = {"auditors": _encode_auditors, "operators": _encode_auditors, "operator_threshold": encode_u32}
+_encode_setting_tag = create_enum_encoder(*_SETTING_ENCODERS)
+
+
+def _encode_setting(value: Json) -> bytes:
+    [(name, content)] = require_type(value, dict).items()
+    return _encode_setting_tag(name) + _SETTING_ENCODERS[name](content)
+
+
+def encode_directory(value: Json) -> bytes:
+    fields = dict(require_type(value, dict))
+    settings = fields.pop("settings", [])
+    prefix = encode_u32(0) + create_list_encoder(_encode_setting)(settings) if settings else b""
+    if not fields.get("participants"):
+        raise ValueError("participants is empty")
+    return prefix + _encode_directory_entries(fields)
+
+
+_encode_directory_entries = create_struct_encoder(
     participants=create_list_encoder(
         create_struct_encoder(
             name=encode_name,
@@ -199,6 +218,11 @@ _ACTION_ENCODERS = {
     "authorise_agent": create_struct_encoder(participant=encode_name, agent=encode_name),
     "revoke_agent": create_struct_encoder(participant=encode_name, agent=encode_name),
     "change_nodes": encode_node_change,
+    "add_operator": create_struct_encoder(operator=encode_name, public_key=encode_key),
+    "remove_operator": create_struct_encoder(operator=encode_name),
+    "set_operator_threshold": create_struct_encoder(operator_threshold=encode_u32),
+    "add_auditor": create_struct_encoder(auditor=encode_name, public_key=encode_key),
+    "remove_auditor": create_struct_encoder(auditor=encode_name),
 }
 _encode_action_tag = create_enum_encoder(*_ACTION_ENCODERS)
 

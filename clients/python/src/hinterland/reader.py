@@ -13,7 +13,7 @@ from hinterland import limits
 from hinterland.accounts import Account, verify_account, verify_directory, verify_positions
 from hinterland.chain import Chain
 from hinterland.encoding import Json, require_type
-from hinterland.errors import VerificationError, require_equal
+from hinterland.errors import AccessDeniedError, KeyRefusedError, VerificationError, require_equal
 from hinterland.results import Confirmation, FinalResult, ProvenResults, TradeParser, verify_receipt
 from hinterland.trade import Identity, Trade
 from hinterland.transport import TOKEN_LIFETIME_S, Failover, NodeError, Transport
@@ -42,19 +42,21 @@ class Reader:
         self._failover = Failover(chain, "validator", "archive")
         self._archives = Failover(chain, "archive")
 
-    def check_directory(self, check: Callable[[Json, dict[str, Json]], T], deadline: float) -> T:
+    def check_directory(self, signer_name: str, check: Callable[[Json, dict[str, Json]], T], deadline: float) -> T:
         """Applies `check` to the result of `get_directory`.
 
-        A node may not have published a change that is already final, so after a `ValueError` this waits briefly, asks
-        f + 1 further nodes and applies `check` again.
+        A node may not have published a change that is already final, so after a `ValueError` or a refused token this
+        waits briefly, asks f + 1 further nodes and applies `check` again.
         """
-        header, directory = self.get_directory(deadline)
-        with suppress(ValueError):
-            return check(header, directory)
+        with suppress(ValueError, AccessDeniedError):
+            return check(*self.get_directory(deadline))
         time.sleep(_PUBLICATION_DELAY_S)
         for _ in range(self._chain.node_sets[-1].get_fault_tolerance() + 1):
             self._failover.demote_node(self._failover.list_nodes()[0])
-            header, directory = self.get_directory(deadline)
+            try:
+                header, directory = self.get_directory(deadline)
+            except AccessDeniedError as error:
+                raise KeyRefusedError(f"the nodes refuse the public key of {signer_name}: {error}") from None
         return check(header, directory)
 
     def get_directory(self, deadline: float) -> tuple[Json, dict[str, Json]]:

@@ -29,10 +29,11 @@ pub async fn submit_transaction(
     query: QueryParameters,
     body: RequestBody,
 ) -> ApiResult<Json<TransactionResponse>> {
-    let signed: SignedTransaction = body.parse_json()?;
+    let mut signed: SignedTransaction = body.parse_json()?;
     let transaction_id = signed.transaction.compute_id();
     let mut view = state.get_readable_view(query.min_height).await?;
     if view.find_transaction(transaction_id).is_none() {
+        signed.remove_foreign_signatures(view.directory());
         let batch = Batch::from_transaction(signed, get_expiry_slot(&state.chain));
         let batch = batch.map_err(BatchError::from)?;
         batch.verify(&state.chain, view.directory())?;
@@ -98,10 +99,15 @@ async fn prove_result(
     Ok(Json(TransactionResponse { height, transaction_id, result }))
 }
 
-/// Returns the participants, with a proof.
-#[utoipa::path(get, path = "/v1/directory", responses((status = 200, body = DirectoryResponse)))]
+/// Returns the participants and the changed settings, with a proof.
+#[utoipa::path(
+    get, path = "/v1/directory",
+    security(("token" = [])),
+    responses((status = 200, body = DirectoryResponse)),
+)]
 pub async fn get_directory(
     State(state): SharedState,
+    _caller: Caller,
     query: QueryParameters,
 ) -> ApiResult<Json<DirectoryResponse>> {
     // Genesis has no header that a proof could lead to.

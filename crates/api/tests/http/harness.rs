@@ -178,6 +178,12 @@ impl TestServer {
         ])
     }
 
+    /// Returns the latest expiry that the server accepts at present.
+    pub fn get_token_expiry(&self) -> Timestamp {
+        let slot = self.ledger.get_view().block().slot;
+        Timestamp::now().max(self.fixture.chain.get_slot_start(slot)) + MAX_TOKEN_LIFETIME
+    }
+
     pub fn sign_token(&self, subject: &str, expiry: Timestamp) -> Token {
         let subject = parse_name(subject);
         Token::sign(&self.fixture.chain, &self.fixture.member_keys[&subject], subject, expiry)
@@ -189,7 +195,7 @@ impl TestServer {
         if subject.is_empty() {
             return builder;
         }
-        let token = self.sign_token(subject, Timestamp(u64::MAX));
+        let token = self.sign_token(subject, self.get_token_expiry());
         builder.header(header::AUTHORIZATION, format!("Bearer {token}"))
     }
 

@@ -16,7 +16,12 @@ async fn private_routes_need_a_valid_token() {
     let server = TestServer::start().await;
     let other_key = &server.fixture.member_keys[&parse_name("utility-002")];
     let sign_with_other_key = |subject| {
-        Token::sign(&server.fixture.chain, other_key, parse_name(subject), Timestamp(u64::MAX))
+        Token::sign(
+            &server.fixture.chain,
+            other_key,
+            parse_name(subject),
+            server.get_token_expiry(),
+        )
     };
     let cases = [
         ("Basic dXNlcg==".to_owned(), "is required"),

@@ -127,10 +127,52 @@ async fn an_admitted_participant_is_in_the_proven_directory_and_its_feed_starts_
         (Height(2), participant)
     );
 
-    let response: DirectoryResponse = server.get("/v1/directory", "").await.parse();
+    let response: DirectoryResponse = server.get("/v1/directory", "newcomer").await.parse();
     response.proof.verify(results.header(), &response.directory).unwrap();
     let entry = response.directory.participants.last().unwrap();
     assert_eq!((entry.name, entry.admission_height), (participant, Height(1)));
+}
+
+#[tokio::test]
+async fn the_directory_requires_a_token() {
+    let mut server = TestServer::start().await;
+    server.apply_action(SuspendParticipant { participant: get_utility_name(0) });
+    server.get("/v1/directory", "").await.assert_error(401, "unauthenticated", "Authorization");
+    assert_eq!(server.get("/v1/directory", "utility-001").await.status, 200);
+}
+
+#[tokio::test]
+async fn a_removed_operator_or_auditor_reads_nothing() {
+    let mut server = TestServer::start().await;
+    for (subject, removal) in [
+        ("operator-2", RemoveOperator { operator: parse_name("operator-2") }),
+        ("auditor", RemoveAuditor { auditor: parse_name("auditor") }),
+    ] {
+        let path = "/v1/accounts/utility-000";
+        server.finalize_block(&[]);
+        assert_eq!(server.get(path, subject).await.status, 200);
+        server.apply_action(removal);
+        server.get(path, subject).await.assert_error(401, "unauthenticated", subject);
+    }
+}
+
+#[tokio::test]
+async fn the_signature_of_a_removed_operator_does_not_void_those_of_the_others() {
+    let mut server = TestServer::start().await;
+    let operator = parse_name("operator-2");
+    server.apply_action(RemoveOperator { operator });
+    let mut signed = server.fixture.sign_transaction(create_payment(), Slot(0));
+    signed.add_signature(&server.fixture.chain, operator, &server.fixture.member_keys[&operator]);
+    let mut incomplete = signed.clone();
+    incomplete.signatures.remove(0);
+    let refusal = server.post(PATH, "", to_value(&incomplete).unwrap()).await;
+    refusal.assert_error(400, "invalid_transaction", "operator-2 may not sign");
+
+    let answer = server.post(PATH, "", to_value(&signed).unwrap());
+    let batch = server.accepted_batches.recv().await.unwrap();
+    server.finalize_block(&[batch]);
+    let response: TransactionResponse = answer.await.parse();
+    assert_eq!(response.result.outcome, TransactionOutcome::Applied);
 }
 
 #[test]

@@ -8,6 +8,7 @@ pub mod demo;
 pub mod deploy;
 pub mod devnet;
 mod devnet_change;
+pub mod directory;
 pub mod evidence;
 pub mod feed;
 pub mod genesis;

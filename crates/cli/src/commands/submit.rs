@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use hinterland_client::{ChainReader, Client, ClientOptions, Credentials, Resolution, Updates};
+use hinterland_client::{
+    ChainReader, Client, ClientOptions, ConfigError, Credentials, Resolution, Updates,
+};
 use hinterland_devnet::files::create_private_directory;
 use hinterland_ledger::Cutoffs;
 use hinterland_types::{Directory, Height, Outcome, Timestamp, Trade};
@@ -96,7 +98,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// Reads the file. A network is needed only if the genesis file does not suffice to accept it.
-async fn check_file(args: &Args, Identity { chain, name, .. }: &Identity) -> Result<Vec<Trade>> {
+async fn check_file(args: &Args, Identity { chain, name, key }: &Identity) -> Result<Vec<Trade>> {
     let read_rows = |directory: &Directory| {
         // A real run leaves the window to the ledger, which returns a trade's original result
         // even after its gate has closed.
@@ -110,13 +112,18 @@ async fn check_file(args: &Args, Identity { chain, name, .. }: &Identity) -> Res
     };
     let options =
         ClientOptions { read_timeout: DIRECTORY_TIMEOUT, ..args.connection.create_options()? };
-    let reader = ChainReader::new(Arc::clone(chain), Credentials::Anonymous, &options)?;
-    match reader.check_directory(read_rows).await {
+    let credentials = Credentials::Key { name: *name, key: key.clone() };
+    let check_current_directory = async {
+        let reader = ChainReader::connect(Arc::clone(chain), credentials, &options).await?;
+        Ok(reader.check_directory(read_rows).await?)
+    };
+    match check_current_directory.await {
         Ok(result) => result,
-        Err(error) => {
+        Err(ConfigError::Unreachable(error)) => {
             eprintln!("Names are checked against the genesis file only: {error}");
             Err(genesis_error)
         }
+        Err(error) => Err(error.into()),
     }
 }
 

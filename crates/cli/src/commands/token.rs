@@ -1,8 +1,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use clap::value_parser;
 use hinterland_client::{ChainReader, ClientOptions, Credentials};
-use hinterland_types::{Timestamp, Token};
+use hinterland_types::{MAX_TOKEN_LIFETIME, Timestamp, Token};
 
 use crate::identity::{DIRECTORY_TIMEOUT, Identity, IdentityArgs, TlsArgs};
 use crate::terminal::print_line;
@@ -10,14 +11,16 @@ use crate::terminal::print_line;
 /// Prints a bearer token for the HTTP API.
 ///
 /// A participant's token reads that participant's data, and an auditor's or an operator's reads all
-/// data. Send it as `Authorization: Bearer TOKEN`. It works until it expires or its key is rotated.
+/// data. Send it as `Authorization: Bearer TOKEN`. It works until it expires, its key is rotated or
+/// its subject is removed.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     identity: IdentityArgs,
-    /// How long the token is valid
+    /// How long the token is valid, at most 86400
     #[arg(long, value_name = "SECONDS", default_value_t = 3_600)]
-    lifetime_s: u32,
+    #[arg(value_parser = value_parser!(u64).range(..=MAX_TOKEN_LIFETIME.as_secs()))]
+    lifetime_s: u64,
     #[command(flatten)]
     tls: TlsArgs,
 }
@@ -37,6 +40,6 @@ pub fn run(args: Args) -> Result<()> {
             format!("the genesis file does not list public key {public_key} for {name}")
         })?;
     }
-    let expiry = Timestamp::now() + Duration::from_secs(args.lifetime_s.into());
+    let expiry = Timestamp::now() + Duration::from_secs(args.lifetime_s);
     print_line(Token::sign(&chain, &key, name, expiry))
 }

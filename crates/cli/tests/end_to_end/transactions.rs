@@ -106,6 +106,40 @@ fn operators_sign_separate_copies_and_a_payment_is_recorded_once() {
 }
 
 #[test]
+fn new_operators_and_auditors_replace_those_of_the_genesis_file() {
+    let workspace = Workspace::with_devnet("");
+    for (role, name) in [("operator", "dora"), ("auditor", "erik")] {
+        workspace.run_command(&format!("keygen --role {role} --output net/keys/{name}"), 0);
+        workspace
+            .apply_action(&format!("add-{role} {name} --public-key net/keys/{name}.public.json"));
+    }
+    workspace.apply_action("remove-auditor auditor");
+    workspace.apply_action("remove-operator operator-0");
+    workspace.apply_action("set-operator-threshold 3");
+    let output = workspace.run_command("transaction apply --dir net remove-operator dora", 1);
+    assert!(output.stdout.contains("too_few_operators"), "{output:?}");
+
+    workspace
+        .run_command(&format!("transaction propose {GENESIS} --output a.json suspend exchange"), 0);
+    (0..3).for_each(|index| workspace.sign_as_operator(index, "a.json"));
+    let submit = format!("transaction submit {GENESIS} --receipts out a.json");
+    let output = workspace.run_command(&submit, 1);
+    assert!(output.stderr.contains("operator-0 may not sign"), "{output:?}");
+    workspace.run_command("transaction sign --dir net --as dora a.json", 0);
+    workspace.run_command(&submit, 0);
+
+    let stdout = workspace.run_command("directory --dir net --as erik", 0).stdout;
+    let directory: serde_json::Value = serde_json::from_str(&stdout).unwrap();
+    assert_eq!(directory["operator_threshold"], 3);
+    assert_eq!(
+        [&directory["auditors"][0]["name"], &directory["operators"][2]["name"]],
+        ["erik", "dora"]
+    );
+    workspace.run_command("account --dir net --as operator-0", 1);
+    workspace.run_command("token --dir net --as dora --lifetime-s 86401", 2);
+}
+
+#[test]
 fn every_action_takes_effect_under_load_and_survives_a_restart() {
     let workspace = Workspace::with_devnet("");
     let mut bench =

@@ -115,3 +115,14 @@ async fn an_agent_that_is_revoked_after_a_duplicate_resolves_every_resubmission(
     let expected = originals[1].result().create_receipt();
     assert!(matches!(authorised, Ok(Resolution::Final(r)) if r.create_receipt() == expected));
 }
+
+#[tokio::test]
+async fn connects_when_the_system_clock_is_an_hour_behind_the_chain() {
+    let genesis_time = Timestamp::now() + std::time::Duration::from_hours(1);
+    let cluster = Cluster::start_with(genesis_time, |_| hinterland_api::ApiConfig::default());
+    cluster.wait_until(|cluster| cluster.get_height() >= Height(1)).await;
+    let (chain, name) = (cluster.fixture.chain.clone(), get_utility_name(0));
+    let key = cluster.fixture.member_keys[&name].clone();
+    let client = Client::connect(chain, name, key, cluster.options.clone()).await;
+    assert_eq!(client.err().map(|error| error.to_string()), None);
+}

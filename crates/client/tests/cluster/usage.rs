@@ -98,7 +98,7 @@ async fn an_auditor_reads_any_account_and_another_participant_does_not() {
     let height = resolve_trade(&client, trade.clone()).await.result().height();
     let (chain, name) = (&cluster.fixture.chain, parse_name("auditor"));
     let key = cluster.fixture.member_keys[&name].clone();
-    let token = Token::sign(chain, &key, name, Timestamp(u64::MAX));
+    let token = Token::sign(chain, &key, name, Timestamp::now() + MAX_TOKEN_LIFETIME);
     for credentials in [Credentials::Key { name, key }, Credentials::Token(token)] {
         let reader = ChainReader::new(chain.clone(), credentials, &cluster.options).unwrap();
         reader.raise_verified_height(height);

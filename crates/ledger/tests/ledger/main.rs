@@ -3,6 +3,7 @@
 mod administration;
 mod blocks;
 mod epochs;
+mod governance;
 mod harness;
 mod memory;
 mod model;

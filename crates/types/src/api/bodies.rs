@@ -225,7 +225,7 @@ pub struct TransactionResponse {
     pub result: TransactionResult,
 }
 
-/// The response of `GET /v1/directory`, which is public.
+/// The response of `GET /v1/directory`, for any member.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DirectoryResponse {
     /// The height of the block that `finality_proof` proves. It is at least 1.

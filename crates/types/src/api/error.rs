@@ -11,7 +11,8 @@ pub struct ErrorResponse {
     pub code: ErrorCode,
     /// Names the field and the value. Its wording is not stable.
     pub message: String,
-    /// With an unknown block, trade or transaction, the height at which the node answered.
+    /// With an unknown block, trade or transaction, or a token whose key is not in the directory,
+    /// the height at which the node answered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub height: Option<Height>,
 }

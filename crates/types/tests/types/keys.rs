@@ -163,3 +163,26 @@ fn token_is_absent_from_debug_output_and_parse_errors() {
     let error = format!("{token}00").parse::<Token>().unwrap_err();
     assert_eq!(error.to_string(), "\"<redacted>\" is not a token");
 }
+
+#[test]
+fn a_token_that_expires_too_late_is_refused() {
+    let fixture = Fixture::default();
+    let genesis = Genesis { development: false, ..fixture.chain.genesis().clone() };
+    let consortium = Chain::new(genesis).unwrap();
+    for (chain, subject, max_hours) in [
+        (&consortium, "utility-000", 24),
+        (&consortium, "operator-0", 24),
+        (&consortium, "auditor", 24),
+        (&*fixture.chain, "operator-0", 24),
+        (&*fixture.chain, "auditor", 365 * 24),
+    ] {
+        let subject = parse_name(subject);
+        let verify_token = |hours: u64| {
+            let expiry = Timestamp(hours * 3_600_000);
+            let token = Token::sign(chain, &fixture.member_keys[&subject], subject, expiry);
+            token.verify(chain, chain.genesis_directory(), Timestamp(0))
+        };
+        verify_token(max_hours).unwrap();
+        assert!(matches!(verify_token(max_hours + 1), Err(TokenError::ExpiryTooLate { .. })));
+    }
+}

@@ -55,6 +55,24 @@ pub enum ActionArgs {
     RevokeAgent { participant: Name, agent: Name },
     /// Adds, removes or rekeys nodes, which starts the next epoch
     ChangeNodes(NodeChangeArgs),
+    /// Adds an operator, who signs transactions and reads all data
+    AddOperator(ReaderArgs),
+    /// Removes an operator, which voids its tokens and its signatures
+    RemoveOperator { operator: Name },
+    /// Sets the number of operators that must sign a transaction
+    SetOperatorThreshold { operator_threshold: u32 },
+    /// Adds an auditor, who reads all data
+    AddAuditor(ReaderArgs),
+    /// Removes an auditor, which voids its tokens
+    RemoveAuditor { auditor: Name },
+}
+
+#[derive(clap::Args)]
+pub struct ReaderArgs {
+    name: Name,
+    /// The public key file, from `hinterland keygen`
+    #[arg(long, value_name = "FILE")]
+    public_key: PathBuf,
 }
 
 #[derive(clap::Args)]
@@ -93,6 +111,19 @@ impl ActionArgs {
                 AdminAction::ExtendGate(GateExtension { first_delivery, closes_at })
             }
             Self::ChangeNodes(args) => AdminAction::ChangeNodes(args.into_change()?),
+            Self::AddOperator(ReaderArgs { name, public_key }) => AdminAction::AddOperator {
+                operator: name,
+                public_key: read_member_public_key(&public_key)?,
+            },
+            Self::RemoveOperator { operator } => AdminAction::RemoveOperator { operator },
+            Self::SetOperatorThreshold { operator_threshold } => {
+                AdminAction::SetOperatorThreshold { operator_threshold }
+            }
+            Self::AddAuditor(ReaderArgs { name, public_key }) => AdminAction::AddAuditor {
+                auditor: name,
+                public_key: read_member_public_key(&public_key)?,
+            },
+            Self::RemoveAuditor { auditor } => AdminAction::RemoveAuditor { auditor },
             Self::PaymentFrom(payment) => payment.into_action(PaymentDirection::FromParticipant),
             Self::PaymentTo(payment) => payment.into_action(PaymentDirection::ToParticipant),
             Self::AuthoriseAgent { participant, agent } => {

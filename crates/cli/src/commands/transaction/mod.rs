@@ -25,7 +25,7 @@ const DEFAULT_OPERATOR_LIFETIME: Duration = Duration::from_hours(72);
 /// Below the ledger's limit of one hour, which leaves room for a clock that is ahead.
 const DEFAULT_PARTICIPANT_LIFETIME: Duration = Duration::from_mins(50);
 
-/// Changes participants, credit limits, keys, gates and agents, and records payments.
+/// Changes participants, credit limits, keys, gates, agents, operators and auditors, and records payments.
 ///
 /// A transaction is proposed as a file, signed on any machines, and then submitted. It executes at
 /// most once, so submitting it again is safe.
@@ -136,9 +136,15 @@ fn sign_file(Identity { chain, name, key }: &Identity, path: &Path) -> Result<()
     let (actual, expected) = (signed.transaction.chain_id, chain.id());
     ensure!(actual == expected, TransactionError::WrongChain { actual, expected });
     let (signer, authority) = (*name, signed.transaction.action.get_authority());
-    // A participant's current key is not known offline.
-    let may_sign = authority == Authority::Participant(signer)
-        || chain.genesis_directory().find_signing_key(authority, signer).is_some();
+    // The current members are not known offline, but a name of the genesis file keeps its role.
+    let directory = chain.genesis_directory();
+    let may_sign = match authority {
+        Authority::Participant(participant) => participant == signer,
+        Authority::Operators => {
+            directory.find_signing_key(authority, signer).is_some()
+                || directory.find_member_key(signer).is_none()
+        }
+    };
     ensure!(may_sign, TransactionError::ForeignSigner { signer, authority });
     signed.add_signature(chain, signer, key);
     replace_json(path, &signed)?;
@@ -153,9 +159,14 @@ fn print_progress(chain: &Chain, path: &Path, signed: &SignedTransaction) -> Res
         transaction.compute_id(),
         transaction.expires_at
     ))?;
-    let (threshold, authority) = (signed.get_threshold(chain), transaction.action.get_authority());
+    let authority = transaction.action.get_authority();
+    let threshold = chain.genesis_directory().get_threshold(authority);
+    let condition = match authority {
+        Authority::Operators => ", unless operator_threshold has changed since genesis",
+        Authority::Participant(_) => "",
+    };
     print_line(format_args!(
-        "{} has {count} of {threshold} required signatures of {authority}.",
+        "{} has {count} of {threshold} required signatures of {authority}{condition}.",
         path.display()
     ))?;
     Ok(())

@@ -1,0 +1,76 @@
+//! The rules of the transactions that change the operators, the auditors and the threshold.
+
+use hinterland_types::TransactionOutcome as Outcome;
+use hinterland_types::{Auditor, MAX_AUDITOR_COUNT, MAX_OPERATOR_COUNT, Name, PublicKey, Settings};
+
+use crate::administration::{ActionResult, require};
+use crate::transition::Transition;
+
+#[derive(Clone, Copy)]
+pub(crate) enum ReaderRole {
+    Auditor,
+    Operator,
+}
+
+impl ReaderRole {
+    fn select_members(self, settings: &mut Settings) -> &mut Vec<Auditor> {
+        match self {
+            Self::Auditor => &mut settings.auditors,
+            Self::Operator => &mut settings.operators,
+        }
+    }
+
+    fn get_max_count(self) -> usize {
+        match self {
+            Self::Auditor => MAX_AUDITOR_COUNT,
+            Self::Operator => MAX_OPERATOR_COUNT,
+        }
+    }
+}
+
+impl Transition<'_> {
+    /// Includes the changes of the block's earlier transactions.
+    pub fn get_settings(&self) -> Settings {
+        Settings::new(self.chain.genesis(), &self.directory.settings)
+    }
+
+    /// Applies `edit`, unless it leaves a threshold that the operators cannot reach.
+    pub fn edit_settings(
+        &mut self,
+        edit: impl FnOnce(&mut Settings) -> ActionResult,
+    ) -> ActionResult {
+        let mut settings = self.get_settings();
+        edit(&mut settings)?;
+        let is_reachable = settings.operator_threshold as usize <= settings.operators.len();
+        require(is_reachable, Outcome::TooFewOperators)?;
+        self.directory.to_mut().settings = settings.list_overrides(self.chain.genesis());
+        Ok(())
+    }
+
+    pub fn add_reader(
+        &mut self,
+        role: ReaderRole,
+        name: Name,
+        public_key: PublicKey,
+    ) -> ActionResult {
+        let mut initial = Settings::new(self.chain.genesis(), &[]);
+        let had_role = role.select_members(&mut initial).iter().any(|member| member.name == name);
+        self.require_unused_name(name, had_role)?;
+        self.require_unused_key(name, public_key)?;
+        self.edit_settings(|settings| {
+            let members = role.select_members(settings);
+            require(members.len() < role.get_max_count(), Outcome::LimitReached)?;
+            members.push(Auditor { name, public_key });
+            Ok(())
+        })
+    }
+
+    pub fn remove_reader(&mut self, role: ReaderRole, name: Name) -> ActionResult {
+        self.edit_settings(|settings| {
+            let members = role.select_members(settings);
+            let index = members.iter().position(|member| member.name == name);
+            members.remove(index.ok_or(Outcome::UnknownMember)?);
+            Ok(())
+        })
+    }
+}
