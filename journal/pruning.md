@@ -31,6 +31,22 @@ every archive for each round. An archive that has lost its disk therefore stops 
 - The client used to accept `unknown_trade` from f + 1 validators. That is wrong for a trade past its retention, so it
   now also waits for the archives. If they all fail, the validators' answer stands.
 
+## Two copies, and scrubbing
+
+With one archive the history had one copy, and an archive noticed a deleted segment only when a client read it. Until then it
+reported ready and signed for the lost blocks. These options were reasoned about, not measured.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| One listed archive | The node keeps and backfills every block | Refusing the configuration would stop existing deployments |
+| More than two listed | All must hold a block | Any two would let an archive that is down fall behind the retention, and one faulty archive could be one of the two |
+| Finding a deleted segment | A `stat` of every segment every 2 s, which makes changed ones suspects | Passes alone take more than a day for a year of blocks |
+| Damage while the archive was down | A statement covers only what this process has read or written | Trusting the summaries signs for blocks that nobody has read. The cost is that pruning pauses for one pass after a start |
+| A block that no peer has | Other gaps and random parts of each take turns | Always taking the highest gap starves every lower one. Stepping down by one height takes 5 s per lost block |
+
+Repairing a deleted *last* segment needed one more change: the writer still had the unlinked file open, so the repaired
+blocks went where no reader could find them. A read that finds damage in the last segment now seals it.
+
 ## Evidence
 
 Disk use is the retained blocks plus the index and the journal. The last two stop growing only when deliveries expire,

@@ -36,6 +36,14 @@ groups:
           summary: A node has stored signed proof of misbehaviour
           runbook: docs/monitoring.md#misbehaviourproven
 
+      - alert: ArchiveIncomplete
+        expr: hinterland_missing_blocks{role="archive"} > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} lacks {{ $value }} blocks"
+          runbook: docs/monitoring.md#archiveincomplete
+
       - alert: NodeDown
         expr: up{job="hinterland"} == 0
         for: 2m

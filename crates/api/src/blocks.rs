@@ -126,6 +126,10 @@ impl BlockSource {
         }
     }
 
+    pub fn count_missing_blocks(&self) -> u64 {
+        self.store.get().map_or(0, StoreReader::count_missing_blocks)
+    }
+
     pub fn set_store(&self, store: StoreReader) {
         assert!(self.store.set(store).is_ok(), "restore must be called once");
     }

@@ -73,7 +73,13 @@ pub fn encode_status(chain: &Chain, height: Height) -> Vec<u8> {
         finalized_height: height,
         known_height: height,
     };
-    let response = StatusResponse { height, chain_id: chain.id(), time_ms: Timestamp(0), status };
+    let response = StatusResponse {
+        height,
+        chain_id: chain.id(),
+        time_ms: Timestamp(0),
+        missing_block_count: 0,
+        status,
+    };
     serde_json::to_vec(&response).unwrap()
 }
 

@@ -16,6 +16,7 @@
 //! | `relay` | Passes the producers' batches through validators in a large network |
 //! | `node`, `layers` | Pass each event to the modules above. [`create_node`] assembles them |
 //! | `executor` | Runs the ledger's tasks, on a thread that the driver provides |
+//! | `history` | Restores, serves and repairs what a driver has stored |
 //! | `fault` | Faulty behaviour for tests |
 //!
 //! A trade passes through `producer::admission`, `producer::stream`, `leader::scheduler`,
@@ -36,6 +37,7 @@ mod context;
 mod epochs;
 mod executor;
 mod fault;
+mod history;
 mod interface;
 mod layers;
 mod leader;
@@ -54,6 +56,7 @@ mod validator;
 
 pub use executor::*;
 pub use fault::{Fault, FaultError};
+pub use history::*;
 pub use interface::*;
 pub use layers::create_node;
 pub use message::*;

@@ -42,7 +42,7 @@ pub struct HistoryConfig {
     pub checkpoint_interval_blocks: NonZeroU32,
     /// The lag from which the node loads a snapshot. An archive never does.
     pub snapshot_threshold_blocks: u64,
-    /// A block is pruned only when all of these hold it. With none, the node keeps every block.
+    /// A block is pruned only when all of these hold it. With fewer than two, none is.
     pub archives: Vec<NodeId>,
     /// The number of latest blocks that are never pruned.
     pub retention_blocks: u64,

@@ -123,13 +123,18 @@ pub(crate) async fn poll_epoch_proofs(
         if !is_overdue && chain.get_node(node).is_some() {
             continue;
         }
-        let others = chain.nodes().iter().filter(|&(id, _)| id != node);
-        let Some((_, other)) = others.choose(&mut rand::rng()) else { continue };
-        let (address, inbox) = (other.address.clone(), inbox.clone());
+        let Some(address) = select_other_address(&chain, node) else { continue };
+        let inbox = inbox.clone();
         queries.spawn(async move {
             if let Ok(Some(proof)) = fetch_epoch_proof(&address, &chain).await {
                 inbox.push_event(Event::EpochProofFetched(proof));
             }
         });
     }
+}
+
+/// Returns the address of a random node other than `node`.
+pub(crate) fn select_other_address(chain: &Chain, node: NodeId) -> Option<String> {
+    let others = chain.nodes().iter().filter(|&(id, _)| id != node);
+    others.choose(&mut rand::rng()).map(|(_, other)| other.address.clone())
 }

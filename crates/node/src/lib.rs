@@ -7,6 +7,7 @@
 //! | `executor` | Replaying, building and finalizing blocks, and importing a snapshot |
 //! | `storage` | Appends, `fdatasync` and pruning |
 //! | `checkpoint` | Writing checkpoints |
+//! | `scrub` | On an archive, searching the log for damage |
 //! | `api` | HTTP |
 //!
 //! The protocol thread waits for none of the others. They report to it through one queue.
@@ -27,6 +28,7 @@ mod pruning;
 mod restore;
 mod run;
 mod runtimes;
+mod scrubbing;
 mod serving;
 mod storage;
 mod timing;

@@ -30,6 +30,8 @@ pub(crate) struct Metrics {
     pub protocol_queue_length: Gauge,
     pub executor_queue_length: Gauge,
     pub storage_queue_length: Gauge,
+    pub missing_blocks: Gauge,
+    pub archived_height: Gauge,
     pub finalized_trades: Counter,
     pub evidence: Counter,
     pub event_seconds: Histogram,
@@ -60,6 +62,10 @@ impl Metrics {
             protocol_queue_length: queues("protocol"),
             executor_queue_length: queues("executor"),
             storage_queue_length: queues("storage"),
+            missing_blocks: builder
+                .add("missing_blocks", "Unpruned final blocks that the log lacks"),
+            archived_height: builder
+                .add("archived_height", "Height that an archive states it holds"),
             finalized_trades: builder.add("finalized_trades", "Trades with a final result"),
             evidence: builder.add("evidence", "Stored proofs of misbehaviour"),
             event_seconds: builder.add_histogram("event_seconds", "Handling of a protocol event"),

@@ -11,6 +11,8 @@ use crate::HistoryConfig;
 
 /// Bounds the time for which one deletion round can delay a vote.
 const MAX_SEGMENTS_PER_ROUND: usize = 4;
+/// The history must survive the loss of one archive.
+const MIN_ARCHIVE_COUNT: usize = 2;
 
 pub(crate) struct Pruner {
     retention_blocks: u64,
@@ -20,7 +22,8 @@ pub(crate) struct Pruner {
 }
 
 impl Pruner {
-    /// Marks the blocks that an earlier run has pruned, so that they are not fetched again.
+    /// Marks the blocks that an earlier run has pruned, so that they are not fetched again. With
+    /// too few archives the node prunes nothing, and fetches every block that it lacks.
     pub fn new(
         config: &HistoryConfig,
         store: &mut Store,
@@ -28,12 +31,15 @@ impl Pruner {
         covered_height: Arc<AtomicU64>,
     ) -> Self {
         let HistoryConfig { retention_blocks, ref archives, .. } = *config;
-        if !archives.is_empty() {
+        let mut archived_heights: BTreeMap<_, _> =
+            archives.iter().map(|&archive| (archive, None)).collect();
+        if archived_heights.len() < MIN_ARCHIVE_COUNT {
+            archived_heights.clear();
+        } else {
             let expired_height = contents.greatest_height.0.saturating_sub(retention_blocks);
             let absent_height = contents.least_height.0.saturating_sub(1);
             store.raise_pruned_height(Height(expired_height.min(absent_height)));
         }
-        let archived_heights = archives.iter().map(|&archive| (archive, None)).collect();
         Self { retention_blocks, archived_heights, covered_height }
     }
 

@@ -12,7 +12,7 @@ use hinterland_consensus::{
     Fault, FaultError, NodeSetup, PROTOCOL_VERSION, Protocol, Time, create_node,
 };
 use hinterland_network::{Network, NetworkConfig};
-use hinterland_storage::load_epochs;
+use hinterland_storage::{Scrubber, load_epochs};
 use hinterland_types::{Chain, NodeKeys, Nonce, Role};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -30,6 +30,7 @@ use crate::outbound::{LANE_LIMITS, MessageSender};
 use crate::pruning::Pruner;
 use crate::restore::{Restored, restore_ledger};
 use crate::runtimes::Runtimes;
+use crate::scrubbing::ScrubThread;
 use crate::serving::{Repairer, SyncServer};
 use crate::storage::{StorageThread, WriteQueue};
 use crate::{NodeConfig, NodeError};
@@ -71,7 +72,6 @@ pub fn run_node_until(
     let chain = Chain::from_validated(config.read_genesis()?, config.chain_id)?;
     let keys = config.validate(&chain)?;
     let chain = Arc::new(load_epochs(&config.data_directory, &chain)?);
-    let keys = config.get_key_files().find_keys(&chain).unwrap_or(keys);
     let runtimes = Runtimes::new(config.node.role).map_err(NodeError::during("start a runtime"))?;
     let metrics = Arc::new(Metrics::new());
     let handle = Arc::new(SharedHandle::new(&chain, config.node, metrics.clone()));
@@ -103,13 +103,14 @@ struct Startup<'a> {
 
 impl<'a> Startup<'a> {
     async fn run_threads(
-        self,
+        mut self,
         scope: &'a Scope<'a, '_>,
         peer_listener: TcpListener,
         create_protocol: impl ProtocolFactory,
     ) -> Result<(), NodeError> {
-        let Restored { mut store, contents, executor, checkpoints, finalized } =
+        let Restored { chain, keys, mut store, contents, executor, checkpoints, finalized } =
             self.restore_state(scope).await?;
+        (self.chain, self.keys) = (chain, keys);
         let (inbox, inputs) = Inbox::new();
         let network = self.start_network(peer_listener, inbox.clone())?;
         let Self { config, chain, keys, runtimes, metrics, handle, api } = self;
@@ -148,12 +149,19 @@ impl<'a> Startup<'a> {
             CheckpointThread { writer: checkpoints, covered_height, inbox: inbox.clone() };
         spawn_thread(scope, "checkpoint", move || checkpointing.run_jobs(checkpoint_receiver))?;
 
+        let (_stop_scrub_on_drop, stop) = StopSignal::new();
+        if config.is_archive() {
+            let scrubber = Scrubber::new(store.create_reader());
+            let scrubbing =
+                ScrubThread { scrubber, inbox: inbox.clone(), metrics: metrics.clone(), stop };
+            spawn_thread(scope, "scrub", move || scrubbing.run_passes())?;
+        }
+
         let storage = StorageThread {
             store,
             api: api.clone(),
             checkpoint_jobs,
             pruner,
-            is_archive: config.is_archive(),
             inbox: inbox.clone(),
             metrics: metrics.clone(),
         };
@@ -206,11 +214,11 @@ impl<'a> Startup<'a> {
     /// Restores on another thread, so that this one can receive a signal.
     async fn restore_state(&self, scope: &'a Scope<'a, '_>) -> Result<Restored, NodeError> {
         let (config, chain) = (self.config, self.chain.clone());
-        let producer_key = self.keys.producer_key.clone();
+        let (keys, runtime) = (self.keys.clone(), self.runtimes.bulk.handle());
         let (_stop_on_drop, stop) = StopSignal::new();
         let (sender, receiver) = oneshot::channel();
         spawn_thread(scope, "restore", move || {
-            if let Some(result) = restore_ledger(config, chain, producer_key, &stop).transpose() {
+            if let Some(result) = restore_ledger(config, &chain, keys, runtime, &stop).transpose() {
                 let _ = sender.send(result);
             }
         })?;

@@ -6,13 +6,14 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 
 use hinterland_api::Api;
-use hinterland_consensus::{Event, Publication};
+use hinterland_consensus::{Event, GapSelector, Publication};
 use hinterland_storage::{CheckpointWriter, StorageError, Store};
 use hinterland_types::api::BlockTiming;
 use hinterland_types::{Block, Evidence, FinalizedBlock, Height, NodeId, SafetyRecord};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::checkpoints::CheckpointJob;
+use crate::driver::Clock;
 use crate::epochs::EpochWrite;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
@@ -21,7 +22,6 @@ use crate::timing::read_unix_us;
 
 /// It also paces the backfill: one response of at most 4 MiB and one block per interval.
 const GAP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-const ARCHIVE_STATUS_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) enum Write {
     Persist {
@@ -71,7 +71,6 @@ pub(crate) struct StorageThread {
     pub api: Api,
     pub checkpoint_jobs: SyncSender<CheckpointJob>,
     pub pruner: Pruner,
-    pub is_archive: bool,
     pub inbox: Inbox,
     pub metrics: Arc<Metrics>,
 }
@@ -80,7 +79,8 @@ impl StorageThread {
     /// Returns when every [`WriteQueue`] is dropped, or at the first error, which stops the node.
     pub fn run_writes(mut self, writes: Receiver<Write>) {
         let reader = self.store.create_reader();
-        let (mut gap_check_at, mut archive_status_at) = (Instant::now(), Instant::now());
+        let (clock, mut gap_selector) = (Clock::start(), GapSelector::default());
+        let mut gap_check_at = Instant::now();
         loop {
             match writes.recv_timeout(gap_check_at.saturating_duration_since(Instant::now())) {
                 Ok(first) => {
@@ -94,14 +94,11 @@ impl StorageThread {
             }
             if gap_check_at <= Instant::now() {
                 gap_check_at = Instant::now() + GAP_CHECK_INTERVAL;
-                if let Some(heights) = reader.find_missing_heights() {
+                self.metrics.missing_blocks.set(reader.count_missing_blocks());
+                let now = clock.read_time().monotonic;
+                if let Some(heights) = gap_selector.select_heights(now, &reader.list_gaps()) {
                     self.inbox.push_event(Event::BlocksMissing { heights });
                 }
-            }
-            if self.is_archive && archive_status_at <= Instant::now() {
-                archive_status_at = Instant::now() + ARCHIVE_STATUS_INTERVAL;
-                let height = reader.get_contiguous_height(Height(0));
-                self.inbox.push_event(Event::HistoryStored { height });
             }
         }
     }

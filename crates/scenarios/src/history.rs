@@ -257,9 +257,9 @@ impl History {
     }
 }
 
-/// Returns whether `node` has an archive to rely on.
+/// Returns whether `node` has two archives to rely on.
 pub fn may_prune(chain: &Chain, node: NodeId) -> bool {
-    node.role != Role::Archive && chain.iter_node_ids(Role::Archive).next().is_some()
+    node.role != Role::Archive && chain.iter_node_ids(Role::Archive).count() >= 2
 }
 
 fn open_file(path: &Path) -> Result<BufReader<File>> {

@@ -88,7 +88,7 @@ struct RunArgs {
     keep: bool,
 }
 
-/// Runs 4 validators and an archive under load and random faults, and then joins an empty validator.
+/// Runs 4 validators and two archives under load and random faults, and then joins an empty validator.
 ///
 /// Index entries expire within the run only in a build with `--features short-quarter-hours`.
 #[derive(clap::Args)]
@@ -107,7 +107,7 @@ struct SoakArgs {
     /// The `hinterland` binary. The default is the one beside this binary.
     #[arg(long, value_name = "FILE")]
     executable: Option<PathBuf>,
-    /// Holds the archive's data, which is the largest part, instead of the output directory.
+    /// Holds the archives' data, which is the largest part, instead of the output directory.
     #[arg(long, value_name = "DIR")]
     archive_directory: Option<PathBuf>,
     /// Gets segments.csv, samples.csv and the devnet.

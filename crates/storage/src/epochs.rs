@@ -3,22 +3,20 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use hinterland_types::{Chain, EpochProof};
+use hinterland_types::{Chain, Epoch, EpochProof, Height};
 
+use crate::StoreReader;
 use crate::envelope::{encode_envelope, read_envelope};
-use crate::error::{Result, StorageError};
+use crate::error::{Result, StorageError, ignore_corruption};
 use crate::files::create_file_atomically;
 
 const FILE_NAME: &str = "epochs";
 
-/// Verifies the proofs in `data_directory`, and returns `chain` in the latest epoch.
+/// Verifies the proofs in `data_directory`, and returns `chain` in the latest epoch. A damaged file
+/// counts as a missing one, because the log or the other nodes have the same proofs.
 pub fn load_epochs(data_directory: &Path, chain: &Chain) -> Result<Chain> {
     let path = data_directory.join(FILE_NAME);
-    let proofs: Vec<Arc<EpochProof>> = match read_envelope(&path)? {
-        Some(proofs) => proofs,
-        None if path.exists() => return Err(StorageError::damaged(&path, "wrong checksum")),
-        None => Vec::new(),
-    };
+    let proofs: Vec<Arc<EpochProof>> = read_envelope(&path)?.unwrap_or_default();
     for proof in &proofs {
         chain.add_epoch(proof).map_err(|error| StorageError::damaged(&path, error))?;
     }
@@ -29,4 +27,40 @@ pub fn load_epochs(data_directory: &Path, chain: &Chain) -> Result<Chain> {
 pub fn store_epochs(data_directory: &Path, chain: &Chain) -> Result<()> {
     let content = encode_envelope(&chain.list_epoch_proofs(chain.epoch()));
     create_file_atomically(data_directory, &data_directory.join(FILE_NAME), &content)
+}
+
+/// Rebuilds the proof that ends `epoch` from the block that ends it, if `log` has that block. The
+/// proof is not verified.
+pub fn rebuild_epoch_proof(log: &StoreReader, epoch: Epoch) -> Result<Option<EpochProof>> {
+    // A binary search for the last stored block of `epoch`, which is in `low..=high`.
+    let (mut low, mut high) = (Height(0), log.get_greatest_height());
+    while low < high {
+        let base = Height(low.0.midpoint(high.0));
+        match read_next_epoch(log, base)? {
+            Some((height, stored_epoch)) if stored_epoch <= epoch => low = height,
+            _ => high = base,
+        }
+    }
+    let finalized = ignore_corruption(log.read_finalized(low))?;
+    Ok(finalized.and_then(|last| EpochProof::for_block(&last.block, &last.proof.certificate)))
+}
+
+/// Returns the epoch of the last intact final block of `log`.
+pub fn read_last_epoch(log: &StoreReader) -> Result<Epoch> {
+    for height in (1..=log.get_greatest_height().0).rev() {
+        if let Some(proof) = ignore_corruption(log.read_proof(Height(height)))? {
+            return Ok(proof.get_epoch());
+        }
+    }
+    Ok(Epoch(0))
+}
+
+/// Returns the height and the epoch of the first intact block above `base`.
+fn read_next_epoch(log: &StoreReader, base: Height) -> Result<Option<(Height, Epoch)>> {
+    while let Some(height) = log.find_next_height(base) {
+        if let Some(proof) = ignore_corruption(log.read_proof(height))? {
+            return Ok(Some((height, proof.get_epoch())));
+        }
+    }
+    Ok(None)
 }

@@ -3,7 +3,9 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use hinterland_types::{ChainId, Height, NodeId};
+use hinterland_types::{ChainId, Height, NodeId, ProofError};
+
+use crate::files::is_data_loss;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
@@ -14,6 +16,8 @@ pub enum StorageError {
     DamagedState { path: PathBuf, reason: String },
     #[error("{directory} has an intact checkpoint whose manifest this program cannot decode")]
     UnsupportedCheckpoint { directory: PathBuf },
+    #[error("{directory} has an intact checkpoint whose proof does not verify: {cause}")]
+    UnverifiableCheckpoint { directory: PathBuf, cause: Box<ProofError> },
     #[error("cannot {operation} {path}: {cause}")]
     Io { operation: &'static str, path: PathBuf, cause: io::Error },
     #[error("another process is using {directory}")]
@@ -36,9 +40,26 @@ impl StorageError {
     pub(crate) fn damaged(path: &Path, reason: impl ToString) -> Self {
         Self::DamagedState { path: path.into(), reason: reason.to_string() }
     }
+
+    /// Returns whether the error shows that a file is damaged, and not merely inaccessible.
+    pub(crate) fn is_damage(&self) -> bool {
+        match self {
+            // A wrong checksum in a run is an I/O error without a code of the operating system.
+            Self::Io { cause, .. } => cause.raw_os_error().is_none() || is_data_loss(cause),
+            error => matches!(error, Self::DamagedState { .. }),
+        }
+    }
 }
 
 pub(crate) type Result<T> = std::result::Result<T, StorageError>;
+
+/// Maps [`StorageError::CorruptBlock`] to `None`, which every later read of that height returns.
+pub fn ignore_corruption<T>(result: Result<Option<T>>) -> Result<Option<T>> {
+    match result {
+        Err(StorageError::CorruptBlock { .. }) => Ok(None),
+        result => result,
+    }
+}
 
 /// Adds the operation and the path to an I/O error.
 pub(crate) trait IoContext<T> {

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 
 use crate::error::{IoContext, Result, StorageError};
@@ -10,6 +10,8 @@ use crate::error::{IoContext, Result, StorageError};
 /// A large file is synced after each part of this length. A vote's `fdatasync` waits for the writes
 /// that the disk has queued, and would wait up to a second behind one sync of a whole run.
 pub const SYNC_INTERVAL_BYTES: u64 = 4 << 20;
+const PAGE_LENGTH: usize = 4_096;
+const EIO: i32 = 5;
 
 pub struct DirectoryLock(File);
 
@@ -80,13 +82,36 @@ pub fn evict_cached_pages(file: &File, length: u64) {
     }
 }
 
+pub fn is_data_loss(error: &io::Error) -> bool {
+    use io::ErrorKind::{NotFound, UnexpectedEof};
+    matches!(error.kind(), NotFound | UnexpectedEof) || error.raw_os_error() == Some(EIO)
+}
+
 /// Maps the errors that mean that data is lost to `None`.
 pub fn ignore_data_loss<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    use io::ErrorKind::{NotFound, UnexpectedEof};
-    const EIO: i32 = 5;
     match result {
-        Err(error) if matches!(error.kind(), NotFound | UnexpectedEof) => Ok(None),
-        Err(error) if error.raw_os_error() == Some(EIO) => Ok(None),
+        Err(error) if is_data_loss(&error) => Ok(None),
         result => result.map(Some),
     }
+}
+
+/// The content of a file, with zeros in place of each page that the disk cannot read.
+#[derive(Default)]
+pub struct SalvagedBytes {
+    pub bytes: Vec<u8>,
+    pub is_complete: bool,
+}
+
+/// Reads the first `length` bytes of `file`. A bad sector costs only its page.
+pub fn salvage_bytes(file: &impl FileExt, length: usize) -> io::Result<SalvagedBytes> {
+    let mut bytes = vec![0; length];
+    let is_complete = ignore_data_loss(file.read_exact_at(&mut bytes, 0))?.is_some();
+    if !is_complete {
+        for (page, offset) in bytes.chunks_mut(PAGE_LENGTH).zip((0..).step_by(PAGE_LENGTH)) {
+            if ignore_data_loss(file.read_exact_at(page, offset))?.is_none() {
+                page.fill(0);
+            }
+        }
+    }
+    Ok(SalvagedBytes { bytes, is_complete })
 }

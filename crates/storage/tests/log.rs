@@ -113,11 +113,11 @@ fn log_that_starts_above_height_1_is_filled_downwards() {
     let heights = [contents.contiguous_height, contents.least_height, contents.greatest_height];
     assert_eq!(heights, [0, 3, 6].map(Height));
     for height in [4, 2, 1] {
-        assert_eq!(store.create_reader().find_missing_heights().unwrap().end(), &Height(height));
+        assert_eq!(store.create_reader().list_gaps().last().unwrap().end(), &Height(height));
         store.append_finalized(&create_finalized(height, 1)).unwrap();
         store.sync().unwrap();
     }
-    assert_eq!(store.create_reader().find_missing_heights(), None);
+    assert_eq!(store.create_reader().list_gaps(), []);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use common::*;
-use hinterland_storage::{StorageError, Store};
+use hinterland_storage::{Scrubber, StorageError, Store};
 use hinterland_types::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -68,7 +68,7 @@ impl TestLog {
         self.chain.iter().for_each(|finalized| store.append_finalized(finalized).unwrap());
         store.append_safety_record(&self.get_latest_safety_record()).unwrap();
         store.sync().unwrap();
-        assert_eq!(store.create_reader().find_missing_heights(), None);
+        assert_eq!(store.create_reader().list_gaps(), []);
         drop(store);
         let (store, contents) = open_store(&self.directory);
         assert_eq!(contents.safety_record, Some(self.get_latest_safety_record()));
@@ -190,7 +190,7 @@ fn corruption_that_a_read_finds_is_missing_until_it_is_repaired() {
     let reader = store.create_reader();
     let result = reader.read_finalized(Height(1));
     assert!(matches!(result, Err(StorageError::CorruptBlock { height: Height(1) })));
-    assert_eq!(reader.find_missing_heights(), Some(Height(1)..=Height(1)));
+    assert_eq!(reader.list_gaps(), [Height(1)..=Height(1)]);
     drop(store);
     let (store, contents) = open_store(&log.directory);
     assert_eq!((contents.contiguous_height, contents.greatest_height), (Height(0), Height(3)));
@@ -245,4 +245,65 @@ fn arbitrary_damage_never_panics_or_yields_a_wrong_block() {
         log.list_lost_heights(&store);
         log.repair_and_check(store);
     }
+}
+
+/// Returns the verified height after each step.
+fn run_scrubber(scrubber: &mut Scrubber) -> Vec<u64> {
+    scrubber.check_segments();
+    let run_step =
+        || scrubber.verify_next_block().unwrap().then(|| scrubber.get_verified_height().0);
+    std::iter::from_fn(run_step).collect()
+}
+
+#[test]
+fn scrubber_vouches_only_for_blocks_that_it_has_read() {
+    let log = TestLog::new(3, 10, 1_000);
+    flip_bit(&log.restore()[0], 500);
+    let (store, _) = open_store(&log.directory);
+    let mut scrubber = Scrubber::new(store.create_reader());
+    assert_eq!(scrubber.get_verified_height(), Height(0));
+    assert_eq!(run_scrubber(&mut scrubber), [0, 0, 0]);
+    assert_eq!(store.create_reader().list_gaps(), [Height(1)..=Height(1)]);
+    log.repair_and_check(store);
+    let (store, _) = open_store(&log.directory);
+    assert_eq!(run_scrubber(&mut Scrubber::new(store.create_reader())), [1, 2, 3]);
+}
+
+#[test]
+fn scrubber_finds_a_deleted_or_truncated_segment_of_an_open_log_without_a_new_pass() {
+    let delete_file = |path: &PathBuf| fs::remove_file(path).unwrap();
+    let truncate_file = |path: &PathBuf| fs::write(path, []).unwrap();
+    // With one segment, the repair cannot use the file that the store has open.
+    for segment_length in [1_000, ONE_SEGMENT] {
+        let log = TestLog::new(3, 10, segment_length);
+        for damage_file in [delete_file, truncate_file] {
+            let path = &log.restore()[0];
+            let (store, _) = open_store(&log.directory);
+            let mut scrubber = Scrubber::new(store.create_reader());
+            run_scrubber(&mut scrubber);
+            assert_eq!(scrubber.get_verified_height(), Height(3));
+            damage_file(path);
+            scrubber.check_segments();
+            assert_eq!(scrubber.get_verified_height(), Height(0));
+            run_scrubber(&mut scrubber);
+            let missing_count = store.create_reader().count_missing_blocks();
+            assert_eq!(missing_count, if segment_length == ONE_SEGMENT { 3 } else { 1 });
+            log.repair_and_check(store);
+        }
+    }
+}
+
+#[test]
+fn next_pass_of_the_scrubber_finds_damage_that_changes_no_metadata() {
+    let log = TestLog::new(3, 10, 1_000);
+    let path = &log.restore()[0];
+    let (store, _) = open_store(&log.directory);
+    let mut scrubber = Scrubber::new(store.create_reader());
+    run_scrubber(&mut scrubber);
+    let modified_at = fs::metadata(path).unwrap().modified().unwrap();
+    flip_bit(path, 500);
+    fs::File::open(path).unwrap().set_modified(modified_at).unwrap();
+    scrubber.start_pass();
+    run_scrubber(&mut scrubber);
+    assert_eq!(store.create_reader().list_gaps(), [Height(1)..=Height(1)]);
 }

@@ -246,7 +246,7 @@ fn pruning_deletes_only_covered_segments_and_keeps_the_safety_record() {
     while store.prune_segment(Height(20)).unwrap() {}
     let reader = store.create_reader();
     assert_eq!(reader.read_finalized(Height(10)).unwrap(), None);
-    assert_eq!(reader.find_missing_heights(), None);
+    assert_eq!(reader.list_gaps(), []);
     drop(store);
     let (store, contents) = open_store(&directory);
     assert_eq!(contents.safety_record, Some(record));
@@ -308,4 +308,17 @@ fn lookup_does_not_return_the_older_trade_of_a_reused_identity() {
         std::thread::sleep(Duration::from_millis(1));
     }
     assert_eq!(ledger.get_view().find_trade(&identity), TradeStatus::Unknown);
+}
+
+#[test]
+fn intact_checkpoint_that_the_chain_cannot_verify_is_an_error_and_is_kept() {
+    let Node { state, store, ledger, writer, directory: _directory, .. } =
+        start_node(&create_chain(3), 1, false);
+    drop((ledger, writer));
+    let config = testing::FixtureConfig { validator_count: 5, ..Default::default() };
+    let other_chain = testing::Fixture::new(&config).chain;
+    let result = state.restore_ledger(&other_chain, &store.create_reader());
+    assert!(matches!(result, Err(StorageError::UnverifiableCheckpoint { .. })));
+    let restored = state.restore_ledger(&FIXTURE.chain, &store.create_reader()).unwrap();
+    assert_eq!(restored.ledger.get_view().block().height, Height(3));
 }

@@ -15,10 +15,16 @@ pub async fn check_liveness(State(state): SharedState) -> Json<NodeStatus> {
     Json(state.get_status())
 }
 
-/// Answers with status 503 unless the node is active.
+/// Answers with status 503 unless the node is active and, if it is an archive, lacks no block.
 #[utoipa::path(get, path = "/health/ready", responses((status = 200, body = NodeStatus)))]
 pub async fn check_readiness(State(state): SharedState) -> ApiResult<Json<NodeStatus>> {
     let status = state.get_status();
+    let missing_block_count = state.blocks.count_missing_blocks();
+    if status.role == Role::Archive && missing_block_count > 0 {
+        let message =
+            format_args!("missing_block_count of {} is {missing_block_count}", status.name);
+        return Err(ApiError::new(ErrorCode::StorageUnavailable, message));
+    }
     let code = match status.state {
         NodeState::Active => return Ok(Json(status)),
         NodeState::Stalled => ErrorCode::Stalled,

@@ -29,7 +29,14 @@ pub async fn get_status(State(state): SharedState, query: QueryParameters) -> Js
     let _ = state.get_readable_view(query.min_height).await;
     let status = state.get_status();
     let (height, chain_id) = (status.finalized_height, state.chain.id());
-    Json(StatusResponse { height, chain_id, time_ms: Timestamp::now(), status })
+    let missing_block_count = state.blocks.count_missing_blocks();
+    Json(StatusResponse {
+        height,
+        chain_id,
+        time_ms: Timestamp::now(),
+        missing_block_count,
+        status,
+    })
 }
 
 /// Returns a final header and its proof.

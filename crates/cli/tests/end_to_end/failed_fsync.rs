@@ -12,12 +12,13 @@ use crate::harness::{Workspace, wait_for_value};
 /// The fsync of the first block that contains this `trade_id` fails.
 const MARKED_TRADE_ID: &str = "marked-for-eio";
 
-fn compile_library(workspace: &Workspace) -> PathBuf {
-    let library = workspace.resolve_path("failed_fsync.so");
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/failed_fsync.c");
+/// Compiles the file `<name>.c` of this directory.
+pub fn compile_library(workspace: &Workspace, name: &str) -> PathBuf {
+    let library = workspace.resolve_path(&format!("{name}.so"));
+    let source = format!("{}/tests/end_to_end/{name}.c", env!("CARGO_MANIFEST_DIR"));
     let definition = format!("-DMARKER=\"{MARKED_TRADE_ID}\"");
     let mut command = Command::new("cc");
-    command.args(["-shared", "-fPIC", &definition, source, "-o"]).arg(&library);
+    command.args(["-shared", "-fPIC", &definition, &source, "-o"]).arg(&library);
     assert!(command.status().unwrap().success());
     library
 }
@@ -27,7 +28,13 @@ fn validator_exits_on_a_failed_fsync_and_the_block_is_not_final_without_it() {
     let workspace = Workspace::with_devnet("");
     workspace.signal_node("validator-1", Signal::SIGKILL);
     let mut start = workspace.create_command("devnet start --dir net validator-1");
-    assert!(start.env("LD_PRELOAD", compile_library(&workspace)).status().unwrap().success());
+    assert!(
+        start
+            .env("LD_PRELOAD", compile_library(&workspace, "failed_fsync"))
+            .status()
+            .unwrap()
+            .success()
+    );
     wait_for_value("validator-1 to recover", || {
         workspace.get_status("validator-1").filter(|status| status.state.may_answer_reads())
     });

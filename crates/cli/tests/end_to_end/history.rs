@@ -73,6 +73,21 @@ impl Workspace {
         move || fs::read_to_string(&node.log_file).unwrap()
     }
 
+    fn wait_until_pruned(&self, node: &str, receipt: &Value) {
+        let path = format!("/v1/blocks/{}", receipt["height"]);
+        wait_for_value("pruning", || {
+            self.send_read(node, &path).filter(|(_, body)| body["code"] == "pruned")
+        });
+    }
+
+    fn read_metric(&self, node: &str, name: &str) -> u64 {
+        let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+        let response = agent.get(self.get_node(node).api_url + "/metrics").call();
+        let (text, prefix) =
+            (response.unwrap().body_mut().read_to_string().unwrap(), format!("hinterland_{name} "));
+        text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
+    }
+
     /// Checks that validator-1 votes, by making the quorum depend on it.
     fn assert_validator_votes(&self) {
         self.signal_node("validator-2", Signal::SIGKILL);
@@ -172,9 +187,9 @@ fn validator_that_cannot_write_exits_without_a_vote() {
 }
 
 #[test]
-fn nodes_prune_only_what_the_archive_holds_and_clients_fail_over_to_it() {
-    let (workspace, receipt) = start_devnet("--archives 1");
-    // A restart empties the cache of blocks. validator-3 has no connection to the archive.
+fn nodes_prune_only_what_both_archives_hold_and_clients_fail_over_to_them() {
+    let (workspace, receipt) = start_devnet("--archives 2");
+    // A restart empties the cache of blocks. validator-3 has no connection to an archive.
     for node in ["producer-0", "producer-1", "producer-2"].into_iter().chain([
         "validator-0",
         "validator-1",
@@ -182,10 +197,7 @@ fn nodes_prune_only_what_the_archive_holds_and_clients_fail_over_to_it() {
         "validator-3",
     ]) {
         drop(workspace.restart_node(node, &|_| {}));
-        let path = format!("/v1/blocks/{}", receipt["height"]);
-        wait_for_value("pruning", || {
-            workspace.send_read(node, &path).filter(|(_, body)| body["code"] == "pruned")
-        });
+        workspace.wait_until_pruned(node, &receipt);
     }
     workspace.assert_serves_old_trade("archive-0", &receipt);
     workspace.submit_as_agent("again", &[("old", "50")], 0);
@@ -203,4 +215,101 @@ fn nodes_prune_only_what_the_archive_holds_and_clients_fail_over_to_it() {
     assert_eq!(answer.0, 200, "{answer:?}\n{}", read_log());
     assert_eq!(workspace.send_read("validator-1", OLD_TRADE).unwrap().0, 410);
     workspace.assert_validator_votes();
+}
+
+#[test]
+fn no_node_prunes_what_only_one_archive_holds() {
+    let (workspace, receipt) = start_devnet("--archives 1");
+    workspace.wait_for_blocks(80);
+    drop(workspace.restart_node("validator-1", &|_| {}));
+    workspace.assert_serves_old_trade("validator-1", &receipt);
+}
+
+#[test]
+fn archive_reports_a_lost_segment_and_repairs_it_from_the_other_archive() {
+    let (workspace, receipt) = start_devnet("--archives 2");
+    drop(workspace.restart_node("validator-1", &|_| {}));
+    workspace.wait_for_blocks(80);
+    workspace.wait_until_pruned("validator-1", &receipt);
+    let wait_for_readiness = |expected| {
+        wait_for_value("a change of readiness", || {
+            workspace.send_read("archive-0", "/health/ready").filter(|(s, _)| *s == expected)
+        })
+    };
+    wait_for_readiness(200);
+    // No running node has the first blocks now, and nothing but the scrubber reads them.
+    workspace.signal_node("archive-1", Signal::SIGKILL);
+    let segments = find_files(&workspace.get_node("archive-0").data_directory, "log");
+    fs::remove_file(&segments[0]).unwrap();
+    corrupt_file(&segments[2]);
+    assert_eq!(wait_for_readiness(503).1["code"], "storage_unavailable");
+    let (_, status) = workspace.send_read("archive-0", "/v1/status").unwrap();
+    assert!(status["missing_block_count"].as_u64().unwrap() > 0, "{status}");
+    wait_for_value("the metrics of a gap", || {
+        let read_metric = |name| workspace.read_metric("archive-0", name);
+        (read_metric("missing_blocks") > 0 && read_metric("archived_height") == 0).then_some(())
+    });
+
+    workspace.run_command("devnet start --dir net archive-1", 0);
+    wait_for_readiness(200);
+    workspace.assert_serves_old_trade("archive-0", &receipt);
+    wait_for_value("a statement of the whole chain", || {
+        (workspace.read_metric("archive-0", "archived_height") > 80).then_some(())
+    });
+}
+
+#[test]
+fn node_without_its_epoch_proofs_recovers_them_and_keeps_its_checkpoints() {
+    let (workspace, receipt) = start_devnet("");
+    for node in ["validator-1", "producer-1"] {
+        workspace.run_command(&format!("devnet change --dir net --rekey {node}"), 0);
+    }
+    workspace.wait_for_blocks(30);
+    let assert_recovery = |read_log: &dyn Fn() -> String| {
+        let log = wait_for_value("a restore", || {
+            Some(read_log()).filter(|log| log.contains("restored the ledger"))
+        });
+        assert!(log.contains("recovering the lost proof"), "{log}");
+        assert!(!log.contains("checkpoint_height=0") && !log.contains("skipping a check"), "{log}");
+    };
+    // Without the log, the proofs come from other nodes.
+    assert_recovery(&workspace.restart_node("validator-1", &|directory| {
+        fs::remove_file(directory.join("epochs")).unwrap();
+        find_files(directory, "log").iter().for_each(|path| fs::remove_file(path).unwrap());
+    }));
+    workspace.assert_serves_old_trade("validator-1", &receipt);
+    workspace.assert_validator_votes();
+
+    // Without other nodes, they come from the log.
+    workspace.run_command("devnet down --dir net", 0);
+    let node = workspace.get_node("validator-0");
+    corrupt_file(&node.data_directory.join("epochs"));
+    fs::write(&node.log_file, "").unwrap();
+    workspace.run_command("devnet start --dir net validator-0", 0);
+    assert_recovery(&|| fs::read_to_string(&node.log_file).unwrap());
+}
+
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[test]
+fn validator_starts_with_a_bad_sector_in_every_segment_and_truncates_none() {
+    let (workspace, receipt) = start_devnet("");
+    workspace.wait_for_blocks(30);
+    workspace.run_command("devnet down --dir net", 0);
+    let node = workspace.get_node("validator-1");
+    let segments = find_files(&node.data_directory, "log");
+    let contents = Vec::from_iter(segments.iter().map(|path| fs::read(path).unwrap()));
+    // A read that finds damage deletes the summary, so that the next start scans the segment.
+    find_files(&node.data_directory, "summary").iter().for_each(|p| fs::remove_file(p).unwrap());
+    let names = Vec::from_iter(segments.iter().map(|path| path.to_str().unwrap()));
+    let mut start = workspace.create_command("devnet start --dir net validator-1");
+    start.env("LD_PRELOAD", crate::failed_fsync::compile_library(&workspace, "bad_sector"));
+    assert!(start.env("BAD_SECTOR_FILES", names.join(":")).status().unwrap().success());
+    let others = "validator-0 validator-2 validator-3 producer-0 producer-1 producer-2 leader-0";
+    workspace.run_command(&format!("devnet start --dir net {others}"), 0);
+    workspace.assert_serves_old_trade("validator-1", &receipt);
+    workspace.assert_validator_votes();
+    assert!(fs::read_to_string(&node.log_file).unwrap().contains("partly unreadable"));
+    for (path, content) in segments.iter().zip(contents) {
+        assert!(fs::read(path).unwrap().starts_with(&content), "{}", path.display());
+    }
 }

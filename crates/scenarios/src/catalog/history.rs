@@ -72,7 +72,7 @@ pub fn list_history_scenarios(topology: &Topology) -> Vec<Scenario> {
         create_scenario("all-restored", 0, &[&stop_all(&[SaveDisks(all()), RestoreDisks(all())])]),
         create_scenario(
             "pruned-disks-empty",
-            1,
+            2,
             &[
                 &[Run(16), Kill(minority()), EraseDisks(minority())],
                 &restart(minority()),
@@ -82,7 +82,7 @@ pub fn list_history_scenarios(topology: &Topology) -> Vec<Scenario> {
         ),
         create_scenario(
             "pruned-disks-old",
-            1,
+            2,
             &[
                 &[Run(4)],
                 &save_running,
@@ -94,7 +94,7 @@ pub fn list_history_scenarios(topology: &Topology) -> Vec<Scenario> {
         ),
         create_scenario(
             "archive-killed",
-            1,
+            2,
             &[&[Run(12), Kill(archive()), Run(16)], &restart(archive()), &[Run(2), ReplayChain]],
         ),
         create_scenario(

@@ -37,7 +37,7 @@ impl SoakFault {
         match rng.random_range(0..8) {
             0..3 => Self::Kill { node: draw_node(devnet, rng, |_| true), duration },
             3..5 => Self::Pause { node: draw_node(devnet, rng, |_| true), duration },
-            // The only archive holds the last copy of the pruned blocks.
+            // The follower reads every block from an archive.
             5..7 => Self::EraseDisk { node: draw_node(devnet, rng, |role| role != Role::Archive) },
             _ => Self::KillAll,
         }

@@ -1,4 +1,4 @@
-//! A long run on a small devnet with an archive, pruning and random faults.
+//! A long run on a small devnet with two archives, pruning and random faults.
 //!
 //! The load is a sequence of *segments*, each one run of `hinterland bench`, which verifies every
 //! result and the balances. No list of all trades exists, so memory does not limit the length.
@@ -53,7 +53,7 @@ pub struct SoakOptions {
     pub segment_s: u32,
     pub trade_count: u64,
     pub seed: u64,
-    /// Is created for the archive's data, instead of a subdirectory of the output.
+    /// Is created for the archives' data, instead of a subdirectory of the output.
     pub archive_directory: Option<PathBuf>,
     /// Setting this ends the run with an error, and stops its processes.
     pub is_interrupted: Arc<AtomicBool>,
@@ -74,7 +74,7 @@ fn create_devnet(options: &SoakOptions, directory: &Path) -> Result<Devnet> {
         validator_count: 4,
         producer_count: 2,
         leader_count: 2,
-        archive_count: 1,
+        archive_count: 2,
         ..DevnetOptions::default()
     };
     let devnet = Devnet::create(directory, &devnet_options)?;
@@ -87,7 +87,8 @@ fn create_devnet(options: &SoakOptions, directory: &Path) -> Result<Devnet> {
         if let Some(target) =
             options.archive_directory.as_ref().filter(|_| node.role == Role::Archive)
         {
-            create_directory(target)?;
+            let target = target.join(node.name.to_string());
+            create_directory(&target)?;
             fs::remove_dir_all(&node.data_directory)?;
             symlink(target.canonicalize()?, &node.data_directory)?;
         }

@@ -12,7 +12,7 @@ use super::run::{Run, RunHeights};
 use super::stored_filter::remove_unusable_filter;
 use super::summary::SUMMARY_EXTENSION;
 use crate::envelope::{encode_envelope, read_envelope};
-use crate::error::{Result, StorageError};
+use crate::error::Result;
 use crate::files;
 
 /// Replaces a lost salt with a new one, under which no existing run verifies.
@@ -48,7 +48,7 @@ pub fn load_runs(
                 runs.push(Arc::new(run));
                 continue;
             }
-            Some(Err(error @ StorageError::UnsupportedVersion { .. })) => return Err(error),
+            Some(Err(error)) if !error.is_damage() => return Err(error),
             Some(Err(error)) => tracing::warn!(%error, "discarding a run of the trade index"),
             None => {}
         }

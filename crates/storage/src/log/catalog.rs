@@ -19,6 +19,8 @@ pub struct Catalog {
     pub greatest_height: Height,
     /// The heights up to this one need not be stored.
     pub pruned_height: Height,
+    /// The greatest sequence of a segment in which a read has found damage, or 0.
+    pub last_damaged_sequence: u32,
     stored_heights: RangeInclusiveSet<u64>,
     /// The finalization records, in arrays so that a height costs 8 bytes.
     chunks: BTreeMap<u64, Box<[Position; CHUNK_LENGTH as usize]>>,
@@ -53,10 +55,29 @@ impl Catalog {
         self.stored_heights.get(&base.next().0).map_or(base, |range| Height(*range.end()))
     }
 
-    pub fn find_missing_heights(&self) -> Option<RangeInclusive<Height>> {
+    pub fn list_gaps(&self) -> Vec<RangeInclusive<Height>> {
         let retained = self.pruned_height.next().0..=self.greatest_height.0;
-        let gap = (!retained.is_empty()).then(|| self.stored_heights.gaps(&retained).last())??;
-        Some(Height(*gap.start())..=Height(*gap.end()))
+        if retained.is_empty() {
+            return Vec::new();
+        }
+        let gaps = self.stored_heights.gaps(&retained);
+        gaps.map(|gap| Height(*gap.start())..=Height(*gap.end())).collect()
+    }
+
+    /// Returns the least stored height above `base`.
+    pub fn find_next_height(&self, base: Height) -> Option<Height> {
+        let range = self.stored_heights.overlapping(base.next().0..=u64::MAX).next()?;
+        Some(base.next().max(Height(*range.start())))
+    }
+
+    /// Iterates over the heights whose finalization record is, or was, at a selected position.
+    pub fn select_heights(
+        &self,
+        is_selected: impl Fn(Position) -> bool,
+    ) -> impl Iterator<Item = Height> {
+        let chunks = self.chunks.iter();
+        let positions = chunks.flat_map(|(index, chunk)| (index * CHUNK_LENGTH..).zip(&**chunk));
+        positions.filter(move |(_, position)| is_selected(**position)).map(|(h, _)| Height(h))
     }
 
     /// Forgets a segment whose records are all at or below `height`, and the heights up to it.

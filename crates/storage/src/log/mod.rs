@@ -5,9 +5,11 @@ mod compression;
 mod reader;
 mod record;
 mod recovery;
+mod scrubber;
 mod segment;
 mod writer;
 
 pub use reader::StoreReader;
 pub use recovery::StoreContents;
+pub use scrubber::Scrubber;
 pub use writer::{DEFAULT_SEGMENT_LENGTH, Store};

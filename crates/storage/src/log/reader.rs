@@ -41,10 +41,30 @@ impl StoreReader {
         self.read_height(height, |position| self.read_value(position))
     }
 
-    /// Returns the highest range of heights, between the pruned height and the greatest stored one,
-    /// that are absent or were found corrupt.
-    pub fn find_missing_heights(&self) -> Option<RangeInclusive<Height>> {
-        self.read_catalog().find_missing_heights()
+    /// Reads the records of `height` like [`Self::read_finalized`], but checks only their checksums.
+    pub(super) fn verify_height(&self, height: Height) -> Result<()> {
+        let read_key = |position| self.decode_record(position, |key, _| Some(key));
+        let result = self.read_height(height, |position| match read_key(position)? {
+            Some(RecordKey::Finalization { block, .. }) => read_key(block),
+            _ => Ok(None),
+        });
+        result.map(drop)
+    }
+
+    /// Lists in ascending order the ranges of heights, between the pruned height and the greatest
+    /// stored one, that are absent or were found corrupt.
+    pub fn list_gaps(&self) -> Vec<RangeInclusive<Height>> {
+        self.read_catalog().list_gaps()
+    }
+
+    /// Returns the number of heights in [`Self::list_gaps`].
+    pub fn count_missing_blocks(&self) -> u64 {
+        self.list_gaps().iter().map(|gap| gap.end().0 - gap.start().0 + 1).sum()
+    }
+
+    /// Returns the least stored height above `base`.
+    pub fn find_next_height(&self, base: Height) -> Option<Height> {
+        self.read_catalog().find_next_height(base)
     }
 
     /// Returns the greatest height such that every height above `base` and up to it is stored.
@@ -91,16 +111,25 @@ impl StoreReader {
         &self,
         position: Position,
     ) -> Result<Option<(RecordKey, T)>> {
+        self.decode_record(position, |key, payload| Some((key, decode_payload(key, payload)?)))
+    }
+
+    fn decode_record<T>(
+        &self,
+        position: Position,
+        decode: impl FnOnce(RecordKey, &[u8]) -> Option<T>,
+    ) -> Result<Option<T>> {
         let segment = self.read_catalog().segments.get(&position.sequence).cloned();
         let Some(segment) = segment else { return Ok(None) };
-        let record = segment
-            .read_record(position.offset)?
-            .and_then(|(key, payload)| Some((key, decode_payload(key, &payload)?)));
+        let record =
+            segment.read_record(position.offset)?.and_then(|(key, payload)| decode(key, &payload));
         if record.is_none() {
             tracing::warn!(path = %segment.path.display(), position.offset, "corrupt log record");
             // Without the summary the next open scans the segment and reports the gap. If the
             // removal fails, the next read discovers the damage again.
             fs::remove_file(segment.get_summary_path()).ok();
+            let sequence = &mut self.write_catalog().last_damaged_sequence;
+            *sequence = position.sequence.max(*sequence);
         }
         Ok(record)
     }

@@ -12,7 +12,7 @@ use super::catalog::Catalog;
 use super::record::{Entry, Position, RecordKey};
 use super::segment::{LogLocation, SEGMENT_HEADER_LENGTH, Segment, Summary};
 use crate::error::{IoContext, Result};
-use crate::files;
+use crate::files::{self, SalvagedBytes};
 
 /// What `Store::open` found. All of it is durable.
 #[derive(Debug)]
@@ -46,18 +46,23 @@ pub fn recover_log(location: &LogLocation) -> Result<RecoveredLog> {
     for segment in &sealed_segments {
         is_last_header_intact = segment.check_header()?;
     }
-    let segment = match sealed_segments.last() {
-        None => location.create_segment(1)?,
+    let create_segment = |sequence| location.create_segment(sequence).map(|new| (new, None));
+    let (segment, bytes) = match sealed_segments.last() {
+        None => create_segment(1)?,
         // A summary is written after the next segment is created, so that one has been lost.
         // Skipping its sequence number keeps the loss visible to later opens.
-        Some(last) if last.get_summary_path().exists() => {
-            location.create_segment(last.sequence() + 2)?
-        }
-        Some(last) if !is_last_header_intact => {
-            File::open(&last.path).and_then(|file| file.sync_data()).context("sync", &last.path)?;
-            location.create_segment(last.sequence() + 1)?
-        }
-        Some(_) => sealed_segments.pop().expect("a last segment exists"),
+        Some(last) if last.get_summary_path().exists() => create_segment(last.sequence() + 2)?,
+        Some(last) => match last.read_bytes()? {
+            SalvagedBytes { bytes, is_complete: true } if is_last_header_intact => {
+                (sealed_segments.pop().expect("a last segment exists"), Some(bytes))
+            }
+            // An unreadable page is no torn tail, so the segment is sealed and not truncated.
+            _ => {
+                let result = File::open(&last.path).and_then(|file| file.sync_data());
+                files::ignore_data_loss(result).context("sync", &last.path)?;
+                create_segment(last.sequence() + 1)?
+            }
+        },
     };
     files::sync_directory(&location.directory)?;
 
@@ -65,30 +70,37 @@ pub fn recover_log(location: &LogLocation) -> Result<RecoveredLog> {
     for sealed_segment in &sealed_segments {
         replay.apply_segment(sealed_segment, &load_summary(sealed_segment)?);
     }
-    let summary = repair_tail(&segment)?;
+    let summary = match bytes {
+        Some(bytes) => repair_tail(&segment, &bytes)?,
+        None => segment.create_empty_summary(),
+    };
     replay.apply_segment(&segment, &summary);
     replay.finish(segment, summary)
 }
 
 /// Reads the summary of a sealed segment, or rebuilds it if it does not match the segment.
 pub fn load_summary(segment: &Segment) -> Result<Summary> {
-    let length = fs::metadata(&segment.path).context("read", &segment.path)?.len();
+    let length = files::ignore_data_loss(fs::metadata(&segment.path).map(|m| m.len()));
+    let length = length.context("read", &segment.path)?;
     let stored_length = match segment.read_summary()? {
-        Some(summary) if u64::from(summary.length) == length => return Ok(summary),
+        Some(summary) if Some(summary.length.into()) == length => return Ok(summary),
         summary => summary.map_or(0, |summary| summary.length),
     };
-    let mut summary = segment.scan_bytes(&segment.read_bytes()?);
+    let SalvagedBytes { bytes, is_complete } = segment.read_bytes()?;
+    let mut summary = segment.scan_bytes(&bytes);
     if summary.length < stored_length {
         summary.entries.push((summary.length, Entry::DamagedRange));
     }
-    segment.write_summary(&mut summary)?;
+    // Without a summary, the next open tries the unreadable pages again.
+    if is_complete {
+        segment.write_summary(&mut summary)?;
+    }
     Ok(summary)
 }
 
 /// Truncates the last segment at the first damage after its last sync marker, and syncs the rest.
-fn repair_tail(segment: &Segment) -> Result<Summary> {
-    let bytes = segment.read_bytes()?;
-    let mut summary = segment.scan_bytes(&bytes);
+fn repair_tail(segment: &Segment, bytes: &[u8]) -> Result<Summary> {
+    let mut summary = segment.scan_bytes(bytes);
     let entries = &mut summary.entries;
     let marker_index =
         entries.iter().rposition(|(_, entry)| *entry == Entry::Intact(RecordKey::SyncMarker));

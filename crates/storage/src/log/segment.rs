@@ -11,7 +11,7 @@ use hinterland_types::{ChainId, Height, NodeId};
 use super::record::{Entry, HEADER_LENGTH, Position, RecordCodec, RecordKey};
 use crate::envelope::{decode_envelope, encode_envelope, read_envelope};
 use crate::error::{IoContext, Result, StorageError};
-use crate::files;
+use crate::files::{self, SalvagedBytes};
 
 /// The length of the envelope of `(MAGIC, chain_id, node)`. Later versions must keep it.
 pub const SEGMENT_HEADER_LENGTH: usize = 55;
@@ -115,12 +115,21 @@ impl Segment {
         }
     }
 
-    pub fn read_bytes(&self) -> Result<Vec<u8>> {
-        let mut bytes = Vec::new();
-        File::open(&self.path)
-            .and_then(|file| file.take(MAX_SEGMENT_LENGTH).read_to_end(&mut bytes))
-            .context("read", &self.path)?;
-        Ok(bytes)
+    pub fn read_bytes(&self) -> Result<SalvagedBytes> {
+        let read = |file: File| {
+            files::salvage_bytes(&file, file.metadata()?.len().min(MAX_SEGMENT_LENGTH) as usize)
+        };
+        let content = files::ignore_data_loss(File::open(&self.path).and_then(read));
+        let content = content.context("read", &self.path)?.unwrap_or_default();
+        if !content.is_complete {
+            tracing::warn!(path = %self.path.display(), "a log segment is partly unreadable");
+        }
+        Ok(content)
+    }
+
+    /// Returns the summary of a segment that has just been created.
+    pub fn create_empty_summary(&self) -> Summary {
+        Summary { salt: self.codec.salt, length: SEGMENT_HEADER_LENGTH as u32, entries: Vec::new() }
     }
 
     pub fn scan_bytes(&self, bytes: &[u8]) -> Summary {
@@ -163,6 +172,7 @@ impl Segment {
                 && (!is_safety(&entry) || Some((offset, entry)) == last_safety)
         });
         let path = self.get_summary_path();
-        fs::write(&path, encode_envelope(summary)).context("write", &path)
+        let result = files::ignore_data_loss(fs::write(&path, encode_envelope(summary)));
+        result.map(drop).context("write", &path)
     }
 }

@@ -35,6 +35,8 @@ pub struct Store {
     unsynced_finalizations: BTreeMap<Height, Position>,
     unsynced_evidence: Vec<Position>,
     safety_record: Option<SafetyRecord>,
+    /// The sequence and the greatest height of the segment that pruning has last examined.
+    oldest_segment: Option<(u32, Height)>,
     is_poisoned: bool,
     _directory_lock: DirectoryLock,
 }
@@ -100,6 +102,7 @@ impl Store {
             unsynced_finalizations: BTreeMap::new(),
             unsynced_evidence: Vec::new(),
             safety_record: contents.safety_record.clone(),
+            oldest_segment: None,
             is_poisoned: false,
             _directory_lock: directory_lock,
         };
@@ -198,8 +201,14 @@ impl Store {
             let Some(segment) = oldest.filter(|oldest| oldest.sequence() != active_sequence) else {
                 return Ok(false);
             };
+            if store.oldest_segment.is_some_and(|(sequence, greatest_height)| {
+                sequence == segment.sequence() && greatest_height > height
+            }) {
+                return Ok(false);
+            }
             let summary = load_summary(&segment)?;
             let greatest_height = summary.get_greatest_height();
+            store.oldest_segment = Some((segment.sequence(), greatest_height));
             if greatest_height > height {
                 return Ok(false);
             }
@@ -218,7 +227,8 @@ impl Store {
             store.reader.write_catalog().remove_segment(segment.sequence(), greatest_height);
             // A reader that has found damage may have removed the summary already.
             std::fs::remove_file(segment.get_summary_path()).ok();
-            files::remove_file(&segment.path)?;
+            let result = files::ignore_data_loss(std::fs::remove_file(&segment.path));
+            result.context("remove", &segment.path)?;
             // Deletions become durable in order, because a gap would hide the safety record.
             files::sync_directory(&store.location.directory)?;
             Ok(true)
@@ -240,6 +250,7 @@ impl Store {
     }
 
     fn store_block(&mut self, block: &Block) -> Result<Position> {
+        self.seal_damaged_segment()?;
         let height = block.header().height;
         if let Some(&position) = self.unfinalized_blocks.get(&(height, block.id())) {
             return Ok(position);
@@ -255,6 +266,7 @@ impl Store {
     }
 
     fn append_record(&mut self, key: RecordKey, payload: &impl BorshSerialize) -> Result<Position> {
+        self.seal_damaged_segment()?;
         // The limit is random, so validators roll over at different blocks and a quorum does not
         // wait for the additional fsyncs.
         let half_length = u64::from(self.segment_length / 2);
@@ -265,17 +277,33 @@ impl Store {
         self.active.write_record(key, payload)
     }
 
+    fn is_active_segment_damaged(&self) -> bool {
+        self.reader.read_catalog().last_damaged_sequence == self.active.segment.sequence()
+    }
+
+    /// The records that are appended to a deleted or truncated file could never be read.
+    fn seal_damaged_segment(&mut self) -> Result<()> {
+        if self.is_active_segment_damaged() {
+            let sequence = self.active.segment.sequence();
+            self.unfinalized_blocks.retain(|_, position| position.sequence != sequence);
+            self.start_next_segment()?;
+        }
+        Ok(())
+    }
+
     /// Recovery relies on this order: only the last segment can be torn, and a segment with a
     /// summary has a successor.
     fn start_next_segment(&mut self) -> Result<()> {
         self.active.sync_data()?;
+        let is_damaged = self.is_active_segment_damaged();
         let segment = self.location.create_segment(self.active.segment.sequence() + 1)?;
-        let summary = segment.scan_bytes(&segment.read_bytes()?);
+        let summary = segment.create_empty_summary();
         self.reader.write_catalog().segments.insert(segment.sequence(), segment.clone());
         let mut sealed = mem::replace(&mut self.active, ActiveSegment::open(segment, summary)?);
         files::evict_cached_pages(&sealed.file, sealed.summary.length.into());
         self.active.record = sealed.record;
-        sealed.segment.write_summary(&mut sealed.summary)
+        // Without a summary, the next open scans the segment and finds the damage.
+        if is_damaged { Ok(()) } else { sealed.segment.write_summary(&mut sealed.summary) }
     }
 }
 

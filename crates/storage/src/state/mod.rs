@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use hinterland_ledger::{ChunkId, IndexChunk, Ledger, SnapshotError, SnapshotImporter};
-use hinterland_types::{Chain, FinalityProof, Height, TradeIndex, encode};
+use hinterland_types::{Chain, Epoch, FinalityProof, Height, TradeIndex, encode};
 
 use self::catalog::JournalCatalog;
 pub use self::checkpoint_writer::CheckpointWriter;
@@ -49,10 +49,12 @@ pub struct RestoredState {
 }
 
 impl StateDirectory {
-    /// Fails if another version of the program has written a checkpoint. It modifies nothing, so a
-    /// node calls it before it opens its log.
-    pub fn check_formats(&self, chain: &Arc<Chain>) -> Result<()> {
+    /// Returns the latest epoch that has signed an intact checkpoint, and fails if another version
+    /// of the program has written one. It modifies nothing, so a node calls it before it opens its
+    /// log.
+    pub fn inspect_checkpoints(&self, chain: &Arc<Chain>) -> Result<Epoch> {
         let generations = if self.path.is_dir() { self.list_generations()? } else { Vec::new() };
+        let mut epoch = Epoch(0);
         for generation in generations {
             for height in generation.list_checkpoints()? {
                 let (proof, manifest) = match generation.read_manifest(height) {
@@ -66,15 +68,17 @@ impl StateDirectory {
                     let directory = generation.directory;
                     return Err(StorageError::UnsupportedCheckpoint { directory });
                 }
+                epoch = epoch.max(proof.get_epoch());
             }
         }
-        Ok(())
+        Ok(epoch)
     }
 
-    /// Loads the latest intact checkpoint, or else genesis, and deletes whatever is newer.
+    /// Loads the latest intact checkpoint, or else genesis, and deletes whatever is newer. If
+    /// `chain` cannot verify that checkpoint, it fails and deletes nothing.
     pub fn restore_ledger(&self, chain: &Arc<Chain>, log: &StoreReader) -> Result<RestoredState> {
         let _directory_lock = files::lock_directory(&self.path)?;
-        self.check_formats(chain)?;
+        self.inspect_checkpoints(chain)?;
         for generation in self.list_generations()?.into_iter().rev() {
             for height in generation.list_checkpoints()?.into_iter().rev() {
                 match self.load_checkpoint(chain, &generation, height, log) {
@@ -102,8 +106,10 @@ impl StateDirectory {
     ) -> Result<(Ledger, FinalityProof)> {
         let to_error = |error| StorageError::damaged(&generation.directory, error);
         let (proof, manifest) = generation.read_manifest(height)?;
-        let header =
-            proof.verify(chain).map_err(|e| StorageError::damaged(&generation.directory, e))?;
+        let header = proof.verify(chain).map_err(|cause| StorageError::UnverifiableCheckpoint {
+            directory: generation.directory.clone(),
+            cause: cause.into(),
+        })?;
         let mut loader = generation.open_index(log.get_contiguous_height(height))?;
         let mut indexed_height = loader.get_indexed_height();
         if self.keeps_expired {

@@ -23,6 +23,9 @@ pub struct StatusResponse {
     /// The node's clock. It is 0 for an older node, which a rolling upgrade still has to read.
     #[serde(default)]
     pub time_ms: Timestamp,
+    /// The number of final blocks that the node should hold and has yet to fetch or repair.
+    #[serde(default)]
+    pub missing_block_count: u64,
     #[serde(flatten)]
     pub status: NodeStatus,
 }

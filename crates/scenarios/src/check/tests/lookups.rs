@@ -52,12 +52,13 @@ fn detects_answer_without_the_receipt_of_the_requested_trade() {
 #[test]
 fn node_may_prune_only_an_archived_block_beyond_the_retention() {
     for (node, archive_count, archive_height, retention_blocks, expected) in [
-        (VALIDATOR, 1, 6, 2, &[][..]),
-        (VALIDATOR, 1, 6, 3, &[BlockIsKept]),
-        (VALIDATOR, 1, 0, 2, &[BlockIsKept]),
-        (VALIDATOR, 2, 6, 2, &[BlockIsKept]),
+        (VALIDATOR, 2, 6, 2, &[][..]),
+        (VALIDATOR, 2, 6, 3, &[BlockIsKept]),
+        (VALIDATOR, 2, 0, 2, &[BlockIsKept]),
+        (VALIDATOR, 3, 6, 2, &[BlockIsKept]),
+        (VALIDATOR, 1, 6, 2, &[BlockIsKept]),
         (VALIDATOR, 0, 6, 2, &[BlockIsKept]),
-        (ARCHIVE, 1, 6, 2, &[BlockIsKept]),
+        (ARCHIVE, 2, 6, 2, &[BlockIsKept]),
     ] {
         let mut builder = Builder::new(&FixtureConfig { archive_count, ..Default::default() });
         for slot in 5..=8 {
@@ -66,8 +67,12 @@ fn node_may_prune_only_an_archived_block_beyond_the_retention() {
         }
         let mut history = builder.build_history();
         history.conditions.retention_blocks = Some(retention_blocks);
-        let status = create_status(NodeState::Active, archive_height);
-        history.observations.push(create_observation(ARCHIVE, get_time(3_000), status));
+        // A third archive reports no height.
+        for (index, height) in [archive_height, 6].into_iter().enumerate() {
+            let archive = NodeId { index: index as u16, ..ARCHIVE };
+            let status = create_status(NodeState::Active, height);
+            history.observations.push(create_observation(archive, get_time(3_000), status));
+        }
         let lookup = create_lookup(&history, node, 5, Err(ErrorCode::Pruned));
         history.observations.push(Observation { response_unix_ms: get_time(4_100), ..lookup });
         assert_failures(&history, expected);

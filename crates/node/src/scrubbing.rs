@@ -1,0 +1,60 @@
+//! An archive's scrub thread. It searches the log for damage, and states how much of it is intact.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hinterland_consensus::Event;
+use hinterland_storage::Scrubber;
+
+use crate::execution::StopSignal;
+use crate::inbox::Inbox;
+use crate::metrics::Metrics;
+
+/// The interval between statements. Each follows a check of the segments' files.
+const STATUS_INTERVAL: Duration = Duration::from_secs(2);
+const PASS_INTERVAL: Duration = Duration::from_secs(3_600);
+/// The time of each interval that is spent on reads. Pruning waits for the first pass.
+const FIRST_PASS_READ_TIME: Duration = Duration::from_secs(1);
+const READ_TIME: Duration = Duration::from_millis(200);
+
+pub(crate) struct ScrubThread {
+    pub scrubber: Scrubber,
+    pub inbox: Inbox,
+    pub metrics: Arc<Metrics>,
+    pub stop: StopSignal,
+}
+
+impl ScrubThread {
+    pub fn run_passes(mut self) {
+        hinterland_storage::lower_thread_priority();
+        let mut next_pass_at = Instant::now() + PASS_INTERVAL;
+        loop {
+            if next_pass_at <= Instant::now() {
+                next_pass_at = Instant::now() + PASS_INTERVAL;
+                self.scrubber.start_pass();
+            }
+            self.scrubber.check_segments();
+            let read_time = self.verify_blocks();
+            let height = self.scrubber.get_verified_height();
+            self.metrics.archived_height.set(height.0);
+            self.inbox.push_event(Event::HistoryStored { height });
+            if self.stop.wait_timeout(STATUS_INTERVAL.saturating_sub(read_time)) {
+                return;
+            }
+        }
+    }
+
+    /// Returns the time that it took.
+    fn verify_blocks(&mut self) -> Duration {
+        let start = Instant::now();
+        let limit = if self.scrubber.is_first_pass() { FIRST_PASS_READ_TIME } else { READ_TIME };
+        while start.elapsed() < limit {
+            let result = self.scrubber.verify_next_block();
+            if !result.inspect_err(|error| tracing::error!(%error, "cannot scrub")).unwrap_or(false)
+            {
+                break;
+            }
+        }
+        start.elapsed()
+    }
+}

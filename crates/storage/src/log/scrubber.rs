@@ -1,0 +1,141 @@
+//! Finds damage in the log before a client or a peer needs the block.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::time::SystemTime;
+
+use hinterland_types::Height;
+use rangemap::RangeSet;
+
+use super::StoreReader;
+use super::record::Position;
+use crate::error::{Result, StorageError};
+use crate::files;
+
+/// What the file system reports about a segment.
+#[derive(Clone, Copy, PartialEq)]
+enum SegmentState {
+    Active { length: u64 },
+    Sealed { length: u64, modified_at: Option<SystemTime> },
+    Inaccessible,
+}
+
+/// Reads every block in passes, and at once those of a segment whose file has changed. A damaged
+/// block becomes a gap of the [`StoreReader`]. The caller sets the pace.
+pub struct Scrubber {
+    reader: StoreReader,
+    segment_states: BTreeMap<u32, SegmentState>,
+    /// The heights to read before the pass continues.
+    suspect_heights: RangeSet<u64>,
+    /// The last height that the running pass has read.
+    pass_height: Option<Height>,
+    is_first_pass: bool,
+    /// The segment of the latest read.
+    cached_sequence: Option<u32>,
+}
+
+impl Scrubber {
+    /// Starts the first pass.
+    pub fn new(reader: StoreReader) -> Self {
+        Self {
+            segment_states: read_segment_states(&reader),
+            reader,
+            suspect_heights: RangeSet::new(),
+            pass_height: Some(Height(0)),
+            is_first_pass: true,
+            cached_sequence: None,
+        }
+    }
+
+    /// Does nothing while a pass is running.
+    pub fn start_pass(&mut self) {
+        self.pass_height.get_or_insert_default();
+    }
+
+    pub fn is_first_pass(&self) -> bool {
+        self.is_first_pass
+    }
+
+    /// Returns the height up to which the log has no gap, and this process has written or read
+    /// every block since its file last changed.
+    pub fn get_verified_height(&self) -> Height {
+        let below_suspects = self.suspect_heights.first().map(|range| Height(range.start - 1));
+        let limits = [below_suspects, self.pass_height.filter(|_| self.is_first_pass)];
+        limits.into_iter().flatten().fold(self.reader.get_contiguous_height(Height(0)), Height::min)
+    }
+
+    /// Suspects the blocks of each segment that has been deleted, truncated, modified or sealed.
+    pub fn check_segments(&mut self) {
+        let states = read_segment_states(&self.reader);
+        let has_changed = |(sequence, state): &(&u32, &SegmentState)| {
+            use SegmentState::Active;
+            match (self.segment_states.get(sequence), state) {
+                (Some(Active { length: previous }), Active { length }) => length < previous,
+                (None, Active { .. }) => false,
+                (previous, _) => previous != Some(state),
+            }
+        };
+        // A block's finalization record may be in the next segment.
+        let sequences: BTreeSet<u32> =
+            states.iter().filter(has_changed).flat_map(|(&s, _)| [s, s + 1]).collect();
+        self.segment_states = states;
+        if !sequences.is_empty() {
+            let catalog = self.reader.read_catalog();
+            let is_suspect = |position: Position| sequences.contains(&position.sequence);
+            let heights = catalog.select_heights(is_suspect);
+            self.suspect_heights.extend(heights.map(|Height(height)| height..height + 1));
+        }
+    }
+
+    /// Returns false if no block is due. After an error the block is a suspect.
+    pub fn verify_next_block(&mut self) -> Result<bool> {
+        let suspect = self.suspect_heights.first().map(|range| Height(range.start));
+        let Some(height) = suspect.or_else(|| self.advance_pass()) else { return Ok(false) };
+        self.evict_previous_segment(height);
+        let heights = height.0..height.0 + 1;
+        match self.reader.verify_height(height) {
+            Ok(()) | Err(StorageError::CorruptBlock { .. }) => self.suspect_heights.remove(heights),
+            Err(error) => {
+                self.suspect_heights.insert(heights);
+                return Err(error);
+            }
+        }
+        Ok(true)
+    }
+
+    fn advance_pass(&mut self) -> Option<Height> {
+        self.pass_height = self.reader.find_next_height(self.pass_height?);
+        self.is_first_pass &= self.pass_height.is_some();
+        self.pass_height
+    }
+
+    /// Keeps a pass from filling the page cache, and makes the next one read the disk.
+    fn evict_previous_segment(&mut self, height: Height) {
+        let catalog = self.reader.read_catalog();
+        let Some(Position { sequence, .. }) = catalog.find_finalization(height) else { return };
+        let previous = self.cached_sequence.replace(sequence).filter(|&other| other != sequence);
+        let segment = previous.and_then(|previous| catalog.segments.get(&previous)).cloned();
+        drop(catalog);
+        if let Some(file) = segment.and_then(|segment| File::open(segment.path).ok()) {
+            files::evict_cached_pages(&file, u32::MAX.into());
+        }
+    }
+}
+
+fn read_segment_states(reader: &StoreReader) -> BTreeMap<u32, SegmentState> {
+    let segments = reader.read_catalog().segments.clone();
+    let active_sequence = segments.keys().next_back().copied();
+    let states = segments.into_iter().map(|(sequence, segment)| {
+        let state = match fs::metadata(segment.path) {
+            Ok(file) if Some(sequence) == active_sequence => {
+                SegmentState::Active { length: file.len() }
+            }
+            Ok(file) => {
+                SegmentState::Sealed { length: file.len(), modified_at: file.modified().ok() }
+            }
+            Err(_) => SegmentState::Inaccessible,
+        };
+        (sequence, state)
+    });
+    states.collect()
+}
