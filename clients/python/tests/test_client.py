@@ -53,10 +53,53 @@ def test_corrected_trade_settles_and_its_earlier_terms_conflict(create_client):
     correction = replace(trade, price_per_mwh=Decimal("-3.25"))
     earlier_submission = buyer.submit([trade], timeout_s=0)
     assert list_outcomes(earlier_submission) == ["unknown"]
-    buyer.submit([correction])
+    buyer.submit([correction], replace=True)
     assert list_outcomes(earlier_submission) == ["pending"]
     assert list_outcomes(create_client("utility-001").submit([correction])) == ["settled"]
     assert earlier_submission.wait_until_resolved()[0].outcome == "conflict"
+
+
+def find_open_item(client, trade):
+    return next((item for item in client.list_open_items() if item.trade.identity == trade.identity), None)
+
+
+def test_both_parties_learn_of_a_mismatch_and_old_terms_do_not_undo_the_correction(create_client):
+    buyer, seller, trade = create_client("utility-000"), create_client("utility-001"), create_trade()
+    correction = replace(trade, price_per_mwh=Decimal(84))
+    buyer.submit([trade])
+    assert list_outcomes(seller.submit([correction])) == ["mismatch"]
+    assert list_outcomes(buyer.submit([trade])) == ["pending"]
+    for client in (buyer, seller):
+        item = find_open_item(client, trade)
+        assert (item.submitter, item.trade, item.refused_trade) == ("utility-000", trade, correction)
+        assert (item.differing_fields, item.action_required_by) == (["price_per_mwh"], ["utility-001", "utility-000"])
+    assert list_outcomes(buyer.submit([correction], replace=True)) == ["pending"]
+    assert list_outcomes(buyer.submit([trade])) == ["mismatch"]
+    item = find_open_item(buyer, trade)
+    assert (item.trade, item.differing_fields, item.action_required_by) == (correction, [], ["utility-001"])
+    assert list_outcomes(seller.submit([correction])) == ["settled"]
+    assert find_open_item(seller, trade) is None
+
+
+def test_withdrawal_follows_its_confirmation_and_returns_the_result_that_came_first(create_client):
+    buyer, seller = create_client("utility-000"), create_client("utility-001")
+    withdrawn, settled, unknown = create_trade(), create_trade(), create_trade()
+    seller.submit([settled])
+    confirmation = buyer.submit([withdrawn, settled], timeout_s=0)
+    withdrawal = buyer.withdraw([withdrawn, settled, unknown])
+    assert list_outcomes(withdrawal) == ["withdrawn", "settled", "not_pending"]
+    result = withdrawal.get_resolutions()[0].result
+    assert confirmation.wait_until_resolved()[0].result == result
+    assert buyer.submit([withdrawn]).get_resolutions()[0].result == result
+    assert list_outcomes(seller.submit([withdrawn])) == ["conflict"]
+    assert seller.find_trade(*withdrawn.identity).result == result
+
+
+def test_open_items_span_several_pages(create_client):
+    buyer, trades = create_client("utility-000"), [create_trade() for _ in range(1500)]
+    buyer.submit(trades)
+    assert set(trades) <= {item.trade for item in buyer.list_open_items()}
+    assert set(list_outcomes(buyer.withdraw(trades))) == {"withdrawn"}
 
 
 def test_batches_are_split_at_the_byte_limit(create_client):

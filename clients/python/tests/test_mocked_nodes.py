@@ -38,6 +38,8 @@ def test_new_signer_is_accepted_although_the_first_nodes_lack_its_admission():
         ([["quota_exceeded"]], ["quota_exceeded"]),
         ([["quota_exceeded", "settled"], []], ["unknown", "pending"]),
         ([["quota_exceeded", "mismatch"], ["mismatch"]], ["unknown", "mismatch"]),
+        ([["mismatch"], []], ["unknown", "pending"]),
+        ([["not_pending"]], ["pending"]),
         ([["quota_exceeded", "settled"], ["suspended"], []], ["unknown", "unknown", "pending"]),
     ],
 )

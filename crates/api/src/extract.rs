@@ -10,7 +10,7 @@ use axum::extract::{FromRequest, FromRequestParts, Query, RawPathParams, Request
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, header};
 use futures_util::StreamExt;
-use hinterland_types::api::{BINARY_MEDIA_TYPE, ErrorCode};
+use hinterland_types::api::{BINARY_MEDIA_TYPE, ErrorCode, OpenItemCursor};
 use hinterland_types::{Directory, Height, Name, Reader, SessionId, Timestamp, Token};
 use serde::de::DeserializeOwned;
 
@@ -57,6 +57,7 @@ pub struct QueryParameters {
     pub wait: bool,
     pub session: Option<SessionId>,
     pub complete: bool,
+    pub cursor: OpenItemCursor,
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for QueryParameters {
@@ -74,6 +75,7 @@ impl<S: Send + Sync> FromRequestParts<S> for QueryParameters {
                 }
                 "session" => parameters.session = Some(parse_parameter(name, value)?),
                 "complete" => parameters.complete = parse_parameter(name, value)?,
+                "cursor" => parameters.cursor = parse_parameter(name, value)?,
                 "wait" => parameters.wait = parse_parameter(name, value)?,
                 _ => {
                     return Err(create_parameter_error(format_args!(

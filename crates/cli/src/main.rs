@@ -2,6 +2,7 @@
 
 mod commands;
 mod identity;
+mod mismatch_report;
 mod receipt_files;
 mod session;
 mod terminal;
@@ -31,6 +32,12 @@ enum Command {
     Demo(commands::demo::Args),
     Devnet(commands::devnet::Args),
     Submit(commands::submit::Args),
+    Withdraw(commands::withdraw::Args),
+    /// Prints the pending confirmations that a participant has signed or awaits, as JSON lines.
+    ///
+    /// Each line has the terms, the other party's terms that got a mismatch, the fields that differ,
+    /// and the parties that have to act. The lines have no proof.
+    OpenItems(commands::lookup::AccountArgs),
     Transaction(commands::transaction::Args),
     Verify(commands::verify::Args),
     Feed(commands::feed::Args),
@@ -66,6 +73,8 @@ fn main() -> ExitCode {
         Command::Demo(args) => commands::demo::run(args),
         Command::Devnet(args) => commands::devnet::run(args),
         Command::Submit(args) => commands::submit::run(args),
+        Command::Withdraw(args) => commands::withdraw::run(args),
+        Command::OpenItems(args) => commands::lookup::print_open_items(args),
         Command::Transaction(args) => commands::transaction::run(args),
         Command::Verify(args) => commands::verify::run(args),
         Command::Feed(args) => commands::feed::run(args),

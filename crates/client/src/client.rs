@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 
-use hinterland_types::{Chain, Directory, MAX_BATCH_CONFIRMATIONS, Name, SigningKey, Trade};
+use hinterland_types::{
+    Chain, Directory, Intent, MAX_BATCH_CONFIRMATIONS, Name, SigningKey, Trade,
+};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::AbortHandle;
 
@@ -102,17 +104,32 @@ impl Client {
 
     /// Checks and queues `trade` without blocking. Dropping the future does not cancel the trade.
     pub fn submit(&self, trade: Trade) -> Result<Submission, SubmitError> {
+        self.submit_with_intent(trade, Intent::Confirm)
+    }
+
+    /// Like [`Client::submit`], but replaces this participant's pending confirmation of other terms.
+    pub fn replace_trade(&self, trade: Trade) -> Result<Submission, SubmitError> {
+        self.submit_with_intent(trade, Intent::Replace)
+    }
+
+    /// Withdraws this participant's pending confirmation of `trade`. The resolution is `Final` with
+    /// `Withdrawn`, or with the result that came first.
+    pub fn withdraw_trade(&self, trade: Trade) -> Result<Submission, SubmitError> {
+        self.submit_with_intent(trade, Intent::Withdraw)
+    }
+
+    fn submit_with_intent(&self, trade: Trade, intent: Intent) -> Result<Submission, SubmitError> {
         let (resolution_sender, resolution) = oneshot::channel();
         let (pending_sender, pending) = oneshot::channel();
         let recipient =
             Recipient::Future { resolution: resolution_sender, pending: Some(pending_sender) };
-        self.queue_trade(QueuedTrade { trade, recipient })?;
+        self.queue_trade(QueuedTrade { trade, intent, recipient })?;
         Ok(Submission { resolution, pending: Some(pending), was_pending: false })
     }
 
     /// Returns a submitter whose resolutions go to `sender` in groups. Clients may share a channel.
     pub fn create_bulk_submitter(&self, sender: mpsc::UnboundedSender<Updates>) -> BulkSubmitter {
-        BulkSubmitter { client: self.clone(), sender: Arc::new(sender) }
+        BulkSubmitter { client: self.clone(), sender: Arc::new(sender), intent: Intent::Confirm }
     }
 
     /// Reads as this participant, at or above the highest height that this client has verified.
@@ -140,13 +157,19 @@ impl Client {
 pub struct BulkSubmitter {
     client: Client,
     sender: UpdateSender,
+    intent: Intent,
 }
 
 impl BulkSubmitter {
+    /// Returns a submitter that confirms, replaces or withdraws its trades, as `intent` states.
+    pub fn with_intent(self, intent: Intent) -> Self {
+        Self { intent, ..self }
+    }
+
     /// Checks and queues `trade` without blocking. Any thread may call it.
     pub fn submit(&self, trade: Trade, tag: u64) -> Result<(), SubmitError> {
         let recipient = Recipient::Bulk { sender: self.sender.clone(), tag };
-        self.client.queue_trade(QueuedTrade { trade, recipient })
+        self.client.queue_trade(QueuedTrade { trade, intent: self.intent, recipient })
     }
 }
 

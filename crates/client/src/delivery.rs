@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
-use hinterland_types::Trade;
+use hinterland_types::{Intent, Trade};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{BatchTiming, Resolution, Updates};
@@ -20,6 +20,7 @@ pub(crate) enum Recipient {
 
 pub(crate) struct QueuedTrade {
     pub trade: Trade,
+    pub intent: Intent,
     pub recipient: Recipient,
 }
 

@@ -262,7 +262,7 @@ impl Dispatcher {
     }
 
     fn sign_batch(&mut self, now: Now) -> Option<u64> {
-        let (keys, trades) = self.tracker.take_unsigned(self.max_batch_size);
+        let (keys, trades, intent) = self.tracker.take_unsigned(self.max_batch_size);
         if keys.is_empty() {
             return None;
         }
@@ -271,7 +271,7 @@ impl Dispatcher {
             get_slot_after(MAX_BATCH_LIFETIME / 2).max(get_slot_after(Duration::ZERO).next());
         let nonce = self.session.create_nonce();
         let content = BatchContent { signer: self.signer, nonce, expiry_slot, trades };
-        let batch = Batch::sign(&self.chain, &self.key, content);
+        let batch = Batch::sign_with_intent(&self.chain, &self.key, content, intent);
         let signed = SignedBatch {
             id: batch.id(),
             body: encode(&batch).into(),

@@ -18,6 +18,7 @@ mod feed;
 mod limits;
 #[cfg(test)]
 mod mock_node;
+mod open_items;
 mod options;
 mod originals;
 mod probe;

@@ -241,7 +241,8 @@ impl ChainReader {
         path: &str,
         verify: impl Fn(R, Height) -> Result<T, NodeError>,
     ) -> Answer<T> {
-        let path = &format!("{path}?min_height={min_height}");
+        let separator = if path.contains('?') { '&' } else { '?' };
+        let path = &format!("{path}{separator}min_height={min_height}");
         let (token, verify) = (&self.create_token(), &verify);
         let query = |node| async move {
             let response = self.transport().get_json(node, path, token.as_ref());

@@ -38,14 +38,14 @@ impl ResultHandle {
 /// The definite, verified answer to one submission.
 #[derive(Debug, Clone)]
 pub enum Resolution {
-    /// The submitted terms are settled, credit-rejected or expired, permanently. For a
+    /// The submitted terms are settled, credit-rejected, expired or withdrawn, permanently. For a
     /// resubmission this is the original result.
     Final(ResultHandle),
-    /// The identity has a final result with other terms. The handle holds the ledger's `conflict`
-    /// outcome or that final result.
+    /// The identity has a final result with other terms, or the other party has withdrawn it. The
+    /// handle holds the ledger's `conflict` outcome or that final result.
     Conflict(ResultHandle),
-    /// The outcome is `mismatch`, `quota_exceeded`, `outside_window`, `unauthorised` or
-    /// `suspended`. The ledger stored nothing, and the refusal says nothing about an earlier result.
+    /// The outcome is `mismatch`, `quota_exceeded`, `outside_window`, `unauthorised`, `suspended`
+    /// or `not_pending`. No confirmation changed, and the refusal says nothing about an earlier result.
     Refused(ResultHandle),
 }
 

@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hinterland_types::{
-    MAX_BATCH_BYTES, Name, Outcome, ProvenResult, ResultLocation, Trade, VerifiedResults,
+    Intent, MAX_BATCH_BYTES, Name, Outcome, ProvenResult, ResultLocation, Trade, VerifiedResults,
 };
 use slotmap::SlotMap;
 
@@ -38,6 +38,8 @@ struct Entry {
     state: State,
     /// Whether an earlier confirmation had an ambiguous result, and may be pending.
     may_be_stored: bool,
+    /// Whether the submission was repeated after a `Mismatch` that may have been another process's.
+    has_repeated_mismatch: bool,
 }
 
 /// A submission that the ledger answered with the location of its original result.
@@ -55,8 +57,8 @@ pub(crate) struct Tracker {
     next_sequence: u64,
     /// The submissions that are in no batch, in order.
     unsigned: VecDeque<EntryKey>,
-    /// The submissions that wait for an earlier one with the same identity and other terms to
-    /// execute. Batches can overtake each other, which must not reverse a correction.
+    /// The submissions that wait for an earlier one with the same identity and other terms or
+    /// another intent to execute. Batches can overtake each other, which must not reverse a correction.
     deferred: Vec<EntryKey>,
 }
 
@@ -82,6 +84,7 @@ impl Tracker {
             sequence,
             state: State::Unexecuted,
             may_be_stored: false,
+            has_repeated_mismatch: false,
         };
         let key = self.entries.insert(entry);
         self.enqueue_entry(key);
@@ -92,17 +95,20 @@ impl Tracker {
         self.unsigned.len()
     }
 
-    /// Removes as many unsigned submissions as fit in one batch, and at most `max_count`.
-    pub fn take_unsigned(&mut self, max_count: usize) -> (Vec<EntryKey>, Vec<Trade>) {
+    /// Removes as many unsigned submissions as fit in one batch, and at most `max_count`. They have
+    /// one intent.
+    pub fn take_unsigned(&mut self, max_count: usize) -> (Vec<EntryKey>, Vec<Trade>, Intent) {
         let capacity = max_count.min(self.unsigned.len());
         let (mut keys, mut trades) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
-        let mut byte_count = BATCH_OVERHEAD_BYTES;
+        let (mut byte_count, mut intent) = (BATCH_OVERHEAD_BYTES, None);
         while keys.len() < max_count
             && let Some(&key) = self.unsigned.front()
         {
             if let Some(Entry { queued, .. }) = self.entries.get(key) {
                 byte_count += borsh::object_length(&queued.trade).expect("a trade is small");
-                if byte_count > MAX_BATCH_BYTES {
+                if byte_count > MAX_BATCH_BYTES
+                    || *intent.get_or_insert(queued.intent) != queued.intent
+                {
                     break;
                 }
                 keys.push(key);
@@ -110,7 +116,7 @@ impl Tracker {
             }
             self.unsigned.pop_front();
         }
-        (keys, trades)
+        (keys, trades, intent.unwrap_or_default())
     }
 
     /// Returns the submissions of expired batches to the front of the queue.
@@ -195,7 +201,9 @@ impl Tracker {
 
     /// Queues the submissions again whose outcome `results` leave open. A result names its signer
     /// and terms but not its batch, so the first one may be another process's. This client's outcome
-    /// is then a later one, or `Pending` if a counterparty has released quota in between.
+    /// is then a later one, or `Pending` if a counterparty has released quota in between, or if it
+    /// replaces the terms that caused a `Mismatch`. One repetition decides that case, because the
+    /// replaced terms cause no further one.
     fn retry_ambiguous_entries(&mut self, results: &[ProvenResult], follows_foreign_batch: bool) {
         let last_release_index =
             results.iter().rposition(|r| r.outcome.is_final() && r.submitter != self.signer);
@@ -206,19 +214,25 @@ impl Tracker {
                     Outcome::QuotaExceeded => {
                         follows_foreign_batch && Some(index) < last_release_index
                     }
+                    Outcome::Mismatch => {
+                        follows_foreign_batch
+                            && entry.queued.intent != Intent::Withdraw
+                            && !entry.has_repeated_mismatch
+                    }
                     // A suspension leaves a pending confirmation in place.
                     Outcome::Suspended => entry.may_be_stored,
                     _ => false,
                 };
                 let first_outcome = *first_outcomes.entry(key).or_insert(result.outcome);
                 if may_be_stored || (follows_foreign_batch && first_outcome != result.outcome) {
-                    ambiguous.push((key, may_be_stored));
+                    ambiguous.push((key, may_be_stored, result.outcome));
                 }
             }
         }
-        for (key, may_be_stored) in ambiguous {
+        for (key, may_be_stored, outcome) in ambiguous {
             let entry = &mut self.entries[key];
             entry.may_be_stored |= may_be_stored;
+            entry.has_repeated_mismatch |= outcome == Outcome::Mismatch;
             if std::mem::replace(&mut entry.state, State::Unexecuted) == State::Executed {
                 self.unsigned.push_back(key);
             }
@@ -229,7 +243,11 @@ impl Tracker {
     fn iter_candidates(&self, result: &ProvenResult) -> impl Iterator<Item = (EntryKey, &Entry)> {
         let is_candidate = !result.outcome.is_final() && result.submitter == self.signer;
         let entries = is_candidate.then(|| self.iter_entries(&result.trade)).into_iter().flatten();
-        entries.filter(|(_, e)| e.state == State::Executed && e.queued.trade == result.trade)
+        entries.filter(|(_, Entry { state, queued, .. })| {
+            *state == State::Executed
+                && queued.trade == result.trade
+                && queued.intent.may_cause_refusal(result.outcome)
+        })
     }
 
     /// Matches each refusal, conflict and duplicate to one confirmation that the block executed.
@@ -260,7 +278,8 @@ impl Tracker {
         let must_wait = self.iter_entries(&entry.queued.trade).any(|(_, other)| {
             other.sequence < entry.sequence
                 && other.state == State::Unexecuted
-                && other.queued.trade != entry.queued.trade
+                && (&other.queued.trade, other.queued.intent)
+                    != (&entry.queued.trade, entry.queued.intent)
         });
         if must_wait { self.deferred.push(key) } else { self.unsigned.push_back(key) }
     }

@@ -1,8 +1,8 @@
 //! Why a block does not execute.
 
 use hinterland_types::{
-    Authority, BatchError, BatchId, BlockId, Epoch, MAX_BLOCK_BYTES, ProducerIndex, Slot,
-    TransactionId,
+    Authority, BatchError, BatchId, BlockId, Epoch, MAX_BLOCK_BYTES, ProducerIndex, RulesVersion,
+    Slot, TransactionId,
 };
 
 /// Why a block fails replay.
@@ -26,6 +26,8 @@ pub enum InvalidBlock {
     RepeatedTransaction { transaction_id: TransactionId },
     #[error("the block has more than {limit} transactions of {authority}")]
     TooManyTransactions { authority: Authority, limit: usize },
+    #[error("a batch has an intent, which rules version {rules_version} does not support")]
+    UnsupportedIntent { rules_version: RulesVersion },
     #[error("the header has {field} {actual}; expected {expected}")]
     WrongHeaderField { field: &'static str, actual: String, expected: String },
     /// The values are omitted because they are private.

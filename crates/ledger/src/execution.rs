@@ -88,6 +88,10 @@ pub(crate) fn execute_block(
     if matches!(source, OutcomeSource::WriteSet(outcomes) if outcomes.len() != confirmation_count) {
         return Err(InvalidBlock::WrongWriteSet { field: "the length of outcomes" });
     }
+    if rules_version < RulesVersion::V2 && batches.iter().any(|batch| !batch.intent().is_confirm())
+    {
+        return Err(InvalidBlock::UnsupportedIntent { rules_version });
+    }
     let chain = &find_child_epoch(chain, parent)?;
     let mut transition = Transition::begin(chain, parent, template.slot, rules_version, batches);
     let expired = &transition.entries().added;
@@ -113,6 +117,7 @@ pub(crate) fn execute_block(
         })
     })?;
     iter_transactions(batches).for_each(|transaction| transition.execute_transaction(transaction));
+    transition.cancel_rotated_confirmations(batches);
 
     let node_change = transition.node_change;
     let (state, tree, entries) = transition.commit(batches, parallelism);

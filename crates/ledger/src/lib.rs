@@ -14,6 +14,8 @@ mod hash_chain;
 mod identity_table;
 mod ledger;
 mod memory_index;
+mod mismatches;
+mod open_items;
 mod parallel;
 mod pending;
 mod positions;

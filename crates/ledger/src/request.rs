@@ -29,6 +29,19 @@ pub(crate) struct Request<'a> {
     pub indexes: TradeIndexes,
 }
 
+impl Request<'_> {
+    #[inline]
+    pub fn is_from_agent(&self) -> bool {
+        ![self.indexes.buyer, self.indexes.seller].contains(&self.submitter)
+    }
+
+    /// Returns the `terms_digest` with which the index records the signer's withdrawal of the trade.
+    /// It is specific to the signer, so that anyone else who submits the trade gets `Conflict`.
+    pub fn get_withdrawal_digest(&self) -> u128 {
+        self.trade_digest.truncate() ^ (self.submitter as u128 + 1)
+    }
+}
+
 pub(crate) struct ResolvedBatch<'a> {
     batch: &'a Arc<Batch>,
     submitter: usize,

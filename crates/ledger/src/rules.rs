@@ -1,6 +1,6 @@
 //! The settlement rules. They decide the outcome of one confirmation and change nothing.
 
-use hinterland_types::{Amount, Outcome};
+use hinterland_types::{Amount, Intent, Outcome, RulesVersion};
 
 use crate::request::Request;
 use crate::transition::Transition;
@@ -15,7 +15,7 @@ pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outc
             .map(|index| &transition.parent.directory.participants()[index]);
 
     // 1. An agent has the authority of both parties. Without it, it learns nothing of the trade.
-    let is_agent = ![request.indexes.buyer, request.indexes.seller].contains(&request.submitter);
+    let is_agent = request.is_from_agent();
     if is_agent && !(buyer.agents.contains(&signer.name) && seller.agents.contains(&signer.name)) {
         return Outcome::Unauthorised;
     }
@@ -23,8 +23,8 @@ pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outc
     // 2. A final result stands for as long as it is retained.
     let earlier = transition.entries().find_entry(request.identity_index);
     if let Some(earlier) = earlier.filter(|entry| entry.delivery_start >= cutoffs.oldest_result) {
-        let has_same_terms = earlier.terms_digest == request.trade_digest.truncate();
-        return if has_same_terms {
+        let own_digests = [request.trade_digest.truncate(), request.get_withdrawal_digest()];
+        return if own_digests.contains(&earlier.terms_digest) {
             Outcome::Duplicate(earlier.location)
         } else {
             Outcome::Conflict
@@ -36,18 +36,37 @@ pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outc
         return Outcome::OutsideWindow;
     }
 
-    // 4. Nobody is suspended.
+    // 4. A party withdraws its own confirmation, even during a suspension.
+    let (intent, pending) =
+        (request.batch.intent(), transition.pending().find_confirmation(request.identity_index));
+    if intent == Intent::Withdraw {
+        return match pending.filter(|pending| pending.submitter == request.submitter) {
+            Some(own) if own.trade_digest == request.trade_digest => Outcome::Withdrawn,
+            Some(_) => Outcome::Mismatch,
+            None => Outcome::NotPending,
+        };
+    }
+
+    // 5. Nobody is suspended.
     if buyer.is_suspended || seller.is_suspended || signer.is_suspended {
         return Outcome::Suspended;
     }
 
-    // 5. Both parties agree.
-    match transition.pending().find_confirmation(request.identity_index) {
+    // 6. Both parties agree.
+    match pending {
         // Its gate has closed, so it can only expire.
         Some(pending) if pending.delivery_start < cutoffs.first_open => Outcome::Mismatch,
         // An agent confirms both sides, which replaces either party's pending confirmation.
         _ if is_agent => check_credit(transition, request),
-        Some(pending) if pending.submitter == request.submitter => Outcome::Pending,
+        Some(pending) if pending.submitter == request.submitter => {
+            let may_replace =
+                intent == Intent::Replace || transition.rules_version < RulesVersion::V2;
+            if may_replace || pending.trade_digest == request.trade_digest {
+                Outcome::Pending
+            } else {
+                Outcome::Mismatch
+            }
+        }
         Some(pending) if pending.trade_digest == request.trade_digest => {
             check_credit(transition, request)
         }
@@ -57,7 +76,7 @@ pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outc
     }
 }
 
-/// 6. The payer, who is the seller at a negative price, stays within its credit limit.
+/// 7. The payer, who is the seller at a negative price, stays within its credit limit.
 fn check_credit(transition: &Transition, request: &Request) -> Outcome {
     let Amount(amount) = request.trade.compute_amount();
     let payer = if amount < 0 { request.indexes.seller } else { request.indexes.buyer };

@@ -3,6 +3,7 @@
 //! The shape depends on the keys alone. A set of at most `BUCKET_SIZE` entries is one bucket. A
 //! larger set splits at the highest bit in which its keys differ, so the depth is at most 128.
 
+use std::iter;
 use std::sync::Arc;
 use std::vec::Drain;
 
@@ -182,6 +183,20 @@ impl<E: Entry> Trie<E> {
     /// Returns the entries in key order.
     pub fn list_entries(&self) -> Vec<E> {
         self.list_matching(&|_| true, usize::MAX).into_iter().cloned().collect()
+    }
+
+    /// Iterates in key order over the entries whose key is at least `first_key`.
+    pub fn iter_from(&self, first_key: u128) -> impl Iterator<Item = &E> {
+        let mut subtrees = vec![self];
+        let next_bucket = move || loop {
+            let node = subtrees.pop()?.0.as_deref().filter(|node| node.last_key >= first_key);
+            match node.map(|node| &node.content) {
+                None => {}
+                Some(Content::Bucket(entries)) => return Some(entries),
+                Some(Content::Branch([left, right])) => subtrees.extend([right, left]),
+            }
+        };
+        iter::from_fn(next_bucket).flatten().filter(move |entry| entry.get_key() >= first_key)
     }
 
     /// Returns the first `limit` entries in key order whose expiry is less than `cutoff`. It

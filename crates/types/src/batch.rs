@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 
 use crate::packed_trades::{PackedTrades, ResolvedTrades, append_packed_trades};
 use crate::{
-    BatchId, Chain, ChainId, Directory, Hash, Name, Nonce, PublicKey, SessionId, Signable,
+    BatchId, Chain, ChainId, Directory, Hash, Name, Nonce, Outcome, PublicKey, SessionId, Signable,
     Signature, SignatureClaim, SignedTransaction, SigningKey, Slot, Trade, TradeDigests,
     TradeError, TradeRef, Transaction, TransactionError, encode,
 };
@@ -42,12 +42,55 @@ impl BatchContent {
     }
 }
 
+/// What the signer of a batch does with each of its trades.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Intent {
+    /// Confirms the terms, unless the signer's pending confirmation has other terms.
+    #[default]
+    Confirm,
+    /// Confirms the terms, and replaces the signer's pending confirmation if there is one.
+    Replace,
+    /// Withdraws the signer's pending confirmation of the terms, permanently.
+    Withdraw,
+}
+
+impl Intent {
+    pub fn is_confirm(&self) -> bool {
+        *self == Self::Confirm
+    }
+
+    /// Returns false if `refusal` can only be the outcome of another intent.
+    pub fn may_cause_refusal(self, refusal: Outcome) -> bool {
+        match refusal {
+            Outcome::NotPending => self == Self::Withdraw,
+            Outcome::QuotaExceeded | Outcome::Suspended => self != Self::Withdraw,
+            _ => true,
+        }
+    }
+
+    /// Returns the bytes that follow the trades in the encoded content.
+    fn get_suffix(self) -> &'static [u8] {
+        match self {
+            Self::Confirm => &[],
+            Self::Replace => &[1],
+            Self::Withdraw => &[2],
+        }
+    }
+
+    fn from_suffix(suffix: &[u8]) -> Option<Self> {
+        [Self::Confirm, Self::Replace, Self::Withdraw]
+            .into_iter()
+            .find(|i| i.get_suffix() == suffix)
+    }
+}
+
 impl Signable for BatchId {
     const DOMAIN: &'static str = "hinterland/batch";
 }
 
 /// A batch with its signature. It is encoded as the length-prefixed content, then the signature.
-/// In the batch of a transaction, the transaction follows the content within that length.
+/// The suffix of its [`Intent`], or its transaction, follows the content within that length.
 #[derive(Debug, Clone)]
 pub struct Batch {
     id: BatchId,
@@ -55,6 +98,7 @@ pub struct Batch {
     nonce: Nonce,
     expiry_slot: Slot,
     trades: PackedTrades,
+    intent: Intent,
     transaction: Option<Box<SignedTransaction>>,
     encoded_content: Vec<u8>,
     signature: Signature,
@@ -95,11 +139,26 @@ pub enum BatchError {
 
 impl Batch {
     pub fn new(content: BatchContent, signature: Signature) -> Self {
-        Self::from_encoded(content.encode(), signature).expect("an encoded content decodes")
+        Self::with_intent(content, Intent::Confirm, signature)
+    }
+
+    pub fn with_intent(content: BatchContent, intent: Intent, signature: Signature) -> Self {
+        let mut encoded_content = content.encode();
+        encoded_content.extend(intent.get_suffix());
+        Self::from_encoded(encoded_content, signature).expect("an encoded content decodes")
     }
 
     pub fn sign(chain: &Chain, key: &SigningKey, content: BatchContent) -> Self {
-        let mut batch = Self::new(content, Signature::ZERO);
+        Self::sign_with_intent(chain, key, content, Intent::Confirm)
+    }
+
+    pub fn sign_with_intent(
+        chain: &Chain,
+        key: &SigningKey,
+        content: BatchContent,
+        intent: Intent,
+    ) -> Self {
+        let mut batch = Self::with_intent(content, intent, Signature::ZERO);
         batch.signature = chain.sign(key, &batch.id);
         batch
     }
@@ -120,13 +179,15 @@ impl Batch {
         let mut input = &encoded_content[..];
         let (signer, nonce, expiry_slot) = BorshDeserialize::deserialize_reader(&mut input)?;
         let trades = PackedTrades::read(&encoded_content, &mut input)?;
+        let intent = Intent::from_suffix(input);
         Ok(Self {
             id: BatchId(blake3::hash(&encoded_content).into()),
             signer,
             nonce,
             expiry_slot,
             trades,
-            transaction: (!input.is_empty()).then(|| borsh::from_slice(input)).transpose()?,
+            intent: intent.unwrap_or_default(),
+            transaction: intent.is_none().then(|| borsh::from_slice(input)).transpose()?,
             encoded_content,
             signature,
             digests: OnceLock::new(),
@@ -140,6 +201,11 @@ impl Batch {
 
     pub fn signer(&self) -> Name {
         self.signer
+    }
+
+    #[inline]
+    pub fn intent(&self) -> Intent {
+        self.intent
     }
 
     pub fn has_session(&self, session: SessionId) -> bool {

@@ -79,9 +79,9 @@ pub enum Outcome {
     /// The same trade has a final result at this location.
     #[display("duplicate")]
     Duplicate(ResultLocation),
-    /// A trade with the same identity and other terms has a final result.
+    /// The identity has a final result with other terms, or another participant has withdrawn it.
     Conflict,
-    /// The other party's pending confirmation has other terms.
+    /// The pending confirmation has other terms. It is the other party's or the signer's own.
     Mismatch,
     QuotaExceeded,
     /// The gate has closed, or delivery is beyond the horizon.
@@ -90,12 +90,23 @@ pub enum Outcome {
     Unauthorised,
     /// The signer or a party is suspended.
     Suspended,
+    /// The signer has withdrawn its pending confirmation, so the trade never settles.
+    Withdrawn,
+    /// The signer of a withdrawal has no pending confirmation with the identity.
+    NotPending,
 }
 
 impl Outcome {
     /// Returns whether the outcome permanently decides the trade's identity.
     #[inline]
     pub fn is_final(self) -> bool {
+        self.is_for_both_parties() | (self == Self::Withdrawn)
+    }
+
+    /// Returns whether both parties receive the result. `Withdrawn` goes to its submitter alone,
+    /// because a client of release 0.1.0 cannot read a feed that contains it.
+    #[inline]
+    pub fn is_for_both_parties(self) -> bool {
         matches!(self, Self::Settled | Self::CreditRejected | Self::Expired)
     }
 }
@@ -146,8 +157,8 @@ pub struct ResultRef<'a> {
 }
 
 impl ResultRef<'_> {
-    /// Iterates over the participants that receive this result: its submitter and, if it is
-    /// final, both parties.
+    /// Iterates over the participants that receive this result: its submitter and, if
+    /// [`Outcome::is_for_both_parties`], both parties.
     pub fn iter_recipients(&self) -> impl Iterator<Item = Name> + use<> {
         let parties = [*self.trade.buyer, *self.trade.seller];
         let candidates = flag_recipients(self.submitter, self.outcome, parties).into_iter();
@@ -162,7 +173,8 @@ pub(crate) fn flag_recipients<T: Copy + Eq>(
     outcome: Outcome,
     parties: [T; 2],
 ) -> [(T, bool); 3] {
-    let [buyer, seller] = parties.map(|party| (party, outcome.is_final() & (party != submitter)));
+    let [buyer, seller] =
+        parties.map(|party| (party, outcome.is_for_both_parties() & (party != submitter)));
     [buyer, seller, (submitter, true)]
 }
 

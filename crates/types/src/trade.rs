@@ -128,9 +128,38 @@ impl Trade {
         self.to_ref().has_party(participant)
     }
 
+    /// Returns the seller if `party` is the buyer, and otherwise the buyer.
+    pub fn get_other_party(&self, party: Name) -> Name {
+        if party == self.buyer { self.seller } else { self.buyer }
+    }
+
     pub fn to_identity(&self) -> TradeIdentity {
         TradeIdentity { buyer: self.buyer, seller: self.seller, trade_id: self.trade_id.clone() }
     }
+
+    /// Lists the fields outside the identity in which `other` differs.
+    pub fn list_differences(&self, other: &Self) -> Vec<TermDifference> {
+        let compare = |field, format_value: fn(&Self) -> String| {
+            let values = [self, other].map(format_value);
+            (values[0] != values[1]).then_some(TermDifference { field, values })
+        };
+        let differences = [
+            compare("zone", |trade| trade.zone.to_string()),
+            compare("delivery_start", |trade| trade.delivery_start.to_string()),
+            compare("duration_min", |trade| trade.duration_min.to_string()),
+            compare("quantity_mwh", |trade| trade.quantity_mwh.to_string()),
+            compare("price_per_mwh", |trade| trade.price_per_mwh.to_string()),
+        ];
+        differences.into_iter().flatten().collect()
+    }
+}
+
+/// A field in which two trades differ.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct TermDifference {
+    pub field: &'static str,
+    /// The field in each of the trades.
+    pub values: [String; 2],
 }
 
 /// A [`Trade`] that borrows its strings. It has the same encoding.

@@ -4,6 +4,7 @@ from hinterland.accounts import Account, Position
 from hinterland.chain import Chain
 from hinterland.client import Client
 from hinterland.errors import AccessDeniedError, UnavailableError, VerificationError
+from hinterland.open_items import OpenItem
 from hinterland.reader import TradeStatus
 from hinterland.results import Confirmation, FeedBlock, FinalResult, verify_receipt
 from hinterland.signing import Signer
@@ -18,6 +19,7 @@ __all__ = [
     "Confirmation",
     "FeedBlock",
     "FinalResult",
+    "OpenItem",
     "Position",
     "Resolution",
     "Signer",

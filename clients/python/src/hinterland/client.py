@@ -10,9 +10,10 @@ from hinterland.accounts import Account
 from hinterland.chain import Chain
 from hinterland.encoding import Json, encode_name
 from hinterland.errors import UnavailableError
+from hinterland.open_items import OpenItem
 from hinterland.reader import Reader, TradeStatus
 from hinterland.results import FeedBlock
-from hinterland.signing import Signer
+from hinterland.signing import Intent, Signer
 from hinterland.submission import Submission
 from hinterland.trade import Identity, Trade
 from hinterland.transport import Failover, Transport
@@ -57,11 +58,28 @@ class Client:
         """The greatest height that this client has verified."""
         return self._reader.verified_height
 
-    def submit(self, trades: Iterable[Trade], timeout_s: float = 60) -> Submission:
+    def submit(self, trades: Iterable[Trade], timeout_s: float = 60, *, replace: bool = False) -> Submission:
         """Confirms `trades`, and waits until final blocks have executed them or `timeout_s` has passed.
 
         If any trade is invalid, raises `ValueError` and sends nothing. Submitting a trade again is always safe.
+        A trade whose terms differ from the signer's pending confirmation gets `mismatch`, unless `replace` is set.
         """
+        return self._start_submission(trades, Intent.REPLACE if replace else Intent.CONFIRM, timeout_s)
+
+    def withdraw(self, trades: Iterable[Trade], timeout_s: float = 60) -> Submission:
+        """Withdraws the signer's pending confirmations of `trades`, permanently. It waits as `submit` does.
+
+        Each outcome is `withdrawn`, the final result that came first, or a refusal such as `not_pending`.
+        """
+        return self._start_submission(trades, Intent.WITHDRAW, timeout_s)
+
+    def list_open_items(self, participant: str | None = None) -> list[OpenItem]:
+        """Returns the pending confirmations that `participant`, by default the signer, has signed or awaits."""
+        participant = participant or self._signer.name
+        encode_name(participant)
+        return self._reader.list_open_items(participant, self._compute_deadline())
+
+    def _start_submission(self, trades: Iterable[Trade], intent: Intent, timeout_s: float) -> Submission:
         trade_list = list(trades)
 
         def check_trades(header: Json, directory: dict[str, Json]) -> tuple[Json, dict[Identity, Trade]]:
@@ -71,9 +89,9 @@ class Client:
         header, distinct_trades = self._reader.check_directory(
             self._signer.name, check_trades, self._compute_deadline()
         )
-        self._wait_for_earlier_terms(distinct_trades, timeout_s)
+        self._wait_for_earlier_terms(distinct_trades, intent, timeout_s)
         submission = Submission(
-            self._chain, self._signer, self._transport, self._reader, self._producers, header, trade_list
+            self._chain, self._signer, self._transport, self._reader, self._producers, header, trade_list, intent
         )
         self._unexecuted_submissions.append(submission)
         try:
@@ -149,13 +167,12 @@ class Client:
             raise ValueError(f"trades[{index}] with trade_id {trade.trade_id!r}: {reason}")
         return distinct_trades
 
-    def _wait_for_earlier_terms(self, trades: dict[Identity, Trade], timeout_s: float) -> None:
-        """Prevents a batch of an earlier call from executing after its correction and replacing it."""
+    def _wait_for_earlier_terms(self, trades: dict[Identity, Trade], intent: Intent, timeout_s: float) -> None:
+        """Prevents a batch of an earlier call from executing after its correction or its withdrawal."""
 
         def find_corrected_trade(submission: Submission) -> Trade | None:
-            return next(
-                (old for old in submission.list_unexecuted_trades() if trades.get(old.identity, old) != old), None
-            )
+            earlier = (old for old in submission.list_unexecuted_trades() if old.identity in trades)
+            return next((old for old in earlier if (old, submission.intent) != (trades[old.identity], intent)), None)
 
         for submission in filter(find_corrected_trade, self._unexecuted_submissions):
             submission.wait_until_executed(timeout_s)

@@ -27,7 +27,8 @@ from hinterland.encoding import (
 )
 
 ROLES = ("leader", "producer", "validator", "archive")
-FINAL_OUTCOMES = ("settled", "credit_rejected", "expired")
+_SHARED_OUTCOMES = ("settled", "credit_rejected", "expired")
+FINAL_OUTCOMES = (*_SHARED_OUTCOMES, "withdrawn")
 _REFUSALS = ("conflict", "mismatch", "quota_exceeded", "outside_window", "unauthorised", "suspended")
 
 
@@ -43,7 +44,9 @@ encode_quantity = create_decimal_encoder(8, QUANTITY_SCALE)
 encode_price = create_decimal_encoder(8, PRICE_SCALE)
 encode_amount = create_decimal_encoder(16, AMOUNT_SCALE)
 
-_encode_outcome_tag = create_enum_encoder("pending", *FINAL_OUTCOMES, "duplicate", *_REFUSALS)
+_encode_outcome_tag = create_enum_encoder(
+    "pending", *_SHARED_OUTCOMES, "duplicate", *_REFUSALS, "withdrawn", "not_pending"
+)
 _encode_duplicate = create_struct_encoder(duplicate=create_struct_encoder(height=encode_u64, leaf_index=encode_u32))
 
 

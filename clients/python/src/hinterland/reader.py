@@ -14,6 +14,7 @@ from hinterland.accounts import Account, verify_account, verify_directory, verif
 from hinterland.chain import Chain
 from hinterland.encoding import Json, require_type
 from hinterland.errors import AccessDeniedError, KeyRefusedError, VerificationError, require_equal
+from hinterland.open_items import OpenItem
 from hinterland.results import Confirmation, FinalResult, ProvenResults, TradeParser, verify_receipt
 from hinterland.trade import Identity, Trade
 from hinterland.transport import TOKEN_LIFETIME_S, Failover, NodeError, Transport
@@ -120,6 +121,24 @@ class Reader:
             self._archives.call_every_node(request_archive, deadline)
         latest = max(old_results.values(), key=lambda result: result.height, default=None)
         return TradeStatus(latest.outcome, result=latest) if latest else TradeStatus("unknown")
+
+    def list_open_items(self, participant: str, deadline: float) -> list[OpenItem]:
+        """Reads all pages from one node. A confirmation that is replaced between two pages is in both."""
+        path = f"/v1/accounts/{participant}/open-items"
+
+        def request(node: str) -> list[OpenItem]:
+            items: dict[Identity, OpenItem] = {}
+            cursor = "0-0"
+            while cursor is not None:
+                if time.monotonic() > deadline:
+                    raise NodeError("the pages of open items did not end before the timeout")
+                options = {"cursor": require_type(cursor, str), "min_height": self.verified_height}
+                page = self._request_json(node, path, limits.MAX_OPEN_ITEMS_BYTES, **options)
+                items.update((item.trade.identity, item) for item in map(OpenItem.from_json, page["open_items"]))
+                cursor = page["next_cursor"]
+            return [items[identity] for identity in sorted(items)]
+
+        return self._failover.call_until_success(request, deadline)
 
     def get_results(
         self, height: int, leaf_indexes: list[int], deadline: float, parse_trade: TradeParser

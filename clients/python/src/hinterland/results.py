@@ -90,7 +90,7 @@ class FinalResult:
 
     trade: Trade
     outcome: str
-    """`settled`, `credit_rejected` or `expired`."""
+    """`settled`, `credit_rejected`, `expired` or `withdrawn`."""
     submitter: str
     height: int
     _leaf: ResultLeaf = field(repr=False)

@@ -3,6 +3,7 @@
 import json
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from enum import Enum
 from os import PathLike
 from pathlib import Path
 from typing import Self
@@ -19,9 +20,17 @@ _MAX_BATCH_TRADES = 1000
 _MAX_PACKED_BYTES = 128 * 1024 - 256
 
 
+class Intent(Enum):
+    """What the signer of a batch does with its trades. The value follows them in the batch's content."""
+
+    CONFIRM = b""
+    REPLACE = b"\x01"
+    WITHDRAW = b"\x02"
+
+
 @dataclass(frozen=True)
 class PackedTrades:
-    """The trades of one batch, and their encoding as `list<PackedTrade>`."""
+    """The trades of one batch, and their encoding as `list<PackedTrade>` followed by the intent."""
 
     trades: list[Trade]
     encoding: bytes
@@ -34,7 +43,7 @@ class SignedBatch:
     body: bytes
 
 
-def pack_trades(trades: Iterable[Trade]) -> Iterator[PackedTrades]:
+def pack_trades(trades: Iterable[Trade], intent: Intent = Intent.CONFIRM) -> Iterator[PackedTrades]:
     """Splits `trades`, in order, at the limits of a batch."""
     batch: list[Trade] = []
     name_refs: dict[str, bytes] = {}
@@ -42,13 +51,13 @@ def pack_trades(trades: Iterable[Trade]) -> Iterator[PackedTrades]:
     for trade in trades:
         packed_trade = trade.encode_packed(name_refs)
         if len(batch) == _MAX_BATCH_TRADES or len(encoding) + len(packed_trade) > _MAX_PACKED_BYTES:
-            yield PackedTrades(batch, encode_u32(len(batch)) + encoding)
+            yield PackedTrades(batch, encode_u32(len(batch)) + encoding + intent.value)
             batch, name_refs, encoding = [], {}, bytearray()
             packed_trade = trade.encode_packed(name_refs)
         batch.append(trade)
         encoding += packed_trade
     if batch:
-        yield PackedTrades(batch, encode_u32(len(batch)) + encoding)
+        yield PackedTrades(batch, encode_u32(len(batch)) + encoding + intent.value)
 
 
 class Signer:

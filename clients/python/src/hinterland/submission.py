@@ -13,7 +13,7 @@ from hinterland.errors import UnavailableError
 from hinterland.formats import FINAL_OUTCOMES
 from hinterland.reader import Reader
 from hinterland.results import FinalResult, ProvenResults, ResultLeaf
-from hinterland.signing import PackedTrades, SignedBatch, Signer, pack_trades
+from hinterland.signing import Intent, PackedTrades, SignedBatch, Signer, pack_trades
 from hinterland.trade import Identity, Trade
 from hinterland.transport import Failover, Transport
 
@@ -30,7 +30,7 @@ class Resolution:
     outcome: str
     """A final outcome, `conflict`, a refusal, `pending` or `unknown`. Only the last two can change."""
     result: FinalResult | None = None
-    """Present if the outcome is `settled`, `credit_rejected` or `expired`."""
+    """Present if the outcome is `settled`, `credit_rejected`, `expired` or `withdrawn`."""
 
 
 @dataclass
@@ -43,7 +43,10 @@ class _OutstandingBatch:
 
 
 class Submission:
-    """The trades of one call of `Client.submit`. It makes progress only during that call and the `wait` methods."""
+    """The trades of one call of `Client.submit` or `Client.withdraw`.
+
+    It makes progress only during that call and the `wait` methods.
+    """
 
     def __init__(
         self,
@@ -54,10 +57,12 @@ class Submission:
         producers: Failover,
         header: Json,
         trades: list[Trade],
+        intent: Intent = Intent.CONFIRM,
     ) -> None:
         """`header` is final before any batch is signed, so the feed after it has every result of the batches."""
         self.last_error: UnavailableError | None = None
         """The latest failure to send a batch or to read the feed, which can explain an `unknown` outcome."""
+        self.intent = intent
         self._chain = chain
         self._signer = signer
         self._transport = transport
@@ -67,10 +72,12 @@ class Submission:
         self._trades = trades
         self._unresolved = {trade.identity: trade for trade in trades}
         self._resolutions: dict[Identity, Resolution] = {}
-        self._batches = [_OutstandingBatch(packed) for packed in pack_trades(self._unresolved.values())]
+        self._batches = [_OutstandingBatch(packed) for packed in pack_trades(self._unresolved.values(), intent)]
         self._duplicates: dict[int, set[int]] = defaultdict(set)
         # The trades of which an earlier confirmation had an ambiguous result, and may be pending.
         self._possibly_stored: set[Identity] = set()
+        # The trades that were confirmed again after a `mismatch` that may have been for another submission.
+        self._repeated_mismatches: set[Identity] = set()
 
     def get_resolutions(self) -> list[Resolution]:
         """Returns the current resolution of each trade, in the order of submission."""
@@ -145,9 +152,10 @@ class Submission:
             has_executed = identity in executed_trades and result.outcome != "expired"
             if was_pending or has_executed or self._unresolved.get(identity) == result.trade:
                 self._resolve_final(result)
-        ambiguous = self._find_ambiguous(block.leaves, executed_trades, is_foreign != sorted(is_foreign))
+        leaves = [leaf for leaf in block.leaves if not self._is_for_other_intent(leaf)]
+        ambiguous = self._find_ambiguous(leaves, executed_trades, is_foreign != sorted(is_foreign))
         retried_trades = [executed_trades.pop(identity) for identity in ambiguous]
-        for leaf in block.leaves:
+        for leaf in leaves:
             if leaf.outcome in FINAL_OUTCOMES or executed_trades.get(leaf.trade.identity) != leaf.trade:
                 continue
             del executed_trades[leaf.trade.identity]
@@ -161,9 +169,15 @@ class Submission:
             self._resolutions[identity] = Resolution(self._unresolved[identity], "pending")
 
         has_progress = len(outstanding_batches) < len(self._batches)
-        self._batches = outstanding_batches + [_OutstandingBatch(packed) for packed in pack_trades(retried_trades)]
+        retried_batches = [_OutstandingBatch(packed) for packed in pack_trades(retried_trades, self.intent)]
+        self._batches = outstanding_batches + retried_batches
         self._header = block.header
         self._schedule_retries(has_progress)
+
+    def _is_for_other_intent(self, leaf: ResultLeaf) -> bool:
+        if self.intent is Intent.WITHDRAW:
+            return leaf.outcome in ("quota_exceeded", "suspended")
+        return bool(leaf.outcome == "not_pending")
 
     def _find_ambiguous(
         self, leaves: list[ResultLeaf], executed_trades: dict[Identity, Trade], follows_foreign_batch: bool
@@ -171,7 +185,8 @@ class Submission:
         """Returns the executed trades whose outcome `leaves` leave open, which must be confirmed again.
 
         A result names its signer and terms but not its batch, so the first one may be for another submission. This
-        one's outcome is then a later one, or `pending` if a counterparty has released quota in between.
+        one's outcome is then a later one, or `pending` if a counterparty has released quota in between, or if it
+        replaces the terms that caused a `mismatch`. One repetition decides that case.
         """
         releases = (leaf for leaf in leaves if leaf.outcome in FINAL_OUTCOMES and leaf.submitter != self._signer.name)
         last_release_index = max((leaf.leaf_index for leaf in releases), default=0)
@@ -185,6 +200,11 @@ class Submission:
                 self._possibly_stored.add(identity)
                 ambiguous.add(identity)
             elif follows_foreign_batch and first_outcomes.setdefault(identity, outcome) != outcome:
+                ambiguous.add(identity)
+            may_have_replaced = follows_foreign_batch and outcome == "mismatch" and self.intent is not Intent.WITHDRAW
+            if may_have_replaced and identity not in self._repeated_mismatches:
+                self._repeated_mismatches.add(identity)
+                self._possibly_stored.add(identity)
                 ambiguous.add(identity)
             # A suspension leaves a pending confirmation in place.
             if outcome == "suspended" and identity in self._possibly_stored:

@@ -63,7 +63,7 @@ class Transport:
         *,
         extend_limit: LimitExtension | None = None,
         body: Json = None,
-        **query: int,
+        **query: int | str,
     ) -> Json:
         """Sends an authenticated GET, or a POST if `body` is given."""
         token = self._signer.create_token(self._chain, int((time.time() + TOKEN_LIFETIME_S) * 1000))

@@ -38,8 +38,8 @@ pub async fn submit_batch(
     let batch = Arc::new(if has_binary_media_type(&headers, header::CONTENT_TYPE) {
         body.parse_borsh()?
     } else {
-        let BatchRequest { content, signature } = body.parse_json()?;
-        Batch::new(content, signature)
+        let BatchRequest { content, intent, signature } = body.parse_json()?;
+        Batch::with_intent(content, intent, signature)
     });
     if batch.transaction().is_some() {
         return Err(BatchError::InvalidTradeCount { count: 0 }.into());

@@ -10,6 +10,7 @@ mod export;
 mod feed;
 mod feed_page;
 mod monitoring;
+mod open_items;
 mod openapi;
 mod public;
 mod statement;
@@ -43,6 +44,7 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
         .routes(routes!(evidence::list_evidence))
         .routes(routes!(accounts::get_account))
         .routes(routes!(accounts::list_positions))
+        .routes(routes!(open_items::list_open_items))
         .routes(routes!(statement::get_statement))
         .routes(routes!(trades::get_trade))
         .routes(routes!(trades::prove_results))

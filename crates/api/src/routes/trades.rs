@@ -63,6 +63,7 @@ fn create_final_response(
         (true, Outcome::Settled) => TradeState::Settled,
         (true, Outcome::CreditRejected) => TradeState::CreditRejected,
         (true, Outcome::Expired) => TradeState::Expired,
+        (true, Outcome::Withdrawn) => TradeState::Withdrawn,
         _ => {
             let message = format!("the index entry of trade {identity} does not locate its result");
             return Err(ApiError::new(ErrorCode::StorageUnavailable, message));

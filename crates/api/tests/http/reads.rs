@@ -146,6 +146,25 @@ async fn trade_is_unknown_then_pending_then_settled() {
 }
 
 #[tokio::test]
+async fn open_items_are_for_their_participant_or_an_auditor() {
+    const PATH: &str = "/v1/accounts/utility-001/open-items";
+    let mut server = TestServer::start().await;
+    server.confirm_trade("utility-000", "t");
+    for reader in ["utility-001", "auditor"] {
+        let page: OpenItemsResponse = server.get(PATH, reader).await.parse();
+        assert_eq!((page.open_items.len(), page.next_cursor), (1, None));
+    }
+    server.get(PATH, "utility-000").await.assert_error(403, "forbidden", "open items");
+    let answer = server.get(&format!("{PATH}?cursor=1"), "auditor").await;
+    answer.assert_error(400, "invalid_parameter", "a next_cursor such as");
+    let page: OpenItemsResponse =
+        server.get(&format!("{PATH}?cursor=2-0"), "auditor").await.parse();
+    assert_eq!(page.open_items, []);
+    let answer = server.get("/v1/accounts/nobody/open-items", "auditor").await;
+    answer.assert_error(404, "unknown_participant", "nobody");
+}
+
+#[tokio::test]
 async fn receipt_rebuilt_from_the_store_equals_the_cached_one() {
     let mut server =
         TestServer::start_with(create_config(|limits| limits.max_cache_bytes = 0)).await;

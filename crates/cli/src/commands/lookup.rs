@@ -1,4 +1,4 @@
-//! `account`, `positions` and `trade`.
+//! `account`, `positions`, `open-items` and `trade`.
 
 use std::path::PathBuf;
 
@@ -68,6 +68,13 @@ pub fn print_positions(args: AccountArgs) -> Result<()> {
     let Verified { height, value: positions } =
         session.runtime.block_on(session.reader.get_positions(participant))?;
     print_json(&json!({"height": height, "participant": participant, "positions": positions}))
+}
+
+pub fn print_open_items(args: AccountArgs) -> Result<()> {
+    let session = args.session.open()?;
+    let participant = session.select_participant(args.participant)?;
+    let items = session.runtime.block_on(session.reader.list_open_items(participant))?;
+    items.iter().try_for_each(|item| print_line(serde_json::to_string(item)?))
 }
 
 pub fn print_trade(args: TradeArgs) -> Result<()> {

@@ -23,6 +23,7 @@ pub mod submit;
 pub mod token;
 pub mod transaction;
 pub mod verify;
+pub mod withdraw;
 
 /// Wrong usage that the argument parser cannot detect by itself.
 #[derive(Debug, thiserror::Error)]

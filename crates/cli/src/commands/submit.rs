@@ -10,12 +10,13 @@ use hinterland_client::{
 };
 use hinterland_devnet::files::create_private_directory;
 use hinterland_ledger::Cutoffs;
-use hinterland_types::{Directory, Height, Outcome, Timestamp, Trade};
+use hinterland_types::{Directory, Height, Intent, Outcome, Timestamp, Trade};
 use rayon::prelude::*;
 use tokio::sync::mpsc;
 
 use super::UsageError;
 use crate::identity::{ConnectionArgs, DIRECTORY_TIMEOUT, Identity, IdentityArgs};
+use crate::mismatch_report::MismatchReporter;
 use crate::receipt_files::ReceiptVerifier;
 use crate::terminal::{
     create_progress_bar, intercept_termination, open_standard_output, wait_until_interrupted,
@@ -45,6 +46,9 @@ pub struct Args {
     /// Checks the file, including the delivery window, and prints its trades as JSON lines, without sending them
     #[arg(long)]
     dry_run: bool,
+    /// Replaces the member's pending confirmations whose terms differ from the file's
+    #[arg(long)]
+    replace: bool,
     #[command(flatten)]
     read_options: ReadOptions,
     /// A CSV file with the columns trade_id, buyer, seller, zone, delivery_start, duration_min,
@@ -146,7 +150,8 @@ async fn submit_trades(
     let client = Client::connect(Arc::clone(&chain), name, key, options).await?;
     let is_interrupted = intercept_termination()?;
     let (sender, mut receiver) = mpsc::unbounded_channel();
-    let submitter = client.create_bulk_submitter(sender);
+    let intent = if args.replace { Intent::Replace } else { Intent::Confirm };
+    let submitter = client.create_bulk_submitter(sender).with_intent(intent);
     for (&trade, tag) in trades.iter().zip(0..) {
         submitter.submit(trade.clone(), tag)?;
     }
@@ -158,9 +163,12 @@ async fn submit_trades(
     let timeout = args.connection.timeout();
     let mut deadline = tokio::time::Instant::now() + timeout;
     let mut statuses = vec![TradeStatus::default(); trades.len()];
+    let mut reporter = MismatchReporter::new(client.reader(), name);
+    let mut watch = Box::pin(reporter.watch_pending(trades));
     while progress_bar.position() < trades.len() as u64 {
         let Updates { resolutions, pending_tags, .. } = tokio::select! {
             Some(updates) = receiver.recv() => updates,
+            () = &mut watch => break,
             () = tokio::time::sleep_until(deadline) => break,
             () = wait_until_interrupted(&is_interrupted) => break,
         };
@@ -182,6 +190,10 @@ async fn submit_trades(
         }
     }
     progress_bar.finish_and_clear();
+    drop(watch);
+    let is_open = |s: &TradeStatus| matches!(s.outcome, Some(Outcome::Pending | Outcome::Mismatch));
+    let open_trades = trades.iter().zip(&statuses).filter(|(_, status)| is_open(status));
+    reporter.report_unsettled(open_trades.map(|(&trade, _)| trade).collect()).await;
     Ok(statuses)
 }
 
@@ -232,12 +244,17 @@ fn explain_outcome(outcome: Option<Outcome>) -> &'static str {
         }
         Some(Outcome::CreditRejected) => ": the payer would exceed its credit limit",
         Some(Outcome::Expired) => ": the gate closed before the other party confirmed",
-        Some(Outcome::Conflict) => ": the trade_id already has a final result with other terms",
-        Some(Outcome::Mismatch) => ": the other party confirmed other terms",
+        Some(Outcome::Conflict) => {
+            ": the trade_id has a final result with other terms, or was withdrawn; see `hinterland trade`"
+        }
+        Some(Outcome::Mismatch) => ": the pending confirmation has other terms",
+        Some(Outcome::Withdrawn) => {
+            ": this member withdrew the trade; a new one needs a new trade_id"
+        }
         Some(Outcome::QuotaExceeded) => ": too many confirmations of this participant are pending",
         Some(Outcome::Unauthorised) => ": a party has revoked the signer as its agent",
         Some(Outcome::Suspended) => ": the signer or a party is suspended",
         Some(Outcome::OutsideWindow) => ": the gate has closed, or delivery is too far ahead",
-        Some(Outcome::Settled | Outcome::Duplicate(_)) => "",
+        Some(Outcome::Settled | Outcome::Duplicate(_) | Outcome::NotPending) => "",
     }
 }

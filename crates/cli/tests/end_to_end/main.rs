@@ -2,6 +2,7 @@
 
 mod auditing;
 mod back_office;
+mod corrections;
 mod deployment;
 mod devnet;
 mod epochs;

@@ -12,7 +12,7 @@ const GENESIS: &str = "--genesis net/genesis.json";
 impl Workspace {
     /// Applies `action`, and waits until every running node has its block.
     #[track_caller]
-    fn apply_action(&self, action: &str) {
+    pub fn apply_action(&self, action: &str) {
         let Output { stdout, .. } =
             self.run_command(&format!("transaction apply --dir net {action}"), 0);
         self.wait_for_result(&stdout);

@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::sync::Arc;
 
 use hinterland_types::merkle::LeafHasher;
-use hinterland_types::{Batch, Hash, Height, QuarterHour};
+use hinterland_types::{Batch, Hash, Height, IdentityDigest, QuarterHour};
 
 use super::group::{BatchOrigin, PendingGroup, TradeSet};
 use super::level::Levels;
@@ -39,10 +39,13 @@ impl NewPending<'_> {
         BatchOrigin { height, confirmation_index, submitter: self.submitter }
     }
 
+    fn get_identity(&self) -> IdentityDigest {
+        self.batch.get_digests().identities[self.trade_index as usize]
+    }
+
     fn to_record(&self, height: Height) -> PendingRecord {
         let &Self { trade_digest, trade_index, delivery_start, quota_units, .. } = self;
-        let identity = self.batch.get_digests().identities[trade_index as usize];
-        let origin = self.get_origin(height);
+        let (identity, origin) = (self.get_identity(), self.get_origin(height));
         PendingRecord { identity, trade_digest, origin, trade_index, delivery_start, quota_units }
     }
 }
@@ -129,6 +132,20 @@ impl<'a> PendingDraft<'a> {
             quota_units: count_quota_units(&request.trade),
             is_removed: false,
         });
+    }
+
+    /// Removes every confirmation whose signer's participant index satisfies `is_removed`, and
+    /// returns their identities. Only [`Self::commit`] may follow.
+    pub fn remove_submitters(&mut self, is_removed: impl Fn(usize) -> bool) -> Vec<IdentityDigest> {
+        let mut identities =
+            self.levels.remove_matching(|record| is_removed(record.origin.submitter as usize));
+        for added in &mut self.added {
+            if !added.is_removed && is_removed(added.submitter as usize) {
+                added.is_removed = true;
+                identities.push(added.get_identity());
+            }
+        }
+        identities
     }
 
     /// Returns the set after the block at `height`.

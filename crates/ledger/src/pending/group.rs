@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::{io, iter};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_types::api::OpenItemCursor;
 use hinterland_types::merkle::{LeafHasher, LeafKind};
 use hinterland_types::{
-    Batch, BatchContent, Confirmation, Hash, Height, MAX_BATCH_CONFIRMATIONS, Nonce, QuarterHour,
-    Signature, encode,
+    Batch, BatchContent, Confirmation, Hash, Height, MAX_BATCH_CONFIRMATIONS, Name, Nonce,
+    QuarterHour, Signature, encode,
 };
 
 use super::{PendingRecord, count_quota_units};
@@ -71,8 +72,16 @@ pub(crate) struct BatchOrigin {
 
 impl BatchOrigin {
     pub fn get_key(&self) -> u128 {
-        u128::from(self.height.0) << u32::BITS | u128::from(self.confirmation_index)
+        get_group_key(self.to_cursor())
     }
+
+    pub fn to_cursor(self) -> OpenItemCursor {
+        OpenItemCursor { height: self.height, confirmation_index: self.confirmation_index }
+    }
+}
+
+pub(super) fn get_group_key(cursor: OpenItemCursor) -> u128 {
+    u128::from(cursor.height.0) << u32::BITS | u128::from(cursor.confirmation_index)
 }
 
 #[derive(Clone, BorshSerialize)]
@@ -170,6 +179,14 @@ impl PendingGroup {
         let earlier = self.stored.iter_indexes().take_while(|&i| i < record.trade_index as usize);
         let trade = self.batch.get_trade(earlier.count()).to_trade();
         Confirmation { submitter: self.batch.signer(), trade }
+    }
+
+    /// Returns the confirmations of the trades to which `participant` is a party.
+    pub fn list_party_confirmations(&self, participant: Name) -> Vec<Confirmation> {
+        let trades = self.iter_pending().map(|(index, _)| self.batch.get_trade(index));
+        let (trades, submitter) =
+            (trades.filter(|t| t.has_party(participant)), self.batch.signer());
+        trades.map(|trade| Confirmation { submitter, trade: trade.to_trade() }).collect()
     }
 
     /// Iterates over each pending trade's index in `batch` and its index in the executed batch.

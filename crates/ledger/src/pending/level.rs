@@ -114,6 +114,22 @@ impl Levels {
         self.0[index.level_index as usize].removed.insert(index.item_index as usize);
     }
 
+    /// Removes the live records that satisfy `is_removed`, and returns their identities.
+    pub fn remove_matching(
+        &mut self,
+        is_removed: impl Fn(&PendingRecord) -> bool,
+    ) -> Vec<IdentityDigest> {
+        let mut identities = Vec::new();
+        for Level { table, removed, .. } in &mut self.0 {
+            for (index, record) in table.records.items().iter().enumerate() {
+                if is_removed(record) && !removed.put(index) {
+                    identities.push(record.identity);
+                }
+            }
+        }
+        identities
+    }
+
     /// Iterates in key order over the records that were removed since this was cloned from `old`.
     pub fn iter_removed<'a>(&'a self, old: &'a Self) -> impl Iterator<Item = &'a PendingRecord> {
         self.0.iter().zip(&old.0).flat_map(|(new, old)| {

@@ -9,10 +9,11 @@ mod group;
 mod group_entry;
 mod level;
 
-use hinterland_types::{Confirmation, Hash, IdentityDigest, QuarterHour, TradeRef};
+use hinterland_types::api::OpenItemCursor;
+use hinterland_types::{Confirmation, Hash, IdentityDigest, Name, QuarterHour, TradeRef};
 
 pub(crate) use self::draft::PendingDraft;
-use self::group::BatchOrigin;
+use self::group::{BatchOrigin, get_group_key};
 pub(crate) use self::group_entry::GroupEntry;
 use self::level::{Levels, RecordIndex};
 use crate::identity_table::Identified;
@@ -71,6 +72,19 @@ impl PendingSet {
     pub fn find_confirmation(&self, identity: IdentityDigest) -> Option<Confirmation> {
         let record = self.levels.get_record(self.levels.find_indexes(&[identity])[0]?);
         Some(self.trie.find_entry(record.origin.get_key())?.get_group().get_confirmation(record))
+    }
+
+    /// Iterates over the groups from `cursor`: each one's cursor, its number of confirmations, and
+    /// those of them to which `participant` is a party.
+    pub fn iter_party_groups(
+        &self,
+        participant: Name,
+        cursor: OpenItemCursor,
+    ) -> impl Iterator<Item = (OpenItemCursor, usize, Vec<Confirmation>)> {
+        self.trie.iter_from(get_group_key(cursor)).map(GroupEntry::get_group).map(move |group| {
+            let confirmations = group.list_party_confirmations(participant);
+            (group.origin().to_cursor(), group.count_pending(), confirmations)
+        })
     }
 
     /// Returns the first `limit` confirmations, in order of execution, whose delivery is before

@@ -15,6 +15,8 @@ const PENDING_BYTES_PER_CHUNK: usize = 1024 * 1024;
 const RECORDS_PER_CHUNK: usize = 40_000;
 /// The record of a transaction or a payment is encoded in 36 bytes.
 const TRANSACTION_RECORDS_PER_CHUNK: usize = 25_000;
+/// A mismatch is encoded in 43 bytes.
+const MISMATCHES_PER_CHUNK: usize = 25_000;
 
 type ChunkWriter<'a, E> = dyn FnMut(Vec<u8>) -> Result<(), E> + 'a;
 
@@ -43,6 +45,7 @@ impl LedgerView {
             records: export_trie(&self.state.records, TRANSACTION_RECORDS_PER_CHUNK, write_chunk)?,
             accumulators: self.state.accumulators.list_entries(),
             rules_version: self.state.rules_version,
+            mismatches: export_trie(&self.state.mismatches, MISMATCHES_PER_CHUNK, write_chunk)?,
         }))
     }
 

@@ -21,6 +21,7 @@ enum Destination {
     Pending,
     Batches,
     Records,
+    Mismatches,
 }
 
 /// Imports the state, and then each hash chain from its head backwards, beginning with the chain
@@ -84,6 +85,7 @@ impl SnapshotImporter {
             expect_chunks(Destination::Batches, &manifest.batches)?,
             state.accumulators.root(),
             expect_chunks(Destination::Records, &manifest.records)?,
+            expect_chunks(Destination::Mismatches, &manifest.mismatches)?,
         ];
         let private_digest = state.hash_private_state(&mut hasher, roots);
         let internal_digest = hash_node(&state.directory.digest(), &private_digest);
@@ -159,6 +161,9 @@ impl SnapshotImporter {
             Destination::Pending => prepend_chunk(hasher, &mut self.pending, root, bytes),
             Destination::Batches => prepend_chunk(hasher, &mut self.state.batches, root, bytes),
             Destination::Records => prepend_chunk(hasher, &mut self.state.records, root, bytes),
+            Destination::Mismatches => {
+                prepend_chunk(hasher, &mut self.state.mismatches, root, bytes)
+            }
         }?;
         self.state_chunks.pop();
         Some(Vec::new())

@@ -18,7 +18,7 @@ pub use import::SnapshotImporter;
 use crate::state::{Accumulator, Scalars};
 
 const FORMAT_VERSION: u32 = 4;
-/// A manifest of this version ends before `rules_version`, which is then 1.
+/// A manifest of this version ends before `rules_version`, which is then 1, and has no mismatches.
 const OLDEST_FORMAT_VERSION: u32 = 3;
 pub const MAX_CHUNK_BYTES: usize = 4 * 1024 * 1024;
 
@@ -42,7 +42,8 @@ pub enum SnapshotError {
     WrongChunkCount,
 }
 
-/// The chunks of the state are the positions of each account, `pending`, `batches` and `records`.
+/// The chunks of the state are the positions of each account, `pending`, `batches`, `records` and
+/// `mismatches`.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Manifest {
     format_version: u32,
@@ -54,6 +55,7 @@ struct Manifest {
     records: Outline,
     accumulators: Vec<Accumulator>,
     rules_version: RulesVersion,
+    mismatches: Outline,
 }
 
 impl Manifest {
@@ -61,7 +63,8 @@ impl Manifest {
         match u32::deserialize(&mut &*bytes).ok()? {
             FORMAT_VERSION => borsh::from_slice(bytes).ok(),
             OLDEST_FORMAT_VERSION => {
-                borsh::from_slice(&[bytes, &encode(&RulesVersion::V1)].concat()).ok()
+                let later_fields = encode(&(RulesVersion::V1, Outline(Vec::new())));
+                borsh::from_slice(&[bytes, &later_fields].concat()).ok()
             }
             _ => None,
         }

@@ -9,6 +9,7 @@ use hinterland_types::merkle::{LeafHasher, LeafKind, hash_node};
 use hinterland_types::{Amount, Chain, Directory, Epoch, Hash, Height, RulesVersion, Slot};
 
 pub(crate) use self::trie_entries::{AccountEntry, Accumulator, BatchEntry};
+use crate::mismatches::MismatchEntry;
 use crate::pending::PendingSet;
 use crate::records::Record;
 use crate::trie::Trie;
@@ -25,6 +26,8 @@ pub(crate) struct State {
     pub directory: Arc<Directory>,
     pub accounts: Trie<AccountEntry>,
     pub pending: PendingSet,
+    /// Empty under rules version 1.
+    pub mismatches: Trie<MismatchEntry>,
     pub batches: Trie<BatchEntry>,
     pub accumulators: Trie<Accumulator>,
     pub records: Trie<Record>,
@@ -63,6 +66,7 @@ impl State {
             directory: chain.genesis_directory().clone(),
             accounts: Trie::from_sorted(&mut LeafHasher::default(), accounts.collect()),
             pending: PendingSet::new(Trie::EMPTY),
+            mismatches: Trie::EMPTY,
             batches: Trie::EMPTY,
             accumulators: Trie::EMPTY,
             records: Trie::EMPTY,
@@ -79,17 +83,21 @@ impl State {
             self.batches.root(),
             self.accumulators.root(),
             self.records.root(),
+            self.mismatches.root(),
         ];
         self.hash_private_state(hasher, roots)
     }
 
     /// Returns the digest of all state other than the accounts and the directory, given the roots
-    /// of the pending confirmations, the batch ids, the accumulators and the records.
-    pub fn hash_private_state(&self, hasher: &mut LeafHasher, roots: [Hash; 4]) -> Hash {
+    /// of the pending confirmations, the batch ids, the accumulators, the records and the mismatches.
+    pub fn hash_private_state(&self, hasher: &mut LeafHasher, roots: [Hash; 5]) -> Hash {
+        let [roots @ .., mismatches_root] = roots;
         let content = (&self.scalars, roots);
         match self.rules_version {
             RulesVersion::V1 => hasher.hash_leaf(LeafKind::InternalState, &content),
-            version => hasher.hash_leaf(LeafKind::InternalState, &(content, version)),
+            version => {
+                hasher.hash_leaf(LeafKind::InternalState, &(content, version, mismatches_root))
+            }
         }
     }
 

@@ -52,6 +52,7 @@ impl Transition<'_> {
             accumulators,
             records: self.commit_records(),
             pending,
+            mismatches: self.mismatches.commit(&mut LeafHasher::default()),
             directory: match self.directory {
                 Cow::Borrowed(_) => parent.directory.clone(),
                 Cow::Owned(state) => Arc::new(Directory::from_state(self.chain.genesis(), state)),

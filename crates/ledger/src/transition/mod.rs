@@ -3,6 +3,7 @@
 //! Changes collect over the parent's state, and `commit` writes them to the tries.
 
 mod commit;
+mod rotation;
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use hinterland_types::{
 
 use crate::cutoffs::Cutoffs;
 use crate::entries::BlockEntries;
+use crate::mismatches::MismatchDraft;
 use crate::pending::{PendingDraft, PendingRecord, count_quota_units};
 use crate::records::Record;
 use crate::request::{Request, ResolvedBatch};
@@ -45,6 +47,7 @@ pub(crate) struct Transition<'a> {
     /// Indexed by participant.
     accounts: Vec<Option<AccountDraft>>,
     pending: PendingDraft<'a>,
+    mismatches: MismatchDraft<'a>,
     entries: BlockEntries,
     next_location: ResultLocation,
     expired: Vec<Confirmation>,
@@ -82,6 +85,7 @@ impl<'a> Transition<'a> {
             cutoffs,
             accounts: vec![None; participant_count],
             pending: PendingDraft::new(&parent.pending, capacity),
+            mismatches: MismatchDraft::new(&parent.mismatches),
             entries: BlockEntries::with_capacity(capacity),
             next_location: ResultLocation { height, leaf_index },
             expired: Vec::new(),
@@ -96,8 +100,13 @@ impl<'a> Transition<'a> {
         transition.pending.add_identities(&parent.pending.find_indexes(&identities));
         transition.entries.add_identities(identities.len());
         for (index, (record, confirmation)) in expired.into_iter().enumerate() {
-            let PendingRecord { identity, ref trade_digest, delivery_start, .. } = record;
-            transition.record_final_result(index, identity, trade_digest, delivery_start);
+            let PendingRecord { identity, trade_digest, delivery_start, .. } = record;
+            transition.record_final_result(
+                index,
+                identity,
+                trade_digest.truncate(),
+                delivery_start,
+            );
             transition.next_location.leaf_index += 1;
             transition.expired.push(confirmation);
         }
@@ -163,9 +172,28 @@ impl<'a> Transition<'a> {
             self.settle_side(indexes.seller, request, amount, -trade.quantity_mwh.0);
         }
         if outcome.is_final() {
-            self.record_final_result(identity_index, identity, trade_digest, trade.delivery_start);
+            let terms_digest = match outcome {
+                Outcome::Withdrawn => request.get_withdrawal_digest(),
+                _ => trade_digest.truncate(),
+            };
+            self.record_final_result(identity_index, identity, terms_digest, trade.delivery_start);
+        }
+        if outcome == Outcome::Mismatch {
+            self.record_mismatch(request);
         }
         self.next_location.leaf_index += 1;
+    }
+
+    /// Keeps the terms of a party that the other party's pending confirmation contradicts.
+    #[cold]
+    fn record_mismatch(&mut self, request: &Request) {
+        let pending = self.pending.find_confirmation(request.identity_index);
+        if self.rules_version >= RulesVersion::V2
+            && !request.is_from_agent()
+            && pending.is_some_and(|pending| pending.submitter != request.submitter)
+        {
+            self.mismatches.add_entry(request);
+        }
     }
 
     /// Returns the location of the leaf of the block's next transaction.
@@ -218,11 +246,12 @@ impl<'a> Transition<'a> {
         &mut self,
         identity_index: usize,
         identity: IdentityDigest,
-        trade_digest: &Hash,
+        terms_digest: u128,
         delivery_start: QuarterHour,
     ) {
         self.remove_pending(identity_index);
-        let (terms_digest, location) = (trade_digest.truncate(), self.next_location);
+        self.mismatches.remove_entry(identity);
+        let location = self.next_location;
         let entry = IndexEntry { identity, terms_digest, delivery_start, location };
         self.entries.add_entry(identity_index, entry);
     }

@@ -2,6 +2,7 @@
 
 mod administration;
 mod blocks;
+mod corrections;
 mod epochs;
 mod governance;
 mod harness;

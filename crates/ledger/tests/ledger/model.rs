@@ -10,6 +10,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::corrections::list_open_items;
 use crate::harness::{AGENT, Harness, QUARTER_HOUR};
 
 const CREDIT_LIMIT: i128 = 30_000_000;
@@ -24,6 +25,9 @@ struct Model {
     pending: BTreeMap<TradeIdentity, Confirmation>,
     results: BTreeMap<TradeIdentity, (Trade, ResultLocation)>,
     settled: HashSet<Trade>,
+    /// The party that withdrew the trade of the latest result.
+    withdrawers: BTreeMap<ResultLocation, Name>,
+    refused: BTreeMap<TradeIdentity, Trade>,
 }
 
 fn get_gate_closure(trade: &Trade) -> u64 {
@@ -34,7 +38,7 @@ impl Model {
     fn execute(
         &mut self,
         now: u64,
-        submitter: Name,
+        (submitter, intent): (Name, Intent),
         trade: &Trade,
         location: ResultLocation,
     ) -> Outcome {
@@ -42,7 +46,8 @@ impl Model {
         if let Some((earlier, location)) = self.results.get(&identity)
             && now < get_gate_closure(earlier) + HOUR_MS
         {
-            return if earlier == trade {
+            let withdrawer = self.withdrawers.get(location);
+            return if earlier == trade && withdrawer.is_none_or(|&name| name == submitter) {
                 Outcome::Duplicate(*location)
             } else {
                 Outcome::Conflict
@@ -50,6 +55,18 @@ impl Model {
         }
         if now >= get_gate_closure(trade) || trade.delivery_start.start().0 > now + 24 * HOUR_MS {
             return Outcome::OutsideWindow;
+        }
+        let own = self.pending.get(&identity).filter(|pending| pending.submitter == submitter);
+        if intent != Intent::Replace && own.is_some_and(|own| own.trade != *trade) {
+            return Outcome::Mismatch;
+        }
+        if intent == Intent::Withdraw {
+            if own.is_none() {
+                return Outcome::NotPending;
+            }
+            self.withdrawers.insert(location, submitter);
+            self.record_result(trade, location);
+            return Outcome::Withdrawn;
         }
         if trade.has_party(submitter) {
             let pending = self.pending.get(&identity);
@@ -62,12 +79,19 @@ impl Model {
                 return Outcome::Pending;
             }
             if pending.is_some_and(|pending| pending.trade != *trade) {
+                self.refused.insert(identity, trade.clone());
                 return Outcome::Mismatch;
             }
         }
-        self.pending.remove(&identity);
-        self.results.insert(identity, (trade.clone(), location));
+        self.record_result(trade, location);
         self.settle(trade)
+    }
+
+    fn record_result(&mut self, trade: &Trade, location: ResultLocation) {
+        let identity = trade.to_identity();
+        self.pending.remove(&identity);
+        self.refused.remove(&identity);
+        self.results.insert(identity, (trade.clone(), location));
     }
 
     fn settle(&mut self, trade: &Trade) -> Outcome {
@@ -96,14 +120,13 @@ impl Model {
         for expired in &results.expired {
             let identity = expired.trade.to_identity();
             assert!(now >= get_gate_closure(&expired.trade));
-            assert_eq!(self.pending.remove(&identity).as_ref(), Some(expired));
-            self.results.insert(identity, (expired.trade.clone(), location));
+            assert_eq!(self.pending.get(&identity), Some(expired));
+            self.record_result(&expired.trade, location);
             location.leaf_index += 1;
         }
         assert!(self.pending.values().all(|pending| now < get_gate_closure(&pending.trade)));
-        for ((submitter, trade), &outcome) in
-            iter_confirmations(block.batches()).zip(&results.outcomes)
-        {
+        for (batch, &outcome) in block.batches().iter().zip(&results.outcomes) {
+            let (submitter, trade) = ((batch.signer(), batch.intent()), batch.get_trade(0));
             assert_eq!(
                 outcome,
                 self.execute(now, submitter, &trade.to_trade(), location),
@@ -133,6 +156,16 @@ impl Model {
         assert!(cash_sum == 0 && position_sums.values().all(|&sum| sum == 0));
         for (identity, pending) in &self.pending {
             assert_eq!(view.find_trade(identity), TradeStatus::Pending(pending.clone()));
+        }
+        for utility in 0..4 {
+            let mut items = list_open_items(&view, utility).0;
+            items.sort_by_key(|item| item.trade.to_identity());
+            let name = testing::get_utility_name(utility);
+            let expected = self.pending.iter().filter(|(_, pending)| pending.trade.has_party(name));
+            let expected = expected.map(|(identity, Confirmation { submitter, trade })| {
+                api::OpenItem::new(*submitter, trade.clone(), self.refused.get(identity).cloned())
+            });
+            assert_eq!(items, Vec::from_iter(expected));
         }
     }
 }
@@ -194,11 +227,16 @@ pub fn run_traffic(seed: u64, block_count: usize) -> (Harness, BlockHeader, Vec<
             };
             let signer = [get_index(trade.buyer), get_index(trade.seller), AGENT]
                 [random.random_range(0..5) / 2];
-            batches.extend(harness.sign_batches(
-                signer,
-                slot + random.random_range(0..=120),
-                std::slice::from_ref(&trade),
-            ));
+            // The intent draws no random number, so a seed's trades do not depend on it.
+            let intents = [
+                Intent::Replace,
+                Intent::Confirm,
+                Intent::Replace,
+                Intent::Confirm,
+                Intent::Withdraw,
+            ];
+            let entry = (signer, intents[history.len() % intents.len()], &trade);
+            batches.push(harness.sign_intent(slot + random.random_range(0..=120), entry));
             history.push(trade);
         }
         let repeated = old_batches.iter().rev().step_by(7).take(10);
@@ -231,7 +269,7 @@ pub fn run_traffic(seed: u64, block_count: usize) -> (Harness, BlockHeader, Vec<
 #[test]
 fn ledger_agrees_with_the_model() {
     let outcome_names: HashSet<_> = (0..12).flat_map(|seed| run_traffic(seed, 250).2).collect();
-    assert_eq!(outcome_names.len(), 8, "the traffic produces every result: {outcome_names:?}");
+    assert_eq!(outcome_names.len(), 10, "the traffic produces every result: {outcome_names:?}");
 }
 
 /// Every hash map has its own random seed, so the two runs iterate in different orders.

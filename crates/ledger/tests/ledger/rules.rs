@@ -37,12 +37,12 @@ fn outcomes_follow_the_rules_within_a_block_and_across_blocks() {
         ("one party twice", &[(1, trade, Pending), (1, trade, Pending)]),
         ("mismatch", &[(0, trade, Pending), (1, cheaper, Mismatch), (1, trade, Settled)]),
         (
-            "replacement",
+            "no implicit replacement",
             &[
                 (0, trade, Pending),
-                (0, cheaper, Pending),
-                (1, trade, Mismatch),
-                (1, cheaper, Settled),
+                (0, cheaper, Mismatch),
+                (1, cheaper, Mismatch),
+                (1, trade, Settled),
             ],
         ),
         ("duplicate", &[(AGENT, trade, Settled), (0, trade, duplicate), (AGENT, trade, duplicate)]),

@@ -69,7 +69,7 @@ fn snapshot_keeps_its_version_and_a_manifest_of_format_3_has_version_1() {
     let next = harness.append_block(2, &[]);
     let convert_to_format_3 = |manifest: &mut Vec<u8>| {
         manifest[0] = 3;
-        manifest.pop();
+        manifest.truncate(manifest.len() - encode(&(RulesVersion::V1, Vec::<u8>::new())).len());
     };
     for _ in 0..2 {
         let mut ledger = import_snapshot(&harness, block.header(), &snapshot).unwrap();

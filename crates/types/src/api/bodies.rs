@@ -6,7 +6,7 @@ use utoipa::ToSchema;
 use super::NodeStatus;
 use crate::{
     Account, AccountProof, Amount, Batch, BatchContent, BatchId, BlockId, ChainId, DirectoryProof,
-    DirectoryState, FinalityProof, Hash, Height, Name, NodeId, Outcome, Position, Receipt,
+    DirectoryState, FinalityProof, Hash, Height, Intent, Name, NodeId, Outcome, Position, Receipt,
     Signature, SignedHeader, SignedProposal, Slot, Timestamp, Trade, TradeId, TransactionId,
     TransactionResult, Vote,
 };
@@ -77,6 +77,7 @@ pub enum TradeState {
     Settled,
     CreditRejected,
     Expired,
+    Withdrawn,
 }
 
 /// The response of `GET /v1/trades/{buyer}/{seller}/{trade_id}`, for an auditor or a participant
@@ -99,12 +100,14 @@ pub struct TradeResponse {
 #[serde(deny_unknown_fields)]
 pub struct BatchRequest {
     pub content: BatchContent,
+    #[serde(default, skip_serializing_if = "Intent::is_confirm")]
+    pub intent: Intent,
     pub signature: Signature,
 }
 
 impl From<&Batch> for BatchRequest {
     fn from(batch: &Batch) -> Self {
-        Self { content: batch.to_content(), signature: batch.signature() }
+        Self { content: batch.to_content(), intent: batch.intent(), signature: batch.signature() }
     }
 }
 

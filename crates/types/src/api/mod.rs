@@ -8,6 +8,7 @@ mod epochs;
 mod error;
 mod feed;
 mod history;
+mod open_items;
 
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,7 @@ pub use self::epochs::*;
 pub use self::error::*;
 pub use self::feed::*;
 pub use self::history::*;
+pub use self::open_items::*;
 use crate::{Height, NodeId, Role, Term};
 
 /// The media type of a Borsh body, in `Content-Type` and `Accept`.

@@ -29,12 +29,12 @@ fn measure_cost_per_trade() {
         for trade in trades {
             fixture.chain.genesis_directory().check_trade(signer, &trade).unwrap();
             let recipient = Recipient::Bulk { sender: sender.clone(), tag: 0 };
-            tracker.insert_trade(QueuedTrade { trade, recipient });
+            tracker.insert_trade(QueuedTrade { trade, intent: Default::default(), recipient });
         }
         let (queue_time, start) = (start.elapsed() / TRADE_COUNT, Instant::now());
         let (mut keys, mut batches) = (Vec::new(), Vec::new());
         while tracker.count_unsigned() > 0 {
-            let (batch_keys, trades) = tracker.take_unsigned(MAX_BATCH_CONFIRMATIONS);
+            let (batch_keys, trades, _) = tracker.take_unsigned(MAX_BATCH_CONFIRMATIONS);
             keys.extend(batch_keys);
             let content = BatchContent {
                 signer,

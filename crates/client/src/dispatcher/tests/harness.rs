@@ -110,8 +110,12 @@ impl Harness {
     }
 
     pub fn submit_trade(&mut self, trade: Trade, tag: u64) {
+        self.submit_with_intent(trade, Intent::Confirm, tag);
+    }
+
+    pub fn submit_with_intent(&mut self, trade: Trade, intent: Intent, tag: u64) {
         let recipient = Recipient::Bulk { sender: self.sender.clone(), tag };
-        self.dispatcher.insert_trade(QueuedTrade { trade, recipient });
+        self.dispatcher.insert_trade(QueuedTrade { trade, intent, recipient });
         self.exchange_requests();
     }
 

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use hinterland_types::Outcome::{
-    Conflict, Expired, Mismatch, OutsideWindow, QuotaExceeded, Settled,
+    Conflict, Expired, Mismatch, OutsideWindow, QuotaExceeded, Settled, Withdrawn,
 };
 use hinterland_types::testing::FixtureConfig;
-use hinterland_types::{AdminAction, Batch, Height, Parameters, Price, QuarterHour, Slot, Trade};
+use hinterland_types::{
+    AdminAction, Batch, Height, Intent, Parameters, Price, QuarterHour, Slot, Trade,
+};
 
 use super::harness::Harness;
 
@@ -39,7 +41,7 @@ fn a_correction_waits_for_the_earlier_terms_and_supersedes_them() {
     let mut harness = Harness::new();
     let corrected = harness.create_trade("a", 200);
     harness.submit_trade(harness.create_trade("a", 100), 0);
-    harness.submit_trade(corrected.clone(), 1);
+    harness.submit_with_intent(corrected.clone(), Intent::Replace, 1);
     harness.execute_sent_batches(2, &[]);
     assert_eq!(harness.pending_tags, [0]);
     harness.execute_sent_batches(3, &[]);
@@ -130,4 +132,40 @@ fn a_suspension_does_not_resolve_a_confirmation_that_may_be_pending() {
     harness.execute_sent_batches(4, &[reinstatement]);
     harness.execute_sent_batches(5, &[confirm_as_seller(&harness, "1")]);
     assert_eq!(harness.list_outcomes(), [(0, Settled), (1, Settled)]);
+}
+
+#[test]
+fn a_withdrawal_waits_for_its_confirmation_and_resolves_it() {
+    let mut harness = Harness::new();
+    harness.submit_trades(0..1);
+    harness.submit_with_intent(harness.create_trade("0", 100), Intent::Withdraw, 1);
+    harness.execute_sent_batches(2, &[]);
+    assert_eq!((harness.list_outcomes(), &harness.pending_tags), (vec![], &vec![0]));
+    harness.execute_sent_batches(3, &[]);
+    assert_eq!(harness.list_outcomes(), [(0, Withdrawn), (1, Withdrawn)]);
+}
+
+#[test]
+fn a_withdrawal_that_loses_the_race_resolves_with_the_settlement() {
+    let mut harness = Harness::new();
+    harness.submit_trades(0..1);
+    harness.execute_sent_batches(2, &[]);
+    harness.submit_with_intent(harness.create_trade("0", 100), Intent::Withdraw, 1);
+    harness.submit_trades(2..3);
+    harness.execute_sent_batches(3, &[confirm_as_seller(&harness, "0")]);
+    assert_eq!(harness.list_outcomes(), [(0, Settled), (1, Settled)]);
+    assert_eq!(harness.pending_tags, [0, 2]);
+}
+
+#[test]
+fn the_mismatch_of_another_process_does_not_resolve_a_replacement() {
+    let mut harness = Harness::new();
+    harness.submit_trades(0..1);
+    harness.execute_sent_batches(2, &[]);
+    let trade = harness.create_trade("0", 200);
+    harness.submit_with_intent(trade.clone(), Intent::Replace, 1);
+    let foreign_batch = harness.fixture.sign_batch(trade.buyer, Slot(100), vec![trade]);
+    harness.execute_sent_batches(3, &[foreign_batch]);
+    harness.execute_sent_batches(4, &[]);
+    assert_eq!((harness.list_outcomes(), &harness.pending_tags), (vec![], &vec![0, 1]));
 }

@@ -1,0 +1,108 @@
+//! Tells the user of `submit` in which fields the parties disagree, and who has to act.
+
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+use hinterland_client::ChainReader;
+use hinterland_types::api::OpenItem;
+use hinterland_types::{Name, TermDifference, Trade};
+use tokio::time::{Instant, sleep, timeout};
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// The pause after a poll is this many times its duration, which bounds the load of a long list.
+const POLL_PAUSE_FACTOR: u32 = 10;
+const LAST_READ_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Prints each explanation once, on standard error.
+pub struct MismatchReporter<'a> {
+    reader: &'a ChainReader,
+    name: Name,
+    printed: HashSet<String>,
+}
+
+impl<'a> MismatchReporter<'a> {
+    pub fn new(reader: &'a ChainReader, name: Name) -> Self {
+        Self { reader, name, printed: HashSet::new() }
+    }
+
+    /// Reports the other parties' mismatches with those of `trades` that are pending, until dropped.
+    pub async fn watch_pending(&mut self, trades: &[&Trade]) {
+        let own_trades: HashSet<_> = trades.iter().filter(|t| t.has_party(self.name)).collect();
+        if own_trades.is_empty() {
+            return std::future::pending().await;
+        }
+        let mut pause = MIN_POLL_INTERVAL;
+        loop {
+            sleep(pause).await;
+            let start = Instant::now();
+            // `report_unsettled` reads again, and reports a failure.
+            for item in self.reader.list_open_items(self.name).await.unwrap_or_default() {
+                if item.submitter == self.name && own_trades.contains(&&item.trade) {
+                    self.print_explanation(&item.trade, &item);
+                }
+            }
+            pause = MIN_POLL_INTERVAL.max(start.elapsed() * POLL_PAUSE_FACTOR);
+        }
+    }
+
+    /// Explains `trades`, whose outcome is `pending` or `mismatch`.
+    pub async fn report_unsettled(&mut self, trades: Vec<&Trade>) {
+        if trades.is_empty() {
+            return;
+        }
+        let Ok(Ok(items)) =
+            timeout(LAST_READ_TIMEOUT, self.reader.list_open_items(self.name)).await
+        else {
+            return eprintln!(
+                "warning: no node listed the open items; run `hinterland open-items`"
+            );
+        };
+        let items: HashMap<_, _> =
+            items.iter().map(|item| (item.trade.to_identity(), item)).collect();
+        for trade in trades {
+            if let Some(item) = items.get(&trade.to_identity()) {
+                self.print_explanation(trade, item);
+            }
+        }
+    }
+
+    fn print_explanation(&mut self, submitted: &Trade, item: &OpenItem) {
+        let Some(explanation) = explain_item(self.name, submitted, item) else { return };
+        let line = format!("trade {}: {explanation}", submitted.to_identity());
+        if self.printed.insert(line.clone()) {
+            eprintln!("{line}");
+        }
+    }
+}
+
+/// Returns `None` if the confirmation of `name` is pending and the other party has not answered it.
+fn explain_item(name: Name, submitted: &Trade, item: &OpenItem) -> Option<String> {
+    let (first, second) = (item.submitter, item.trade.get_other_party(item.submitter));
+    if first == name && item.trade != *submitted {
+        let differences =
+            format_differences([&item.trade, submitted], ["on the ledger", "in the file"]);
+        return Some(format!(
+            "the pending confirmation of {name} is unchanged: {differences}. If the file is right, \
+             submit it with --replace"
+        ));
+    }
+    let refused = if first == name { item.refused_trade.as_ref()? } else { submitted };
+    if *refused == item.trade {
+        return Some(format!(
+            "the terms of both parties now agree, and {second} must submit again"
+        ));
+    }
+    let labels = [first, second].map(|party| format!("for {party}"));
+    let differences = format_differences([&item.trade, refused], [&labels[0], &labels[1]]);
+    Some(format!(
+        "the parties disagree: {differences}. Either {second} submits the terms of {first}, or \
+         {first} submits those of {second} with --replace and {second} then submits again"
+    ))
+}
+
+fn format_differences([first, second]: [&Trade; 2], labels: [&str; 2]) -> String {
+    let format_field = |TermDifference { field, values }| {
+        format!("{field} is {} {} and {} {}", values[0], labels[0], values[1], labels[1])
+    };
+    Vec::from_iter(first.list_differences(second).into_iter().map(format_field)).join("; ")
+}

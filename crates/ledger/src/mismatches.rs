@@ -1,0 +1,97 @@
+//! The terms that got `mismatch` against a pending confirmation, kept so that both parties can read
+//! them. No rule reads them.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_types::merkle::{LeafHasher, LeafKind};
+use hinterland_types::{Directory, Hash, IdentityDigest, Price, Quantity, QuarterHour, Trade};
+
+use crate::request::Request;
+use crate::trie::{Entry, Trie};
+
+/// The latest refused terms under an identity that has the other party's pending confirmation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct MismatchEntry {
+    identity: u128,
+    /// The participant index of the signer of the refused terms.
+    submitter: u32,
+    zone_index: u16,
+    delivery_start: QuarterHour,
+    duration_min: u8,
+    quantity_mwh: Quantity,
+    price_per_mwh: Price,
+}
+
+impl MismatchEntry {
+    /// Returns the refused trade, given the `pending` one with its identity.
+    pub fn to_trade(self, directory: &Directory, pending: &Trade) -> Trade {
+        let Self { delivery_start, duration_min, quantity_mwh, price_per_mwh, .. } = self;
+        let zone = directory.zones()[usize::from(self.zone_index)];
+        Trade { zone, delivery_start, duration_min, quantity_mwh, price_per_mwh, ..pending.clone() }
+    }
+}
+
+impl Entry for MismatchEntry {
+    const BUCKET_SIZE: usize = 8;
+
+    fn get_key(&self) -> u128 {
+        self.identity
+    }
+
+    /// An entry leaves the state with its pending confirmation.
+    fn get_expiry(&self) -> u64 {
+        u64::MAX
+    }
+
+    fn hash_bucket(hasher: &mut LeafHasher, entries: &[Self]) -> Hash {
+        hasher.hash_leaf(LeafKind::InternalState, &entries)
+    }
+}
+
+/// The mismatches with the changes of one block.
+pub(crate) struct MismatchDraft<'a> {
+    parent: &'a Trie<MismatchEntry>,
+    /// `None` removes the parent's entry.
+    changes: BTreeMap<u128, Option<MismatchEntry>>,
+}
+
+impl<'a> MismatchDraft<'a> {
+    pub fn new(parent: &'a Trie<MismatchEntry>) -> Self {
+        Self { parent, changes: BTreeMap::new() }
+    }
+
+    pub fn add_entry(&mut self, request: &Request) {
+        let entry = MismatchEntry {
+            identity: request.identity.0,
+            submitter: request.submitter as u32,
+            zone_index: request.indexes.zone as u16,
+            delivery_start: request.trade.delivery_start,
+            duration_min: request.trade.duration_min,
+            quantity_mwh: request.trade.quantity_mwh,
+            price_per_mwh: request.trade.price_per_mwh,
+        };
+        self.changes.insert(entry.identity, Some(entry));
+    }
+
+    #[inline]
+    pub fn remove_entry(&mut self, IdentityDigest(key): IdentityDigest) {
+        if self.parent.find_entry(key).is_some() || self.changes.contains_key(&key) {
+            self.changes.insert(key, None);
+        }
+    }
+
+    /// Removes the entries whose signer's participant index satisfies `is_removed`.
+    pub fn remove_submitters(&mut self, is_removed: impl Fn(usize) -> bool) {
+        let is_removed = |entry: &MismatchEntry| is_removed(entry.submitter as usize);
+        for entry in self.parent.iter_from(0).filter(|entry| is_removed(entry)) {
+            self.changes.entry(entry.identity).or_insert(None);
+        }
+        self.changes.values_mut().for_each(|change| *change = change.filter(|e| !is_removed(e)));
+    }
+
+    pub fn commit(&self, hasher: &mut LeafHasher) -> Trie<MismatchEntry> {
+        let changes = Vec::from_iter(self.changes.iter().map(|(&key, &change)| (key, change)));
+        self.parent.update(hasher, &changes, &|_, change| *change)
+    }
+}

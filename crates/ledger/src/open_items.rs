@@ -1,0 +1,36 @@
+//! The pending confirmations of one participant's trades, in pages.
+
+use hinterland_types::api::{MAX_OPEN_ITEMS_PER_PAGE, OpenItem, OpenItemCursor, OpenItemsResponse};
+use hinterland_types::{Confirmation, Name};
+
+use crate::LedgerView;
+
+/// A page ends once it has examined this many confirmations of all participants, which bounds the
+/// time of a request.
+const MAX_EXAMINED_PER_PAGE: usize = 20_000;
+
+impl LedgerView {
+    /// Returns the page at `cursor` of the confirmations that `participant` has signed or awaits.
+    pub fn list_open_items(&self, participant: Name, cursor: OpenItemCursor) -> OpenItemsResponse {
+        let (mut open_items, mut examined_count, mut next_cursor) = (Vec::new(), 0, None);
+        for (cursor, pending_count, confirmations) in
+            self.state.pending.iter_party_groups(participant, cursor)
+        {
+            // A group has at most as many confirmations as a page, so the first one fits.
+            let is_full = open_items.len() + confirmations.len() > MAX_OPEN_ITEMS_PER_PAGE;
+            if is_full || examined_count >= MAX_EXAMINED_PER_PAGE {
+                next_cursor = Some(cursor);
+                break;
+            }
+            examined_count += pending_count;
+            open_items.extend(confirmations.into_iter().map(|found| self.create_open_item(found)));
+        }
+        OpenItemsResponse { height: self.block.height, open_items, next_cursor }
+    }
+
+    fn create_open_item(&self, Confirmation { submitter, trade }: Confirmation) -> OpenItem {
+        let mismatch = self.state.mismatches.find_entry(trade.to_identity().compute_digest().0);
+        let refused_trade = mismatch.map(|entry| entry.to_trade(self.directory(), &trade));
+        OpenItem::new(submitter, trade, refused_trade)
+    }
+}

@@ -1,0 +1,36 @@
+//! What the rotation of a key does to the confirmations that the old key has signed.
+
+use std::sync::Arc;
+
+use hinterland_types::{AdminAction, Batch, RulesVersion, TransactionOutcome, iter_transactions};
+
+use super::Transition;
+
+impl Transition<'_> {
+    /// Cancels the pending confirmations, this block's included, of each participant whose key the
+    /// transactions of `batches` have rotated. Their identities stay free. It follows all execution.
+    pub fn cancel_rotated_confirmations(&mut self, batches: &[Arc<Batch>]) {
+        let transactions = iter_transactions(batches).zip(&self.transaction_outcomes);
+        let rotated = transactions.filter_map(|(transaction, outcome)| {
+            match (&transaction.action, outcome) {
+                (AdminAction::RotateKey { participant, .. }, TransactionOutcome::Applied) => {
+                    self.parent.directory.find_participant_index(*participant)
+                }
+                _ => None,
+            }
+        });
+        let rotated: Vec<_> = rotated.collect();
+        if rotated.is_empty() || self.rules_version < RulesVersion::V2 {
+            return;
+        }
+        let mut is_rotated = vec![false; self.accounts.len()];
+        for index in rotated {
+            is_rotated[index] = true;
+            self.edit_account(index).pending_count = 0;
+        }
+        self.mismatches.remove_submitters(|index| is_rotated[index]);
+        for identity in self.pending.remove_submitters(|index| is_rotated[index]) {
+            self.mismatches.remove_entry(identity);
+        }
+    }
+}

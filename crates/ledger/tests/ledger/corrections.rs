@@ -1,0 +1,226 @@
+//! Replacement, withdrawal, open items, and what a rotation cancels.
+
+use std::sync::Arc;
+
+use hinterland_ledger::{Finalization, LedgerView, TradeStatus};
+use hinterland_types::Intent::{Confirm, Replace, Withdraw};
+use hinterland_types::Outcome::*;
+use hinterland_types::api::{OpenItem, OpenItemCursor};
+use hinterland_types::testing::get_utility_name;
+use hinterland_types::*;
+
+use crate::administration::create_key;
+use crate::harness::{AGENT, GATE_SLOT, Harness};
+use crate::snapshots::{export_snapshot, import_snapshot};
+
+impl Harness {
+    pub fn sign_intent(
+        &self,
+        slot: u64,
+        (signer, intent, trade): (u16, Intent, &Trade),
+    ) -> Arc<Batch> {
+        let content = self.sign_batches(signer, slot, std::slice::from_ref(trade))[0].to_content();
+        let key = &self.fixture.member_keys[&content.signer];
+        Arc::new(Batch::sign_with_intent(&self.fixture.chain, key, content, intent))
+    }
+
+    fn execute_intents(&mut self, slot: u64, entries: &[(u16, Intent, &Trade)]) -> Finalization {
+        let batches = Vec::from_iter(entries.iter().map(|&entry| self.sign_intent(slot, entry)));
+        self.append_block(slot, &batches)
+    }
+
+    pub fn submit_intents(&mut self, slot: u64, entries: &[(u16, Intent, &Trade)]) -> Vec<Outcome> {
+        self.execute_intents(slot, entries).tree.results().outcomes.clone()
+    }
+
+    /// Returns the batch that rotates the key of `utility`, which signs with the new key from now.
+    fn rotate_key(&mut self, slot: u64, utility: u16) -> Vec<Arc<Batch>> {
+        let (participant, key) = (get_utility_name(utility), create_key(utility as u8));
+        let action = AdminAction::RotateKey { participant, public_key: key.public_key() };
+        self.fixture.member_keys.insert(participant, key);
+        self.wrap_actions(slot, &[action])
+    }
+}
+
+/// Returns the items of all pages, and the number of pages.
+pub fn list_open_items(view: &LedgerView, utility: u16) -> (Vec<OpenItem>, usize) {
+    let (mut items, mut page_count, mut next) = (Vec::new(), 0, Some(OpenItemCursor::default()));
+    while let Some(cursor) = next {
+        let page = view.list_open_items(get_utility_name(utility), cursor);
+        assert!(page.open_items.len() <= api::MAX_OPEN_ITEMS_PER_PAGE);
+        items.extend(page.open_items);
+        (page_count, next) = (page_count + 1, page.next_cursor);
+    }
+    (items, page_count)
+}
+
+/// Returns a trade between utilities 0 and 1, and the same trade at another price.
+fn create_variants(harness: &Harness) -> (Trade, Trade) {
+    let trade = harness.fixture.create_trade("a", 0, 1);
+    (trade.clone(), Trade { price_per_mwh: Price(8_420), ..trade })
+}
+
+#[test]
+fn only_a_replacement_changes_the_terms_of_an_own_confirmation() {
+    let mut harness = Harness::default();
+    let (old, new) = &create_variants(&harness);
+    let entries = [(0, Confirm, old), (0, Confirm, new), (0, Replace, new), (0, Confirm, old)];
+    assert_eq!(harness.submit_intents(1, &entries), [Pending, Mismatch, Pending, Mismatch]);
+    assert_eq!(list_open_items(&harness.get_view(), 0).0[0].refused_trade, None);
+    let entries = [(0, Confirm, old), (0, Confirm, new), (1, Replace, old), (1, Replace, new)];
+    assert_eq!(harness.submit_intents(2, &entries), [Mismatch, Pending, Mismatch, Settled]);
+}
+
+#[test]
+fn version_1_blocks_keep_their_outcomes_and_have_no_intent() {
+    let mut harness = Harness::default();
+    harness.producer.set_build_version(RulesVersion::V1);
+    let (old, new) = &create_variants(&harness);
+    let outcomes = harness.submit_confirmations(1, &[(0, old), (0, new), (1, old)]);
+    assert_eq!(outcomes, [Pending, Pending, Mismatch]);
+    let rotation = harness.rotate_key(2, 0);
+    harness.append_block(2, &rotation);
+    let expected = OpenItem::new(get_utility_name(0), new.clone(), None);
+    assert_eq!(list_open_items(&harness.get_view(), 0).0, [expected]);
+    harness.producer.set_build_version(RulesVersion::LATEST);
+    assert_eq!(harness.submit_intents(3, &[(0, Withdraw, new)]), [Withdrawn]);
+}
+
+#[test]
+fn the_earlier_of_a_withdrawal_and_a_confirmation_decides_the_trade() {
+    let mut harness = Harness::default();
+    let [first, second] = &harness.create_trades("t", 2)[..] else { unreachable!() };
+    harness.submit_confirmations(1, &[(0, first), (0, second)]);
+    let entries =
+        [(0, Withdraw, first), (1, Confirm, first), (1, Confirm, second), (0, Withdraw, second)];
+    let Finalization { tree, .. } = harness.execute_intents(2, &entries);
+    let [withdrawal, settlement] =
+        [5, 7].map(|leaf_index| ResultLocation { height: Height(2), leaf_index });
+    assert_eq!(tree.results().outcomes, [Withdrawn, Conflict, Settled, Duplicate(settlement)]);
+    let recipients = Vec::from_iter(tree.get_result(5).unwrap().iter_recipients());
+    assert_eq!(recipients, [get_utility_name(0)]);
+    assert_eq!(harness.get_view().find_trade(&first.to_identity()), TradeStatus::Final(withdrawal));
+    assert_eq!(harness.get_pending_count(0), 0);
+
+    let entries =
+        [(0, Withdraw, first), (0, Confirm, first), (1, Confirm, first), (AGENT, Confirm, first)];
+    let expected = [Duplicate(withdrawal), Duplicate(withdrawal), Conflict, Conflict];
+    assert_eq!(harness.submit_intents(3, &entries), expected);
+    assert_eq!(harness.get_balance(1), second.compute_amount().0);
+}
+
+#[test]
+fn only_the_signer_withdraws_its_exact_terms_and_may_do_so_while_suspended() {
+    let mut harness = Harness::default();
+    let (trade, other) = &create_variants(&harness);
+    assert_eq!(
+        harness.submit_intents(1, &[(0, Withdraw, trade), (0, Confirm, trade)]),
+        [NotPending, Pending]
+    );
+    harness.submit_actions(2, &[AdminAction::SuspendParticipant { participant: trade.buyer }]);
+    let entries = [
+        (1, Withdraw, trade),
+        (AGENT, Withdraw, trade),
+        (0, Withdraw, other),
+        (0, Withdraw, trade),
+    ];
+    assert_eq!(harness.submit_intents(3, &entries), [NotPending, NotPending, Mismatch, Withdrawn]);
+}
+
+#[test]
+fn the_signature_covers_the_intent() {
+    let harness = Harness::default();
+    let (chain, trade) = (&harness.fixture.chain, harness.fixture.create_trade("a", 0, 1));
+    for signed_intent in [Confirm, Replace, Withdraw] {
+        let batch = harness.sign_intent(1, (0, signed_intent, &trade));
+        assert_eq!(borsh::from_slice::<Batch>(&encode(&batch)).unwrap().intent(), signed_intent);
+        for intent in [Confirm, Replace, Withdraw] {
+            let altered = Batch::with_intent(batch.to_content(), intent, batch.signature());
+            assert_eq!(
+                altered.verify(chain, chain.genesis_directory()).is_ok(),
+                intent == signed_intent
+            );
+        }
+    }
+}
+
+#[test]
+fn rotation_cancels_the_confirmations_of_the_old_key_up_to_its_own_block() {
+    let mut harness = Harness::default();
+    let [early, late, awaited] = &harness.create_trades("t", 3)[..] else { unreachable!() };
+    let [other_early, other_awaited] =
+        [early, awaited].map(|trade| Trade { duration_min: 30, ..trade.clone() });
+    harness.submit_confirmations(
+        1,
+        &[(0, early), (1, &other_early), (1, awaited), (0, &other_awaited)],
+    );
+    let late_batch = harness.sign_intent(2, (0, Confirm, late));
+    let batches = [harness.rotate_key(2, 0), vec![late_batch]].concat();
+    assert_eq!(harness.append_block(2, &batches).tree.results().outcomes, [Pending]);
+    let expected = OpenItem::new(get_utility_name(1), awaited.clone(), None);
+    assert_eq!(list_open_items(&harness.get_view(), 0).0, [expected]);
+    assert_eq!([0, 1].map(|utility| harness.get_pending_count(utility)), [0, 1]);
+
+    assert_eq!(harness.submit_confirmations(3, &[(1, early), (1, late)]), [Pending, Pending]);
+    assert!(
+        list_open_items(&harness.get_view(), 0).0.iter().all(|item| item.refused_trade.is_none())
+    );
+    assert_eq!(harness.submit_confirmations(4, &[(0, early)]), [Settled]);
+}
+
+#[test]
+fn refused_rotation_cancels_nothing() {
+    let mut harness = Harness::default();
+    let trade = harness.fixture.create_trade("a", 0, 1);
+    harness.submit_confirmations(1, &[(0, &trade)]);
+    let public_key = harness.fixture.member_keys[&trade.seller].public_key();
+    let outcomes = harness
+        .submit_actions(2, &[AdminAction::RotateKey { participant: trade.buyer, public_key }]);
+    assert_eq!(outcomes, [TransactionOutcome::KeyInUse]);
+    assert_eq!(harness.submit_confirmations(3, &[(1, &trade)]), [Settled]);
+}
+
+#[test]
+fn mismatch_survives_a_snapshot_and_a_correction_and_ends_with_its_confirmation() {
+    let mut harness = Harness::default();
+    let (wrong, right) = &create_variants(&harness);
+    let Finalization { block, view, .. } =
+        harness.execute_intents(1, &[(0, Confirm, wrong), (1, Confirm, right)]);
+    let snapshot = export_snapshot(&harness, (&view, block.header()), Height(0));
+    let imported = import_snapshot(&harness, block.header(), &snapshot).unwrap().get_view();
+    for utility in [0, 1] {
+        let [item] = list_open_items(&imported, utility).0.try_into().unwrap();
+        assert_eq!((&item.trade, item.refused_trade.as_ref()), (wrong, Some(right)));
+        assert_eq!(item.differing_fields, ["price_per_mwh"]);
+        assert_eq!(item.action_required_by, [right.seller, right.buyer]);
+    }
+    harness.submit_intents(2, &[(0, Replace, right)]);
+    let [item] = list_open_items(&harness.get_view(), 1).0.try_into().unwrap();
+    assert_eq!((item.differing_fields, item.action_required_by), (vec![], vec![right.seller]));
+
+    harness.append_block(GATE_SLOT, &[]);
+    let reused =
+        Trade { delivery_start: QuarterHour(right.delivery_start.0 + 96), ..right.clone() };
+    assert_eq!(harness.submit_confirmations(GATE_SLOT + 10_000, &[(0, &reused)]), [Pending]);
+    assert_eq!(list_open_items(&harness.get_view(), 1).0[0].refused_trade, None);
+}
+
+#[test]
+fn pages_of_open_items_are_bounded_and_hold_only_the_trades_of_the_participant() {
+    let parameters = Parameters { base_block_size: 100_000, ..Parameters::default() };
+    let mut harness = Harness::new(parameters, Amount(0));
+    let (trades, last) =
+        (harness.create_trades("t", 21_500), harness.fixture.create_trade("z", 2, 3));
+    let batches = [
+        harness.sign_batches(0, 1, &trades),
+        harness.sign_batches(2, 1, std::slice::from_ref(&last)),
+    ];
+    let view = harness.append_block(1, &batches.concat()).view;
+    for (utility, expected) in [(1, (trades, 22)), (3, (vec![last], 2))] {
+        let (items, page_count) = list_open_items(&view, utility);
+        assert_eq!(
+            (Vec::from_iter(items.into_iter().map(|item| item.trade)), page_count),
+            expected
+        );
+    }
+}
