@@ -4,7 +4,7 @@ mod cache;
 mod pool;
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 
 use hinterland_storage::StoreReader;
 use hinterland_types::api::ErrorCode;
@@ -12,10 +12,12 @@ use hinterland_types::{
     Block, Chain, Directory, FinalityProof, FinalizedBlock, Height, ProvenResult,
     RECEIPT_FORMAT_VERSION, Receipt, ResultLocation, ResultTree,
 };
+use parking_lot::Mutex;
 
 use self::cache::BlockCache;
 use self::pool::BlockingPool;
 use crate::Limits;
+use crate::budget::Connection;
 use crate::error::{ApiError, ApiResult};
 
 /// A larger block is proven off the async threads, so that keep-alives and the acknowledgements of
@@ -106,6 +108,14 @@ fn require_stored<T>(record: Option<T>, height: Height, store: &StoreReader) -> 
     record.ok_or_else(|| create_missing_error(height, store))
 }
 
+/// Reads a block, and charges its length to the disk budget of the current client.
+fn read_charged_block(store: &StoreReader, height: Height) -> ApiResult<FinalizedBlock> {
+    let finalized = require_stored(store.read_finalized(height)?, height, store)?;
+    let byte_count = finalized.block.count_payload_bytes() + BYTES_PER_HEADER;
+    Connection::get_current().get_account().disk_read_bytes.charge_amount(byte_count as u64);
+    Ok(finalized)
+}
+
 fn rebuild_block(directory: &Directory, finalized: FinalizedBlock) -> ProvableBlock {
     let tree = ResultTree::new(directory, finalized.block.batches(), finalized.results.clone());
     ProvableBlock::new(finalized, Arc::new(tree))
@@ -139,11 +149,11 @@ impl BlockSource {
     }
 
     pub fn set_directory(&self, directory: &Arc<Directory>) {
-        *self.directory.lock().expect("no thread panics under the lock") = directory.clone();
+        *self.directory.lock() = directory.clone();
     }
 
     pub fn get_directory(&self) -> Arc<Directory> {
-        self.directory.lock().expect("no thread panics under the lock").clone()
+        self.directory.lock().clone()
     }
 
     pub fn insert_published(&self, block: ProvableBlock) {
@@ -190,7 +200,7 @@ impl BlockSource {
             if let Some(block) = cache.find_block(height) {
                 return Ok(block);
             }
-            let finalized = require_stored(store.read_finalized(height)?, height, &store)?;
+            let finalized = read_charged_block(&store, height)?;
             let block = Arc::new(rebuild_block(&directory, finalized));
             cache.insert_block(block.clone());
             cache.evict_blocks(1);
@@ -201,8 +211,7 @@ impl BlockSource {
 
     /// Reads a published `height` on the calling thread, for a scan.
     pub fn read_finalized(&self, height: Height) -> ApiResult<FinalizedBlock> {
-        let store = self.get_store();
-        require_stored(store.read_finalized(height)?, height, &store)
+        read_charged_block(&self.get_store(), height)
     }
 
     /// Returns the tree of a block that a scan has read. It leaves the caches unchanged.

@@ -1,6 +1,5 @@
 //! Settings of the server.
 
-use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -22,16 +21,31 @@ pub struct TlsFiles {
     pub private_key_file: PathBuf,
 }
 
+/// The parameters of a token bucket.
+#[derive(Debug, Clone, Copy)]
+pub struct Rate {
+    pub per_second: u64,
+    pub burst: u64,
+}
+
+/// A client is a member, or the IP address of requests that prove no member.
 #[derive(Debug, Clone)]
 pub struct Limits {
+    /// It must leave enough file descriptors for the rest of the process.
     pub max_connections: usize,
+    pub max_connections_per_client: usize,
+    /// Bounds the request bodies, the unread responses and the scans of all clients.
+    pub max_memory_bytes: usize,
+    pub max_memory_bytes_per_client: usize,
     pub max_body_bytes: usize,
     pub max_feeds_per_participant: usize,
-    /// Requests with a token, per subject.
-    pub max_reads_per_s: NonZeroU32,
-    /// Batches per signer, whatever their size.
-    pub max_writes_per_s: NonZeroU32,
-    /// Bounds the statements, feed pages and exports that run at a time.
+    /// Per client, on the threads that serve all connections.
+    pub cpu_time_us: Rate,
+    /// Per client.
+    pub disk_read_bytes: Rate,
+    /// Per participant.
+    pub transactions: Rate,
+    /// Bounds the statements, feed pages and exports that read a block at a time.
     pub max_scans: usize,
     pub max_scans_per_member: usize,
     /// Bounds the cache of result trees, which holds the latest few blocks whatever their size.
@@ -40,7 +54,7 @@ pub struct Limits {
     /// Bounds the TLS handshake, the reading of request headers, and so an idle connection.
     pub header_timeout: Duration,
     pub body_timeout: Duration,
-    /// How long a read waits for `min_height`, or for its turn to read from storage.
+    /// How long a read waits for `min_height`, for its budget, or in the queue of storage reads.
     pub read_timeout: Duration,
     /// How long `POST /v1/batches?wait=true` waits. It exceeds the 5 s within which a chain with a
     /// quorum finalizes a block.
@@ -50,11 +64,15 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            max_connections: 4_096,
+            max_connections: 32_768,
+            max_connections_per_client: 4_096,
+            max_memory_bytes: 256 * 1024 * 1024,
+            max_memory_bytes_per_client: 32 * 1024 * 1024,
             max_body_bytes: 1024 * 1024,
             max_feeds_per_participant: 32,
-            max_reads_per_s: const { NonZeroU32::new(20_000).unwrap() },
-            max_writes_per_s: const { NonZeroU32::new(100_000).unwrap() },
+            cpu_time_us: Rate { per_second: 500_000, burst: 2_000_000 },
+            disk_read_bytes: Rate { per_second: 128 * 1024 * 1024, burst: 512 * 1024 * 1024 },
+            transactions: Rate { per_second: 10, burst: 200 },
             max_scans: 8,
             max_scans_per_member: 2,
             max_cache_bytes: 16 * 1024 * 1024,

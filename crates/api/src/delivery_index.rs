@@ -5,9 +5,9 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
-use std::sync::{Mutex, MutexGuard};
 
 use hinterland_types::{FinalizedBlock, Height, Name, Outcome};
+use parking_lot::{Mutex, MutexGuard};
 use roaring::RoaringTreemap;
 
 const QUARTER_HOURS_PER_DAY: u32 = 96;
@@ -28,7 +28,7 @@ struct Heights {
 
 impl DeliveryIndex {
     fn lock_heights(&self) -> MutexGuard<'_, Heights> {
-        self.0.lock().expect("no thread panics under the lock")
+        self.0.lock()
     }
 
     /// Returns those of `heights` that may have settled a trade of `party` whose `delivery_start`

@@ -9,6 +9,8 @@ use hinterland_storage::StorageError;
 use hinterland_types::api::{ErrorCode, ErrorResponse};
 use hinterland_types::{BatchError, Height, SubmissionError};
 
+use crate::ContainedPanic;
+
 /// A message may quote a value from the request, which can be as long as the body.
 const MAX_MESSAGE_CHARACTERS: usize = 500;
 const RETRY_AFTER_SECONDS: HeaderValue = HeaderValue::from_static("1");
@@ -76,6 +78,12 @@ impl From<SubmissionError> for ApiError {
             SubmissionError::Syncing => Self::new(ErrorCode::Syncing, error),
             SubmissionError::NotProducer => Self::new(ErrorCode::NotProducer, error),
         }
+    }
+}
+
+impl From<ContainedPanic> for ApiError {
+    fn from(error: ContainedPanic) -> Self {
+        Self::new(ErrorCode::InternalError, error)
     }
 }
 

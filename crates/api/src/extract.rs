@@ -14,6 +14,7 @@ use hinterland_types::api::{BINARY_MEDIA_TYPE, ErrorCode, OpenItemCursor};
 use hinterland_types::{Directory, Height, Name, Reader, SessionId, Timestamp, Token};
 use serde::de::DeserializeOwned;
 
+use crate::budget::{Connection, Reservation};
 use crate::error::{ApiError, ApiResult};
 use crate::state::ServerState;
 
@@ -100,6 +101,20 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for TypedQuery<T> 
     }
 }
 
+fn create_token_error(message: impl Display) -> ApiError {
+    ApiError::new(ErrorCode::Unauthenticated, message)
+}
+
+pub fn parse_token(headers: &HeaderMap) -> ApiResult<Token> {
+    let credentials = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let (_, text) = credentials
+        .and_then(|credentials| credentials.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+        .ok_or_else(|| create_token_error("the header Authorization: Bearer TOKEN is required"))?;
+    let token = text.trim().parse();
+    token.map_err(|_| create_token_error("the token in the Authorization header is malformed"))
+}
+
 /// The subject of the request's verified token.
 pub struct Caller {
     pub reader: Reader,
@@ -114,32 +129,20 @@ impl Caller {
         headers: &HeaderMap,
         min_height: Height,
     ) -> ApiResult<Self> {
-        let refuse = |message: &dyn Display| ApiError::new(ErrorCode::Unauthenticated, message);
-        let credentials = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-        let (_, text) = credentials
-            .and_then(|credentials| credentials.split_once(' '))
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-            .ok_or_else(|| refuse(&"the header Authorization: Bearer TOKEN is required"))?;
-        let token: Token = text
-            .trim()
-            .parse()
-            .map_err(|_| refuse(&"the token in the Authorization header is malformed"))?;
+        let token = parse_token(headers)?;
         let view = state.get_readable_view(min_height).await?;
-        let (directory, height) = (view.directory().clone(), view.block().height);
-        let now = state.get_token_time();
+        let (directory, now) = (view.directory().clone(), state.get_token_time());
         if now >= token.expiry() {
             state.check_clock(token.expiry())?;
         }
         let reader = token.verify(&state.chain, &directory, now).map_err(|error| {
             if error.is_caused_by_key() {
-                refuse(&error).with_height(height)
+                create_token_error(error).with_height(view.block().height)
             } else {
-                refuse(&error)
+                create_token_error(error)
             }
         })?;
-        let caller = Self { reader, expiry: token.expiry(), directory };
-        state.read_limit.admit_request(caller.subject())?;
-        Ok(caller)
+        Ok(Self { reader, expiry: token.expiry(), directory })
     }
 
     pub fn subject(&self) -> Name {
@@ -189,7 +192,10 @@ pub fn has_binary_media_type(headers: &HeaderMap, name: HeaderName) -> bool {
 }
 
 /// A body that arrived within the limits on size and time.
-pub struct RequestBody(Vec<u8>);
+pub struct RequestBody {
+    bytes: Vec<u8>,
+    _reservation: Reservation,
+}
 
 pub fn create_body_error(message: impl Display) -> ApiError {
     ApiError::new(ErrorCode::InvalidBody, message)
@@ -199,7 +205,7 @@ impl RequestBody {
     pub fn parse_json<T: DeserializeOwned>(&self) -> ApiResult<T> {
         let describe =
             |error: &dyn Display| create_body_error(format_args!("invalid JSON body: {error}"));
-        let mut deserializer = serde_json::Deserializer::from_slice(&self.0);
+        let mut deserializer = serde_json::Deserializer::from_slice(&self.bytes);
         let value = serde_path_to_error::deserialize(&mut deserializer)
             .map_err(|error| describe(&error))?;
         deserializer.end().map_err(|error| describe(&error))?;
@@ -207,7 +213,7 @@ impl RequestBody {
     }
 
     pub fn parse_borsh<T: borsh::BorshDeserialize>(&self) -> ApiResult<T> {
-        borsh::from_slice(&self.0)
+        borsh::from_slice(&self.bytes)
             .map_err(|error| create_body_error(format_args!("invalid Borsh body: {error}")))
     }
 }
@@ -228,6 +234,8 @@ impl FromRequest<Arc<ServerState>> for RequestBody {
 async fn read_body(body: Body, max_bytes: usize) -> ApiResult<RequestBody> {
     let declared_length = body.size_hint().lower().try_into().unwrap_or(usize::MAX);
     let (mut chunks, mut bytes, mut length) = (body.into_data_stream(), Vec::new(), 0);
+    let connection = Connection::get_current();
+    let mut reservation = connection.reserve_memory(0);
     while length.max(declared_length) / MAX_DISCARD_FACTOR <= max_bytes
         && let Some(chunk) = chunks.next().await
     {
@@ -235,6 +243,8 @@ async fn read_body(body: Body, max_bytes: usize) -> ApiResult<RequestBody> {
             chunk.map_err(|error| create_body_error(format_args!("incomplete body: {error}")))?;
         length += chunk.len();
         if length <= max_bytes {
+            connection.check_memory()?;
+            reservation.add_bytes(chunk.len());
             bytes.extend_from_slice(&chunk);
         }
     }
@@ -244,5 +254,5 @@ async fn read_body(body: Body, max_bytes: usize) -> ApiResult<RequestBody> {
             format_args!("the body has at least {length} bytes; the limit is {max_bytes}");
         return Err(ApiError::new(ErrorCode::BodyTooLarge, message));
     }
-    Ok(RequestBody(bytes))
+    Ok(RequestBody { bytes, _reservation: reservation })
 }

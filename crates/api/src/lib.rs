@@ -5,12 +5,13 @@
 //! final block to [`Api::publish_block`].
 
 mod blocks;
+mod budget;
 mod config;
 mod delivery_index;
 mod error;
 mod extract;
 mod fault;
-mod quota;
+mod panics;
 mod recent_blocks;
 mod routes;
 mod scan;
@@ -28,7 +29,8 @@ use hinterland_types::{Batch, Chain, Directory, FinalizedBlock, ResultTree, Subm
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
-pub use crate::config::{ApiConfig, Limits, TlsFiles};
+pub use crate::config::{ApiConfig, Limits, Rate, TlsFiles};
+pub use crate::panics::{ContainedPanic, contain_panic, install_panic_policy};
 pub use crate::server::TlsError;
 use crate::state::ServerState;
 
@@ -69,14 +71,7 @@ impl Api {
 
     /// Serves HTTP/1.1 on `listener`. Dropping the future closes every connection.
     pub async fn serve(self, listener: TcpListener) {
-        let limits = self.state.limits.clone();
-        server::accept_connections(
-            listener,
-            self.tls_acceptor,
-            routes::create_router(self.state),
-            limits,
-        )
-        .await;
+        server::accept_connections(listener, self.tls_acceptor, self.state).await;
     }
 
     /// Returns the latest published directory, or that of genesis before [`Api::restore`].
@@ -95,7 +90,7 @@ impl Api {
         if tree.leaf_count() > blocks::MAX_INLINE_LEAF_COUNT && self.state.has_open_feed() {
             let (tree, builder) = (tree.clone(), thread::Builder::new().name("proofs".into()));
             // Without the thread, the first feed prepares them.
-            let _ = builder.spawn(move || tree.prepare_proofs());
+            let _ = builder.spawn(move || contain_panic(|| tree.prepare_proofs()));
         }
     }
 

@@ -1,10 +1,10 @@
 //! The public facts about the latest final blocks, for the dashboard.
 
 use std::collections::VecDeque;
-use std::sync::Mutex;
 
 use hinterland_types::api::BlockOverview;
 use hinterland_types::{BlockHeader, Chain, FinalityProof, Height, Timestamp};
+use parking_lot::Mutex;
 
 const MAX_BLOCK_COUNT: usize = 128;
 
@@ -25,7 +25,7 @@ impl RecentBlocks {
             trade_count,
             signers: proof.certificate.votes.signers.clone(),
         };
-        let mut blocks = self.0.lock().expect("no thread panics under the lock");
+        let mut blocks = self.0.lock();
         if blocks.len() == MAX_BLOCK_COUNT {
             blocks.pop_front();
         }
@@ -33,7 +33,7 @@ impl RecentBlocks {
     }
 
     pub fn list_blocks(&self, from_height: Height) -> Vec<BlockOverview> {
-        let blocks = self.0.lock().expect("no thread panics under the lock");
+        let blocks = self.0.lock();
         blocks.iter().filter(|block| block.height >= from_height).cloned().collect()
     }
 }

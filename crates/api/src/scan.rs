@@ -1,5 +1,6 @@
 //! Responses that read many blocks. Each runs on its own thread of low priority, so that it delays
-//! no vote, and streams its output, so that it holds one block at a time.
+//! no vote. It waits for its client only between blocks, when it holds no block and no node permit,
+//! so a slow client delays only itself.
 
 use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
@@ -10,32 +11,67 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hinterland_types::api::ErrorCode;
-use tokio::sync::mpsc;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
+use crate::Limits;
+use crate::budget::Connection;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::Caller;
 use crate::state::ServerState;
 
-const CHUNK_BYTES: usize = 64 * 1024;
-const QUEUED_CHUNK_COUNT: usize = 4;
+pub const CHUNK_BYTES: usize = 64 * 1024;
+/// A scan continues only while at most this much of its output is queued.
+const MAX_QUEUED_BYTES: usize = 4 * CHUNK_BYTES;
+/// An estimate of the memory of a scan's stack and buffers.
+const THREAD_BYTES: usize = 256 * 1024;
 
 #[derive(Clone)]
-pub struct ChunkSender(mpsc::Sender<ApiResult<Bytes>>);
+pub struct ChunkSender(Arc<Scan>);
+
+struct Scan {
+    chunks: mpsc::UnboundedSender<ApiResult<Bytes>>,
+    queued_bytes: watch::Sender<usize>,
+    connection: Arc<Connection>,
+    node_permits: Arc<Semaphore>,
+    node_permit: Mutex<Option<OwnedSemaphorePermit>>,
+    runtime: Handle,
+}
 
 pub type ScanOutput = BufWriter<ChunkSender>;
 
+impl Scan {
+    async fn acquire_node_permit(&self) {
+        let _ = self.queued_bytes.subscribe().wait_for(|&bytes| bytes <= MAX_QUEUED_BYTES).await;
+        self.connection.get_account().disk_read_bytes.wait_for_balance().await;
+        let permit = self.node_permits.clone().acquire_owned().await;
+        *self.node_permit.lock() = permit.ok();
+    }
+}
+
 impl ChunkSender {
-    /// Fails once the client has disconnected, which ends a scan that has nothing to write.
-    pub fn check_connected(&self) -> io::Result<()> {
-        if self.0.is_closed() { Err(io::ErrorKind::BrokenPipe.into()) } else { Ok(()) }
+    /// Precedes each block: lets other scans run, and waits for the client and its disk budget.
+    /// Fails once the client has disconnected.
+    pub fn wait_for_capacity(&self) -> io::Result<()> {
+        let Self(scan) = self;
+        *scan.node_permit.lock() = None;
+        scan.runtime.block_on(async {
+            tokio::select! {
+                biased;
+                () = scan.chunks.closed() => Err(io::ErrorKind::BrokenPipe.into()),
+                () = scan.acquire_node_permit() => Ok(()),
+            }
+        })
     }
 }
 
 impl Write for ChunkSender {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let chunk = &bytes[..bytes.len().min(CHUNK_BYTES)];
-        let sent = self.0.blocking_send(Ok(Bytes::copy_from_slice(chunk)));
-        sent.map(|()| chunk.len()).map_err(|_| io::ErrorKind::BrokenPipe.into())
+        let (Self(scan), length) = (self, bytes.len().min(CHUNK_BYTES));
+        let chunk = scan.connection.reserve_bytes(Bytes::copy_from_slice(&bytes[..length]));
+        scan.queued_bytes.send_modify(|bytes| *bytes += length);
+        scan.chunks.send(Ok(chunk)).map(|()| length).map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -43,23 +79,50 @@ impl Write for ChunkSender {
     }
 }
 
-/// Answers with what `scan` writes. An error before the first chunk becomes the response. A later
-/// one aborts the chunked body, so a client never takes a part for the whole.
+/// Answers with what `write_output` writes. An error before the first chunk becomes the response. A
+/// later one aborts the chunked body, so a client never takes a part for the whole.
 pub async fn stream_scan(
     state: Arc<ServerState>,
     caller: &Caller,
     media_type: &'static str,
-    scan: impl FnOnce(&ServerState, &mut ScanOutput) -> ApiResult<()> + Send + 'static,
+    write_output: impl FnOnce(&ServerState, &mut ScanOutput) -> ApiResult<()> + Send + 'static,
 ) -> ApiResult<Response> {
-    let permits = state.scan_limit.acquire_permits(caller.subject()).await?;
-    let (sender, mut receiver) = mpsc::channel(QUEUED_CHUNK_COUNT);
+    let (chunks, mut receiver) = mpsc::unbounded_channel();
+    let (connection, queued_bytes) = (Connection::get_current(), watch::Sender::new(0));
+    let scan = Arc::new(Scan {
+        chunks,
+        queued_bytes: queued_bytes.clone(),
+        connection: connection.clone(),
+        node_permits: state.scan_permits.clone(),
+        node_permit: Mutex::default(),
+        runtime: Handle::current(),
+    });
+    let acquisition = async {
+        let member_permit = connection.get_account().scan_permits.clone().acquire_owned().await;
+        scan.acquire_node_permit().await;
+        member_permit
+    };
+    let Limits { max_scans, max_scans_per_member, read_timeout, .. } = state.limits;
+    let member_permit = tokio::time::timeout(read_timeout, acquisition).await.map_err(|_| {
+        let member = caller.subject();
+        let message = format_args!(
+            "the node runs at most {max_scans} scans, and {max_scans_per_member} for {member}"
+        );
+        ApiError::new(ErrorCode::Overloaded, message)
+    })?;
+    connection.check_memory()?;
+    // A member's unread output counts against its scans, as it does while the thread runs.
+    let member_permit = Arc::new(member_permit);
+    let thread_resources = (member_permit.clone(), connection.reserve_memory(THREAD_BYTES));
     let run_scan = move || {
-        let _permits = permits;
+        let _resources = thread_resources;
         hinterland_storage::lower_thread_priority();
-        let mut output = BufWriter::with_capacity(CHUNK_BYTES, ChunkSender(sender));
-        if let Err(error) = scan(&state, &mut output).and_then(|()| Ok(output.flush()?)) {
-            let (ChunkSender(sender), _unsent_bytes) = output.into_parts();
-            let _ = sender.blocking_send(Err(error));
+        let mut output = BufWriter::with_capacity(CHUNK_BYTES, ChunkSender(scan));
+        let result = connection
+            .run_blocking(|| write_output(&state, &mut output).and_then(|()| Ok(output.flush()?)));
+        if let Err(error) = result.unwrap_or_else(|panic| Err(panic.into())) {
+            let (ChunkSender(scan), _unsent_bytes) = output.into_parts();
+            let _ = scan.chunks.send(Err(error));
         }
     };
     let spawned = thread::Builder::new().name("scan".into()).spawn(run_scan);
@@ -67,7 +130,10 @@ pub async fn stream_scan(
 
     let first_chunk = receiver.recv().await.transpose()?;
     let later_chunks = stream::poll_fn(move |context| receiver.poll_recv(context));
-    let chunks = stream::iter(first_chunk.map(Ok)).chain(later_chunks);
+    let chunks = stream::iter(first_chunk.map(Ok)).chain(later_chunks).inspect_ok(move |chunk| {
+        let _permit = &member_permit;
+        queued_bytes.send_modify(|bytes| *bytes -= chunk.len());
+    });
     let body = Body::from_stream(chunks.map_err(|_| io::Error::other("the scan failed")));
     Ok(([(header::CONTENT_TYPE, media_type)], body).into_response())
 }

@@ -6,23 +6,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use hinterland_types::api::ErrorCode;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
-use crate::error::ApiError;
-use crate::{Limits, TlsFiles};
+use crate::state::ServerState;
+use crate::{TlsFiles, routes};
 
-/// This many connections beyond the limit get status 429, and further ones are closed at once.
-const MAX_REFUSED_CONNECTIONS: usize = 64;
-/// Bounds a request's headers, and the response bytes that are buffered for a slow client.
+/// Thousands of clients connect at once when a node starts or another fails.
+const LISTEN_BACKLOG: i32 = 4_096;
+/// Bounds the response bytes that wait in the kernel, where no budget counts them.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 128 * 1024;
+/// Bounds a request's headers. A stream is not polled while this much of it is buffered.
 const MAX_BUFFER_BYTES: usize = 64 * 1024;
 /// The pause after a failed `accept`, which usually means that no file descriptor is free.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
@@ -55,79 +56,67 @@ pub fn create_tls_acceptor(files: &TlsFiles) -> Result<TlsAcceptor, TlsError> {
     Ok(Arc::new(config).into())
 }
 
-/// Serves a bounded number of connections with one router.
-#[derive(Clone)]
-struct ConnectionPool {
-    router: Router,
-    permits: Arc<Semaphore>,
-    keep_alive: bool,
+async fn serve_connection(
+    stream: TcpStream,
     tls_acceptor: Option<TlsAcceptor>,
+    router: Router,
     timeout: Duration,
-}
-
-impl ConnectionPool {
-    async fn serve_connection(self, stream: TcpStream) -> io::Result<()> {
-        stream.set_nodelay(true)?;
+) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    {
+        let socket = socket2::SockRef::from(&stream);
         // Closes a connection whose client has vanished or stopped reading, and so frees its feed.
-        #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(self.timeout))?;
-        let service = TowerToHyperService::new(self.router);
-        let mut builder = http1::Builder::new();
-        builder.timer(TokioTimer::new()).header_read_timeout(self.timeout);
-        builder.max_buf_size(MAX_BUFFER_BYTES).keep_alive(self.keep_alive);
-        let result = match self.tls_acceptor {
-            Some(acceptor) => {
-                let stream = tokio::time::timeout(self.timeout, acceptor.accept(stream)).await??;
-                builder.serve_connection(TokioIo::new(stream), service).await
-            }
-            None => builder.serve_connection(TokioIo::new(stream), service).await,
-        };
-        result.map_err(io::Error::other)
+        socket.set_tcp_user_timeout(Some(timeout))?;
+        socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     }
+    let service = TowerToHyperService::new(router);
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(timeout);
+    // Without `writev`, hyper copies a body, which would release its reservation too early.
+    builder.max_buf_size(MAX_BUFFER_BYTES).writev(true);
+    let result = match tls_acceptor {
+        Some(acceptor) => {
+            let stream = tokio::time::timeout(timeout, acceptor.accept(stream)).await??;
+            builder.serve_connection(TokioIo::new(stream), service).await
+        }
+        None => builder.serve_connection(TokioIo::new(stream), service).await,
+    };
+    result.map_err(io::Error::other)
 }
 
 pub async fn accept_connections(
     listener: TcpListener,
     tls_acceptor: Option<TlsAcceptor>,
-    router: Router,
-    limits: Limits,
+    state: Arc<ServerState>,
 ) {
-    let Limits { max_connections, header_timeout: timeout, .. } = limits;
-    let create_pool = |router, connection_count, keep_alive| {
-        let (permits, tls_acceptor) =
-            (Arc::new(Semaphore::new(connection_count)), tls_acceptor.clone());
-        ConnectionPool { router, permits, keep_alive, tls_acceptor, timeout }
-    };
-    let refuse_request = async move || {
-        ApiError::new(
-            ErrorCode::Overloaded,
-            format_args!("the node has reached max_connections {max_connections}"),
-        )
-    };
-    let pools = [
-        create_pool(router, max_connections, true),
-        create_pool(Router::new().fallback(refuse_request), MAX_REFUSED_CONNECTIONS, false),
-    ];
-    let mut connections = JoinSet::new();
+    if let Err(error) = socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG) {
+        tracing::warn!(%error, "cannot set the listen backlog to {LISTEN_BACKLOG}");
+    }
+    let (router, mut tasks) = (routes::create_router(state.clone()), JoinSet::new());
     loop {
-        let stream = match listener.accept().await {
-            Ok((stream, _)) => stream,
+        let (stream, address) = match listener.accept().await {
+            Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!(%error, "accepting an HTTP connection failed");
                 tokio::time::sleep(ACCEPT_BACKOFF).await;
                 continue;
             }
         };
-        while connections.try_join_next().is_some() {}
-        let admit = |pool: &ConnectionPool| {
-            Some((pool.permits.clone().try_acquire_owned().ok()?, pool.clone()))
-        };
-        let Some((permit, pool)) = pools.iter().find_map(admit) else { continue };
-        connections.spawn(async move {
-            if let Err(error) = pool.serve_connection(stream).await {
+        let connection = state.budgets.open_connection(address.ip());
+        let timeout = state.limits.header_timeout;
+        let serving = serve_connection(stream, tls_acceptor.clone(), router.clone(), timeout);
+        // Each `async fn` that wraps an unboxed future holds a further copy of it.
+        let serving = Box::pin(serving);
+        tasks.spawn(async move {
+            if let Some(Err(error)) = connection.run_task(serving).await {
                 tracing::debug!(%error, "an HTTP connection failed");
             }
-            drop(permit);
         });
+        while tasks.try_join_next().is_some() {}
+        // An evicted connection holds its file descriptor until its task has ended.
+        while tasks.len() > state.limits.max_connections {
+            tasks.join_next().await;
+        }
     }
 }

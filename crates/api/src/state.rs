@@ -1,20 +1,21 @@
 //! What the routes share: the node, its latest published state, and the rule for when it answers.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_ledger::LedgerView;
 use hinterland_storage::StoreReader;
 use hinterland_types::api::{BlockTiming, ErrorCode, NodeState, NodeStatus, TimingRecord};
 use hinterland_types::{Chain, Directory, FinalizedBlock, Height, Name, ResultTree, Timestamp};
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::blocks::{BlockSource, ProvableBlock};
+use crate::budget::Budgets;
 use crate::delivery_index::DeliveryIndex;
 use crate::error::{ApiError, ApiResult};
 use crate::fault::Falsify;
-use crate::quota::{RateLimit, ScanLimit};
 use crate::recent_blocks::RecentBlocks;
 use crate::{ApiConfig, Limits, NodeHandle};
 
@@ -29,9 +30,9 @@ pub struct ServerState {
     pub blocks: BlockSource,
     /// Bounds the open feeds of each participant.
     feed_permits: Mutex<BTreeMap<Name, Arc<Semaphore>>>,
-    pub read_limit: RateLimit,
-    pub write_limit: RateLimit,
-    pub scan_limit: ScanLimit,
+    pub budgets: Arc<Budgets>,
+    /// Bounds the scans that read a block at a time.
+    pub scan_permits: Arc<Semaphore>,
     pub delivery_index: DeliveryIndex,
     pub recent_blocks: RecentBlocks,
     /// The only source of reported heights, which therefore never decrease.
@@ -50,9 +51,8 @@ impl ServerState {
         Self {
             blocks: BlockSource::new(chain.clone(), &limits),
             feed_permits: Mutex::default(),
-            read_limit: RateLimit::new("reads", limits.max_reads_per_s),
-            write_limit: RateLimit::new("writes", limits.max_writes_per_s),
-            scan_limit: ScanLimit::new(&limits),
+            budgets: Arc::new(Budgets::new(limits.clone())),
+            scan_permits: Arc::new(Semaphore::new(limits.max_scans)),
             delivery_index: DeliveryIndex::default(),
             recent_blocks: RecentBlocks::default(),
             view: watch::Sender::new(None),
@@ -87,7 +87,7 @@ impl ServerState {
             get_height(&self.view.borrow()).expect("restore precedes publish_block");
         assert!(height > previous_height, "height {height} must exceed {previous_height}");
         if let Some(timing) = timing {
-            let mut timings = self.timings.lock().expect("no thread panics under the lock");
+            let mut timings = self.timings.lock();
             if timings.len() == MAX_TIMING_COUNT {
                 timings.pop_front();
             }
@@ -102,7 +102,7 @@ impl ServerState {
     }
 
     pub fn has_open_feed(&self) -> bool {
-        let permits = self.feed_permits.lock().expect("no thread panics under the lock");
+        let permits = self.feed_permits.lock();
         let limit = self.limits.max_feeds_per_participant;
         permits.values().any(|permits| permits.available_permits() < limit)
     }
@@ -110,7 +110,7 @@ impl ServerState {
     /// Returns `None` if `participant` has the greatest number of open feeds.
     pub fn acquire_feed_permit(&self, participant: Name) -> Option<OwnedSemaphorePermit> {
         let create_permits = || Arc::new(Semaphore::new(self.limits.max_feeds_per_participant));
-        let mut permits = self.feed_permits.lock().expect("no thread panics under the lock");
+        let mut permits = self.feed_permits.lock();
         permits.entry(participant).or_insert_with(create_permits).clone().try_acquire_owned().ok()
     }
 
@@ -121,7 +121,7 @@ impl ServerState {
     }
 
     /// Returns the start of the latest final block's slot.
-    fn get_block_timestamp(&self) -> Timestamp {
+    pub fn get_block_timestamp(&self) -> Timestamp {
         let slot = self.view.borrow().as_ref().map(|view| view.block().slot);
         self.chain.get_slot_start(slot.unwrap_or_default())
     }
@@ -148,7 +148,7 @@ impl ServerState {
     }
 
     pub fn list_timings(&self, from_height: Height, to_height: Height) -> Vec<TimingRecord> {
-        let timings = self.timings.lock().expect("no thread panics under the lock");
+        let timings = self.timings.lock();
         timings
             .iter()
             .filter(|record| (from_height..=to_height).contains(&record.height))

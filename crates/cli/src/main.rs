@@ -66,6 +66,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    hinterland_node::install_panic_policy();
     let command = Cli::parse().command;
     // If this fails, the inherited limit stays, and an operation that exceeds it reports the error.
     hinterland_devnet::raise_open_file_limit().ok();

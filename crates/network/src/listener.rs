@@ -1,6 +1,7 @@
 //! Accepts connections and passes the authenticated ones to their peer's task.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) async fn accept_connections(listener: TcpListener, peers: Arc<Peers>) {
     let mut handshakes = JoinSet::new();
-    let mut handshakes_by_age = VecDeque::<AbortHandle>::new();
+    let mut handshakes_by_age = VecDeque::<(IpAddr, AbortHandle)>::new();
     loop {
         let (socket, address) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -29,15 +30,17 @@ pub(crate) async fn accept_connections(listener: TcpListener, peers: Arc<Peers>)
         let endpoint = peers.endpoint.borrow().clone();
         let max_handshake_count = 2 * endpoint.links.len() + SPARE_HANDSHAKE_COUNT;
         while handshakes.try_join_next().is_some() {}
-        handshakes_by_age.retain(|handshake| !handshake.is_finished());
-        // Evicting the oldest, not refusing the newest, keeps idle sockets from locking peers out.
-        if handshakes_by_age.len() >= max_handshake_count
-            && let Some(oldest) = handshakes_by_age.pop_front()
-        {
-            oldest.abort();
+        handshakes_by_age.retain(|(_, handshake)| !handshake.is_finished());
+        // Evicting, not refusing the newest, keeps idle sockets from locking peers out.
+        if handshakes_by_age.len() >= max_handshake_count {
+            evict_handshake(&mut handshakes_by_age);
+        }
+        // An aborted handshake holds its file descriptor until its task has ended.
+        while handshakes.len() > handshakes_by_age.len() {
+            handshakes.join_next().await;
         }
         let peers = peers.clone();
-        handshakes_by_age.push_back(handshakes.spawn(async move {
+        let handshake = handshakes.spawn(async move {
             match endpoint.accept_lane(socket).await {
                 Ok(None) => {}
                 Ok(Some(connection)) => {
@@ -46,6 +49,20 @@ pub(crate) async fn accept_connections(listener: TcpListener, peers: Arc<Peers>)
                 }
                 Err(error) => tracing::debug!(%address, %error, "inbound handshake failed"),
             }
-        }));
+        });
+        handshakes_by_age.push_back((address.ip(), handshake));
+    }
+}
+
+/// Aborts the oldest handshake of the addresses that have the most.
+fn evict_handshake(handshakes_by_age: &mut VecDeque<(IpAddr, AbortHandle)>) {
+    let mut counts = HashMap::<IpAddr, usize>::new();
+    for (address, _) in handshakes_by_age.iter() {
+        *counts.entry(*address).or_default() += 1;
+    }
+    let max_count = counts.values().max();
+    let index = handshakes_by_age.iter().position(|(address, _)| counts.get(address) == max_count);
+    if let Some((_, handshake)) = index.and_then(|index| handshakes_by_age.remove(index)) {
+        handshake.abort();
     }
 }

@@ -35,6 +35,7 @@ mod timing;
 
 pub use config::{ApiTlsConfig, HistoryConfig, NodeConfig};
 pub use error::NodeError;
+pub use hinterland_api::install_panic_policy;
 pub use hinterland_consensus::Fault;
 pub use init::{init_node, init_node_with_chain};
 pub use run::{Listeners, ProtocolFactory, run_node, run_node_until};

@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, Scope};
 use std::time::Instant;
 
-use hinterland_api::{Api, ApiConfig, TlsFiles};
+use hinterland_api::{Api, ApiConfig, Limits, TlsFiles};
 use hinterland_consensus::{
     Fault, FaultError, NodeSetup, PROTOCOL_VERSION, Protocol, Time, create_node,
 };
@@ -34,6 +34,11 @@ use crate::scrubbing::ScrubThread;
 use crate::serving::{Repairer, SyncServer};
 use crate::storage::{StorageThread, WriteQueue};
 use crate::{NodeConfig, NodeError};
+
+/// Covers the log, the trade index, checkpoints, the runtimes and the spare peer handshakes.
+const STORAGE_DESCRIPTOR_COUNT: usize = 384;
+/// Two lanes, and a handshake that replaces each.
+const DESCRIPTORS_PER_NODE: usize = 4;
 
 /// A node's bound sockets.
 pub struct Listeners {
@@ -75,7 +80,7 @@ pub fn run_node_until(
     let runtimes = Runtimes::new(config.node.role).map_err(NodeError::during("start a runtime"))?;
     let metrics = Arc::new(Metrics::new());
     let handle = Arc::new(SharedHandle::new(&chain, config.node, metrics.clone()));
-    let api = Api::new(chain.clone(), handle.clone(), create_api_config(config))?;
+    let api = Api::new(chain.clone(), handle.clone(), create_api_config(config, &chain))?;
     start_api(&api, listeners.api, &runtimes).map_err(NodeError::during("serve the API"))?;
     let startup = Startup { config, chain, keys, runtimes: &runtimes, metrics, handle, api };
     // Cancelling `run_threads` closes the queues of its threads, and the scope joins them.
@@ -245,13 +250,27 @@ impl<'a> Startup<'a> {
     }
 }
 
-fn create_api_config(config: &NodeConfig) -> ApiConfig {
+fn create_api_config(config: &NodeConfig, chain: &Chain) -> ApiConfig {
     let tls = config.api_tls.clone().map(|files| TlsFiles {
         certificate_file: files.certificate_file,
         private_key_file: files.key_file,
     });
     let falsify_reads = config.fault == Some(Fault::Invalid) && config.node.role == Role::Validator;
-    ApiConfig { tls, falsify_reads, ..ApiConfig::default() }
+    let mut limits = Limits::default();
+    limits.max_connections = limits.max_connections.min(count_api_descriptors(chain));
+    tracing::info!(limits.max_connections, "limiting the API's connections");
+    ApiConfig { tls, falsify_reads, limits }
+}
+
+/// Returns the file descriptors that clients may use, so that storage and peers never lack one.
+fn count_api_descriptors(chain: &Chain) -> usize {
+    let (limit, _) = getrlimit(Resource::RLIMIT_NOFILE).expect("RLIMIT_NOFILE is a valid resource");
+    let limit = usize::try_from(limit).unwrap_or(usize::MAX);
+    let chain = chain.get_latest_epoch();
+    let node_count: usize = Role::ALL.into_iter().map(|role| chain.count_nodes(role)).sum();
+    // The proportional part is for the nodes of later epochs.
+    let reserved_count = STORAGE_DESCRIPTOR_COUNT + DESCRIPTORS_PER_NODE * node_count + limit / 8;
+    limit.saturating_sub(reserved_count).max(limit / 8)
 }
 
 fn start_api(api: &Api, listener: TcpListener, runtimes: &Runtimes) -> io::Result<()> {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use hinterland_api::contain_panic;
 use hinterland_consensus::{
     Message, SYNC_RESPONSE_BYTES, SnapshotPart, SnapshotRequest, verify_finalized_block,
 };
@@ -111,7 +112,7 @@ impl SyncServer {
         let read_permit = self.read_permits.clone().acquire_owned();
         self.runtime.spawn(async move {
             let _permit = read_permit.await;
-            tokio::task::spawn_blocking(send_response).await
+            tokio::task::spawn_blocking(|| contain_panic(send_response)).await
         });
     }
 }

@@ -36,6 +36,10 @@ impl DeliveryDay {
         };
         let bounds = find_start(date).zip(date.tomorrow().ok().and_then(find_start));
         let (start, end) = bounds.ok_or_else(create_error)?;
+        if start >= end {
+            let expected = "a day that exists in the time zone";
+            return Err(ParseError::new(&date.to_string(), expected));
+        }
         Ok(Self { date, time_zone, periods: start.0..end.0 })
     }
 

@@ -15,6 +15,9 @@ mod table;
 pub use epochs::{load_epochs, read_last_epoch, rebuild_epoch_proof, store_epochs};
 pub use error::{StorageError, ignore_corruption};
 pub use index::{DiskTradeIndex, open_trade_index};
-pub use log::{DEFAULT_SEGMENT_LENGTH, Scrubber, Store, StoreContents, StoreReader};
+pub use log::{
+    DEFAULT_SEGMENT_LENGTH, EvidenceSummary, Scrubber, Store, StoreContents, StoreReader,
+    StoredInvalidBlock,
+};
 pub use priority::lower_thread_priority;
 pub use state::{CheckpointWriter, RestoredState, SnapshotReader, SnapshotWriter, StateDirectory};

@@ -38,7 +38,7 @@ fn reopen_returns_every_record_across_segments() {
         assert_eq!(reader.read_proof(height).unwrap().as_ref(), Some(&finalized.proof));
     }
     assert_eq!(reader.read_finalized(Height(12)).unwrap(), None);
-    assert_eq!(reader.read_evidence().unwrap(), [evidence]);
+    assert_eq!(read_evidence(&reader), [evidence]);
 }
 
 #[test]

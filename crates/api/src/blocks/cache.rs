@@ -1,9 +1,10 @@
 //! A first-in, first-out cache of blocks that is bounded in bytes.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
 use hinterland_types::Height;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::ProvableBlock;
 
@@ -25,7 +26,7 @@ impl BlockCache {
     }
 
     fn lock_entries(&self) -> MutexGuard<'_, CacheEntries> {
-        self.entries.lock().expect("no thread panics under the lock")
+        self.entries.lock()
     }
 
     pub fn find_block(&self, height: Height) -> Option<Arc<ProvableBlock>> {

@@ -1,4 +1,4 @@
-//! Runs blocking tasks off the async threads, a bounded number at a time.
+//! Runs blocking tasks off the async threads, a bounded number at a time and one per client.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,6 +6,7 @@ use std::time::Duration;
 use hinterland_types::api::ErrorCode;
 use tokio::sync::Semaphore;
 
+use crate::budget::Connection;
 use crate::error::{ApiError, ApiResult};
 
 pub struct BlockingPool {
@@ -23,15 +24,21 @@ impl BlockingPool {
         task: impl FnOnce() -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
         let timeout = self.queue_timeout;
-        let Ok(permit) = tokio::time::timeout(timeout, self.permits.clone().acquire_owned()).await
-        else {
+        let connection = Connection::get_current();
+        let acquisition = async {
+            let account = connection.get_account();
+            let client_permit = account.read_permit.clone().acquire_owned().await;
+            account.disk_read_bytes.wait_for_balance().await;
+            (client_permit, self.permits.clone().acquire_owned().await)
+        };
+        let Ok(permits) = tokio::time::timeout(timeout, acquisition).await else {
             let message = format_args!("the read from storage was queued for {timeout:?}");
             return Err(ApiError::new(ErrorCode::Overloaded, message));
         };
-        // The task holds the permit, because it keeps running if the client disconnects.
+        // The task holds the permits, because it keeps running if the client disconnects.
         let handle = tokio::task::spawn_blocking(move || {
-            let _permit = permit;
-            task()
+            let _permits = permits;
+            connection.run_blocking(task)?
         });
         handle.await.map_err(|error| ApiError::new(ErrorCode::StorageUnavailable, error))?
     }

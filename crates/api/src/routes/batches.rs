@@ -13,6 +13,7 @@ use hinterland_types::{Batch, BatchError, Height, Outcome, ResultLocation};
 
 use super::SharedState;
 use crate::blocks::ProvableBlock;
+use crate::budget::admit_signed_request;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Caller, QueryParameters, RequestBody, has_binary_media_type};
 use crate::state::ServerState;
@@ -46,7 +47,9 @@ pub async fn submit_batch(
     }
     batch.verify(&state.chain, &*state.get_directory(query.min_height).await?)?;
     let (batch_id, signer) = (batch.id(), batch.signer());
-    state.write_limit.admit_request(signer)?;
+    if batch.expiry_slot() >= state.chain.get_slot_at(state.get_block_timestamp()) {
+        admit_signed_request(signer, batch_id).await?;
+    }
     if !query.wait {
         state.node.submit_batch(batch).await?;
         return Ok((StatusCode::ACCEPTED, Json(BatchAcknowledgement { batch_id })).into_response());

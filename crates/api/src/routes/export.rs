@@ -29,6 +29,7 @@ pub async fn export_chain(
     let response = stream_scan(state, &caller, BINARY_MEDIA_TYPE, move |state, output| {
         write_export_header(output, &state.chain)?;
         for height in (first_height.0..=last_height.0).map(Height) {
+            output.get_ref().wait_for_capacity()?;
             let FinalizedBlock { block, proof, .. } = state.blocks.read_finalized(height)?;
             ExportRecord { block, proof }.write_to(output)?;
         }

@@ -16,6 +16,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::{SharedState, create_binary_response};
 use crate::blocks::{MAX_INLINE_LEAF_COUNT, ProvableBlock};
+use crate::budget::Connection;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Caller, QueryParameters};
 use crate::state::ServerState;
@@ -104,7 +105,11 @@ impl Prover {
         self.next_height = self.next_height.next();
         let is_small = block.tree.leaf_count() <= MAX_INLINE_LEAF_COUNT;
         let prove = move || (self.create_frame(&block).encode_prefixed(), self);
-        if is_small { Some(prove()) } else { tokio::task::spawn_blocking(prove).await.ok() }
+        if is_small {
+            return Some(prove());
+        }
+        let connection = Connection::get_current();
+        tokio::task::spawn_blocking(|| connection.run_blocking(prove)).await.ok()?.ok()
     }
 
     fn create_frame(&mut self, block: &ProvableBlock) -> FeedFrame {

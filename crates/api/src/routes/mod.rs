@@ -19,14 +19,15 @@ mod transactions;
 
 use std::sync::Arc;
 
-use axum::Router;
 use axum::extract::State;
 use axum::http::{Method, Uri, header};
 use axum::response::{IntoResponse, Response};
+use axum::{Router, middleware};
 use hinterland_types::api::{BINARY_MEDIA_TYPE, ErrorCode};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::budget::admit_request;
 use crate::error::ApiError;
 use crate::state::ServerState;
 
@@ -65,6 +66,7 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
         .merge(dashboard::create_router())
         .method_not_allowed_fallback(refuse_method)
         .fallback(refuse_path)
+        .layer(middleware::from_fn_with_state(state.clone(), admit_request))
         .with_state(state)
 }
 

@@ -135,12 +135,12 @@ fn write_proofs(
 fn iter_blocks<'a>(
     state: &'a ServerState,
     scope: &StatementScope,
-    connection: ChunkSender,
+    sender: ChunkSender,
 ) -> ApiResult<impl Iterator<Item = ApiResult<FinalizedBlock>> + use<'a>> {
     let (starts, heights) = (scope.day.get_possible_starts(), find_trading_heights(state, scope)?);
     let heights = state.delivery_index.select_heights(scope.participant, starts, heights);
     Ok(heights.into_iter().map(move |height| {
-        connection.check_connected()?;
+        sender.wait_for_capacity()?;
         let finalized = state.blocks.read_finalized(Height(height))?;
         state.delivery_index.record_block(&finalized);
         Ok(finalized)

@@ -11,6 +11,7 @@ use hinterland_types::{
 };
 
 use super::SharedState;
+use crate::budget::admit_transaction;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Caller, PathParameters, QueryParameters, RequestBody};
 use crate::state::ServerState;
@@ -37,6 +38,11 @@ pub async fn submit_transaction(
         let batch = Batch::from_transaction(signed, get_expiry_slot(&state.chain));
         let batch = batch.map_err(BatchError::from)?;
         batch.verify(&state.chain, view.directory())?;
+        if let Some(transaction) = batch.transaction()
+            && transaction.expires_at.0 > state.get_block_timestamp()
+        {
+            admit_transaction(transaction).await?;
+        }
         state.node.submit_batch(Arc::new(batch)).await?;
     }
     let wait_for_location = async {

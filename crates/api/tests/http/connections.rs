@@ -50,13 +50,6 @@ async fn very_large_declared_body_is_refused_unread() {
 }
 
 #[tokio::test]
-async fn connection_beyond_the_limit_is_refused() {
-    let server = TestServer::start_with(create_config(|limits| limits.max_connections = 1)).await;
-    let _feed = crate::feed::FeedReader::open(&server, "", "exchange").await;
-    server.get("/v1/timings", "").await.assert_error(429, "overloaded", "max_connections 1");
-}
-
-#[tokio::test]
 async fn tls_serves_the_configured_certificate() {
     let directory = tempfile::tempdir().unwrap();
     let [certificate_file, private_key_file] =

@@ -1,6 +1,7 @@
 //! A server with a real ledger and store whose blocks the test finalizes, and an HTTP client.
 
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -35,6 +36,8 @@ pub const TIMING: BlockTiming = BlockTiming {
 pub struct MockNode {
     pub status: Mutex<NodeStatus>,
     pub refusal: Mutex<Option<SubmissionError>>,
+    /// Makes `encode_metrics` panic.
+    pub has_defect: AtomicBool,
     accepted_batches: mpsc::UnboundedSender<Arc<Batch>>,
 }
 
@@ -52,6 +55,7 @@ impl NodeHandle for MockNode {
     }
 
     fn encode_metrics(&self) -> String {
+        assert!(!self.has_defect.load(Ordering::Relaxed), "has_defect is set");
         METRICS.to_owned()
     }
 }
@@ -106,8 +110,12 @@ impl TestServer {
             known_height: Height(0),
         });
         let (sender, accepted_batches) = mpsc::unbounded_channel();
-        let node =
-            Arc::new(MockNode { status, refusal: Mutex::default(), accepted_batches: sender });
+        let node = Arc::new(MockNode {
+            status,
+            refusal: Mutex::default(),
+            has_defect: false.into(),
+            accepted_batches: sender,
+        });
         let api = Api::new(chain.clone(), node.clone(), config).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();

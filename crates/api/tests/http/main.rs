@@ -1,6 +1,7 @@
 //! Tests of the server over loopback HTTP, with a real ledger and store.
 
 mod batches;
+mod budgets;
 mod connections;
 mod feed;
 mod harness;

@@ -1,5 +1,3 @@
-use std::num::NonZeroU32;
-
 use hinterland_types::api::*;
 
 use crate::harness::*;
@@ -34,27 +32,9 @@ async fn overview_lists_recent_blocks_and_no_member() {
 }
 
 #[tokio::test]
-async fn rate_limits_refuse_only_the_member_that_exceeds_them() {
-    let config = create_config(|limits| {
-        (limits.max_reads_per_s, limits.max_writes_per_s) = (NonZeroU32::MIN, NonZeroU32::MIN);
-    });
-    let server = TestServer::start_with(config).await;
-    let send_request = async |is_write, name| {
-        let batch = server.sign_batch(name, vec![server.fixture.create_trade("t", 0, 1)]);
-        if is_write {
-            server.post("/v1/batches", "", to_json(&batch)).await
-        } else {
-            server.get("/v1/feed/page", name).await
-        }
-    };
-    for (is_write, kind) in [(false, "reads"), (true, "writes")] {
-        let mut answer = send_request(is_write, "utility-000").await;
-        for _ in 0..100 {
-            if answer.status != 429 {
-                answer = send_request(is_write, "utility-000").await;
-            }
-        }
-        answer.assert_error(429, "overloaded", &format!("utility-000 exceeds 1 {kind} per second"));
-        assert!(send_request(is_write, "utility-001").await.status < 300);
-    }
+async fn panic_in_a_read_is_answered_and_the_server_continues() {
+    let server = TestServer::start().await;
+    server.node.has_defect.store(true, std::sync::atomic::Ordering::Relaxed);
+    server.get("/metrics", "").await.assert_error(503, "internal_error", "log");
+    assert_eq!(server.get("/health/ready", "").await.status, 200);
 }

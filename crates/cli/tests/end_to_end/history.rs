@@ -37,7 +37,7 @@ fn start_devnet(extra_arguments: &str) -> (Workspace, Value) {
 
 impl Workspace {
     /// Returns the HTTP status and the body, unless the node is down.
-    fn send_read(&self, node: &str, path: &str) -> Option<(u16, Value)> {
+    pub fn send_read(&self, node: &str, path: &str) -> Option<(u16, Value)> {
         let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
         let request = ureq::Agent::from(config.build()).get(self.get_node(node).api_url + path);
         let token = format!("Bearer {}", self.open_devnet().auditor_token());

@@ -4,6 +4,7 @@ mod auditing;
 mod back_office;
 mod corrections;
 mod deployment;
+mod descriptors;
 mod devnet;
 mod epochs;
 mod failed_fsync;

@@ -56,6 +56,8 @@ fn malformed_day_or_time_zone_is_refused() {
     for date in ["2030-02-30", "01/02/2030", "1969-12-31", "9999-12-31", "2030-01-01T05:00"] {
         assert_eq!(DeliveryDay::parse(date, "UTC").unwrap_err().value, date);
     }
+    let error = DeliveryDay::parse("2011-12-30", "Pacific/Apia").unwrap_err();
+    assert!(error.to_string().contains("a day that exists"), "{error}");
     for time_zone in ["", "Berlin", "Etc/Unknown", "+01:00"] {
         assert_eq!(DeliveryDay::parse(LONG_DAY, time_zone).unwrap_err().value, time_zone);
     }

@@ -271,7 +271,8 @@ fn find_in_runs(runs: &[Arc<Run>], hash: u64, identity: IdentityDigest) -> Optio
     runs.iter().rev().find_map(|run| panic_on_error(run.find_entry(hash, identity)))
 }
 
-/// A wrong answer could settle a trade twice, so the node stops. The next `open` drops the damage.
+/// A wrong answer could settle a trade twice, so execution stops the node, and a client's lookup
+/// fails. The next `open` drops the damage.
 fn panic_on_error<T>(result: Result<T>) -> T {
     result.unwrap_or_else(|error| panic!("the trade index failed: {error}"))
 }

@@ -2,6 +2,7 @@
 
 mod catalog;
 mod compression;
+mod evidence;
 mod reader;
 mod record;
 mod recovery;
@@ -9,6 +10,7 @@ mod scrubber;
 mod segment;
 mod writer;
 
+pub use evidence::{EvidenceSummary, StoredInvalidBlock};
 pub use reader::StoreReader;
 pub use recovery::StoreContents;
 pub use scrubber::Scrubber;

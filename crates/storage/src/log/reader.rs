@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use borsh::BorshDeserialize;
-use hinterland_types::{Evidence, FinalityProof, FinalizedBlock, Height};
+use hinterland_types::{FinalityProof, FinalizedBlock, Height};
 
 use super::catalog::Catalog;
 use super::compression::decode_payload;
@@ -80,12 +80,6 @@ impl StoreReader {
     /// Returns the greatest height that has been stored, or 0.
     pub fn get_greatest_height(&self) -> Height {
         self.read_catalog().greatest_height
-    }
-
-    /// Returns the intact evidence in the order in which it was appended.
-    pub fn read_evidence(&self) -> Result<Vec<Evidence>> {
-        let positions = self.read_catalog().evidence.clone();
-        positions.into_iter().filter_map(|position| self.read_value(position).transpose()).collect()
     }
 
     fn read_height<T>(

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::{ChainId, Height, NodeId};
 
-use super::record::{Entry, HEADER_LENGTH, Position, RecordCodec, RecordKey};
+use super::record::{Entry, HEADER_LENGTH, Position, RecordCodec, RecordHeader, RecordKey};
 use crate::envelope::{decode_envelope, encode_envelope, read_envelope};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, SalvagedBytes};
@@ -142,14 +142,26 @@ impl Segment {
 
     /// Returns the key and the payload of the record at `offset`, or `None` if it is damaged.
     pub fn read_record(&self, offset: u32) -> Result<Option<(RecordKey, Vec<u8>)>> {
+        let record = self.read_unverified(offset, usize::MAX)?;
+        let record = record.filter(|(header, payload)| header.verify_payload(payload));
+        Ok(record.map(|(header, payload)| (header.key, payload)))
+    }
+
+    /// Returns the header of the record at `offset` and up to `max_length` bytes of its payload,
+    /// whose checksum is not verified.
+    pub fn read_unverified(
+        &self,
+        offset: u32,
+        max_length: usize,
+    ) -> Result<Option<(RecordHeader, Vec<u8>)>> {
         let read = || {
             let file = File::open(&self.path)?;
             let mut header = [0; HEADER_LENGTH];
             file.read_exact_at(&mut header, offset.into())?;
             let Some(header) = self.codec.decode_header(offset, &header) else { return Ok(None) };
-            let mut payload = vec![0; header.payload_length as usize];
+            let mut payload = vec![0; max_length.min(header.payload_length as usize)];
             file.read_exact_at(&mut payload, u64::from(offset) + HEADER_LENGTH as u64)?;
-            Ok(header.verify_payload(&payload).then_some((header.key, payload)))
+            Ok(Some((header, payload)))
         };
         Ok(files::ignore_data_loss(read()).context("read", &self.path)?.flatten())
     }

@@ -152,12 +152,22 @@ impl Store {
         })
     }
 
+    /// Does nothing with an invalid block whose producer has used its budget of disk space.
     pub fn append_evidence(&mut self, evidence: &Evidence) -> Result<()> {
         self.poison_on_error(|store| {
-            let position = store.append_record(RecordKey::Evidence, evidence)?;
-            store.unsynced_evidence.push(position);
+            if store.reader.admits_evidence(evidence, &store.unsynced_evidence)? {
+                store.store_evidence(evidence)?;
+            }
             Ok(())
         })
+    }
+
+    fn store_evidence(&mut self, evidence: &Evidence) -> Result<()> {
+        let position = self.append_record(RecordKey::Evidence, evidence)?;
+        self.unsynced_evidence.push(position);
+        // The buffer would keep the capacity of the longest invalid block.
+        self.active.record = Vec::new();
+        Ok(())
     }
 
     /// Makes everything appended so far durable with one `fdatasync`, or none if nothing is new.
@@ -216,7 +226,7 @@ impl Store {
                 if entry == Entry::Intact(RecordKey::Evidence)
                     && let Some(evidence) = store.reader.read_value(segment.get_position(offset))?
                 {
-                    store.append_evidence(&evidence)?;
+                    store.store_evidence(&evidence)?;
                 }
             }
             if let Some(record) = store.safety_record.clone() {

@@ -6,7 +6,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
-use hinterland_storage::{Store, StoreContents};
+use hinterland_storage::{EvidenceSummary, Store, StoreContents, StoreReader};
 use hinterland_types::testing::{Fixture, get_utility_name};
 use hinterland_types::*;
 use tempfile::TempDir;
@@ -54,6 +54,17 @@ pub fn create_finalized(height: u64, trade_count: u32) -> FinalizedBlock {
     let outcomes = vec![Outcome::Settled; trade_count as usize];
     let results = Arc::new(FIXTURE.create_results(outcomes));
     FinalizedBlock { proof: FIXTURE.prove_finality(&block), block, results }
+}
+
+pub fn read_evidence(reader: &StoreReader) -> Vec<Evidence> {
+    let read_whole = |summary| match summary {
+        EvidenceSummary::Conflict(evidence) => evidence,
+        EvidenceSummary::InvalidBlock(stored) => {
+            let (bytes, reason) = reader.read_invalid_block(&stored).unwrap().unwrap();
+            Evidence::InvalidBlock { block: borsh::from_slice(&bytes).unwrap(), reason }
+        }
+    };
+    reader.list_evidence().unwrap().into_iter().map(read_whole).collect()
 }
 
 pub fn create_safety_record(finalized: &FinalizedBlock) -> SafetyRecord {

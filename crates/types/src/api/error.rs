@@ -51,7 +51,7 @@ pub enum ErrorCode {
     /// The body did not arrive in time.
     RequestTimeout,
     BodyTooLarge,
-    /// A limit on queued confirmations, connections, feeds or reads from storage is reached.
+    /// The client has used its budget, or a limit on queued confirmations, feeds or reads is reached.
     Overloaded,
     /// The node is recovering or catching up.
     Syncing,
@@ -63,6 +63,8 @@ pub enum ErrorCode {
     WaitTimeout,
     /// The node cannot read the data from its storage. Another node may have it.
     StorageUnavailable,
+    /// The request has met a defect of the node, which continues to run. Another node may answer.
+    InternalError,
 }
 
 impl ErrorCode {
@@ -92,7 +94,8 @@ impl ErrorCode {
             | Self::HeightNotReached
             | Self::Stalled
             | Self::WaitTimeout
-            | Self::StorageUnavailable => 503,
+            | Self::StorageUnavailable
+            | Self::InternalError => 503,
         }
     }
 

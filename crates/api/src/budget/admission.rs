@@ -1,0 +1,166 @@
+//! Decides who pays for a request, and delays or refuses it while that budget is used up.
+
+use std::hash::Hash;
+use std::sync::Arc;
+
+use axum::body::{Body, HttpBody, to_bytes};
+use axum::extract::{Request, State};
+use axum::http::{HeaderMap, HeaderValue, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use futures_util::{StreamExt, stream};
+use hinterland_types::api::ErrorCode;
+use hinterland_types::{Authority, Name, Reader, Timestamp, Transaction};
+
+use super::{Account, ClientId, Connection};
+use crate::error::{ApiError, ApiResult};
+use crate::extract::parse_token;
+use crate::panics::contain_future;
+use crate::state::ServerState;
+
+/// A response of at most this length is sent even to a member without free memory.
+const MAX_SMALL_RESPONSE_BYTES: usize = 4 * 1024;
+
+/// The connection's latest valid token. It selects an account, and authorises nothing.
+pub struct VerifiedToken {
+    header: HeaderValue,
+    expiry: Timestamp,
+    directory_digest: hinterland_types::Hash,
+    account: Arc<Account>,
+}
+
+impl Connection {
+    /// Returns the account of the subject of a valid token. The budget of the address does not
+    /// precede this check, because a member may share its address with a client that has none left.
+    fn find_member_account(
+        &self,
+        state: &ServerState,
+        headers: &HeaderMap,
+    ) -> Option<Arc<Account>> {
+        let header = headers.get(header::AUTHORIZATION)?;
+        let (directory, now) = (state.blocks.get_directory(), state.get_token_time());
+        let (directory_digest, mut cached) = (directory.digest(), self.verified_token.lock());
+        if let Some(token) = &*cached
+            && (&token.header, token.directory_digest) == (header, directory_digest)
+            && now < token.expiry
+        {
+            return Some(token.account.clone());
+        }
+        let token = parse_token(headers).ok()?;
+        let (Reader::Participant(subject) | Reader::Auditor(subject)) =
+            token.verify(&state.chain, &directory, now).ok()?;
+        let account = self.budgets.get_account(ClientId::Member(subject));
+        let (header, expiry) = (HeaderValue::from_bytes(header.as_bytes()).ok()?, token.expiry());
+        *cached =
+            Some(VerifiedToken { header, expiry, directory_digest, account: account.clone() });
+        Some(account)
+    }
+
+    fn has_memory(&self, client: ClientId, reserved_bytes: usize) -> bool {
+        !client.is_member() || reserved_bytes < self.budgets.limits.max_memory_bytes_per_client
+    }
+
+    /// Waits until the current account has memory and CPU time left.
+    async fn wait_for_budget(&self) {
+        let account = self.get_account();
+        let mut reserved_bytes = account.reserved_bytes.subscribe();
+        let _ = reserved_bytes.wait_for(|&bytes| self.has_memory(account.client, bytes)).await;
+        account.cpu_time_us.wait_for_balance().await;
+    }
+
+    async fn check_budget(&self) -> ApiResult<()> {
+        let waiting =
+            tokio::time::timeout(self.budgets.limits.read_timeout, self.wait_for_budget());
+        if waiting.await.is_ok() {
+            return Ok(());
+        }
+        self.check_memory()?;
+        let (client, rate) =
+            (self.get_account().client, self.budgets.limits.cpu_time_us.per_second);
+        let message = format_args!("{client} exceeds {rate} microseconds of CPU time per second");
+        Err(ApiError::new(ErrorCode::Overloaded, message))
+    }
+
+    pub fn check_memory(&self) -> ApiResult<()> {
+        let account = self.get_account();
+        let (client, bytes) = (account.client, *account.reserved_bytes.borrow());
+        if self.has_memory(client, bytes) {
+            return Ok(());
+        }
+        let limit = self.budgets.limits.max_memory_bytes_per_client;
+        let message = format_args!(
+            "{client} has {bytes} bytes in unfinished requests and unread responses; the limit is {limit}"
+        );
+        Err(ApiError::new(ErrorCode::Overloaded, message))
+    }
+
+    /// Charges `body` until it is sent. A stream produces a frame only while CPU time is left.
+    async fn reserve_body(self: Arc<Self>, body: Body) -> ApiResult<Body> {
+        if body.size_hint().exact().is_some() {
+            let bytes = to_bytes(body, usize::MAX).await.expect("the body is in memory");
+            // Concurrent requests were all admitted before any had a response.
+            if bytes.len() > MAX_SMALL_RESPONSE_BYTES {
+                self.check_memory()?;
+            }
+            return Ok(self.reserve_bytes(bytes).into());
+        }
+        let frames = stream::unfold((self, body.into_data_stream()), |mut state| async {
+            let (connection, frames) = &mut state;
+            connection.get_account().cpu_time_us.wait_for_balance().await;
+            let frame = frames.next().await?;
+            connection.record_activity();
+            Some((frame.map(|bytes| connection.reserve_bytes(bytes)), state))
+        });
+        Ok(Body::from_stream(frames))
+    }
+}
+
+/// The middleware of every route.
+pub async fn admit_request(
+    State(state): State<Arc<ServerState>>,
+    request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    let connection = Connection::get_current();
+    connection.charge_cpu_time();
+    connection.record_activity();
+    let member_account = connection.find_member_account(&state, request.headers());
+    connection.set_account(member_account.unwrap_or_else(|| connection.address_account.clone()));
+    connection.check_budget().await?;
+    let (parts, body) = contain_future(next.run(request)).await?.into_parts();
+    Ok((parts, connection.reserve_body(body).await?).into_response())
+}
+
+/// Charges a request without a token to `signer`, who has signed the verified and unexpired message
+/// `id`. Whoever has seen the message can send it, so its sender pays for each repetition.
+pub async fn admit_signed_request(signer: Name, id: impl Hash) -> ApiResult<()> {
+    let connection = Connection::get_current();
+    let is_new = connection.budgets.recent_ids.lock().insert_id(id);
+    if is_new && !connection.get_account().client.is_member() {
+        connection.set_account(connection.budgets.get_account(ClientId::Member(signer)));
+        connection.check_budget().await?;
+    }
+    Ok(())
+}
+
+/// Admits a verified and unexpired `transaction`, which every node then executes and stores. The
+/// operators have no limit, because they sign jointly and admit thousands of members at once.
+pub async fn admit_transaction(transaction: &Transaction) -> ApiResult<()> {
+    let Authority::Participant(signer) = transaction.action.get_authority() else { return Ok(()) };
+    let id = transaction.compute_id();
+    admit_signed_request(signer, id).await?;
+    let budgets = &Connection::get_current().budgets;
+    let account = budgets.get_account(ClientId::Member(signer));
+    let (mut recent_ids, admission_id) = (budgets.recent_ids.lock(), ("admitted", id));
+    if recent_ids.contains_id(admission_id) {
+        return Ok(());
+    }
+    if account.transactions.get_delay(1).is_some() {
+        let rate = budgets.limits.transactions.per_second;
+        let message = format_args!("{signer} exceeds {rate} transactions per second");
+        return Err(ApiError::new(ErrorCode::Overloaded, message));
+    }
+    account.transactions.charge_amount(1);
+    recent_ids.insert_id(admission_id);
+    Ok(())
+}
