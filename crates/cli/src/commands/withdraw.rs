@@ -1,12 +1,13 @@
 use std::collections::HashMap;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use hinterland_client::{Client, Resolution, Submission, TradeLookup};
 use hinterland_devnet::files::create_private_directory;
 use hinterland_types::{Name, Outcome, Receipt, TradeId, TradeIdentity};
 use tokio::time::timeout;
 
+use super::UsageError;
 use crate::identity::{ConnectionArgs, Identity, IdentityArgs};
 use crate::receipt_files::ReceiptVerifier;
 use crate::terminal::print_line;
@@ -46,6 +47,10 @@ enum Status {
 
 pub fn run(args: Args) -> Result<()> {
     let identity = args.identity.load()?;
+    let name = identity.name;
+    if ![args.buyer, args.seller].contains(&name) {
+        bail!(UsageError(format!("--as {name} is neither --buyer nor --seller")));
+    }
     args.receipts.as_deref().map(create_private_directory).transpose()?;
     tokio::runtime::Runtime::new()?.block_on(withdraw_trades(&args, identity))
 }
@@ -55,13 +60,12 @@ async fn withdraw_trades(args: &Args, Identity { chain, name, key }: Identity) -
     let verifier = ReceiptVerifier::new(chain.clone())?;
     let client = Client::connect(chain, name, key, args.connection.create_options()?).await?;
     let items = client.reader().list_open_items(name).await?;
-    let own_items = items.into_iter().filter(|item| item.submitter == name);
-    let own_trades: HashMap<_, _> = own_items.map(|i| (i.trade.to_identity(), i.trade)).collect();
+    let items: HashMap<_, _> = items.iter().map(|item| (item.trade.to_identity(), item)).collect();
     let mut withdrawals = Vec::new();
     for trade_id in &args.trade_ids {
         let identity = TradeIdentity { buyer, seller, trade_id: trade_id.clone() };
-        let submission =
-            own_trades.get(&identity).map(|trade| client.withdraw_trade(trade.clone()));
+        // The item has no proof, so the ledger decides whether it is this member's.
+        let submission = items.get(&identity).map(|item| client.withdraw_trade(item.trade.clone()));
         withdrawals.push((identity, submission.transpose()?));
     }
     let mut failed_count = 0;
@@ -112,15 +116,17 @@ async fn resolve_withdrawal(
             Resolution::Conflict(_) => {}
         }
     }
-    Some(match client.reader().find_trade(identity).await.ok()? {
-        TradeLookup::Final(receipt) => Status::Final(receipt),
-        _ => explain_refusal(Outcome::NotPending),
-    })
+    match client.reader().find_trade(identity).await.ok()? {
+        TradeLookup::Final(receipt) => Some(Status::Final(receipt)),
+        TradeLookup::Unknown => Some(explain_refusal(Outcome::NotPending)),
+        // The node that listed the open items has omitted this one.
+        TradeLookup::Pending => None,
+    }
 }
 
 fn explain_refusal(outcome: Outcome) -> Status {
     let explanation = match outcome {
-        Outcome::Mismatch => "its confirmation was replaced meanwhile; run the command again",
+        Outcome::Mismatch => "its pending terms differ from the listed ones; run the command again",
         Outcome::OutsideWindow => "its gate has closed; run the command again for the result",
         _ => "this member has no pending confirmation of it; see `hinterland open-items`",
     };

@@ -58,6 +58,7 @@ fn withdrawal_is_permanent_and_reports_a_result_that_came_first() {
             format!("withdraw --dir net {PARTIES} --receipts withdrawals --as {arguments}");
         workspace.run_command(&command, expected_status)
     };
+    assert!(withdraw("exchange a", 2).stderr.contains("neither --buyer nor --seller"));
     assert_eq!(withdraw("utility-001 a", 1).list_results(), ["not_pending"]);
     let first = withdraw("utility-000 a b c", 1);
     assert_eq!(first.list_results(), ["withdrawn", "settled", "not_pending"]);
