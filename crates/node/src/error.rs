@@ -5,10 +5,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use hinterland_api::TlsError;
-use hinterland_consensus::FaultError;
-use hinterland_ledger::ExecutionError;
+use hinterland_consensus::{FaultError, RestoreError};
 use hinterland_storage::StorageError;
-use hinterland_types::{ChainId, GenesisError, Height, NodeId};
+use hinterland_types::{ChainId, GenesisError, NodeId};
 
 /// Each message includes its cause.
 #[derive(Debug, thiserror::Error)]
@@ -50,8 +49,8 @@ pub enum NodeError {
     System { operation: &'static str, cause: io::Error },
     #[error(transparent)]
     Storage(#[from] StorageError),
-    #[error("the stored block at height {height} does not apply: {cause}")]
-    Restore { height: Height, cause: Box<ExecutionError> },
+    #[error(transparent)]
+    Restore(#[from] RestoreError<StorageError>),
 }
 
 impl NodeError {

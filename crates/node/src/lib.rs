@@ -19,6 +19,7 @@ mod epochs;
 mod error;
 mod execution;
 mod handle;
+mod history;
 mod inbox;
 mod init;
 mod key_rotation;

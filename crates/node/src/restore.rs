@@ -1,19 +1,20 @@
-//! Restores the ledger from the latest checkpoint and the final blocks that follow it.
+//! Opens the data directory, and restores the epochs and the ledger from it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_consensus::{Executor, Publication};
+use hinterland_consensus::{Executor, RestoredExecutor, restore_executor};
 use hinterland_network::fetch_epoch_proof;
 use hinterland_storage::{
-    CheckpointWriter, RestoredState, StorageError, Store, StoreContents, StoreReader,
-    read_last_epoch, rebuild_epoch_proof, store_epochs,
+    CheckpointWriter, StorageError, Store, StoreContents, StoreReader, read_last_epoch,
+    rebuild_epoch_proof, store_epochs,
 };
-use hinterland_types::{Chain, Epoch, FinalityProof, Height, NodeKeys, SafetyRecord};
+use hinterland_types::{Chain, Epoch, FinalityProof, NodeKeys, SafetyRecord};
 use tokio::runtime::Handle;
 
 use crate::epochs::select_other_address;
 use crate::execution::StopSignal;
+use crate::history::DiskHistory;
 use crate::{NodeConfig, NodeError};
 
 const EPOCH_QUERY_INTERVAL: Duration = Duration::from_millis(100);
@@ -51,48 +52,29 @@ pub(crate) fn restore_ledger(
     };
     contents.unfinalized_blocks.retain(|block| block.header().epoch <= chain.epoch());
     let keys = config.get_key_files().find_keys(&chain).unwrap_or(keys);
-    'attempt: loop {
-        let RestoredState { ledger, proof, writer } = state.restore_ledger(&chain, &reader)?;
-        let (mut finalized, mut checkpoints) = (proof, writer);
-        let mut executor = Executor::new(ledger, keys.producer_key.clone());
-        let checkpoint_height = executor.get_view().block().height;
-        let last_height = reader.get_contiguous_height(checkpoint_height);
-        for height in (checkpoint_height.next().0..=last_height.0).map(Height) {
-            if stop.wait_timeout(Duration::ZERO) {
-                return Ok(None);
-            }
-            let stored = match reader.read_finalized(height) {
-                Ok(Some(stored)) => stored,
-                // The log now ends before `height`, and the index must not hold later entries.
-                Ok(None) | Err(StorageError::CorruptBlock { .. }) => continue 'attempt,
-                Err(error) => return Err(error.into()),
-            };
-            let restored = executor.restore_block(stored);
-            let Publication { finalized: block, view, entries, .. } =
-                restored.map_err(|cause| NodeError::Restore { height, cause: cause.into() })?;
-            checkpoints.append_block(&view, &block.proof, &entries)?;
-            finalized = Some(block.proof);
-        }
-        // The node may have stopped between the checkpoint of a snapshot and its block.
-        store.raise_greatest_height(checkpoint_height);
-        tracing::info!(
-            node = %config.node,
-            %checkpoint_height,
-            finalized_height = %last_height,
-            has_safety_record = contents.safety_record.is_some(),
-            fault = config.fault.map(tracing::field::display),
-            "restored the ledger"
-        );
-        return Ok(Some(Restored {
-            chain,
-            keys,
-            store,
-            contents,
-            executor,
-            checkpoints,
-            finalized,
-        }));
-    }
+    let history = DiskHistory::new(reader, state);
+    let is_stopping = || stop.wait_timeout(Duration::ZERO);
+    let restored = restore_executor(&history, &chain, keys.producer_key.clone(), is_stopping)?;
+    let Some(RestoredExecutor {
+        executor,
+        finalized,
+        checkpoint_writer: checkpoints,
+        checkpoint_height,
+    }) = restored
+    else {
+        return Ok(None);
+    };
+    // The node may have stopped between the checkpoint of a snapshot and its block.
+    store.raise_greatest_height(checkpoint_height);
+    tracing::info!(
+        node = %config.node,
+        %checkpoint_height,
+        finalized_height = %executor.get_view().block().height,
+        has_safety_record = contents.safety_record.is_some(),
+        fault = config.fault.map(tracing::field::display),
+        "restored the ledger"
+    );
+    Ok(Some(Restored { chain, keys, store, contents, executor, checkpoints, finalized }))
 }
 
 /// Returns `chain` in `epoch` or a later one. The proofs that the file `epochs` has lost come from

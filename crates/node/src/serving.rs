@@ -7,14 +7,16 @@ use std::time::Duration;
 
 use hinterland_api::contain_panic;
 use hinterland_consensus::{
-    Message, SYNC_RESPONSE_BYTES, SnapshotPart, SnapshotRequest, verify_finalized_block,
+    Message, SYNC_RESPONSE_BYTES, SnapshotRequest, answer_snapshot_request, answer_sync_request,
+    select_verified_blocks,
 };
 use hinterland_network::Lane;
-use hinterland_storage::{SnapshotReader, StateDirectory, StorageError, StoreReader};
+use hinterland_storage::{StateDirectory, StorageError, StoreReader};
 use hinterland_types::{Chain, Directory, FinalizedBlock, Height, NodeId};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
+use crate::history::DiskHistory;
 use crate::inbox::Inbox;
 use crate::outbound::MessageSender;
 use crate::storage::{Write, WriteQueue};
@@ -34,7 +36,7 @@ pub(crate) struct SyncServer {
     sender: MessageSender,
     store: StoreReader,
     state: StateDirectory,
-    snapshot_reader: Weak<SnapshotReader>,
+    snapshot_reader: Weak<DiskHistory>,
     inbox: Inbox,
     runtime: Handle,
     read_permits: Arc<Semaphore>,
@@ -55,28 +57,27 @@ impl SyncServer {
     }
 
     pub fn serve_blocks(&mut self, peer: NodeId, first_height: Height, max_count: u32) {
-        let store = self.store.clone();
+        let history = self.create_history();
         self.serve_request(peer, RequestKind::Blocks, move || {
-            read_blocks(&store, first_height, max_count).map(Message::FinalizedBlocks)
+            answer_sync_request(&history, first_height, max_count)
         });
     }
 
-    /// An error is answered as a missing part, because a checkpoint may be deleted during the read.
     pub fn serve_snapshot(&mut self, peer: NodeId, request: SnapshotRequest) {
-        let (store, reader) = (self.store.clone(), self.get_snapshot_reader());
+        let reader = self.get_snapshot_reader();
         self.serve_request(peer, RequestKind::Snapshot, move || {
-            let part = read_snapshot_part(&store, &reader, request).unwrap_or_else(|error| {
-                tracing::debug!(%peer, ?request, %error, "cannot serve a snapshot");
-                None
-            });
-            Ok(Message::Snapshot { request, part: part.map(Arc::new) })
+            Ok(answer_snapshot_request(&*reader, request))
         });
+    }
+
+    fn create_history(&self) -> DiskHistory {
+        DiskHistory::new(self.store.clone(), self.state.clone())
     }
 
     /// Returns the reader that recent requests have used, or else a new one.
-    fn get_snapshot_reader(&mut self) -> Arc<SnapshotReader> {
+    fn get_snapshot_reader(&mut self) -> Arc<DiskHistory> {
         self.snapshot_reader.upgrade().unwrap_or_else(|| {
-            let reader = Arc::new(SnapshotReader::new(self.state.clone()));
+            let reader = Arc::new(self.create_history());
             self.snapshot_reader = Arc::downgrade(&reader);
             let retained_reader = reader.clone();
             self.runtime.spawn(async move {
@@ -117,47 +118,6 @@ impl SyncServer {
     }
 }
 
-fn read_snapshot_part(
-    store: &StoreReader,
-    reader: &SnapshotReader,
-    request: SnapshotRequest,
-) -> Result<Option<SnapshotPart>, StorageError> {
-    Ok(match request {
-        SnapshotRequest::Manifest { min_height } => {
-            let Some((proof, manifest)) = reader.read_manifest(min_height)? else {
-                return Ok(None);
-            };
-            let finalized = store.read_finalized(proof.header().height)?;
-            finalized.map(|finalized| SnapshotPart::Manifest { finalized, manifest })
-        }
-        SnapshotRequest::Chunk { height, chunk_id } => {
-            reader.read_chunk(height, chunk_id)?.map(SnapshotPart::Chunk)
-        }
-    })
-}
-
-fn read_blocks(
-    store: &StoreReader,
-    first_height: Height,
-    max_count: u32,
-) -> Result<Vec<FinalizedBlock>, StorageError> {
-    let (mut blocks, mut byte_count) = (Vec::new(), 0);
-    for height in (first_height.0..=u64::MAX).take(max_count as usize) {
-        let block = match store.read_finalized(Height(height)) {
-            Ok(Some(block)) => block,
-            // The store now lists a corrupt block as missing, which starts its repair.
-            Ok(None) | Err(StorageError::CorruptBlock { .. }) => break,
-            Err(error) => return Err(error),
-        };
-        byte_count += borsh::object_length(&block).expect("a stored block is encodable");
-        blocks.push(block);
-        if byte_count > SYNC_RESPONSE_BYTES {
-            break;
-        }
-    }
-    Ok(blocks)
-}
-
 /// Performs `Action::RepairBlocks`, one at a time.
 pub(crate) struct Repairer {
     chain: Arc<Chain>,
@@ -175,13 +135,7 @@ impl Repairer {
         let Ok(permit) = self.permits.clone().try_acquire_owned() else { return };
         let (chain, writes) = (self.chain.clone(), self.writes.clone());
         self.runtime.spawn_blocking(move || {
-            let is_valid = |finalized: &FinalizedBlock| {
-                let result = verify_finalized_block(&chain, &directory, finalized);
-                result
-                    .inspect_err(|error| tracing::warn!(%error, "a peer sent a false block"))
-                    .is_ok()
-            };
-            let blocks = blocks.into_iter().take_while(is_valid).collect();
+            let blocks = select_verified_blocks(&chain, &directory, blocks);
             writes.push_write(Write::Repair { blocks, _permit: permit });
         });
     }

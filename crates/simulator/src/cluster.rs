@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_consensus::Fault;
+use hinterland_consensus::HistoryStore;
 use hinterland_types::api::NodeStatus;
 use hinterland_types::testing::Fixture;
 use hinterland_types::{Chain, Evidence, Height, NodeId, Role, SafetyRecord};
@@ -151,7 +152,7 @@ impl Cluster {
         let members = self.hosts.iter().filter(|host| chain.get_node(host.id.node).is_some());
         for host in members.filter(|host| host.is_honest && host.is_responsive()) {
             let status = self.get_status(host.id).expect("a responsive host has a process");
-            let stored_height = Height(host.disk.iter_finalized(Height(1)).count() as u64);
+            let stored_height = host.disk.get_contiguous_height(Height(0));
             if !status.state.may_answer_reads()
                 || status.finalized_height.min(stored_height) < expected
             {

@@ -1,12 +1,18 @@
 //! A node's log, with the distinction between written and synced records.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::mem;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use hinterland_types::{Block, BlockRef, EpochProof, FinalizedBlock, Height, SafetyRecord};
+use hinterland_consensus::{HistoryStore, Publication};
+use hinterland_ledger::{ChunkId, Ledger};
+use hinterland_types::{
+    Block, BlockRef, Chain, EpochProof, FinalityProof, FinalizedBlock, Height, SafetyRecord,
+};
 
-use crate::snapshots::Checkpoint;
+use crate::snapshots::{Checkpoint, Journal};
 
 pub enum Record {
     Checkpoint(Arc<Checkpoint>),
@@ -63,7 +69,7 @@ impl Disk {
 
     /// Leaves exactly the first `record_count` records, all durable.
     pub fn truncate_records(&mut self, record_count: usize) {
-        let mut records = std::mem::take(&mut self.records);
+        let mut records = mem::take(&mut self.records);
         records.truncate(record_count);
         *self = Self { records, ..Self::default() };
         self.sync_records(self.records.len());
@@ -81,19 +87,56 @@ impl Disk {
         }
     }
 
-    /// Returns the highest gap among the final blocks, below that of the latest checkpoint too.
-    pub fn find_missing_heights(&self) -> Option<RangeInclusive<Height>> {
+    /// Lists the gaps among the final blocks, below that of the latest checkpoint too.
+    pub fn list_gaps(&self) -> Vec<RangeInclusive<Height>> {
         let checkpoint_height = self.checkpoints.last().map(|stored| stored.get_height());
-        let top = self.finalized.keys().last().copied().max(checkpoint_height).unwrap_or_default();
-        let mut heights = (1..=top.max(self.greatest_corrupt_height).0).rev().map(Height);
-        let last = heights.find(|height| !self.finalized.contains_key(height))?;
-        let below = self.finalized.range(..last).next_back();
-        Some(below.map_or(Height(1), |(height, _)| height.next())..=last)
+        let greatest_height = self.finalized.keys().last().copied().max(checkpoint_height);
+        let end = greatest_height.unwrap_or_default().max(self.greatest_corrupt_height).next();
+        let mut previous = Height(0);
+        let create_gap =
+            |height: Height| mem::replace(&mut previous, height).next()..=Height(height.0 - 1);
+        let gaps = self.finalized.keys().copied().chain([end]).map(create_gap);
+        gaps.filter(|gap| !gap.is_empty()).collect()
+    }
+}
+
+impl HistoryStore for Disk {
+    type Error = Infallible;
+    type CheckpointWriter = Journal;
+
+    fn read_finalized(&self, height: Height) -> Result<Option<FinalizedBlock>, Infallible> {
+        Ok(self.finalized.get(&height).map(|stored| (**stored).clone()))
     }
 
-    /// Iterates over the consecutive final blocks from `first_height`.
-    pub fn iter_finalized(&self, first_height: Height) -> impl Iterator<Item = &FinalizedBlock> {
-        (first_height.0..=u64::MAX)
-            .map_while(|height| Some(&**self.finalized.get(&Height(height))?))
+    fn get_contiguous_height(&self, base: Height) -> Height {
+        let heights = (base.next().0..=u64::MAX).map(Height);
+        heights.take_while(|height| self.finalized.contains_key(height)).last().unwrap_or(base)
+    }
+
+    fn read_manifest(&self, min_height: Height) -> Result<Option<(Height, Vec<u8>)>, Infallible> {
+        let latest = self.checkpoints.last().filter(|stored| stored.get_height() >= min_height);
+        Ok(latest.map(|stored| (stored.get_height(), stored.manifest.clone())))
+    }
+
+    fn read_chunk(&self, height: Height, chunk_id: ChunkId) -> Result<Option<Vec<u8>>, Infallible> {
+        let source = self.checkpoints.iter().find(|stored| match chunk_id {
+            ChunkId::State { .. } => stored.get_height() == height,
+            ChunkId::Index { .. } => stored.get_height() >= height,
+        });
+        Ok(source.and_then(|stored| stored.read_chunk(chunk_id)))
+    }
+
+    fn load_checkpoint(
+        &self,
+        chain: &Arc<Chain>,
+    ) -> Result<(Ledger, Option<FinalityProof>, Journal), Infallible> {
+        let checkpoint = self.checkpoints.last().map(Arc::as_ref);
+        let (journal, ledger) = Journal::restore(chain.clone(), checkpoint);
+        Ok((ledger, checkpoint.map(|stored| stored.proof.clone()), journal))
+    }
+
+    fn append_block(journal: &mut Journal, block: &Publication) -> Result<(), Infallible> {
+        journal.append_block(block);
+        Ok(())
     }
 }

@@ -4,17 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_consensus::{
-    Action, Event, Executor, Message, NodeSetup, SYNC_RESPONSE_BYTES, Task, TaskOutput,
-    create_node, verify_finalized_block,
+    Action, Event, GapSelector, NodeSetup, RestoredExecutor, Task, TaskOutput,
+    answer_snapshot_request, answer_sync_request, create_node, restore_executor,
+    select_verified_blocks,
 };
-use hinterland_types::{FinalizedBlock, Height, NodeId, Nonce, Role};
+use hinterland_types::{Height, Nonce, Role};
 use rand::RngExt;
 
 use crate::Violation;
 use crate::cluster::Cluster;
 use crate::disk::Record;
 use crate::host::{Input, Process};
-use crate::snapshots::Journal;
 
 const MAX_TASK_OVERHEAD: Duration = Duration::from_millis(1);
 const EXECUTION_TIME_PER_CONFIRMATION: Duration = Duration::from_micros(2);
@@ -32,26 +32,20 @@ impl Cluster {
         let chain = Arc::new(genesis.get_latest_epoch());
         let keys = self.get_keys(&chain, self.hosts[index].id.node);
         let (now, host) = (self.now(), &mut self.hosts[index]);
-        let checkpoint = host.disk.checkpoints.last().map(Arc::as_ref);
-        let (mut journal, ledger) = Journal::restore(chain.clone(), checkpoint);
-        let mut executor = Executor::new(ledger, keys.producer_key.clone());
-        let mut finalized = checkpoint.map(|checkpoint| &checkpoint.finalized.proof);
-        for stored in host.disk.iter_finalized(executor.get_view().block().height.next()) {
-            let restored = executor.restore_block(stored.clone());
-            journal.append_block(&restored.expect("a stored final block applies"));
-            finalized = Some(&stored.proof);
-        }
-        let published_height = finalized.map_or(Height(0), |proof| proof.header().height);
+        let restored = restore_executor(&host.disk, &chain, keys.producer_key.clone(), || false);
+        let RestoredExecutor { executor, finalized, checkpoint_writer: journal, .. } =
+            restored.expect("a stored final block applies").expect("nothing cancels the restore");
+        let published_height = executor.get_view().block().height;
         let blocks = host.disk.blocks.values().filter(|block| {
             let height = block.header().height;
             height > published_height && !host.disk.finalized.contains_key(&height)
         });
         let setup = NodeSetup {
-            chain,
+            chain: chain.clone(),
             node: host.id.node,
             keys,
             recovery_nonce: Nonce(self.random.random()),
-            finalized: finalized.cloned(),
+            finalized,
             directory: executor.get_view().directory().clone(),
             safety_record: host.disk.safety_record.clone(),
             unfinalized_blocks: blocks.cloned().collect(),
@@ -63,7 +57,9 @@ impl Cluster {
         let protocol = create_node(setup, host.fault, host.read_clock(now));
         host.process = Some(Process {
             protocol: protocol.expect("the fault applies to the role of the node"),
+            chain,
             executor,
+            gap_selector: GapSelector::default(),
             journal,
             started_at: now,
             wake_at: None,
@@ -120,7 +116,8 @@ impl Cluster {
                 event
             }
             Input::Scrub => {
-                let heights = host.disk.find_missing_heights();
+                let (time, gaps) = (host.read_clock(now), host.disk.list_gaps());
+                let heights = host.get_process().gap_selector.select_heights(time.monotonic, &gaps);
                 self.schedule_input(now + SCRUB_INTERVAL, index, Input::Scrub);
                 heights.map(|heights| Event::BlocksMissing { heights })
             }
@@ -185,7 +182,8 @@ impl Cluster {
     }
 
     fn perform_action(&mut self, index: usize, action: Action) {
-        let disk = &mut self.hosts[index].disk;
+        let host = &mut self.hosts[index];
+        let disk = &mut host.disk;
         match action {
             Action::Send { recipients, message } => {
                 for recipient in recipients {
@@ -199,16 +197,18 @@ impl Cluster {
                 self.sync_disk(index, Some(Event::Persisted { sequence }));
             }
             Action::ServeFinalized { peer, first_height, max_count } => {
-                self.serve_blocks(index, peer, first_height, max_count);
+                let Ok(message) = answer_sync_request(disk, first_height, max_count);
+                self.send_message(index, peer, &message);
             }
             Action::Import(task) => self.import_snapshot(index, task),
-            Action::ServeSnapshot { peer, request } => self.serve_snapshot(index, peer, request),
+            Action::ServeSnapshot { peer, request } => {
+                let message = answer_snapshot_request(disk, request);
+                self.send_message(index, peer, &message);
+            }
             Action::RepairBlocks { blocks, directory } => {
-                let chain = &self.checker.chain;
-                let verified = blocks
-                    .into_iter()
-                    .take_while(|b| verify_finalized_block(chain, &directory, b).is_ok());
-                verified.for_each(|block| disk.append_record(Record::Finalized(Arc::new(block))));
+                for block in select_verified_blocks(&host.get_process().chain, &directory, blocks) {
+                    host.disk.append_record(Record::Finalized(Arc::new(block)));
+                }
                 self.sync_disk(index, None);
             }
             Action::EnterEpoch(chain) => self.enter_epoch(index, &chain),
@@ -259,17 +259,5 @@ impl Cluster {
         process.disk_busy_until = process.disk_busy_until.max(finished_at);
         let finished_at = process.disk_busy_until;
         self.schedule_input(finished_at, index, Input::Synced { record_count, event });
-    }
-
-    fn serve_blocks(&mut self, index: usize, peer: NodeId, first_height: Height, max_count: u32) {
-        let mut byte_count = 0;
-        let has_space = |finalized: &&FinalizedBlock| {
-            let has_space = byte_count <= SYNC_RESPONSE_BYTES;
-            byte_count += finalized.block.count_payload_bytes();
-            has_space
-        };
-        let stored = self.hosts[index].disk.iter_finalized(first_height).take(max_count as usize);
-        let message = Message::FinalizedBlocks(stored.take_while(has_space).cloned().collect());
-        self.send_message(index, peer, &message);
     }
 }

@@ -4,9 +4,11 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_consensus::{Event, Executor, Fault, Instant, Protocol, Publication, Time};
+use hinterland_consensus::{
+    Event, Executor, Fault, GapSelector, Instant, Protocol, Publication, Time,
+};
 use hinterland_types::testing::FIXTURE_GENESIS_TIME;
-use hinterland_types::{Height, NodeId, Timestamp};
+use hinterland_types::{Chain, Height, NodeId, Timestamp};
 
 use crate::disk::Disk;
 use crate::snapshots::{Checkpoint, Journal};
@@ -49,7 +51,10 @@ pub enum Input {
 
 pub struct Process {
     pub protocol: Box<dyn Protocol>,
+    /// Shares the list of the epochs that the protocol has entered.
+    pub chain: Arc<Chain>,
     pub executor: Executor,
+    pub gap_selector: GapSelector,
     pub journal: Journal,
     pub started_at: Duration,
     pub wake_at: Option<Duration>,

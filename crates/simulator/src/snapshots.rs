@@ -3,29 +3,26 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use hinterland_consensus::{
-    Event, ImportOutput, ImportTask, Message, Publication, SnapshotPart, SnapshotRequest,
-    SnapshotStore,
-};
+use hinterland_consensus::{Event, ImportOutput, ImportTask, Publication, SnapshotStore};
 use hinterland_ledger::{ChunkId, IndexChunk, Ledger, LedgerView, MemoryIndex, SnapshotImporter};
-use hinterland_types::{Chain, FinalizedBlock, Height, NodeId, QuarterHour, TradeIndex, encode};
+use hinterland_types::{Chain, FinalityProof, Height, QuarterHour, TradeIndex, encode};
 
 use crate::cluster::Cluster;
 use crate::host::Input;
 
 pub struct Checkpoint {
-    pub finalized: FinalizedBlock,
-    manifest: Vec<u8>,
+    pub proof: FinalityProof,
+    pub manifest: Vec<u8>,
     state_chunks: Vec<Vec<u8>>,
     index_chunks: Vec<IndexChunk>,
 }
 
 impl Checkpoint {
     pub fn get_height(&self) -> Height {
-        self.finalized.block.header().height
+        self.proof.header().height
     }
 
-    fn read_chunk(&self, chunk_id: ChunkId) -> Option<Vec<u8>> {
+    pub fn read_chunk(&self, chunk_id: ChunkId) -> Option<Vec<u8>> {
         match chunk_id {
             ChunkId::State { chunk_index } => self.state_chunks.get(chunk_index as usize).cloned(),
             ChunkId::Index { delivery_start, end } => {
@@ -54,8 +51,7 @@ impl Journal {
         let ledger = match checkpoint {
             None => Ledger::new(chain, Arc::new(MemoryIndex::default())),
             Some(checkpoint) => {
-                let (header, height) =
-                    (checkpoint.finalized.block.header(), checkpoint.get_height());
+                let (header, height) = (checkpoint.proof.header(), checkpoint.get_height());
                 let importer = SnapshotImporter::new(chain, header, height, &checkpoint.manifest);
                 let mut importer = importer.expect("a stored manifest verifies");
                 for chunk in checkpoint.state_chunks.iter().rev() {
@@ -73,14 +69,14 @@ impl Journal {
         self.view = publication.view.clone();
     }
 
-    /// `finalized` is the block that was appended last.
-    pub fn create_checkpoint(&self, finalized: FinalizedBlock) -> Arc<Checkpoint> {
+    /// `proof` is that of the block that was appended last.
+    pub fn create_checkpoint(&self, proof: FinalityProof) -> Arc<Checkpoint> {
         let (mut state_chunks, index_chunks) = (Vec::new(), self.chunks.clone());
         let Ok(manifest) = self.view.export_snapshot(&mut |chunk| {
             state_chunks.push(chunk);
             Ok::<_, Infallible>(())
         });
-        Arc::new(Checkpoint { finalized, manifest, state_chunks, index_chunks })
+        Arc::new(Checkpoint { proof, manifest, state_chunks, index_chunks })
     }
 }
 
@@ -130,7 +126,7 @@ impl Cluster {
             // Hosts take checkpoints at different heights.
             let offset_height = finalized.block.header().height.0 + index as u64;
             let is_due = is_snapshot || offset_height.is_multiple_of(threshold);
-            is_due.then(|| journal.create_checkpoint(finalized.clone()))
+            is_due.then(|| journal.create_checkpoint(finalized.proof.clone()))
         });
         Input::Finalized(publication, checkpoint)
     }
@@ -151,25 +147,6 @@ impl Cluster {
             None => return,
         };
         self.schedule_input(finished_at, index, input);
-    }
-
-    pub(crate) fn serve_snapshot(&mut self, index: usize, peer: NodeId, request: SnapshotRequest) {
-        let checkpoints = &self.hosts[index].disk.checkpoints;
-        let part = checkpoints.last().and_then(|latest| match request {
-            SnapshotRequest::Manifest { min_height } => {
-                let (finalized, manifest) = (latest.finalized.clone(), latest.manifest.clone());
-                let part = SnapshotPart::Manifest { finalized, manifest };
-                (latest.get_height() >= min_height).then_some(part)
-            }
-            SnapshotRequest::Chunk { height, chunk_id } => {
-                let source = checkpoints.iter().find(|stored| match chunk_id {
-                    ChunkId::State { .. } => stored.get_height() == height,
-                    ChunkId::Index { .. } => stored.get_height() >= height,
-                });
-                source?.read_chunk(chunk_id).map(SnapshotPart::Chunk)
-            }
-        });
-        self.send_message(index, peer, &Message::Snapshot { request, part: part.map(Arc::new) });
     }
 
     /// Returns the number of snapshots that all nodes have installed.

@@ -1,5 +1,48 @@
-//! What every driver does with its stored blocks and checkpoints.
+//! What every driver does with its stored blocks and checkpoints. The node and the simulator differ
+//! only in their [`HistoryStore`], and in when and on which thread they call these functions.
 
 mod repair;
+mod restore;
+mod serving;
 
-pub use repair::GapSelector;
+use std::sync::Arc;
+
+use hinterland_ledger::{ChunkId, Ledger};
+use hinterland_types::{Chain, FinalityProof, FinalizedBlock, Height};
+pub use repair::{GapSelector, select_verified_blocks};
+pub use restore::{RestoreError, RestoredExecutor, restore_executor};
+pub use serving::{answer_snapshot_request, answer_sync_request};
+
+use crate::Publication;
+
+/// A node's durable final blocks and checkpoints.
+pub trait HistoryStore {
+    type Error;
+    /// Creates the later checkpoints from the blocks that follow a loaded one.
+    type CheckpointWriter;
+
+    /// Returns `None` if `height` is missing or corrupt. It counts as missing from then on.
+    fn read_finalized(&self, height: Height) -> Result<Option<FinalizedBlock>, Self::Error>;
+
+    /// Returns the greatest height such that no height above `base` and up to it is missing.
+    fn get_contiguous_height(&self, base: Height) -> Height;
+
+    /// Returns the height and the manifest of the latest checkpoint, unless it is below `min_height`.
+    fn read_manifest(&self, min_height: Height) -> Result<Option<(Height, Vec<u8>)>, Self::Error>;
+
+    /// Returns a chunk of the snapshot at `height`.
+    fn read_chunk(&self, height: Height, chunk_id: ChunkId)
+    -> Result<Option<Vec<u8>>, Self::Error>;
+
+    /// Loads the latest intact checkpoint with its proof, or else genesis. The ledger's index may
+    /// hold the entries up to the contiguous height above the checkpoint.
+    fn load_checkpoint(
+        &self,
+        chain: &Arc<Chain>,
+    ) -> Result<(Ledger, Option<FinalityProof>, Self::CheckpointWriter), Self::Error>;
+
+    fn append_block(
+        writer: &mut Self::CheckpointWriter,
+        block: &Publication,
+    ) -> Result<(), Self::Error>;
+}

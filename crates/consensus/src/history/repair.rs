@@ -3,14 +3,27 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use hinterland_types::{Hash, Height};
+use hinterland_types::{Chain, Directory, FinalizedBlock, Hash, Height};
 
-use crate::Instant;
+use crate::{Instant, verify_finalized_block};
 
 /// After this time without progress, no peer is assumed to have the first selected block.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long other blocks take precedence over those of the highest gap.
 const FALLBACK_DURATION: Duration = Duration::from_secs(30);
+
+/// Returns the blocks of a [`crate::Action::RepairBlocks`] that precede the first false one.
+pub fn select_verified_blocks(
+    chain: &Chain,
+    directory: &Directory,
+    blocks: Vec<FinalizedBlock>,
+) -> Vec<FinalizedBlock> {
+    let is_valid = |finalized: &FinalizedBlock| {
+        let result = verify_finalized_block(chain, directory, finalized);
+        result.inspect_err(|error| tracing::warn!(%error, "a peer sent a false block")).is_ok()
+    };
+    blocks.into_iter().take_while(is_valid).collect()
+}
 
 /// Selects the heights of each [`crate::Event::BlocksMissing`]: the highest gap. While its repair is
 /// stalled, the other gaps and the parts of each take turns, so that a block that no peer has does

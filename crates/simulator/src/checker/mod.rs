@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use hinterland_consensus::{Action, ExecutionReport, Message, Task, verify_finalized_block};
+use hinterland_consensus::{Action, ExecutionReport, Message, Task, select_verified_blocks};
 use hinterland_ledger::{Ledger, MemoryIndex};
 use hinterland_types::api::NodeStatus;
 use hinterland_types::{
@@ -157,11 +157,10 @@ impl Checker {
             }
             Action::StoreEvidence(evidence) => self.check_evidence(host.id.node, evidence),
             Action::RepairBlocks { blocks, directory } => {
-                let chain = self.chain.clone();
-                let mut stored = blocks
+                let stored = select_verified_blocks(&self.chain, directory, blocks.clone());
+                stored
                     .iter()
-                    .take_while(|b| verify_finalized_block(&chain, directory, b).is_ok());
-                stored.try_for_each(|finalized| self.check_final_block(host.id.node, finalized))
+                    .try_for_each(|finalized| self.check_final_block(host.id.node, finalized))
             }
             _ => Ok(()),
         }

@@ -1,0 +1,58 @@
+//! Reads blocks and snapshots for peers.
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use hinterland_types::Height;
+
+use super::HistoryStore;
+use crate::{Message, SYNC_RESPONSE_BYTES, SnapshotPart, SnapshotRequest};
+
+/// Returns the message of a [`crate::Action::ServeFinalized`].
+pub fn answer_sync_request<S: HistoryStore>(
+    store: &S,
+    first_height: Height,
+    max_count: u32,
+) -> Result<Message, S::Error> {
+    let (mut blocks, mut byte_count) = (Vec::new(), 0);
+    for height in (first_height.0..=u64::MAX).take(max_count as usize) {
+        let Some(block) = store.read_finalized(Height(height))? else { break };
+        byte_count += borsh::object_length(&block).expect("a stored block is encodable");
+        blocks.push(block);
+        if byte_count > SYNC_RESPONSE_BYTES {
+            break;
+        }
+    }
+    Ok(Message::FinalizedBlocks(blocks))
+}
+
+/// Returns the message of a [`crate::Action::ServeSnapshot`]. An error is answered as a missing
+/// part, because a checkpoint may be deleted during the read.
+pub fn answer_snapshot_request(
+    store: &impl HistoryStore<Error: Display>,
+    request: SnapshotRequest,
+) -> Message {
+    let part = read_snapshot_part(store, request).unwrap_or_else(|error| {
+        tracing::debug!(?request, %error, "cannot serve a snapshot");
+        None
+    });
+    Message::Snapshot { request, part: part.map(Arc::new) }
+}
+
+fn read_snapshot_part<S: HistoryStore>(
+    store: &S,
+    request: SnapshotRequest,
+) -> Result<Option<SnapshotPart>, S::Error> {
+    Ok(match request {
+        SnapshotRequest::Manifest { min_height } => {
+            let Some((height, manifest)) = store.read_manifest(min_height)? else {
+                return Ok(None);
+            };
+            let finalized = store.read_finalized(height)?;
+            finalized.map(|finalized| SnapshotPart::Manifest { finalized, manifest })
+        }
+        SnapshotRequest::Chunk { height, chunk_id } => {
+            store.read_chunk(height, chunk_id)?.map(SnapshotPart::Chunk)
+        }
+    })
+}

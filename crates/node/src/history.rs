@@ -1,0 +1,61 @@
+//! The log and the checkpoints as the protocol crate's [`HistoryStore`].
+
+use std::sync::Arc;
+
+use hinterland_consensus::{HistoryStore, Publication};
+use hinterland_ledger::{ChunkId, Ledger};
+use hinterland_storage::{
+    CheckpointWriter, RestoredState, SnapshotReader, StateDirectory, StorageError, StoreReader,
+    ignore_corruption,
+};
+use hinterland_types::{Chain, FinalityProof, FinalizedBlock, Height};
+
+type Result<T> = std::result::Result<T, StorageError>;
+
+/// Reading a snapshot's chunks fills a cache, which lives as long as this value.
+pub(crate) struct DiskHistory {
+    log: StoreReader,
+    state: StateDirectory,
+    snapshots: SnapshotReader,
+}
+
+impl DiskHistory {
+    pub fn new(log: StoreReader, state: StateDirectory) -> Self {
+        Self { log, snapshots: SnapshotReader::new(state.clone()), state }
+    }
+}
+
+impl HistoryStore for DiskHistory {
+    type Error = StorageError;
+    type CheckpointWriter = CheckpointWriter;
+
+    fn read_finalized(&self, height: Height) -> Result<Option<FinalizedBlock>> {
+        ignore_corruption(self.log.read_finalized(height))
+    }
+
+    fn get_contiguous_height(&self, base: Height) -> Height {
+        self.log.get_contiguous_height(base)
+    }
+
+    fn read_manifest(&self, min_height: Height) -> Result<Option<(Height, Vec<u8>)>> {
+        let stored = self.snapshots.read_manifest(min_height)?;
+        Ok(stored.map(|(proof, manifest)| (proof.header().height, manifest)))
+    }
+
+    fn read_chunk(&self, height: Height, chunk_id: ChunkId) -> Result<Option<Vec<u8>>> {
+        self.snapshots.read_chunk(height, chunk_id)
+    }
+
+    fn load_checkpoint(
+        &self,
+        chain: &Arc<Chain>,
+    ) -> Result<(Ledger, Option<FinalityProof>, CheckpointWriter)> {
+        let RestoredState { ledger, proof, writer } =
+            self.state.restore_ledger(chain, &self.log)?;
+        Ok((ledger, proof, writer))
+    }
+
+    fn append_block(writer: &mut CheckpointWriter, block: &Publication) -> Result<()> {
+        writer.append_block(&block.view, &block.finalized.proof, &block.entries)
+    }
+}
