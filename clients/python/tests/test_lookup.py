@@ -48,6 +48,7 @@ def find_trade(validators, archives, read_timeout_s=30):
 
     with (
         patch.object(Reader, "_read_trade", side_effect=read_trade),
+        patch.object(Reader, "synchronize_height", return_value=True),
         patch.object(Reader, "_fetch_epochs", return_value=0),
         patch("random.sample", side_effect=lambda names, count: names),
         Client(chain, SIGNER, read_timeout_s=read_timeout_s) as client,

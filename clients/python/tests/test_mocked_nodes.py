@@ -27,9 +27,14 @@ def test_batch_expires_after_the_latest_block(block_interval_ms, expected_expiry
 
 def test_new_signer_is_accepted_although_the_first_nodes_lack_its_admission():
     entry = {"public_key": SIGNER.public_key.hex(), "admission_height": 2}
-    directories = [({"height": 1}, {}), ({"height": 1}, {}), ({"height": 2}, {SIGNER.name: entry})]
-    with patch.object(Reader, "get_directory", side_effect=directories), Client(Chain(GENESIS), SIGNER) as client:
+    directories = [({"height": 1}, {}), ({"height": 2}, {SIGNER.name: entry})]
+    with (
+        patch.object(Reader, "get_directory", side_effect=directories),
+        patch.object(Reader, "synchronize_height", return_value=True) as synchronize_height,
+        Client(Chain(GENESIS), SIGNER) as client,
+    ):
         assert list(client.read_feed()) == []
+    assert synchronize_height.call_count == 2
 
 
 @pytest.mark.parametrize(

@@ -165,6 +165,7 @@ impl ServerState {
         }
         status.finalized_height = height.unwrap_or_default();
         status.known_height = status.known_height.max(status.finalized_height);
+        status.certified_height = status.certified_height.max(status.known_height);
         status
     }
 

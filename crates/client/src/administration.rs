@@ -1,7 +1,6 @@
 //! Administrative transactions, and the directory that they change.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use hinterland_types::api::{DirectoryResponse, ErrorCode, ErrorResponse, TransactionResponse};
@@ -9,7 +8,6 @@ use hinterland_types::{
     BatchError, Chain, Directory, Height, NodeId, ProofError, RECEIPT_FORMAT_VERSION, Role,
     SignedTransaction, Timestamp, Transaction, TransactionReceipt,
 };
-use tokio::time::timeout;
 
 use crate::failover::Answer;
 use crate::limits::MAX_PROOF_BYTES;
@@ -20,8 +18,6 @@ use crate::{ChainReader, ClientOptions, ConfigError, Credentials, ReadError, Tra
 const DIRECTORY_PATH: &str = "/v1/directory";
 const TRANSACTIONS_PATH: &str = "/v1/transactions";
 const READ_ROLES: [Role; 3] = [Role::Validator, Role::Archive, Role::Producer];
-/// How long after its slot the next block is waited for.
-const NEXT_BLOCK_MARGIN: Duration = Duration::from_secs(2);
 
 impl ChainReader {
     /// Like [`ChainReader::new`], but checks a key against the current directory, so it also
@@ -36,10 +32,7 @@ impl ChainReader {
             Credentials::Anonymous => {}
             Credentials::Token(_) => drop(reader.refresh_directory().await?),
             Credentials::Key { name, .. } => {
-                let is_key_valid = |min_height| reader.is_key_valid(min_height);
-                if !is_key_valid(reader.get_verified_height()).await?
-                    && !reader.query_next_block(is_key_valid).await?
-                {
+                if !reader.is_key_valid(reader.select_min_height().await?).await? {
                     return Err(match reader.get_directory().find_member_key(name) {
                         Some(_) => ConfigError::WrongKey { name },
                         None => ConfigError::UnknownMember { name },
@@ -52,16 +45,11 @@ impl ChainReader {
 
     /// Reads the directory at or above the verified height, and checks later trades against it.
     pub async fn refresh_directory(&self) -> Result<Arc<Directory>, ReadError> {
-        self.fetch_directory(self.get_verified_height()).await
+        self.fetch_directory(self.select_min_height().await?).await
     }
 
-    /// Like [`ChainReader::refresh_directory`], but waits for the validators' next block, so the
-    /// result includes a change that another process has just seen final.
-    pub async fn fetch_current_directory(&self) -> Result<Arc<Directory>, ReadError> {
-        self.query_next_block(|min_height| self.fetch_directory(min_height)).await
-    }
-
-    /// Applies `check` to the directory, and after a failure to that of the next block.
+    /// Applies `check` to the directory, and after a failure to one that includes every change that
+    /// is final now.
     pub async fn check_directory<T, E>(
         &self,
         check: impl Fn(&Directory) -> Result<T, E>,
@@ -69,7 +57,8 @@ impl ChainReader {
         if let Ok(value) = check(&*self.refresh_directory().await?) {
             return Ok(Ok(value));
         }
-        Ok(check(&*self.fetch_current_directory().await?))
+        self.synchronize_height().await?;
+        Ok(check(&*self.refresh_directory().await?))
     }
 
     async fn fetch_directory(&self, min_height: Height) -> Result<Arc<Directory>, ReadError> {
@@ -85,7 +74,8 @@ impl ChainReader {
             (_, Err(NodeError::Refused(error)))
                 if error.code == ErrorCode::Unauthenticated && error.height.is_none() =>
             {
-                self.observe_latest_headers().await;
+                // The second query reports any failure.
+                let _ = self.synchronize_height().await;
                 self.query_json_from(min_height, DIRECTORY_PATH, verify).await
             }
             answer => answer,
@@ -106,30 +96,6 @@ impl ChainReader {
                 convert_answer(DIRECTORY_PATH, answer).map(|()| self.check_credentials().is_ok())
             }
         }
-    }
-
-    /// A node may not have published a change that is already final, so this calls `query` with the
-    /// height after the latest of f + 1 validators as `min_height`.
-    async fn query_next_block<F: Future>(&self, query: impl Fn(Height) -> F) -> F::Output {
-        self.observe_latest_headers().await;
-        match timeout(self.get_block_timeout(), query(self.get_verified_height().next())).await {
-            Ok(output) => output,
-            // A stalled chain has no next block.
-            Err(_) => query(self.get_verified_height()).await,
-        }
-    }
-
-    /// Verifies the latest headers of f + 1 validators, which raises the verified height.
-    async fn observe_latest_headers(&self) {
-        let observe_header = async |node| {
-            self.fetch_latest_header(node).await.and(Err::<(), _>(NodeError::MayBeStale))
-        };
-        let (first_index, total_timeout) = (rand::random::<u16>().into(), self.get_block_timeout());
-        let _ = self.query_roles(&READ_ROLES, first_index, total_timeout, observe_header).await;
-    }
-
-    fn get_block_timeout(&self) -> Duration {
-        self.chain().parameters().block_interval() + NEXT_BLOCK_MARGIN
     }
 
     fn accept_directory(
@@ -157,11 +123,12 @@ impl ChainReader {
             let receipt = self.find_transaction(transaction).await?;
             return receipt.ok_or(BatchError::from(error).into());
         }
-        let find_refusal = |min_height| self.find_refusal(signed, min_height);
-        if find_refusal(self.get_verified_height()).await?.is_some()
-            && let Some(refusal) = self.query_next_block(find_refusal).await?
-        {
-            return Err(TransactionFailure::Refused(refusal));
+        if self.find_refusal(signed, self.get_verified_height()).await?.is_some() {
+            // The validators may lack a change that is already final.
+            self.synchronize_height().await?;
+            if let Some(refusal) = self.find_refusal(signed, self.get_verified_height()).await? {
+                return Err(TransactionFailure::Refused(refusal));
+            }
         }
         let submit = |node| self.post_transaction(node, signed, self.get_verified_height());
         let first_index = rand::random::<u8>().into();
@@ -210,7 +177,7 @@ impl ChainReader {
     ) -> Result<Option<TransactionReceipt>, ReadError> {
         let path = format!("/v1/transactions/{}", transaction.compute_id());
         let verify = |response, _| Ok(Some(self.create_receipt(transaction, response)?));
-        match self.query_json(&path, verify).await {
+        match self.query_json_from(self.select_min_height().await?, &path, verify).await {
             (_, Err(NodeError::Refused(error))) if error.code == ErrorCode::UnknownTransaction => {
                 Ok(None)
             }

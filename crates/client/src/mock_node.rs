@@ -59,7 +59,7 @@ pub async fn connect_to_nodes(
     let nodes = nodes.chain([NodeId::new(Role::Archive, 0)]);
     let endpoints = nodes.map(|node| (node, format!("{url}/{node}"))).collect();
     let options = ClientOptions { endpoints, ..options };
-    ChainReader::new(chain, Credentials::Anonymous, &options).unwrap()
+    ChainReader::new(chain, Credentials::Anonymous, &options).unwrap().skip_synchronization()
 }
 
 pub fn encode_status(chain: &Chain, height: Height) -> Vec<u8> {
@@ -72,6 +72,7 @@ pub fn encode_status(chain: &Chain, height: Height) -> Vec<u8> {
         leader: name,
         finalized_height: height,
         known_height: height,
+        certified_height: height,
     };
     let response = StatusResponse {
         height,

@@ -1,5 +1,6 @@
 //! Verified reads.
 
+mod current_height;
 mod history;
 mod monitoring;
 mod trades;
@@ -13,7 +14,7 @@ use hinterland_types::{
     Account, BlockHeader, Chain, Directory, FinalityProof, Height, Name, NodeId, Position,
     ProofError, ProvenResults, Role, SigningKey, Timestamp, Token, VerifiedResults,
 };
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OnceCell};
 
 pub use self::history::*;
 pub use self::trades::*;
@@ -54,6 +55,7 @@ struct ReaderState {
     transport: Transport,
     read_timeout: Duration,
     verified_height: AtomicU64,
+    is_synchronized: OnceCell<()>,
     /// The index of the validator that is asked first.
     preferred_index: AtomicUsize,
     clock: Mutex<ChainClock>,
@@ -84,6 +86,7 @@ impl ChainReader {
             credentials,
             read_timeout: options.read_timeout,
             verified_height: AtomicU64::new(0),
+            is_synchronized: OnceCell::new(),
             preferred_index: AtomicUsize::new(rand::random::<u16>().into()),
             clock: Mutex::default(),
         })))
@@ -223,18 +226,11 @@ impl ChainReader {
         path: &str,
         verify: impl Fn(R, Height) -> Result<T, NodeError>,
     ) -> Result<T, ReadError> {
-        convert_answer(path, self.query_json(path, verify).await)
+        let min_height = self.select_min_height().await?;
+        convert_answer(path, self.query_json_from(min_height, path, verify).await)
     }
 
-    /// Applies `verify` to each node's response and the `min_height` of the request.
-    pub(crate) async fn query_json<R: JsonResponse, T>(
-        &self,
-        path: &str,
-        verify: impl Fn(R, Height) -> Result<T, NodeError>,
-    ) -> Answer<T> {
-        self.query_json_from(self.get_verified_height(), path, verify).await
-    }
-
+    /// Applies `verify` to each node's response and `min_height`.
     pub(crate) async fn query_json_from<R: JsonResponse, T>(
         &self,
         min_height: Height,

@@ -145,6 +145,7 @@ impl Protocol for Node {
             leader: self.chain.get_leader(term),
             finalized_height: replica.published_height(),
             known_height: replica.certificates.final_block().height,
+            certified_height: replica.certificates.high_qc().block().height,
         }
     }
 }

@@ -38,6 +38,7 @@ impl SharedHandle {
             leader: chain.get_leader(Term(0)),
             finalized_height: Height(0),
             known_height: Height(0),
+            certified_height: Height(0),
         };
         Self { status: Mutex::new(status), metrics, running: OnceLock::new() }
     }

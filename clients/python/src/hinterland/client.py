@@ -41,6 +41,7 @@ class Client:
         self._read_timeout_s = read_timeout_s
         self._transport = Transport(chain, signer, endpoints or {}, ssl_context)
         self._reader = Reader(chain, self._transport, verified_height)
+        self._is_synchronized = False
         self._producers = Failover(chain, "producer")
         self._unexecuted_submissions: list[Submission] = []
 
@@ -57,6 +58,12 @@ class Client:
     def verified_height(self) -> int:
         """The greatest height that this client has verified."""
         return self._reader.verified_height
+
+    def synchronize_height(self) -> None:
+        """Makes later reads include every block that is final now. The first read does this by itself."""
+        self._is_synchronized = self._reader.synchronize_height(time.monotonic() + self._read_timeout_s)
+        if not self._is_synchronized:
+            raise UnavailableError(f"no node serves reads after read_timeout_s {self._read_timeout_s}")
 
     def submit(self, trades: Iterable[Trade], timeout_s: float = 60, *, replace: bool = False) -> Submission:
         """Confirms `trades`, and waits until final blocks have executed them or `timeout_s` has passed.
@@ -77,7 +84,7 @@ class Client:
         """Returns the pending confirmations that `participant`, by default the signer, has signed or awaits."""
         participant = participant or self._signer.name
         encode_name(participant)
-        return self._reader.list_open_items(participant, self._compute_deadline())
+        return self._reader.list_open_items(participant, self._prepare_read())
 
     def _start_submission(self, trades: Iterable[Trade], intent: Intent, timeout_s: float) -> Submission:
         trade_list = list(trades)
@@ -86,9 +93,7 @@ class Client:
             self._check_signer(header, directory)
             return header, self._validate_trades(trade_list, directory)
 
-        header, distinct_trades = self._reader.check_directory(
-            self._signer.name, check_trades, self._compute_deadline()
-        )
+        header, distinct_trades = self._reader.check_directory(self._signer.name, check_trades, self._prepare_read())
         self._wait_for_earlier_terms(distinct_trades, intent, timeout_s)
         submission = Submission(
             self._chain, self._signer, self._transport, self._reader, self._producers, header, trade_list, intent
@@ -106,26 +111,31 @@ class Client:
         """Returns the latest trade with this identity. Fails if only an archive can know it and none answers."""
         encode_name(buyer)
         encode_name(seller)
-        return self._reader.find_trade((buyer, seller, trade_id), self._compute_deadline())
+        return self._reader.find_trade((buyer, seller, trade_id), self._prepare_read())
 
     def get_account(self, participant: str | None = None, *, with_positions: bool = False) -> Account:
         """Returns the proven account of `participant`, by default the signer."""
         participant = participant or self._signer.name
         encode_name(participant)
-        return self._reader.get_account(participant, self._compute_deadline(), with_positions=with_positions)
+        return self._reader.get_account(participant, self._prepare_read(), with_positions=with_positions)
 
     def read_feed(self, after_height: int = 0, *, follow: bool = False) -> Iterator[FeedBlock]:
         """Yields every block after the cursor `after_height`, up to the latest or, with `follow`, indefinitely."""
-        header, directory = self._reader.check_directory(
-            self._signer.name, self._check_signer, self._compute_deadline()
-        )
+        header, directory = self._reader.check_directory(self._signer.name, self._check_signer, self._prepare_read())
         height = max(after_height, directory[self._signer.name]["admission_height"])
         while follow or height < header["height"]:
-            for block, awaiting in self._reader.get_feed_page(self._signer.name, height + 1, self._compute_deadline()):
+            for block, awaiting in self._reader.get_feed_page(self._signer.name, height + 1, self._prepare_read()):
                 height += 1
                 yield FeedBlock(height, block.list_final_results(), block.summary["transactions"], awaiting)
 
-    def _compute_deadline(self) -> float:
+    def _prepare_read(self) -> float:
+        """Synchronizes the height before the first read, and returns the read's deadline."""
+        if not self._is_synchronized:
+            try:
+                self.synchronize_height()
+            except UnavailableError:
+                # The timeout has passed. One attempt of the read itself reports the cause.
+                return time.monotonic()
         return time.monotonic() + self._read_timeout_s
 
     def _check_signer(self, header: Json, directory: dict[str, Json]) -> tuple[Json, dict[str, Json]]:

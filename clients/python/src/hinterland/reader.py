@@ -12,6 +12,7 @@ from urllib.parse import quote
 from hinterland import limits
 from hinterland.accounts import Account, verify_account, verify_directory, verify_positions
 from hinterland.chain import Chain
+from hinterland.current_height import HeightSynchronizer
 from hinterland.encoding import Json, require_type
 from hinterland.errors import AccessDeniedError, KeyRefusedError, VerificationError, require_equal
 from hinterland.open_items import OpenItem
@@ -21,8 +22,6 @@ from hinterland.transport import TOKEN_LIFETIME_S, Failover, NodeError, Transpor
 
 T = TypeVar("T")
 
-# The time that the nodes get to publish a block that one of them has reported as final.
-_PUBLICATION_DELAY_S = 0.5
 # How long after its gate closure the ledger retains a final result.
 _RESULT_RETENTION = timedelta(hours=1)
 
@@ -47,17 +46,15 @@ class Reader:
         """Applies `check` to the result of `get_directory`.
 
         A node may not have published a change that is already final, so after a `ValueError` or a refused token this
-        waits briefly, asks f + 1 further nodes and applies `check` again.
+        synchronizes the height and applies `check` again.
         """
         with suppress(ValueError, AccessDeniedError):
             return check(*self.get_directory(deadline))
-        time.sleep(_PUBLICATION_DELAY_S)
-        for _ in range(self._chain.node_sets[-1].get_fault_tolerance() + 1):
-            self._failover.demote_node(self._failover.list_nodes()[0])
-            try:
-                header, directory = self.get_directory(deadline)
-            except AccessDeniedError as error:
-                raise KeyRefusedError(f"the nodes refuse the public key of {signer_name}: {error}") from None
+        self.synchronize_height(deadline)
+        try:
+            header, directory = self.get_directory(deadline)
+        except AccessDeniedError as error:
+            raise KeyRefusedError(f"the nodes refuse the public key of {signer_name}: {error}") from None
         return check(header, directory)
 
     def get_directory(self, deadline: float) -> tuple[Json, dict[str, Json]]:
@@ -68,6 +65,17 @@ class Reader:
             return header, verify_directory(header, response)
 
         return self._failover.call_until_success(request, deadline)
+
+    def synchronize_height(self, deadline: float) -> bool:
+        def verify_height(node: str, height: int) -> None:
+            if height > self.verified_height:
+                response = self._request_json(node, f"/v1/blocks/{height}", limits.MAX_PROOF_BYTES, min_height=height)
+                header = self._verify_header(node, response)
+                require_equal("height", header["height"], height)
+                self._record_header(node, header)
+
+        synchronizer = HeightSynchronizer(self._chain, self._transport, verify_height, self._fetch_epochs)
+        return synchronizer.synchronize_height(deadline)
 
     def get_account(self, participant: str, deadline: float, *, with_positions: bool) -> Account:
         path = f"/v1/accounts/{participant}" + "/positions" * with_positions

@@ -108,6 +108,7 @@ impl TestServer {
             leader: chain.get_leader(Term(0)),
             finalized_height: Height(0),
             known_height: Height(0),
+            certified_height: Height(0),
         });
         let (sender, accepted_batches) = mpsc::unbounded_channel();
         let node = Arc::new(MockNode {

@@ -13,7 +13,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let session = args.session.open()?;
-    let directory = session.runtime.block_on(session.reader.fetch_current_directory())?;
+    let directory = session.reader.get_directory();
     let mut output = serde_json::to_value(directory.settings())?;
     output["participants"] = json!(directory.participants());
     output["gate_extensions"] = json!(directory.state().gate_extensions);

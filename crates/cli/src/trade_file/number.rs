@@ -49,6 +49,11 @@ impl NumberFormat {
         if text.strip_prefix(DASHES).is_some_and(|rest| rest.starts_with(['.', ','])) {
             bail!("{text:?} is ambiguous: the dash is a minus sign or a zero; write the 0");
         }
+        if is_scientific_notation(text.trim_start_matches(DASHES)) {
+            bail!(
+                "{text:?} is in scientific notation, so it may be rounded; export all its digits"
+            );
+        }
         let mark = match self.convention {
             Convention::Declared(style) | Convention::Inferred { style, .. } => Some(style),
             Convention::Unknown => self.default_mark,
@@ -112,4 +117,19 @@ impl DecimalMark {
         let point = if fraction.is_empty() { "" } else { "." };
         (is_grouping_valid && has_only_digits).then(|| format!("{sign}{whole}{point}{fraction}"))
     }
+}
+
+/// Matches `2.02701E+15`, `2,02701e15` and `2E+15`, but not `2E15`, which may be hexadecimal.
+pub fn is_scientific_notation(text: &str) -> bool {
+    let Some((mantissa, exponent)) = text.split_once(['E', 'e']) else { return false };
+    match mantissa.split_once(['.', ',']) {
+        Some((whole, fraction)) => {
+            [whole, fraction, exponent.trim_start_matches(['+', '-'])].into_iter().all(is_digits)
+        }
+        None => is_digits(mantissa) && exponent.strip_prefix('+').is_some_and(is_digits),
+    }
+}
+
+pub fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }

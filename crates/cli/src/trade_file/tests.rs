@@ -78,6 +78,7 @@ fn refuses_files_whose_rows_would_be_misread_or_lost() {
     assert_refused(&format!("{ROW}\n{HEADER}\n{ROW}"), "row 1 has data above the header");
     assert_refused(&format!("{HEADER},Zone\n{ROW},zone-1"), "has the column zone twice");
     assert_refused(&HEADER.replace("buyer", "purchaser"), "has no column buyer");
+    assert_refused(&create_file("1234.5", &["1.23E+03"]), "scientific notation");
     assert_refused("", "no header row");
     let bytes = [HEADER.as_bytes(), b"\n\xe9", ROW.as_bytes()].concat();
     let error = parse_file(bytes, &ReadOptions::default()).unwrap_err();

@@ -3,6 +3,8 @@
 use anyhow::{Result, ensure};
 use hinterland_types::TradeId;
 
+use super::number::{is_digits, is_scientific_notation};
+
 /// A spreadsheet keeps this many digits of a number, and replaces the others with zeros.
 const SPREADSHEET_DIGIT_COUNT: usize = 15;
 const SPREADSHEET_ERRORS: [&str; 7] =
@@ -26,19 +28,4 @@ pub fn may_be_rounded(text: &str) -> bool {
     is_digits(text)
         && text.len() > SPREADSHEET_DIGIT_COUNT
         && text.trim_end_matches('0').len() <= SPREADSHEET_DIGIT_COUNT
-}
-
-/// Matches `2.02701E+15`, `2,02701e15` and `2E+15`, but not `2E15`, which may be hexadecimal.
-fn is_scientific_notation(text: &str) -> bool {
-    let Some((mantissa, exponent)) = text.split_once(['E', 'e']) else { return false };
-    match mantissa.split_once(['.', ',']) {
-        Some((whole, fraction)) => {
-            [whole, fraction, exponent.trim_start_matches(['+', '-'])].into_iter().all(is_digits)
-        }
-        None => is_digits(mantissa) && exponent.strip_prefix('+').is_some_and(is_digits),
-    }
-}
-
-fn is_digits(text: &str) -> bool {
-    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }

@@ -147,3 +147,14 @@ fn dry_run_checks_the_delivery_window() {
         assert!(output.stderr.contains("outside the delivery window"), "{output:?}");
     }
 }
+
+#[test]
+fn a_read_includes_the_trade_that_the_previous_command_settled() {
+    let workspace = Workspace::with_devnet("--block-interval-ms 100 --fault validator-0=invalid");
+    for trade_count in 1..=12 {
+        workspace.submit_as_agent("out", &[(&format!("T-{trade_count}"), "1")], 0);
+        let output = workspace.run_command("account --dir net --as utility-000", 0);
+        let account: serde_json::Value = serde_json::from_str(&output.stdout).unwrap();
+        assert_eq!(account["cash_balance"], format!("-{}.00000", 2 * trade_count));
+    }
+}

@@ -58,7 +58,7 @@ impl ChainReader {
         participant: Name,
         from_height: Height,
     ) -> Result<Vec<BlockActivity>, ReadError> {
-        let (min_height, token) = (self.get_verified_height(), self.create_token());
+        let (min_height, token) = (self.select_min_height().await?, self.create_token());
         let path = format!("/v1/feed/page?from_height={from_height}&min_height={min_height}");
         let query = async |node| {
             let request =

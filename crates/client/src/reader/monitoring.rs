@@ -8,7 +8,7 @@ use crate::ReadError;
 use crate::limits::MAX_METRICS_BYTES;
 use crate::transport::{NodeError, Payload, read_body};
 
-const STATUS_PATH: &str = "/v1/status";
+pub(super) const STATUS_PATH: &str = "/v1/status";
 
 impl ChainReader {
     /// Returns the report of a node that answers reads at the verified height. It has no proof.

@@ -50,7 +50,7 @@ impl ChainReader {
     pub async fn find_trade(&self, identity: &TradeIdentity) -> Result<TradeLookup, ReadError> {
         let TradeIdentity { buyer, seller, trade_id } = identity;
         let trade_id = utf8_percent_encode(trade_id.as_str(), NON_ALPHANUMERIC);
-        let min_height = self.get_verified_height();
+        let min_height = self.select_min_height().await?;
         let path = format!("/v1/trades/{buyer}/{seller}/{trade_id}?min_height={min_height}");
         let deadline = Instant::now() + self.read_timeout();
         let old_results = Mutex::new(OldResults::default());

@@ -33,8 +33,10 @@ pub async fn resolve_trade(client: &Client, trade: Trade) -> Resolution {
 pub struct Behaviour {
     pub refusal: Option<SubmissionError>,
     pub is_censoring: bool,
-    /// The node learns of no further block.
+    /// The node publishes no further block, but still gets the certificates to vote on.
     pub is_stale: bool,
+    pub reported_certified_height: Option<Height>,
+    certified_height: Height,
     pub refused_count: usize,
     accepted_count: usize,
     height: Height,
@@ -48,7 +50,9 @@ struct MockNode {
 
 impl NodeHandle for MockNode {
     fn get_status(&self) -> NodeStatus {
-        let (name, height) = (self.name, self.behaviour.lock().unwrap().height);
+        let Behaviour { height, certified_height, reported_certified_height, .. } =
+            *self.behaviour.lock().unwrap();
+        let name = self.name;
         NodeStatus {
             name,
             role: name.role,
@@ -57,6 +61,7 @@ impl NodeHandle for MockNode {
             leader: name,
             finalized_height: height,
             known_height: height,
+            certified_height: reported_certified_height.unwrap_or(certified_height),
         }
     }
 
@@ -284,6 +289,7 @@ impl Cluster {
             ..Default::default()
         };
         for (&node, Server { api, .. }) in &self.servers {
+            self.lock_behaviour(node).certified_height = parent.height.next();
             if !self.lock_behaviour(node).is_stale {
                 api.publish_block(
                     finalized.clone(),

@@ -1,6 +1,7 @@
 //! The client against HTTP servers on loopback.
 
 mod administration;
+mod current_height;
 mod faults;
 mod harness;
 mod slot_wait;

@@ -52,6 +52,7 @@ impl ScriptedNode {
             leader: network.fixture.chain.get_leader(Term(0)),
             finalized_height: Height(0),
             known_height: Height(0),
+            certified_height: Height(0),
         };
         let protocol = ScriptedProtocol { status, events: event_sender, actions: action_receiver };
         let running = network.start_node(config, move |setup, _, _| {

@@ -57,4 +57,7 @@ pub struct NodeStatus {
     pub finalized_height: Height,
     /// The greatest height for which the node has seen a finalizing certificate.
     pub known_height: Height,
+    /// The height of the block of the node's highest certificate, which need not be final yet.
+    #[serde(default)]
+    pub certified_height: Height,
 }

@@ -57,6 +57,7 @@ pub fn create_status(state: NodeState, height: u64) -> Response {
         leader: NodeId::new(Role::Leader, 0),
         finalized_height: Height(height),
         known_height: Height(height),
+        certified_height: Height(height),
     })
 }
 
