@@ -11,6 +11,7 @@ mod delivery_index;
 mod error;
 mod extract;
 mod fault;
+mod legacy_payments;
 mod panics;
 mod recent_blocks;
 mod routes;

@@ -16,6 +16,7 @@ use crate::budget::Budgets;
 use crate::delivery_index::DeliveryIndex;
 use crate::error::{ApiError, ApiResult};
 use crate::fault::Falsify;
+use crate::legacy_payments::LegacyPayments;
 use crate::recent_blocks::RecentBlocks;
 use crate::{ApiConfig, Limits, NodeHandle};
 
@@ -34,6 +35,7 @@ pub struct ServerState {
     /// Bounds the scans that read a block at a time.
     pub scan_permits: Arc<Semaphore>,
     pub delivery_index: DeliveryIndex,
+    pub legacy_payments: LegacyPayments,
     pub recent_blocks: RecentBlocks,
     /// The only source of reported heights, which therefore never decrease.
     view: watch::Sender<Option<LedgerView>>,
@@ -54,6 +56,7 @@ impl ServerState {
             budgets: Arc::new(Budgets::new(limits.clone())),
             scan_permits: Arc::new(Semaphore::new(limits.max_scans)),
             delivery_index: DeliveryIndex::default(),
+            legacy_payments: LegacyPayments::default(),
             recent_blocks: RecentBlocks::default(),
             view: watch::Sender::new(None),
             timings: Mutex::default(),

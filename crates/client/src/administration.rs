@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hinterland_types::api::{DirectoryResponse, ErrorCode, ErrorResponse, TransactionResponse};
 use hinterland_types::{
-    BatchError, Chain, Directory, Height, NodeId, ProofError, RECEIPT_FORMAT_VERSION, Role,
-    SignedTransaction, Timestamp, Transaction, TransactionReceipt,
+    AdminAction, BatchError, Chain, Directory, Height, NodeId, ProofError, RECEIPT_FORMAT_VERSION,
+    Role, SignedTransaction, Timestamp, Transaction, TransactionReceipt,
 };
 
 use crate::failover::Answer;
@@ -146,10 +146,21 @@ impl ChainReader {
     ) -> Result<Option<ErrorResponse>, ReadError> {
         let check = async |node| match self.post_transaction(node, signed, min_height).await {
             Err(NodeError::Refused(error)) if error.code == ErrorCode::NotProducer => Ok(None),
+            // The validators may have deleted the earlier payment's block.
+            Err(NodeError::Refused(error))
+                if error.code == ErrorCode::DuplicateReference && node.role == Role::Archive =>
+            {
+                Ok(Some(error))
+            }
             result => result.map(|_| None),
         };
+        // A producer would execute a payment that it cannot check against such a block.
+        let roles = match signed.transaction.action {
+            AdminAction::RecordPayment { .. } => &[Role::Validator, Role::Archive][..],
+            _ => &READ_ROLES,
+        };
         let first_index = rand::random::<u16>().into();
-        match self.query_roles(&READ_ROLES, first_index, self.read_timeout(), check).await {
+        match self.query_roles(roles, first_index, self.read_timeout(), check).await {
             (_, Err(NodeError::Refused(error))) if error.code.get_http_status() == 400 => {
                 Ok(Some(error))
             }

@@ -84,8 +84,12 @@ fn is_negative(error: &NodeError) -> bool {
 
 /// Returns what two negative answers must share to confirm each other.
 fn classify_answer(error: &NodeError) -> impl PartialEq + Copy + use<> {
-    let code = if let NodeError::Refused(response) = error { Some(response.code) } else { None };
-    (discriminant(error), code)
+    // The presence of `height` distinguishes a refused key from an expired token.
+    let refusal = match error {
+        NodeError::Refused(response) => Some((response.code, response.height.is_some())),
+        _ => None,
+    };
+    (discriminant(error), refusal)
 }
 
 #[cfg(test)]

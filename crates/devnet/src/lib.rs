@@ -2,6 +2,7 @@
 //! deployment to separate hosts and the devnet, a cluster of node processes on one machine.
 
 mod create;
+pub mod credit_limits;
 pub mod deployment;
 mod devnet;
 pub mod files;

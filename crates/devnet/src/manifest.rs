@@ -39,6 +39,7 @@ pub struct Manifest {
 pub struct ParticipantEntry {
     pub name: Name,
     pub public_key_file: PathBuf,
+    #[serde(default)]
     pub credit_limit: Amount,
     #[serde(default)]
     pub agents: Vec<Name>,

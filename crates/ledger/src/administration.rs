@@ -9,7 +9,7 @@ use hinterland_types::{
 
 use crate::cutoffs::is_in_retention;
 use crate::governance::ReaderRole;
-use crate::records::Record;
+use crate::records::{Record, list_duplicate_keys};
 use crate::transition::Transition;
 
 /// An error is the outcome of an action that has changed nothing.
@@ -126,9 +126,11 @@ impl Transition<'_> {
         reference: &PaymentReference,
     ) -> ActionResult {
         let index = self.find_participant_index(participant)?;
-        let record = Record::for_payment(reference, self.get_transaction_location());
-        let is_recorded = self.parent.records.find_entry(record.key).is_some()
-            || self.records.iter().any(|other| other.key == record.key);
+        let is_recorded =
+            list_duplicate_keys(reference, self.rules_version).into_iter().any(|key| {
+                self.parent.records.find_entry(key).is_some()
+                    || self.records.iter().any(|record| record.key == key)
+            });
         require(!is_recorded, Outcome::DuplicateReference)?;
         let balance_change = match direction {
             PaymentDirection::FromParticipant => amount.0,
@@ -139,7 +141,8 @@ impl Transition<'_> {
         };
         self.edit_account(index).cash_balance.0 += balance_change;
         self.clearing_balance.0 -= balance_change;
-        self.records.push(record);
+        let location = self.get_transaction_location();
+        self.records.extend(Record::list_for_payment(reference, location, self.rules_version));
         Ok(())
     }
 

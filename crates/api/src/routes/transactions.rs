@@ -6,8 +6,8 @@ use axum::Json;
 use axum::extract::State;
 use hinterland_types::api::{ClearingResponse, DirectoryResponse, ErrorCode, TransactionResponse};
 use hinterland_types::{
-    Batch, BatchError, Chain, Height, MAX_BATCH_LIFETIME, ResultLocation, SignedTransaction, Slot,
-    Timestamp, TransactionId,
+    AdminAction, Batch, BatchError, Chain, Height, MAX_BATCH_LIFETIME, ResultLocation, Role,
+    SignedTransaction, Slot, Timestamp, TransactionId,
 };
 
 use super::SharedState;
@@ -43,6 +43,15 @@ pub async fn submit_transaction(
         {
             admit_transaction(transaction).await?;
         }
+        if let Some(AdminAction::RecordPayment { reference, .. }) =
+            batch.transaction().map(|transaction| &transaction.action)
+        {
+            match state.legacy_payments.check_reference(&state.blocks, &view, reference).await {
+                // An archive makes this check, which clients ask first.
+                Err(error) if error.code() == ErrorCode::Pruned && is_producer(&state) => {}
+                result => result?,
+            }
+        }
         state.node.submit_batch(Arc::new(batch)).await?;
     }
     let wait_for_location = async {
@@ -61,6 +70,10 @@ pub async fn submit_transaction(
         ApiError::new(ErrorCode::WaitTimeout, message)
     })?;
     prove_result(&state, transaction_id, location, view.block().height).await
+}
+
+fn is_producer(state: &ServerState) -> bool {
+    state.get_status().name.role == Role::Producer
 }
 
 fn get_expiry_slot(chain: &Chain) -> Slot {

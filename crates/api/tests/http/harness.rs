@@ -69,7 +69,7 @@ pub struct TestServer {
     /// The earliest slot of the next block.
     pub min_slot: Slot,
     pub api: Api,
-    ledger: Ledger,
+    pub ledger: Ledger,
     _directory: tempfile::TempDir,
 }
 

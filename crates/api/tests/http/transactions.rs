@@ -175,6 +175,28 @@ async fn the_signature_of_a_removed_operator_does_not_void_those_of_the_others()
     assert_eq!(response.result.outcome, TransactionOutcome::Applied);
 }
 
+#[tokio::test]
+async fn any_equivalent_of_a_reference_from_rules_version_1_is_refused() {
+    let mut server = TestServer::start().await;
+    let create_payment = |reference: &str| RecordPayment {
+        participant: get_utility_name(0),
+        direction: PaymentDirection::FromParticipant,
+        amount: Amount(1),
+        reference: reference.parse().unwrap(),
+    };
+    server.ledger.set_build_version(RulesVersion::V1);
+    server.apply_action(create_payment("b\u{410}nK \u{2013} 2"));
+    server.ledger.set_build_version(RulesVersion::LATEST);
+    server.finalize_block(&[]);
+    let [duplicate, distinct] = ["BANK-2", "BANK-3"].map(|reference| {
+        to_value(server.fixture.sign_transaction(create_payment(reference), Slot(0))).unwrap()
+    });
+    server.post(PATH, "", duplicate).await.assert_error(400, "duplicate_reference", "height 1");
+    assert!(server.accepted_batches.is_empty());
+    let _answer = server.post(PATH, "", distinct);
+    server.accepted_batches.recv().await.unwrap();
+}
+
 #[test]
 fn documented_test_vector_matches_the_transaction_encoding() {
     let fixture = testing::Fixture::default();

@@ -55,5 +55,6 @@ pub fn run(args: Args) -> Result<()> {
     };
     let deployment = create_deployment(&args.inventory, &args.output, key_source)?;
     deployment.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    deployment.instruction.inspect(|instruction| eprintln!("{instruction}"));
     print_line(deployment.chain.id())
 }

@@ -1,3 +1,4 @@
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -18,7 +19,7 @@ const MANIFEST_EXAMPLE: &str = r#"A manifest looks like this. Paths are relative
   [[participants]]                       # at least two; [[auditors]] and [[operators]] have two keys
   name = "utility-a"
   public_key_file = "utility-a.public.json"
-  credit_limit = "1000000"
+  credit_limit = "1000000"               # optional; becomes a proposal in credit-limits/
   agents = ["exchange"]                  # optional
 
   [[validators]]                         # likewise [[producers]], [[leaders]] and [[archives]]
@@ -27,6 +28,9 @@ const MANIFEST_EXAMPLE: &str = r#"A manifest looks like this. Paths are relative
   api_url = "https://validator-0.example.org:7001""#;
 
 /// Assembles a genesis file from public keys, addresses and parameters, and prints its chain id.
+///
+/// Every member holds that file, so the credit limits go into unsigned transactions in the
+/// directory credit-limits beside it, unless the chain is for development or has no operators.
 #[derive(clap::Args)]
 #[command(after_help = MANIFEST_EXAMPLE)]
 pub struct Args {
@@ -40,7 +44,13 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let base_directory = args.manifest.parent().unwrap_or(Path::new(""));
-    let chain = Manifest::load(&args.manifest)?.assemble_chain(base_directory)?;
+    let mut manifest = Manifest::load(&args.manifest)?;
+    let credit_limits = manifest.take_credit_limits()?;
+    let chain = manifest.assemble_chain(base_directory)?;
     create_json(&args.output, chain.genesis(), PUBLIC_MODE)?;
+    let instruction = credit_limits.write_proposals(&chain, &args.output).inspect_err(|_| {
+        fs::remove_file(&args.output).ok();
+    })?;
+    instruction.inspect(|instruction| eprintln!("{instruction}"));
     print_line(chain.id())
 }

@@ -18,9 +18,18 @@ impl Drop for NodeProcess {
     }
 }
 
+/// Starts the nodes of `create_network`.
+fn start_nodes(workspace: &Workspace) -> [NodeProcess; 6] {
+    NODES.map(|name| {
+        workspace.run_command(&format!("init --config {name}.toml"), 0);
+        let mut command = workspace.create_command(&format!("run --config {name}.toml"));
+        NodeProcess(command.stderr(Stdio::null()).spawn().unwrap())
+    })
+}
+
 /// Runs `keygen` for every member and node, and writes the manifest and the configurations.
-fn create_network(workspace: &Workspace) {
-    let mut manifest = String::from("zones = ['zone-0']\n");
+fn create_network(workspace: &Workspace, operators: &str) {
+    let mut manifest = format!("zones = ['zone-0']\n{operators}");
     for name in ["utility-000", "utility-001", "exchange"] {
         workspace.run_command(&format!("keygen --role participant --output keys/{name}"), 0);
         let agents = if name == "exchange" { "[]" } else { "['exchange']" };
@@ -55,12 +64,8 @@ fn create_network(workspace: &Workspace) {
 #[test]
 fn a_network_from_keygen_genesis_init_and_run_settles_a_trade() {
     let workspace = Workspace::new();
-    create_network(&workspace);
-    let _processes = NODES.map(|name| {
-        workspace.run_command(&format!("init --config {name}.toml"), 0);
-        let mut command = workspace.create_command(&format!("run --config {name}.toml"));
-        NodeProcess(command.stderr(Stdio::null()).spawn().unwrap())
-    });
+    create_network(&workspace, "");
+    let _processes = start_nodes(&workspace);
     workspace.write_trades("trades.csv", &[("a", "50")]);
     let identity = "--genesis genesis.json --key keys/exchange.secret.json --as exchange";
     workspace.run_command(&format!("submit {identity} --receipts out trades.csv"), 0);
@@ -68,9 +73,32 @@ fn a_network_from_keygen_genesis_init_and_run_settles_a_trade() {
 }
 
 #[test]
+fn the_operators_set_the_credit_limits_that_the_genesis_file_omits() {
+    let workspace = Workspace::new();
+    workspace.run_command("keygen --role operator --output keys/alice", 0);
+    let operators = "operator_threshold = 1\n[[operators]]\nname = 'alice'\n\
+                     public_key_file = 'keys/alice.public.json'\n";
+    create_network(&workspace, operators);
+    for participant in workspace.read_json("genesis.json")["participants"].as_array().unwrap() {
+        assert_eq!(participant["credit_limit"], "0.00000");
+    }
+    let _processes = start_nodes(&workspace);
+    let files = workspace.list_files("credit-limits").join(" ");
+    let identity = "--genesis genesis.json --key keys/alice.secret.json --as alice";
+    workspace.run_command(&format!("transaction sign {identity} {files}"), 0);
+    workspace.run_command(
+        &format!("transaction submit --genesis genesis.json --receipts out {files}"),
+        0,
+    );
+    workspace.write_trades("trades.csv", &[("a", "50")]);
+    let identity = "--genesis genesis.json --key keys/exchange.secret.json --as exchange";
+    workspace.run_command(&format!("submit {identity} --receipts out trades.csv"), 0);
+}
+
+#[test]
 fn setup_commands_refuse_unsafe_requests() {
     let workspace = Workspace::new();
-    create_network(&workspace);
+    create_network(&workspace, "");
     workspace.run_command("init --config validator-0.toml", 0);
     let manifest = fs::read_to_string(workspace.resolve_path("manifest.toml")).unwrap();
     workspace.write_file("key.toml", &manifest.replace("validator-1.public", "validator-0.public"));

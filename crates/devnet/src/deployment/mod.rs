@@ -16,6 +16,7 @@ use rayon::prelude::*;
 use self::certificates::TestAuthority;
 use self::inventory::{HostEntry, Installation, Inventory, Placement, place_nodes};
 use crate::DevnetOptions;
+use crate::credit_limits::InitialCreditLimits;
 use crate::files::{PUBLIC_MODE, create_directory, create_json};
 use crate::key_files::KeyFiles;
 use crate::layout::Layout;
@@ -36,6 +37,8 @@ pub struct Deployment {
     pub chain: Chain,
     /// Describes each host and region whose loss would stop the chain.
     pub warnings: Vec<String>,
+    /// Says how the operators set the credit limits, if the genesis file omits them.
+    pub instruction: Option<String>,
 }
 
 /// Creates `output_directory`, which must not exist, and removes it again on failure.
@@ -91,11 +94,20 @@ fn write_deployment(
         let api_url = format!("https://{}", placement.host.format_authority(placement.api_port));
         manifest.add_node(placement.node.role, NodeEntry { public_key_file, address, api_url });
     }
+    let credit_limits = match key_source {
+        KeySource::Inventory => manifest.take_credit_limits()?,
+        KeySource::Generated { .. } => InitialCreditLimits::default(),
+    };
     let chain = manifest.assemble_chain(base_directory)?;
+    let instruction = credit_limits.write_proposals(&chain, &output.genesis_file())?;
     create_json(&output.genesis_file(), chain.genesis(), PUBLIC_MODE)?;
     let host_placements = placements.par_chunk_by(|a, b| a.host.name == b.host.name);
     host_placements.try_for_each(|nodes| write_host(output, &chain, &installation, nodes))?;
-    Ok(Deployment { warnings: failure_domains::list_warnings(&chain, &placements), chain })
+    Ok(Deployment {
+        warnings: failure_domains::list_warnings(&chain, &placements),
+        instruction,
+        chain,
+    })
 }
 
 fn get_host_layout(output: &Layout, host: &HostEntry) -> Layout {

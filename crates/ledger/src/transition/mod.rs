@@ -18,6 +18,7 @@ use crate::cutoffs::Cutoffs;
 use crate::entries::BlockEntries;
 use crate::mismatches::MismatchDraft;
 use crate::pending::{PendingDraft, PendingRecord, count_quota_units};
+use crate::quota::PendingQuota;
 use crate::records::Record;
 use crate::request::{Request, ResolvedBatch};
 use crate::state::{AccountEntry, State};
@@ -34,6 +35,8 @@ pub(crate) struct AccountDraft {
     pub cash_balance: Amount,
     pub credit_limit: Amount,
     pending_count: u64,
+    /// The greatest `pending_count` since the end of the parent block.
+    peak_pending_count: u64,
     position_changes: Vec<PositionChange>,
 }
 
@@ -48,6 +51,7 @@ pub(crate) struct Transition<'a> {
     accounts: Vec<Option<AccountDraft>>,
     pending: PendingDraft<'a>,
     mismatches: MismatchDraft<'a>,
+    quota: PendingQuota<'a>,
     entries: BlockEntries,
     next_location: ResultLocation,
     expired: Vec<Confirmation>,
@@ -86,6 +90,7 @@ impl<'a> Transition<'a> {
             accounts: vec![None; participant_count],
             pending: PendingDraft::new(&parent.pending, capacity),
             mismatches: MismatchDraft::new(&parent.mismatches),
+            quota: PendingQuota::new(chain, parent, rules_version),
             entries: BlockEntries::with_capacity(capacity),
             next_location: ResultLocation { height, leaf_index },
             expired: Vec::new(),
@@ -138,7 +143,7 @@ impl<'a> Transition<'a> {
             Some(draft) => draft.pending_count,
             None => self.parent.get_account(participant_index).pending_count,
         };
-        pending_count < self.chain.parameters().pending_quota.into()
+        self.quota.has_capacity(pending_count)
     }
 
     /// Returns the greatest amount that the participant may pay.
@@ -163,7 +168,11 @@ impl<'a> Transition<'a> {
         }
         if outcome == Outcome::Pending {
             self.remove_pending(identity_index);
-            self.edit_account(submitter).pending_count += u64::from(count_quota_units(trade));
+            let draft = self.edit_account(submitter);
+            draft.pending_count += u64::from(count_quota_units(trade));
+            let (old_peak, new_peak) = (draft.peak_pending_count, draft.pending_count);
+            draft.peak_pending_count = old_peak.max(new_peak);
+            self.quota.record_peak(old_peak, new_peak);
             return self.pending.add_confirmation(request, self.outcomes.len() - 1);
         }
         if outcome == Outcome::Settled {
@@ -217,6 +226,7 @@ impl<'a> Transition<'a> {
                 cash_balance: account.cash_balance,
                 credit_limit: account.credit_limit,
                 pending_count: *pending_count,
+                peak_pending_count: *pending_count,
                 position_changes: Vec::with_capacity(INITIAL_CHANGE_CAPACITY),
             }
         })

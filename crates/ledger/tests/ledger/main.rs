@@ -8,6 +8,8 @@ mod governance;
 mod harness;
 mod memory;
 mod model;
+mod payments;
+mod quota;
 mod rules;
 mod rules_versions;
 mod snapshots;
