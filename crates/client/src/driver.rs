@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use hinterland_types::Name;
+use hinterland_types::Token;
 use hinterland_types::api::ErrorCode;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
@@ -20,6 +21,8 @@ use crate::probe::probe_producer;
 use crate::router::Reply;
 use crate::transport::{NodeError, Payload, read_body};
 
+/// A node verifies a repeated token once per connection.
+const TOKEN_REUSE_DURATION: Duration = Duration::from_secs(60);
 /// The time after which a request is abandoned. Its batch is resent much earlier.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -82,7 +85,11 @@ pub(crate) async fn run_driver(
     tasks.spawn(feed.run());
     let (mut probes, mut probe_candidates) = (JoinSet::new(), dispatcher.router.list_producers());
     let (mut trades, mut has_block) = (Vec::new(), false);
+    let (mut token, mut token_signed_at) = (reader.create_token(), Instant::now());
     loop {
+        if token_signed_at.elapsed() >= TOKEN_REUSE_DURATION {
+            (token, token_signed_at) = (reader.create_token(), Instant::now());
+        }
         for producer in probe_candidates.drain(..) {
             if dispatcher.router.take_due_probe(producer, Instant::now()) {
                 probes.spawn(probe_producer(reader.clone(), producer));
@@ -99,7 +106,7 @@ pub(crate) async fn run_driver(
             dispatcher.handle_reply(now, id, reply, received_at);
         }
         dispatcher.poll_requests(now, |request| {
-            requests.spawn(send_request(reader.clone(), request));
+            requests.spawn(send_request(reader.clone(), token.clone(), request));
         });
         inbox.set_wake_threshold(dispatcher.get_wake_threshold());
 
@@ -134,13 +141,18 @@ pub(crate) async fn run_driver(
     }
 }
 
-async fn send_request(reader: ChainReader, request: Request) -> (RequestId, Reply, Instant) {
+/// With `token`, the batch does not wait for the budget of an address that other clients share.
+async fn send_request(
+    reader: ChainReader,
+    token: Option<Token>,
+    request: Request,
+) -> (RequestId, Reply, Instant) {
     let node = request.producer.into();
     let exchange = async {
         let response = reader.transport().send_request(
             node,
             "/v1/batches",
-            None,
+            token.as_ref(),
             Payload::Binary(request.body),
         );
         read_body(response.await?, MAX_SMALL_BODY_BYTES).await
