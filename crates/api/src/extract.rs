@@ -10,7 +10,7 @@ use axum::extract::{FromRequest, FromRequestParts, Query, RawPathParams, Request
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, header};
 use futures_util::StreamExt;
-use hinterland_types::api::{BINARY_MEDIA_TYPE, ErrorCode, OpenItemCursor};
+use hinterland_types::api::{BINARY_MEDIA_TYPE, ErrorCode, FeedCursor, OpenItemCursor};
 use hinterland_types::{Directory, Height, Name, Reader, SessionId, Timestamp, Token};
 use serde::de::DeserializeOwned;
 
@@ -55,6 +55,7 @@ impl<S: Send + Sync> FromRequestParts<S> for PathParameters {
 pub struct QueryParameters {
     pub min_height: Height,
     pub from_height: Option<Height>,
+    pub after_cursor: Option<FeedCursor>,
     pub wait: bool,
     pub session: Option<SessionId>,
     pub complete: bool,
@@ -74,6 +75,7 @@ impl<S: Send + Sync> FromRequestParts<S> for QueryParameters {
                 "from_height" => {
                     parameters.from_height = Some(Height(parse_parameter(name, value)?))
                 }
+                "after_cursor" => parameters.after_cursor = Some(parse_parameter(name, value)?),
                 "session" => parameters.session = Some(parse_parameter(name, value)?),
                 "complete" => parameters.complete = parse_parameter(name, value)?,
                 "cursor" => parameters.cursor = parse_parameter(name, value)?,

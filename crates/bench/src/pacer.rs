@@ -72,8 +72,8 @@ impl Pacer {
     fn submit_confirmation(&self, signer: Name, trade: &Trade, tag: u64) {
         loop {
             match self.submitters[&signer].submit(trade.clone(), tag) {
-                // After a rotation the trade is reported as missing.
-                Ok(()) | Err(SubmitError::KeyRotated { .. }) => return,
+                // After a rotation or a restore the trade is reported as missing.
+                Ok(()) | Err(SubmitError::KeyRotated { .. } | SubmitError::ChainRestored) => return,
                 Err(SubmitError::QueueFull { .. }) if self.row_sender.is_closed() => return,
                 Err(SubmitError::QueueFull { .. }) => thread::sleep(QUEUE_RETRY_INTERVAL),
                 Err(error) => panic!("the checked trade {trade:?} is invalid: {error}"),

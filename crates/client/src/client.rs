@@ -148,7 +148,7 @@ impl Client {
         let reserved =
             inbox.queued_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, reserve);
         reserved.map_err(|_| SubmitError::QueueFull { max_queued_bytes })?;
-        if inbox.push_trade(queued) { Ok(()) } else { Err(SubmitError::KeyRotated { name }) }
+        inbox.push_trade(queued)
     }
 }
 

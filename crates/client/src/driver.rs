@@ -11,7 +11,6 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
 
-use crate::ChainReader;
 use crate::delivery::{Delivery, QueuedTrade};
 use crate::dispatcher::{Dispatcher, Request, RequestId};
 use crate::feed::Feed;
@@ -20,6 +19,7 @@ use crate::originals::OriginalFetcher;
 use crate::probe::probe_producer;
 use crate::router::Reply;
 use crate::transport::{NodeError, Payload, read_body};
+use crate::{ChainReader, SubmitError};
 
 /// A node verifies a repeated token once per connection.
 const TOKEN_REUSE_DURATION: Duration = Duration::from_secs(60);
@@ -38,22 +38,23 @@ pub(crate) struct Inbox {
 struct InboxState {
     trades: Vec<QueuedTrade>,
     wake_threshold: usize,
-    is_closed: bool,
+    /// Why the driver has stopped.
+    stop_cause: Option<SubmitError>,
 }
 
 impl Inbox {
-    /// Returns false if the driver has stopped.
-    pub fn push_trade(&self, queued: QueuedTrade) -> bool {
+    /// Fails if the driver has stopped.
+    pub fn push_trade(&self, queued: QueuedTrade) -> Result<(), SubmitError> {
         let mut state = self.lock_state();
-        if state.is_closed {
-            return false;
+        if let Some(cause) = &state.stop_cause {
+            return Err(cause.clone());
         }
         state.trades.push(queued);
         if state.trades.len() == state.wake_threshold {
             drop(state);
             self.notify.notify_one();
         }
-        true
+        Ok(())
     }
 
     fn set_wake_threshold(&self, wake_threshold: usize) {
@@ -82,7 +83,8 @@ pub(crate) async fn run_driver(
     let (mut tasks, mut requests) = (JoinSet::new(), JoinSet::new());
     let (session, round_trips) = (dispatcher.session.clone(), watch::Sender::default());
     let feed = Feed::new(reader.clone(), participant, session, round_trips.clone(), block_sender);
-    tasks.spawn(feed.run());
+    let mut feed_task = JoinSet::new();
+    feed_task.spawn(feed.run());
     let (mut probes, mut probe_candidates) = (JoinSet::new(), dispatcher.router.list_producers());
     let (mut trades, mut has_block) = (Vec::new(), false);
     let (mut token, mut token_signed_at) = (reader.create_token(), Instant::now());
@@ -114,7 +116,8 @@ pub(crate) async fn run_driver(
         tokio::select! {
             block = blocks.recv() => {
                 let Some(block) = block else {
-                    *inbox.lock_state() = InboxState { is_closed: true, ..InboxState::default() };
+                    let stop_cause = feed_task.join_all().await.pop();
+                    *inbox.lock_state() = InboxState { stop_cause, ..InboxState::default() };
                     return;
                 };
                 let mut delivery = Delivery::new(block.verified_at);

@@ -1,5 +1,6 @@
 //! The errors of the public interface.
 
+use hinterland_types::api::CursorMismatch;
 use hinterland_types::api::ErrorResponse;
 use hinterland_types::{BatchError, Name, NodeId, TradeError};
 
@@ -31,6 +32,8 @@ pub enum SubmitError {
     QueueFull { max_queued_bytes: usize },
     #[error("the key of {name} has been rotated; connect again with the new key")]
     KeyRotated { name: Name },
+    #[error("the network was restored without blocks that this client has read; connect again")]
+    ChainRestored,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -52,10 +55,21 @@ impl From<ReadError> for TransactionFailure {
     }
 }
 
-/// The client was dropped, or its key rotated, before the trade was resolved. The trade may still
-/// execute, and submitting it again is safe.
+#[derive(Debug, thiserror::Error)]
+pub enum FeedError {
+    /// Proven by a final header, so no retry can succeed.
+    #[error(transparent)]
+    CursorMismatch(#[from] CursorMismatch),
+    #[error(transparent)]
+    Read(#[from] ReadError),
+}
+
+/// The client was dropped, its key rotated or the network restored before the trade was resolved.
+/// The trade may still execute, and submitting it again is safe.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[error("the client was dropped, or its key rotated, before the trade was resolved")]
+#[error(
+    "the client was dropped, its key rotated or the network restored before the trade was resolved"
+)]
 pub struct ClientClosed;
 
 #[derive(Debug, thiserror::Error)]

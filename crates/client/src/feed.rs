@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use hinterland_types::api::{ErrorCode, StatusResponse};
+use hinterland_types::api::{ErrorCode, FeedCursor, StatusResponse};
 use hinterland_types::{
     CompactResults, Height, Name, NodeId, ProofError, Role, Timestamp, VerifiedResults,
 };
@@ -16,10 +16,10 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use self::frames::{FrameStream, SILENCE_TIMEOUT};
-use crate::ChainReader;
 use crate::clock::get_slot_time;
 use crate::session::Session;
 use crate::transport::{NodeError, Payload};
+use crate::{ChainReader, SubmitError};
 
 const FEED_ROLES: [Role; 3] = [Role::Producer, Role::Validator, Role::Archive];
 /// The time after a slot's start from which other nodes are asked whether they have its block, and
@@ -66,6 +66,8 @@ pub(crate) struct Feed {
     /// The producers, starting at one that depends on the participant, then the other nodes.
     nodes: Vec<NodeId>,
     next_height: Height,
+    /// The last block that was sent.
+    cursor: FeedCursor,
     /// The earliest timestamp that the block at `next_height` can have.
     next_slot_time: Duration,
     lag_tolerance: Duration,
@@ -102,6 +104,7 @@ impl Feed {
             next_move_at: Instant::now(),
             sender,
             next_height: Height(0),
+            cursor: FeedCursor::default(),
             next_slot_time: Duration::ZERO,
             lag_tolerance: MIN_LAG_TOLERANCE,
             failure_count: 0,
@@ -110,8 +113,9 @@ impl Feed {
         }
     }
 
-    /// Sends every block from a recent one onward, until the task is cancelled or the key is rotated.
-    pub async fn run(mut self) {
+    /// Sends every block from a recent one onward, until the task is cancelled, the key is rotated or
+    /// the chain no longer contains the last block. Returns the error for later submissions.
+    pub async fn run(mut self) -> SubmitError {
         let (start_node, start_height) = self.find_start().await;
         self.refresh_nodes();
         let mut node_index = self.nodes.iter().position(|&node| node == start_node).unwrap_or(0);
@@ -128,11 +132,15 @@ impl Feed {
                     self.lag_tolerance = MAX_LAG_TOLERANCE.min(2 * self.lag_tolerance);
                     faster_index
                 }
+                Err(NodeError::CursorMismatch(error)) => {
+                    tracing::error!(%node, %error, "the feed cannot continue");
+                    return SubmitError::ChainRestored;
+                }
                 Err(error) => {
                     tracing::debug!(%node, %error, "the feed failed");
                     let _ = self.await_request(reader.follow_epochs(node, &error)).await;
                     if self.is_key_rotated(&error).await {
-                        return;
+                        return SubmitError::KeyRotated { name: self.participant };
                     }
                     if self.failure_count > 0 {
                         sleep(MAX_RECONNECT_DELAY.min(RECONNECT_DELAY_STEP * self.failure_count))
@@ -301,7 +309,9 @@ impl Feed {
         let summary = summary.ok_or_else(|| NodeError::from_malformed("summary is absent"))?;
         ProofError::check_field("participant", summary.participant, self.participant)?;
         ProofError::check_field("height", header.height, self.next_height)?;
+        self.cursor.check_block(header.parent_id)?;
 
+        self.cursor = header.into();
         self.reader.observe_header(header);
         self.needs_other_results |= has_pending;
         self.next_height = header.height.next();

@@ -54,7 +54,7 @@ impl OriginalFetcher {
                 // submitted again, and the ledger answers `unauthorised` or `duplicate` for each.
                 (_, Err(NodeError::Refused(error))) if error.code == ErrorCode::Forbidden => {
                     for Duplicate { queued, .. } in duplicates {
-                        self.inbox.push_trade(queued);
+                        let _ = self.inbox.push_trade(queued);
                     }
                     return;
                 }

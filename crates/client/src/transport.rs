@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hinterland_types::api::{BINARY_MEDIA_TYPE, ErrorCode, ErrorResponse};
+use hinterland_types::api::{BINARY_MEDIA_TYPE, CursorMismatch, ErrorCode, ErrorResponse};
 use hinterland_types::{Chain, Epoch, NodeId, ProofError, Role, Token};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
@@ -38,6 +38,8 @@ pub(crate) enum NodeError {
     TooLong { max_bytes: usize },
     #[error("the response does not verify: {0}")]
     Proof(#[from] ProofError),
+    #[error(transparent)]
+    CursorMismatch(#[from] CursorMismatch),
     #[error("the trade is pending")]
     Pending,
     #[error("the identity has neither a pending confirmation nor a retained result")]

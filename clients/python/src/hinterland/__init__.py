@@ -3,7 +3,7 @@
 from hinterland.accounts import Account, Position
 from hinterland.chain import Chain
 from hinterland.client import Client
-from hinterland.errors import AccessDeniedError, UnavailableError, VerificationError
+from hinterland.errors import AccessDeniedError, CursorMismatchError, UnavailableError, VerificationError
 from hinterland.open_items import OpenItem
 from hinterland.reader import TradeStatus
 from hinterland.results import Confirmation, FeedBlock, FinalResult, verify_receipt
@@ -17,6 +17,7 @@ __all__ = [
     "Chain",
     "Client",
     "Confirmation",
+    "CursorMismatchError",
     "FeedBlock",
     "FinalResult",
     "OpenItem",

@@ -8,6 +8,7 @@ from typing import Self
 
 from hinterland.accounts import Account
 from hinterland.chain import Chain
+from hinterland.cursor import FeedCursor
 from hinterland.encoding import Json, encode_name
 from hinterland.errors import UnavailableError
 from hinterland.open_items import OpenItem
@@ -119,14 +120,28 @@ class Client:
         encode_name(participant)
         return self._reader.get_account(participant, self._prepare_read(), with_positions=with_positions)
 
-    def read_feed(self, after_height: int = 0, *, follow: bool = False) -> Iterator[FeedBlock]:
-        """Yields every block after the cursor `after_height`, up to the latest or, with `follow`, indefinitely."""
+    def read_feed(
+        self, after_height: int = 0, *, after_cursor: str | None = None, follow: bool = False
+    ) -> Iterator[FeedBlock]:
+        """Yields every block after `after_cursor` or `after_height`, up to the latest or, with `follow`, indefinitely.
+
+        Raises `CursorMismatchError` if the chain does not contain the block of `after_cursor` or the last one yielded.
+        """
+        if after_cursor is not None and after_height:
+            raise ValueError("after_height and after_cursor exclude each other")
+        cursor = FeedCursor(after_height) if after_cursor is None else FeedCursor.parse(after_cursor)
         header, directory = self._reader.check_directory(self._signer.name, self._check_signer, self._prepare_read())
-        height = max(after_height, directory[self._signer.name]["admission_height"])
-        while follow or height < header["height"]:
-            for block, awaiting in self._reader.get_feed_page(self._signer.name, height + 1, self._prepare_read()):
-                height += 1
-                yield FeedBlock(height, block.list_final_results(), block.summary["transactions"], awaiting)
+        if cursor.block_id or cursor.height > header["height"]:
+            cursor.check_block(self._reader.get_block(cursor.height, self._prepare_read()).id)
+        name = self._signer.name
+        if cursor.height < directory[name]["admission_height"]:
+            cursor = FeedCursor(directory[name]["admission_height"])
+        while follow or cursor.height < header["height"]:
+            for proof, awaiting in self._reader.get_feed_page(name, cursor.height + 1, self._prepare_read()):
+                cursor.check_block(proof.header["parent_id"])
+                cursor = FeedCursor(cursor.height + 1, proof.block.id)
+                transactions = proof.summary["transactions"]
+                yield FeedBlock(cursor.height, proof.list_final_results(), transactions, awaiting, str(cursor))
 
     def _prepare_read(self) -> float:
         """Synchronizes the height before the first read, and returns the read's deadline."""

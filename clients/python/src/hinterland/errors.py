@@ -17,6 +17,10 @@ class KeyRefusedError(AccessDeniedError, ValueError):
     """A quorum of validators refused the signer's token for the directory, which every member may read."""
 
 
+class CursorMismatchError(Exception):
+    """A final header proves that the chain does not contain the block of a feed's cursor."""
+
+
 def require_equal(field_name: str, actual: object, expected: object) -> None:
     if actual != expected:
         actual, expected = (value.hex() if isinstance(value, bytes) else value for value in (actual, expected))

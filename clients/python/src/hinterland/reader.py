@@ -11,7 +11,7 @@ from urllib.parse import quote
 
 from hinterland import limits
 from hinterland.accounts import Account, verify_account, verify_directory, verify_positions
-from hinterland.chain import Chain
+from hinterland.chain import Chain, FinalBlock
 from hinterland.current_height import HeightSynchronizer
 from hinterland.encoding import Json, require_type
 from hinterland.errors import AccessDeniedError, KeyRefusedError, VerificationError, require_equal
@@ -69,10 +69,7 @@ class Reader:
     def synchronize_height(self, deadline: float) -> bool:
         def verify_height(node: str, height: int) -> None:
             if height > self.verified_height:
-                response = self._request_json(node, f"/v1/blocks/{height}", limits.MAX_PROOF_BYTES, min_height=height)
-                header = self._verify_header(node, response)
-                require_equal("height", header["height"], height)
-                self._record_header(node, header)
+                self._record_header(node, self._fetch_block(node, height).header)
 
         synchronizer = HeightSynchronizer(self._chain, self._transport, verify_height, self._fetch_epochs)
         return synchronizer.synchronize_height(deadline)
@@ -87,6 +84,10 @@ class Reader:
             return verify_account(header, response, participant, positions)
 
         return self._failover.call_until_success(request, deadline)
+
+    def get_block(self, height: int, deadline: float) -> FinalBlock:
+        """Waits for `height`, and returns its block."""
+        return self._failover.call_until_success(lambda node: self._fetch_block(node, height), deadline)
 
     def find_trade(self, identity: Identity, deadline: float) -> TradeStatus:
         """Returns the latest trade with `identity`.
@@ -215,24 +216,26 @@ class Reader:
         next_height = int(match[1]) if match else 0
         if not 1 <= next_height - from_height <= limits.MAX_PAGE_BLOCKS:
             raise VerificationError(f"next_height is {next_height} for from_height {from_height}")
-        header = self._verify_header(
-            node, self._request_json(node, f"/v1/blocks/{next_height - 1}", limits.MAX_PROOF_BYTES)
-        )
-        require_equal("height", header["height"], next_height - 1)
-        return limits.get_max_page_bytes(header)
+        return limits.get_max_page_bytes(self._fetch_block(node, next_height - 1).header)
+
+    def _fetch_block(self, node: str, height: int) -> FinalBlock:
+        response = self._request_json(node, f"/v1/blocks/{height}", limits.MAX_PROOF_BYTES, min_height=height)
+        block = self._verify_block(node, response)
+        require_equal("height", block.header["height"], height)
+        return block
 
     def _fetch_trade_limit(self, node: str) -> int:
         self._update_epochs(node, self._fetch_epochs(node))
         return limits.get_max_trade_bytes(self._chain)
 
-    def _verify_header(self, node: str, response: Json) -> Json:
+    def _verify_block(self, node: str, response: Json) -> FinalBlock:
         self._update_epochs(node, response["finality_proof"]["certificate"]["data"]["epoch"])
-        return self._chain.verify_finality(response["finality_proof"]).header
+        return self._chain.verify_finality(response["finality_proof"])
 
     def _read_state(self, node: str, path: str, max_bytes: int) -> tuple[Json, Json]:
         """Returns the response with its final header, which is not older than `verified_height`."""
         response = self._request_json(node, path, max_bytes, min_height=self.verified_height)
-        header = self._verify_header(node, response)
+        header = self._verify_block(node, response).header
         if header["height"] < self.verified_height:
             raise VerificationError(f"height is {header['height']}, expected at least {self.verified_height}")
         self._record_header(node, header)

@@ -138,6 +138,8 @@ class FeedBlock:
     transactions: list[Json]
     """The transactions applied to the participant, such as payments, in their JSON form."""
     awaiting: list[Confirmation]
+    cursor: str
+    """The `after_cursor` from which the feed continues with the next block."""
 
 
 def _defer_validation(value: Json) -> bytes:

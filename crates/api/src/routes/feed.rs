@@ -18,7 +18,7 @@ use super::{SharedState, create_binary_response};
 use crate::blocks::{MAX_INLINE_LEAF_COUNT, ProvableBlock};
 use crate::budget::Connection;
 use crate::error::{ApiError, ApiResult};
-use crate::extract::{Caller, QueryParameters};
+use crate::extract::{Caller, QueryParameters, create_parameter_error};
 use crate::state::ServerState;
 
 /// Streams a participant's results, with proofs.
@@ -26,6 +26,7 @@ use crate::state::ServerState;
     get, path = "/v1/feed",
     params(
         ("from_height" = Option<u64>, Query),
+        ("after_cursor" = Option<String>, Query),
         ("session" = Option<String>, Query),
         ("complete" = Option<bool>, Query),
     ),
@@ -48,7 +49,8 @@ pub async fn open_feed(
     let latest_height = state.get_readable_view(query.min_height).await?.block().height;
     let &DirectoryEntry { admission_height, public_key, .. } =
         &caller.directory.participants()[participant_index];
-    let first_height = query.from_height.unwrap_or(latest_height).max(admission_height.next());
+    let from_height = resolve_from_height(&state, &query).await?;
+    let first_height = from_height.unwrap_or(latest_height).max(admission_height.next());
     if first_height <= latest_height {
         // Once the response has started, a missing block can no longer be reported.
         state.blocks.load_block(first_height).await?;
@@ -74,6 +76,25 @@ pub async fn open_feed(
         Some((Ok::<_, Infallible>(frame), feed))
     });
     Ok(create_binary_response(Body::from_stream(frames)))
+}
+
+/// Returns `from_height`, or the height after `after_cursor` once the chain is known to contain
+/// that cursor's block.
+pub async fn resolve_from_height(
+    state: &ServerState,
+    query: &QueryParameters,
+) -> ApiResult<Option<Height>> {
+    let Some(cursor) = query.after_cursor else { return Ok(query.from_height) };
+    if query.from_height.is_some() {
+        return Err(create_parameter_error("from_height and after_cursor exclude each other"));
+    }
+    state.get_readable_view(cursor.height).await?;
+    if cursor.block_id.is_some() {
+        let block_id = state.blocks.load_proof(cursor.height).await?.header().compute_id();
+        let result = cursor.check_block(block_id);
+        result.map_err(|error| ApiError::new(ErrorCode::CursorMismatch, error))?;
+    }
+    Ok(Some(cursor.height.next()))
 }
 
 /// Returns the participant index of `caller`.

@@ -8,11 +8,12 @@ use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::Response;
 use hinterland_types::api::{
-    BINARY_MEDIA_TYPE, FeedPage, FeedPageBlock, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES,
+    BINARY_MEDIA_TYPE, FeedCursor, FeedPage, FeedPageBlock, FeedPageResponse, MAX_PAGE_BLOCKS,
+    MAX_PAGE_ENTRIES,
 };
 use hinterland_types::{Confirmation, FinalizedBlock, Height, Name, Outcome, iter_confirmations};
 
-use super::feed::find_feed_index;
+use super::feed::{find_feed_index, resolve_from_height};
 use super::{JSON_MEDIA_TYPE, SharedState};
 use crate::error::ApiResult;
 use crate::extract::{Caller, QueryParameters, has_binary_media_type};
@@ -25,9 +26,9 @@ const MAX_PAGE_DURATION: Duration = Duration::from_millis(100);
 /// Returns a participant's results and the confirmations that await it.
 #[utoipa::path(
     get, path = "/v1/feed/page",
-    params(("from_height" = Option<u64>, Query)),
+    params(("from_height" = Option<u64>, Query), ("after_cursor" = Option<String>, Query)),
     security(("token" = [])),
-    responses((status = 200, content((FeedPage = "application/json"), ("application/octet-stream")))),
+    responses((status = 200, content((FeedPageResponse = "application/json"), ("application/octet-stream")))),
 )]
 pub async fn get_feed_page(
     State(state): SharedState,
@@ -38,8 +39,9 @@ pub async fn get_feed_page(
     let participant_index = find_feed_index(&caller)?;
     let participant = (caller.subject(), participant_index);
     let admission_height = caller.directory.participants()[participant_index].admission_height;
+    let from_height = resolve_from_height(&state, &query).await?;
     let height = state.get_readable_view(query.min_height).await?.block().height;
-    let first_height = query.from_height.unwrap_or(height).max(admission_height.next());
+    let first_height = from_height.unwrap_or(height).max(admission_height.next());
     let is_binary = has_binary_media_type(&headers, header::ACCEPT);
     let media_type = if is_binary { BINARY_MEDIA_TYPE } else { JSON_MEDIA_TYPE };
     let response = stream_scan(state, &caller, media_type, move |state, output| {
@@ -47,7 +49,12 @@ pub async fn get_feed_page(
         if is_binary {
             Ok(borsh::to_writer(output, &page)?)
         } else {
-            Ok(serde_json::to_writer(output, &page).map_err(io::Error::from)?)
+            let cursor = match page.blocks.last() {
+                Some(block) => block.proven_results.finality_proof.header().into(),
+                None => query.after_cursor.unwrap_or(FeedCursor::from(Height(first_height.0 - 1))),
+            };
+            let response = FeedPageResponse { page, cursor };
+            Ok(serde_json::to_writer(output, &response).map_err(io::Error::from)?)
         }
     });
     response.await

@@ -49,6 +49,33 @@ async fn feed_pages_continue_at_next_height() {
 }
 
 #[tokio::test]
+async fn feed_continues_only_after_a_cursor_whose_block_the_chain_contains() {
+    let config = create_config(|limits| limits.read_timeout = SHORT_TIMEOUT);
+    let (mut original, mut restored) =
+        (TestServer::start().await, TestServer::start_with(config).await);
+    original.confirm_trade("exchange", "lost");
+    let response = original.get("/v1/feed/page?after_cursor=0", "utility-000").await;
+    let cursor = response.parse::<FeedPageResponse>().cursor;
+    let paths = ["/v1/feed/page", "/v1/feed"].map(|path| format!("{path}?after_cursor={cursor}"));
+    let empty: FeedPageResponse = original.get(&paths[0], "utility-000").await.parse();
+    assert_eq!((empty.page.blocks.len(), empty.cursor), (0, cursor));
+    let block = original.confirm_trade("exchange", "next");
+    let next: FeedPageResponse = original.get(&paths[0], "utility-000").await.parse();
+    assert_eq!((next.page.blocks.len(), next.cursor), (1, block.header().into()));
+
+    for path in &paths {
+        restored.get(path, "utility-000").await.assert_error(503, "height_not_reached", "1");
+    }
+    restored.confirm_trade("exchange", "new");
+    for path in &paths {
+        let answer = restored.get(path, "utility-000").await;
+        answer.assert_error(409, "cursor_mismatch", &cursor.to_string());
+        let answer = restored.get(&format!("{path}&from_height=1"), "utility-000").await;
+        answer.assert_error(400, "invalid_parameter", "from_height");
+    }
+}
+
+#[tokio::test]
 async fn statement_is_the_same_with_a_cold_or_warm_index_and_stops_at_height() {
     let mut server = TestServer::start().await;
     server.confirm_trade("exchange", "first");

@@ -5,7 +5,8 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread;
 
 use anyhow::{Result, bail};
-use hinterland_client::BlockActivity;
+use hinterland_client::{BlockActivity, FeedError};
+use hinterland_types::api::FeedCursor;
 use hinterland_types::{
     AdminAction, Height, Name, Outcome, ParseError, Trade, TransactionOutcome, impl_serde_as_text,
 };
@@ -16,7 +17,8 @@ use crate::session::{Session, SessionArgs};
 /// Prints a member's final results, payments and the confirmations that await it, as JSON lines.
 ///
 /// Each line has a cursor, which is the same on every node. Pass the last one that you processed
-/// to --after, and the feed continues with no gap or duplicate.
+/// to --after, and the feed continues with no gap or duplicate. Exits 1 if the chain does not
+/// contain the block of the cursor, as after a restore of the whole network.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -29,23 +31,33 @@ pub struct Args {
     follow: bool,
 }
 
-/// A position in the feed. `HEIGHT` alone is the end of that block.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// A position in the feed: `HEIGHT-INDEX:BLOCK_ID`, or `HEIGHT:BLOCK_ID` at the end of a block.
+/// Input may omit `:BLOCK_ID`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 struct Cursor {
-    height: Height,
-    event_index: u32,
+    block: FeedCursor,
+    event_index: Option<u32>,
 }
 
 impl Cursor {
-    const BLOCK_END: u32 = u32::MAX;
+    /// Returns the end of the last block whose events all precede this cursor.
+    fn get_last_complete_block(self) -> FeedCursor {
+        match self.event_index {
+            Some(_) => Height(self.block.height.0.saturating_sub(1)).into(),
+            None => self.block,
+        }
+    }
+
+    fn get_sort_key(self) -> (Height, u32) {
+        (self.block.height, self.event_index.unwrap_or(u32::MAX))
+    }
 }
 
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.event_index {
-            Self::BLOCK_END => write!(formatter, "{}", self.height),
-            event_index => write!(formatter, "{}-{event_index}", self.height),
-        }
+        write!(formatter, "{}", self.block.height)?;
+        self.event_index.map_or(Ok(()), |index| write!(formatter, "-{index}"))?;
+        self.block.block_id.map_or(Ok(()), |block_id| write!(formatter, ":{block_id}"))
     }
 }
 
@@ -53,13 +65,16 @@ impl FromStr for Cursor {
     type Err = ParseError;
 
     fn from_str(text: &str) -> Result<Self, ParseError> {
-        let (height, event_index) = match text.split_once('-') {
-            Some((height, event_index)) => (height, event_index.parse().ok()),
-            None => (text, Some(Self::BLOCK_END)),
+        let (position, suffix) = text.split_at(text.find(':').unwrap_or(text.len()));
+        let parse_cursor = || {
+            let (height, event_index) = match position.split_once('-') {
+                Some((height, event_index)) => (height, Some(event_index.parse().ok()?)),
+                None => (position, None),
+            };
+            Some(Self { block: format!("{height}{suffix}").parse().ok()?, event_index })
         };
-        let parts = height.parse().ok().map(Height).zip(event_index);
-        let cursor = parts.map(|(height, event_index)| Self { height, event_index });
-        cursor.ok_or_else(|| ParseError::new(text, "a cursor such as 120-3, or a height"))
+        parse_cursor()
+            .ok_or_else(|| ParseError::new(text, "a cursor such as 120-3:BLOCK_ID, or a height"))
     }
 }
 impl_serde_as_text!(Cursor);
@@ -92,63 +107,79 @@ fn iter_events(block: &BlockActivity) -> impl Iterator<Item = Event<'_>> {
     let awaiting =
         block.awaiting.iter().map(move |c| describe_trade(Outcome::Pending, c.submitter, &c.trade));
     results.chain(transactions).chain(awaiting).zip(0..).map(|(content, event_index)| {
-        let height = block.height;
-        Event { cursor: Cursor { height, event_index }, height, content }
+        let cursor = Cursor { block: block.cursor(), event_index: Some(event_index) };
+        Event { cursor, height: block.height, content }
     })
 }
 
 pub fn run(args: Args) -> Result<()> {
     let session = args.session.open()?;
-    let Some(height) = session.find_admission_height() else {
+    let Some(admission_height) = session.find_admission_height() else {
         bail!(UsageError(format!("--as {} is not a participant, so it has no feed", session.name)));
     };
-    let start = args.after.max(Cursor { height, event_index: Cursor::BLOCK_END });
+    let start = verify_start(&session, args.after, args.follow)?;
+    let cursor = match start.get_last_complete_block() {
+        cursor if cursor.height < admission_height => admission_height.into(),
+        cursor => cursor,
+    };
     // One page is printed while the next is fetched.
     let (sender, pages) = mpsc::sync_channel(1);
     let printer = thread::spawn(move || print_pages(pages, start));
-    let end = fetch_pages(&session, start, args.follow, sender);
+    let end = fetch_pages(&session, cursor, args.follow, sender);
     printer.join().expect("the printer does not panic")?;
     eprintln!("Continue with --after {}", end?);
     Ok(())
 }
 
+/// Checks that the chain contains the block of `cursor`.
+fn verify_start(session: &Session, cursor: Cursor, should_follow: bool) -> Result<Cursor> {
+    loop {
+        match session.runtime.block_on(session.reader.verify_cursor(cursor.block)) {
+            Err(FeedError::Read(error)) if should_follow => eprintln!("warning: {error}"),
+            Err(FeedError::Read(error)) => bail!(
+                "no node has the block of --after {cursor}, as after a restore of the network \
+                 from an earlier backup: {error}"
+            ),
+            result => return Ok(Cursor { block: result?, ..cursor }),
+        }
+        thread::sleep(session.chain.parameters().block_interval());
+    }
+}
+
 /// Returns the cursor after the last page, once the feed has ended or `pages` is closed.
 fn fetch_pages(
     session: &Session,
-    mut cursor: Cursor,
+    mut cursor: FeedCursor,
     should_follow: bool,
     pages: SyncSender<Vec<BlockActivity>>,
-) -> Result<Cursor> {
+) -> Result<FeedCursor> {
     // The last height is fixed, so that a busy chain cannot prolong the run.
     let last_height = session.reader.get_verified_height();
-    loop {
-        let is_block_end = cursor.event_index == Cursor::BLOCK_END;
-        let from_height = if is_block_end { cursor.height.next() } else { cursor.height };
-        if !should_follow && from_height > last_height {
-            return Ok(cursor);
-        }
-        let request = session.reader.read_feed_page(session.name, from_height);
+    while should_follow || cursor.height < last_height {
+        let request = session.reader.read_feed_page(session.name, cursor);
         let blocks = match session.runtime.block_on(request) {
-            Err(error) if should_follow => {
+            Err(FeedError::Read(error)) if should_follow => {
                 eprintln!("warning: {error}");
                 Vec::new()
             }
             result => result?,
         };
         match blocks.last() {
-            Some(last) => cursor = Cursor { height: last.height, event_index: Cursor::BLOCK_END },
+            Some(last) => cursor = last.cursor(),
             None => thread::sleep(session.chain.parameters().block_interval() / 2),
         }
         if pages.send(blocks).is_err() {
-            return Ok(cursor);
+            break;
         }
     }
+    Ok(cursor)
 }
 
 fn print_pages(pages: Receiver<Vec<BlockActivity>>, start: Cursor) -> Result<()> {
     let mut stdout = BufWriter::new(io::stdout().lock());
     for blocks in pages {
-        for event in blocks.iter().flat_map(iter_events).filter(|event| event.cursor > start) {
+        let events = blocks.iter().flat_map(iter_events);
+        for event in events.filter(|event| event.cursor.get_sort_key() > start.get_sort_key()) {
             serde_json::to_writer(&mut stdout, &event)?;
             writeln!(stdout)?;
         }

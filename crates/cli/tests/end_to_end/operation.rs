@@ -67,6 +67,53 @@ fn a_network_restored_from_a_backup_of_all_nodes_keeps_its_receipts() {
 }
 
 #[test]
+fn feed_refuses_a_cursor_of_a_block_that_a_restore_has_removed() {
+    let workspace = Workspace::with_devnet("");
+    let devnet = workspace.open_devnet();
+    let names: Vec<_> = devnet.nodes().iter().map(|node| node.name.to_string()).collect();
+    let restart_with_copy = |source, destination| {
+        workspace.run_command("devnet down --dir net", 0);
+        copy_directory(&workspace, source, destination);
+        workspace.run_command(&format!("devnet start --dir net {}", names.join(" ")), 0);
+    };
+    let run_feed = |cursor: &str, expected_status| {
+        let arguments = format!("feed --dir net --as utility-000 --after {cursor}");
+        workspace.run_command(&arguments, expected_status)
+    };
+    // Returns the cursors of the only event after `cursor`, and of the end of the feed.
+    let read_event = |cursor: &str, trade_id: &str| {
+        let output = wait_for_value("an event", || {
+            Some(run_feed(cursor, 0)).filter(|output| !output.stdout.is_empty())
+        });
+        let event: serde_json::Value = serde_json::from_str(&output.stdout).unwrap();
+        assert_eq!(event["trade"]["trade_id"], trade_id);
+        [event["cursor"].as_str(), output.stderr.split_whitespace().last()]
+            .map(|cursor| cursor.unwrap().to_owned())
+    };
+    workspace.submit_as_agent("out", &[("kept", "10")], 0);
+    let kept_cursors = read_event("0", "kept");
+    restart_with_copy("net/data", "backup");
+    workspace.submit_as_agent("out", &[("lost", "20")], 0);
+    let lost_cursors = read_event(&kept_cursors[0], "lost");
+    restart_with_copy("backup", "net/data");
+    workspace.submit_as_agent("out", &[("new", "30")], 0);
+
+    for cursor in lost_cursors {
+        for arguments in [cursor.clone(), format!("{cursor} --follow")] {
+            let output = run_feed(&arguments, 1);
+            assert!(output.stdout.is_empty() && output.stderr.contains("restored"), "{output:?}");
+        }
+    }
+    for cursor in kept_cursors {
+        read_event(&cursor, "new");
+        // Version 0.1.0 printed cursors without a block id.
+        read_event(cursor.split_once(':').unwrap().0, "new");
+    }
+    let output = run_feed("1000000-0 --timeout-s 3", 1);
+    assert!(output.stderr.contains("no node has the block"), "{output:?}");
+}
+
+#[test]
 fn a_node_refuses_an_unknown_format_version_and_changes_nothing() {
     let workspace = Workspace::with_devnet("");
     workspace.submit_as_agent("out", &[("a", "10")], 0);

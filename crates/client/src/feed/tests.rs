@@ -38,6 +38,20 @@ async fn refuses_a_frame_without_other_results_after_a_pending_confirmation() {
 }
 
 #[tokio::test]
+async fn refuses_a_block_of_a_restored_chain_that_lacks_the_last_block() {
+    let fixture = Fixture::default();
+    let mut feed = create_feed(&fixture, BTreeMap::new());
+    let subject = (feed.participant, feed.session.id, false);
+    let (mut original, mut restored) = (create_ledger(&fixture), create_ledger(&fixture));
+    let finalize_block =
+        |ledger: &mut _, slot| finalize_results(&fixture, ledger, (Slot(slot), 0), &[], subject);
+    feed.accept_results(finalize_block(&mut original, 1).into()).await.unwrap();
+    finalize_block(&mut restored, 2);
+    let result = feed.accept_results(finalize_block(&mut restored, 3).into()).await;
+    assert!(matches!(result, Err(NodeError::CursorMismatch(_))));
+}
+
+#[tokio::test]
 async fn moves_to_a_near_producer_at_most_once_per_interval() {
     let get_producer = |index| NodeId::new(Role::Producer, index);
     let round_trips = (0..).map(get_producer).zip([80, 6, 2].map(Duration::from_millis));

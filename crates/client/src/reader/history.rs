@@ -5,29 +5,38 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use hinterland_types::api::{FeedPage, FeedPageBlock, MAX_PAGE_BLOCKS};
+use hinterland_types::api::{FeedCursor, FeedPage, FeedPageBlock, MAX_PAGE_BLOCKS};
 use hinterland_types::{
-    Confirmation, Height, Name, NodeId, ProofError, ProvenResult, Role, Transaction,
+    BlockId, Confirmation, Height, Name, NodeId, ProofError, ProvenResult, Role, Transaction,
 };
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::time::timeout;
 
 use super::{ChainReader, convert_answer};
-use crate::ReadError;
 use crate::limits::{BASE_PAGE_BYTES, get_max_page_bytes};
 use crate::transport::{NodeError, Payload, append_body};
+use crate::{FeedError, ReadError};
 
 /// What one final block holds for a member.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct BlockActivity {
     pub height: Height,
+    pub block_id: BlockId,
+    pub parent_id: BlockId,
     /// All the results that the member receives. They are proven.
     pub results: Vec<ProvenResult>,
     /// Proven and complete: the transactions applied to the participant, such as its payments.
     pub transactions: Vec<Transaction>,
     /// Other parties' confirmations that await the member's. They have no proof.
     pub awaiting: Vec<Confirmation>,
+}
+
+impl BlockActivity {
+    /// Returns the cursor at the end of this block.
+    pub fn cursor(&self) -> FeedCursor {
+        FeedCursor { height: self.height, block_id: Some(self.block_id) }
+    }
 }
 
 /// A response body from one node. The caller verifies its content.
@@ -51,13 +60,28 @@ impl Download {
 }
 
 impl ChainReader {
-    /// Returns the blocks at consecutive heights from `from_height`, or none if the node that
-    /// answers has no such block yet. The next call then asks another node.
+    /// Waits until a node has reached `cursor`, checks that the chain contains its block, and
+    /// returns it with its `block_id`.
+    pub async fn verify_cursor(&self, cursor: FeedCursor) -> Result<FeedCursor, FeedError> {
+        let height = cursor.height;
+        if height == Height(0) {
+            return Ok(cursor);
+        }
+        let (path, verify) =
+            (format!("/v1/blocks/{height}"), |response, _| self.verify_block(&response, height));
+        let header = convert_answer(&path, self.query_json_from(height, &path, verify).await)?;
+        cursor.check_block(header.compute_id())?;
+        Ok((&header).into())
+    }
+
+    /// Returns the blocks at consecutive heights after `cursor`, or none if the node that answers
+    /// has no such block yet. The next call then asks another node.
     pub async fn read_feed_page(
         &self,
         participant: Name,
-        from_height: Height,
-    ) -> Result<Vec<BlockActivity>, ReadError> {
+        cursor: FeedCursor,
+    ) -> Result<Vec<BlockActivity>, FeedError> {
+        let from_height = cursor.height.next();
         let (min_height, token) = (self.select_min_height().await?, self.create_token());
         let path = format!("/v1/feed/page?from_height={from_height}&min_height={min_height}");
         let query = async |node| {
@@ -70,8 +94,9 @@ impl ChainReader {
             self.verify_page(page.blocks, participant, from_height)
         };
         let blocks = convert_answer(&path, self.query_read_nodes(query).await)?;
-        if blocks.is_empty() {
-            self.0.preferred_index.fetch_add(1, Ordering::Relaxed);
+        match blocks.first() {
+            Some(first) => cursor.check_block(first.parent_id)?,
+            None => _ = self.0.preferred_index.fetch_add(1, Ordering::Relaxed),
         }
         Ok(blocks)
     }
@@ -123,7 +148,14 @@ impl ChainReader {
                     (last.header().clone(), last.results().to_vec())
                 }
             };
-            verified.push(BlockActivity { height: header.height, results, transactions, awaiting });
+            verified.push(BlockActivity {
+                height: header.height,
+                block_id: header.compute_id(),
+                parent_id: header.parent_id,
+                results,
+                transactions,
+                awaiting,
+            });
             child = Some(header);
         }
         if let Some(first) = child {

@@ -48,6 +48,8 @@ pub enum ErrorCode {
     UnknownTrade,
     UnknownTransaction,
     MethodNotAllowed,
+    /// The chain has another block at the height of the feed's cursor.
+    CursorMismatch,
     /// The node has deleted the block. An archive has it.
     Pruned,
     /// The body did not arrive in time.
@@ -90,6 +92,7 @@ impl ErrorCode {
             | Self::UnknownTransaction => 404,
             Self::MethodNotAllowed => 405,
             Self::RequestTimeout => 408,
+            Self::CursorMismatch => 409,
             Self::Pruned => 410,
             Self::BodyTooLarge => 413,
             Self::Overloaded => 429,

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::NodeStatus;
+use super::{FeedCursor, NodeStatus};
 use crate::{
     ChainId, Confirmation, Epoch, Height, ProducerIndex, ProvenResults, SignerSet, Slot, Timestamp,
 };
@@ -13,7 +13,16 @@ use crate::{
 pub const MAX_PAGE_BLOCKS: usize = 1_000;
 pub const MAX_PAGE_ENTRIES: usize = 10_000;
 
-/// The response of `GET /v1/feed/page`: a member's feed for consecutive heights.
+/// The JSON response of `GET /v1/feed/page`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FeedPageResponse {
+    #[serde(flatten)]
+    pub page: FeedPage,
+    /// The `after_cursor` of the next page, on any node.
+    pub cursor: FeedCursor,
+}
+
+/// The binary response of `GET /v1/feed/page`: a member's feed for consecutive heights.
 #[derive(
     Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
 )]

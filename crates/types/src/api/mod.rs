@@ -4,6 +4,7 @@
 //! `Authorization: Bearer TOKEN` with a [`crate::Token`].
 
 mod bodies;
+mod cursor;
 mod epochs;
 mod error;
 mod feed;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use self::bodies::*;
+pub use self::cursor::*;
 pub use self::epochs::*;
 pub use self::error::*;
 pub use self::feed::*;

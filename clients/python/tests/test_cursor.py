@@ -1,0 +1,49 @@
+"""Feed cursors across a restore of the whole network."""
+
+import shutil
+
+import pytest
+
+from devnet import create_trade, run_command, start_devnet
+from hinterland import CursorMismatchError, UnavailableError
+
+
+def restart_with_copy(devnet, source, destination):
+    run_command("devnet", "down", "--dir", devnet.directory)
+    shutil.rmtree(devnet.directory / destination, ignore_errors=True)
+    shutil.copytree(devnet.directory / source, devnet.directory / destination)
+    names = [node["name"] for node in devnet.read_json("devnet.json")["nodes"]]
+    run_command("devnet", "start", "--dir", devnet.directory, *names)
+
+
+def list_trades(blocks):
+    return [result.trade for block in blocks for result in block.results]
+
+
+def test_cursor_of_a_block_that_a_restore_has_removed_is_refused():
+    kept, lost, new = (create_trade() for _ in range(3))
+    with start_devnet("--block-interval-ms", 200) as devnet:
+        with devnet.create_client("exchange") as client:
+            client.submit([kept])
+            kept_block = list(client.read_feed())[-1]
+            restart_with_copy(devnet, "data", "backup")
+            client.submit([lost])
+            open_feed = client.read_feed(after_cursor=kept_block.cursor, follow=True)
+            lost_block = next(block for block in open_feed if block.results)
+            restart_with_copy(devnet, "backup", "data")
+            with devnet.create_client("exchange") as new_client:
+                new_client.submit([new])
+                assert list_trades(new_client.read_feed(after_cursor=kept_block.cursor)) == [new]
+                assert list_trades(new_client.read_feed(kept_block.height)) == [new]
+                with pytest.raises(CursorMismatchError, match=lost_block.cursor):
+                    list(new_client.read_feed(after_cursor=lost_block.cursor))
+            with pytest.raises(CursorMismatchError):
+                next(block for block in open_feed if block.height > lost_block.height + 50)
+        with devnet.create_client("exchange", read_timeout_s=1) as client, pytest.raises(UnavailableError):
+            list(client.read_feed(1_000_000))
+
+
+@pytest.mark.parametrize("cursor", ["", "12-0", "12:ab", "0:" + "0" * 64])
+def test_malformed_cursor_is_refused(create_client, cursor):
+    with pytest.raises(ValueError, match="expected HEIGHT:BLOCK_ID"):
+        next(create_client("exchange").read_feed(after_cursor=cursor))
