@@ -42,7 +42,7 @@ fn write_message_seeds() {
     let faulty_nodes = [Role::Leader, Role::Producer].map(|role| NodeId::new(role, 0));
     let config = ClusterConfig {
         archive_count: 1,
-        relay_group_count: 2,
+        region_count: 1,
         snapshot_threshold: Some(8),
         ..ClusterConfig::default()
     };

@@ -66,7 +66,8 @@ impl Schedule {
     fn exceeds_primary_capacity(&self) -> bool {
         let chain = self.chain.get_latest_epoch();
         chain.count_nodes(Role::Validator) > MAX_UNSHARED_VALIDATORS
-            || self.expected_block_size as usize * chain.count_relay_groups() > MAX_UNSHARED_COPIES
+            || self.expected_block_size as usize * chain.count_nodes(Role::Validator)
+                > MAX_UNSHARED_COPIES
     }
 
     /// Schedules the earliest step that is still ahead, unless one is scheduled.

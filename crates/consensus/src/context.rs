@@ -3,8 +3,10 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use hinterland_dissemination::{DataError, Dissemination};
+use hinterland_types::clock::RateLimiter;
 use hinterland_types::{
-    BatchError, CertificateError, Chain, NodeId, ProofError, Role, Slot, Timestamp,
+    CertificateError, Chain, NodeId, ProofError, Role, Slot, Timestamp, Topology,
 };
 
 use crate::{Action, Instant, Message, Output, Time, Timing};
@@ -17,7 +19,7 @@ pub(crate) enum PeerError {
     #[error(transparent)]
     Proof(#[from] ProofError),
     #[error(transparent)]
-    Batch(#[from] BatchError),
+    Data(#[from] DataError),
     #[error("the {message} does not verify")]
     Unverifiable { message: &'static str },
     #[error("the finality proof has {header_count} headers; the limit is {limit}")]
@@ -30,6 +32,8 @@ pub(crate) struct Context<'a> {
     pub node: NodeId,
     pub now: Time,
     pub connected_peers: &'a BTreeSet<NodeId>,
+    pub topology: &'a Topology,
+    pub data: &'a mut Dissemination,
     pub output: Output,
     /// Messages between a producer and the standby leader in its process.
     pub loopback: VecDeque<Message>,
@@ -85,6 +89,18 @@ impl Context<'_> {
             self.output.wake_at = Some(self.output.wake_at.map_or(deadline, |at| at.min(deadline)));
         }
         deadline <= self.now.monotonic
+    }
+
+    /// Charges `cost` to `key` and returns true, unless it is `max_block_age` ahead of the clock. Then
+    /// the node wakes up when there is budget again.
+    pub fn try_acquire<K: Ord>(
+        &mut self,
+        limiter: &mut RateLimiter<K>,
+        key: K,
+        cost: Duration,
+    ) -> bool {
+        let result = limiter.try_acquire(self.now.monotonic, key, cost, self.timing.max_block_age);
+        result.map_err(|allowed_at| self.has_passed(allowed_at)).is_ok()
     }
 
     /// Returns the instant at which the wall clock reaches `timestamp`, or now if it has.

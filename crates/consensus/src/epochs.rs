@@ -61,7 +61,7 @@ pub(crate) fn filter_message(
     // A departing node has no role, but it may hold the only copy of some data.
     let is_data = matches!(
         message,
-        Message::Batches(_) | Message::FinalizedBlocks(_) | Message::Snapshot { .. }
+        Message::Data(_) | Message::FinalizedBlocks(_) | Message::Snapshot { .. }
     );
     Ok(epoch == chain.epoch() && (is_data || chain.get_node(sender).is_some()))
 }

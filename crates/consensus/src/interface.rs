@@ -1,49 +1,18 @@
 //! The boundary between the protocol and its driver.
 
-use std::ops::{Add, RangeInclusive, Sub};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Duration;
 
+use hinterland_dissemination::{Statistics, VerificationReport, VerificationTask};
 use hinterland_types::api::NodeStatus;
 use hinterland_types::{
     Batch, Block, Chain, Directory, EpochProof, Evidence, FinalityProof, FinalizedBlock, Height,
-    NodeId, NodeKeys, Nonce, SafetyRecord, SubmissionError, Timestamp,
+    NodeId, NodeKeys, Nonce, Regions, SafetyRecord, SubmissionError,
 };
 
-use crate::{ExecutionReport, ImportResult, ImportTask, Message, SnapshotRequest, Task};
-
-/// A reading of the driver's monotonic clock, as the time since an arbitrary origin.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Instant(pub Duration);
-
-impl Instant {
-    pub fn duration_since(self, earlier: Self) -> Duration {
-        self.0.saturating_sub(earlier.0)
-    }
-}
-
-impl Add<Duration> for Instant {
-    type Output = Self;
-
-    fn add(self, duration: Duration) -> Self {
-        Self(self.0.saturating_add(duration))
-    }
-}
-
-impl Sub<Duration> for Instant {
-    type Output = Self;
-
-    fn sub(self, duration: Duration) -> Self {
-        Self(self.0.saturating_sub(duration))
-    }
-}
-
-/// The current time. Slots follow `wall`, which may jump. Timeouts follow `monotonic`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Time {
-    pub wall: Timestamp,
-    pub monotonic: Instant,
-}
+use crate::{
+    ExecutionReport, ImportResult, ImportTask, Instant, Message, SnapshotRequest, Task, Time,
+};
 
 /// What a node starts from.
 #[derive(Clone)]
@@ -52,6 +21,7 @@ pub struct NodeSetup {
     pub chain: Arc<Chain>,
     pub node: NodeId,
     pub keys: NodeKeys,
+    pub regions: Arc<Regions>,
     /// Unpredictable, and different at every start.
     pub recovery_nonce: Nonce,
     /// The proof of the last stored final block, which the [`crate::Executor`] has restored.
@@ -82,6 +52,8 @@ pub enum Event {
         batch: Arc<Batch>,
     },
     Executed(ExecutionReport),
+    /// The result of an [`Action::VerifyBatches`].
+    BatchesVerified(VerificationReport),
     /// The result of an [`ImportTask::Verify`].
     Imported(SnapshotRequest, ImportResult),
     /// The [`Action::Persist`] with this `sequence` and all earlier ones are durable.
@@ -113,13 +85,15 @@ pub enum Event {
 #[derive(Debug, Clone)]
 #[expect(clippy::large_enum_variant, reason = "an action lives for one event")]
 pub enum Action {
-    /// Delivery is in order per peer and [`Message::is_bulk`] class, and may fail.
+    /// Delivery is in order per peer and [`Message::get_class`], and may fail.
     Send {
         recipients: Vec<NodeId>,
         message: Message,
     },
     /// Tasks run in order on the [`crate::Executor`].
     Execute(Task),
+    /// Runs at low priority, apart from the executor.
+    VerifyBatches(VerificationTask),
     /// Runs on the [`crate::Executor`], in order with the other tasks.
     Import(ImportTask),
     /// Stores `blocks`, then `record`, syncs, and reports [`Event::Persisted`].
@@ -178,4 +152,6 @@ pub trait Protocol: Send {
     fn handle_event(&mut self, now: Time, event: Event) -> Output;
 
     fn get_status(&self, now: Time) -> NodeStatus;
+
+    fn get_data_statistics(&self) -> Statistics;
 }

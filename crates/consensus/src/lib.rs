@@ -10,16 +10,14 @@
 //! | `replica` | What every role does: follow certificates, execute, finalize, catch up, recover |
 //! | `validator` | Votes, and times out on a leader |
 //! | `leader` | Assigns slots, proposes, and aggregates signatures |
-//! | `producer` | Queues batches and builds blocks |
+//! | `producer` | Checks submissions and builds blocks |
 //! | `epochs` | Passes epoch proofs on, and drops the messages of other epochs |
-//! | `compaction` | Sends a block as the digests of batches that peers already hold |
-//! | `relay` | Passes the producers' batches through validators in a large network |
-//! | `node`, `layers` | Pass each event to the modules above. [`create_node`] assembles them |
+//! | `node` | Passes each event to the modules above and to the data path, `hinterland-dissemination` |
 //! | `executor` | Runs the ledger's tasks, on a thread that the driver provides |
 //! | `history` | Restores, serves and repairs what a driver has stored |
 //! | `fault` | Faulty behaviour for tests |
 //!
-//! A trade passes through `producer::admission`, `producer::stream`, `leader::scheduler`,
+//! A trade passes through `producer::admission`, the data path, `leader::scheduler`,
 //! `producer`, `leader::selection`, `validator`, `leader::proposer` and `replica::execution`.
 //!
 //! A message handler only records what it has learned. After every event each component's
@@ -32,20 +30,16 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod compaction;
 mod context;
 mod epochs;
 mod executor;
 mod fault;
 mod history;
 mod interface;
-mod layers;
 mod leader;
 mod message;
 mod node;
 mod producer;
-mod rate_limiter;
-mod relay;
 mod replica;
 mod safety_rules;
 mod snapshot;
@@ -55,10 +49,10 @@ mod timing;
 mod validator;
 
 pub use executor::*;
-pub use fault::{Fault, FaultError};
+pub use fault::{Fault, FaultError, create_node};
+pub use hinterland_types::clock::{Instant, Time};
 pub use history::*;
 pub use interface::*;
-pub use layers::create_node;
 pub use message::*;
 pub use node::Node;
 pub use snapshot::*;

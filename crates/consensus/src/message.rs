@@ -1,26 +1,21 @@
 //! The messages between nodes.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_dissemination::{DataMessage, TrafficClass};
 use hinterland_types::{
-    AggregateSignature, Batch, Block, BlockHeader, BlockId, BlockRef, Epoch, EpochProof, Evidence,
-    FinalizedBlock, Hash, Height, MAX_BATCH_CONFIRMATIONS, MAX_BLOCK_BYTES, NodeId, Nonce,
-    ProducerIndex, QuorumCertificate, Signable, Signature, SignatureShare, SignedHeader,
-    SignedProposal, Slot, Term, TimeoutCertificate, Timestamp, View, Vote,
+    AggregateSignature, Block, BlockHeader, BlockRef, Epoch, EpochProof, Evidence, FinalizedBlock,
+    Hash, Height, MAX_BLOCK_BYTES, NodeId, Nonce, QuorumCertificate, Signable, Signature,
+    SignatureShare, SignedProposal, Slot, Term, TimeoutCertificate, Timestamp, View, Vote,
 };
 
 use crate::{SnapshotPart, SnapshotRequest};
 
 /// Changes whenever nodes of the previous version could not decode a [`Message`].
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
 /// The size at which a [`Message::FinalizedBlocks`] takes no further block.
 pub const SYNC_RESPONSE_BYTES: usize = 4 * 1024 * 1024;
-/// The size at which a [`Message::Batches`] of the stream takes no further batch.
-pub const MAX_STREAM_MESSAGE_BYTES: usize = 1024 * 1024;
-/// The smallest limit on a block with batches, in confirmations.
-pub(crate) const MIN_SIZE_LIMIT: u32 = 200;
 pub const MAX_CONTROL_MESSAGE_BYTES: usize = 256 * 1024;
 /// The largest block with its results, after a full sync response of other blocks.
 pub const MAX_BULK_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + 32 * 1024 * 1024;
@@ -35,15 +30,12 @@ pub enum Message {
     },
     /// From a producer or a dedicated leader that has caught up, to every leader.
     Heartbeat,
-    /// From the producer that accepted the batches to every node, or after a `BatchRequest`.
-    Batches(Vec<Arc<Batch>>),
+    Data(DataMessage),
     /// From the leader to a producer.
     BuildRequest(BuildRequest),
-    /// From its producer to every node, from the leader in place of a dead producer, or from any node
-    /// after a `BlockRequest`.
+    /// A whole block. The data path delivers the blocks that it has assembled in this form, and only
+    /// small ones cross the network so.
     Block(Arc<Block>),
-    /// The form in which a block whose batches have been streamed is sent to every node.
-    CompactBlock(Arc<CompactBlock>),
     /// From the leader to every node.
     Proposal(Arc<Proposal>),
     /// From a validator to the leader.
@@ -72,11 +64,6 @@ pub enum Message {
     },
     Status(Arc<Status>),
     RecoveryCertificate(Arc<RecoveryCertificate>),
-    /// Asks for an unfinalized block.
-    BlockRequest {
-        height: Height,
-        block_id: BlockId,
-    },
     SyncRequest {
         first_height: Height,
         max_count: u32,
@@ -95,51 +82,29 @@ pub enum Message {
     EpochProof(Arc<EpochProof>),
     /// Asks for the proof that ends the epoch.
     EpochRequest(Epoch),
-    /// From the producer that accepted the batch and cannot stream it yet, to the other producers.
-    Backlog(Arc<Batch>),
-    /// From a producer to one validator of a relay group, and from that one to the others.
-    RelayedBatches(Arc<RelayedBatches>),
-    /// Asks for the batches at `indexes` of an unfinalized block.
-    BatchRequest {
-        height: Height,
-        block_id: BlockId,
-        indexes: BTreeSet<u32>,
-    },
 }
 
 impl Message {
-    /// Returns whether the message carries trades or follows them. The transport must not queue
-    /// other messages behind those.
-    pub fn is_bulk(&self) -> bool {
-        matches!(
-            self,
-            Self::Batches(_)
-                | Self::Backlog(_)
-                | Self::RelayedBatches(_)
-                | Self::CompactBlock(_)
-                | Self::Block(_)
-                | Self::FinalizedBlocks(_)
-                | Self::Evidence(_)
-                | Self::Snapshot { .. }
-        )
+    pub fn get_class(&self) -> TrafficClass {
+        match self {
+            Self::Data(message) => message.get_class(),
+            Self::Block(_)
+            | Self::FinalizedBlocks(_)
+            | Self::Evidence(_)
+            | Self::Snapshot { .. } => TrafficClass::Bulk,
+            _ => TrafficClass::Control,
+        }
     }
-}
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct CompactBlock {
-    pub header: SignedHeader,
-    /// Each covers the id and the signature of a batch.
-    pub batch_digests: Vec<Hash>,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct RelayedBatches {
-    pub source: ProducerIndex,
-    /// The finalized height of `source` when it sent the message.
-    pub finalized_height: Height,
-    pub batches: Vec<Arc<Batch>>,
-    /// Covers `finalized_height` and `batches`, under the `network_key` of `source`.
-    pub signature: Signature,
+    /// Returns the header of the block that the message delivers, in any form.
+    pub fn find_block_header(&self) -> Option<&BlockHeader> {
+        match self {
+            Self::Block(block) => Some(block.header()),
+            Self::Data(DataMessage::Manifest(manifest)) => Some(&manifest.header.header),
+            Self::Data(DataMessage::PayloadIndex(index)) => Some(&index.header.header),
+            _ => None,
+        }
+    }
 }
 
 /// Asks a producer to seal a child of `parent` once `slot` has started.
@@ -148,20 +113,14 @@ pub struct BuildRequest {
     pub term: Term,
     pub slot: Slot,
     pub parent: BlockRef,
-    /// The limit on `confirmation_count`, which a single batch may exceed. 0 asks for no batch.
-    pub size_limit: u32,
+    /// Asks for a block without batches. The size of any other is the producer's decision.
+    pub is_empty: bool,
 }
 
 impl BuildRequest {
-    pub(crate) fn is_for_empty_block(&self) -> bool {
-        self.size_limit == 0
-    }
-
     /// Returns whether an honest answer to this request can have the size of `header`.
     pub(crate) fn admits_size(&self, header: &BlockHeader) -> bool {
-        let batch_limit =
-            if self.is_for_empty_block() { 0 } else { MAX_BATCH_CONFIRMATIONS as u32 };
-        header.confirmation_count <= self.size_limit.max(batch_limit)
+        !self.is_empty || header.confirmation_count == 0
     }
 }
 
@@ -169,8 +128,6 @@ impl BuildRequest {
 pub struct Proposal {
     pub signed: SignedProposal,
     pub justify: QuorumCertificate,
-    /// The leader's current block size limit. Producers size their mempools by it.
-    pub size_limit: u32,
 }
 
 /// The certificates that prove how far the chain has advanced.

@@ -8,10 +8,8 @@ const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
-/// About the time that a producer takes to send one confirmation to one node at 4 Gbit/s.
-const TRANSFER_TIME_PER_COPY: Duration = Duration::from_nanos(200);
-/// A smaller network gains little, because the speed of each connection then limits a transfer.
-const MIN_COPY_COUNT: usize = 100;
+/// About the time that one confirmation takes to reach a node that is catching up.
+const TRANSFER_TIME_PER_CONFIRMATION: Duration = Duration::from_micros(20);
 
 /// Timeouts derived from the genesis parameters. The values in the comments are those for a 500 ms
 /// block interval and a one-way delay δ of 50 ms. A shorter interval shortens no failure timeout.
@@ -57,14 +55,8 @@ pub struct Timing {
     pub build_interval: Duration,
     /// On average a validator votes 8 times per block interval, of which an honest leader needs 2.
     pub vote_interval: Duration,
-    /// The size up to which a block is sent whole to every validator during a stall. It is
-    /// `base_block_size`, divided by the size of a relay group.
+    /// The size up to which a block is sent whole to every validator during a stall.
     pub stall_block_size: u32,
-    /// 20 µs per 100 copies for a producer to send a confirmation, and as long again for a relay.
-    transfer_time_per_confirmation: Duration,
-    /// The leader sizes blocks so that a quorum replays one within 400 ms. The next block is
-    /// built meanwhile, so the rest of the slot is only a margin.
-    pub replay_budget: Duration,
     /// Validators get a finalizing certificate 10 ms after the producers.
     pub announcement_delay: Duration,
 }
@@ -75,10 +67,6 @@ impl Timing {
 
     pub fn new(chain: &Chain) -> Self {
         let (parameters, producer_count) = (chain.parameters(), chain.count_nodes(Role::Producer));
-        let (group_count, hop_count) =
-            (chain.count_relay_groups(), 1 + usize::from(chain.has_relays()));
-        let group_size = chain.count_nodes(Role::Validator).div_ceil(group_count);
-        let copy_count = group_count.max(MIN_COPY_COUNT) * hop_count;
         let delay = parameters.network_delay();
         let interval = parameters.block_interval().max(ms(500));
         // The failure timeouts allow for at least the default delay.
@@ -104,9 +92,7 @@ impl Timing {
             progress_poll_age: interval + 10 * margin,
             build_interval: parameters.block_interval() / 2,
             vote_interval: parameters.block_interval() / 8,
-            stall_block_size: parameters.base_block_size / group_size as u32,
-            transfer_time_per_confirmation: TRANSFER_TIME_PER_COPY * copy_count as u32,
-            replay_budget: interval * 4 / 5,
+            stall_block_size: parameters.base_block_size,
             announcement_delay: (parameters.block_interval() / 50).min(ms(10)),
         }
     }
@@ -114,7 +100,7 @@ impl Timing {
     /// Returns how long a node waits for `confirmation_count` confirmations that are probably on their
     /// way before it fetches them. A fetch of data that is merely slow would slow it further.
     pub fn get_fetch_delay(&self, confirmation_count: u32) -> Duration {
-        let transfer_time = self.transfer_time_per_confirmation * confirmation_count;
+        let transfer_time = TRANSFER_TIME_PER_CONFIRMATION * confirmation_count;
         self.network_delay / 2 + transfer_time.min(self.producer_timeout)
     }
 }

@@ -214,6 +214,7 @@ pub(crate) fn init_node(
         fault: None,
         api_tls: None,
         history: HistoryConfig::with_all_archives(chain, node),
+        regions: Default::default(),
     };
     config.save(&layout.get_config_file(node))?;
     init_node_with_chain(&config, chain)?;

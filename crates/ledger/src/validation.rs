@@ -11,8 +11,6 @@ use crate::records::get_transaction_key;
 use crate::state::{BatchEntry, State};
 use crate::trie::Entry;
 
-/// How much larger than its largest recent ancestor a block may be.
-const MAX_SIZE_GROWTH_FACTOR: u32 = 4;
 const MAX_OPERATOR_TRANSACTIONS_PER_BLOCK: usize = 100;
 const MAX_TRANSACTIONS_PER_PARTICIPANT_AND_BLOCK: usize = 1;
 
@@ -43,11 +41,8 @@ impl<'a> PayloadValidator<'a> {
         if find_child_epoch(chain, parent)?.get_node(producer.into()).is_none() {
             return Err(InvalidBlock::UnknownProducer { producer });
         }
-        let largest_size = parent.scalars.recent_sizes.into_iter().fold(0, u32::max);
-        let parameters = chain.parameters();
-        let size_limit = (MAX_SIZE_GROWTH_FACTOR * largest_size)
-            .clamp(parameters.base_block_size, parameters.max_block_size)
-            as usize;
+        let size_limit =
+            chain.parameters().get_block_size_limit(parent.scalars.recent_sizes) as usize;
         Ok(Self {
             chain,
             parent,

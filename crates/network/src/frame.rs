@@ -17,8 +17,6 @@ const RECEIVE_WINDOW_FRAMES: u32 = 16;
 /// A frame's buffer starts at this size and grows by `BUFFER_GROWTH_FACTOR` when it is full.
 const INITIAL_BUFFER_BYTES: usize = 16 * 1024;
 const BUFFER_GROWTH_FACTOR: usize = 8;
-/// The number of queued frames that share TLS records and system calls.
-const MAX_FRAMES_PER_WRITE: usize = 64;
 
 /// A part of a peer's receive window. Hold it until the event has been processed: the peer's
 /// connection is not read while its window is full.
@@ -86,7 +84,7 @@ pub(crate) async fn write_frames(
     mut queue: FrameQueue,
 ) -> Result<Infallible, ConnectionError> {
     let mut frames = Vec::new();
-    while queue.recv_many(&mut frames, MAX_FRAMES_PER_WRITE).await > 0 {
+    while queue.take_turns(&mut frames).await {
         let parts = frames.iter().flat_map(|frame| [&frame.header[..], &frame.body]);
         let mut slices: Vec<_> = parts.map(IoSlice::new).collect();
         let mut unwritten = &mut slices[..];

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_types::{ChainId, NodeId, PublicKey, Role, encode};
+use hinterland_types::{ChainId, NodeId, PublicKey, Role, Topology, encode};
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -19,8 +20,8 @@ use crate::{Lane, Lanes, NetworkConfig, epoch_query, socket};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The number of one-way network delays that is added to `HANDSHAKE_TIMEOUT`.
 const DELAY_ALLOWANCE: u32 = 8;
-/// rustls reads 4 KiB per system call. Only producers send enough data to justify a buffer.
-const PRODUCER_READ_BUFFER_BYTES: usize = 64 * 1024;
+/// rustls reads 4 KiB per system call. This holds a whole frame of the stream lane.
+const STREAM_READ_BUFFER_BYTES: usize = 16 * 1024;
 /// The least capacity of a `BufReader`. Every read bypasses it, so it never holds a byte.
 const UNBUFFERED: usize = 1;
 
@@ -32,7 +33,7 @@ struct Hello {
     protocol_version: u32,
     chain_id: ChainId,
     lane: Lane,
-    /// Chosen by the dialler. It pairs the two connections of a session.
+    /// Chosen by the dialler. It joins the connections of a session.
     session_id: u64,
 }
 
@@ -61,6 +62,7 @@ pub(crate) struct Connection {
 pub(crate) struct Endpoint {
     pub config: NetworkConfig,
     pub links: BTreeMap<NodeId, Link>,
+    topology: Topology,
     identity: Identity,
     diallers: Arc<PinnedKeys>,
     acceptor: TlsAcceptor,
@@ -70,11 +72,12 @@ impl Endpoint {
     /// With `keeps_departing`, the nodes that left when the epoch started are peers too.
     pub fn new(config: NetworkConfig, keeps_departing: bool) -> Self {
         let (chain, own_key) = (&*config.chain, config.network_key.public_key());
+        let topology = Topology::new(chain, &config.regions);
         let previous = chain.start_proof().and_then(|proof| chain.find_epoch(proof.change.epoch));
         let previous = previous.filter(|_| keeps_departing);
         let previous_nodes = previous.iter().flat_map(|previous| previous.nodes().iter());
         let links: BTreeMap<_, _> = (previous_nodes.chain(chain.nodes().iter()))
-            .filter(|&(id, _)| chain.are_peers(config.node, id))
+            .filter(|&(id, _)| topology.are_peers(config.node, id))
             .map(|(id, node)| {
                 let (peer_key, address) = (node.keys.network_key, node.address.clone());
                 (id, Link { own_key, peer_key, address })
@@ -85,14 +88,14 @@ impl Endpoint {
         let diallers =
             Arc::new(PinnedKeys::new(diallers.map(|(&peer, link)| (peer, link.peer_key))));
         let acceptor = identity.create_acceptor(diallers.clone());
-        Self { config, links, identity, diallers, acceptor }
+        Self { config, links, topology, identity, diallers, acceptor }
     }
 
     pub fn create_connector(&self, peer: NodeId) -> TlsConnector {
         self.identity.create_connector(PinnedKeys::new([(peer, self.links[&peer].peer_key)]))
     }
 
-    /// Opens both lanes to `peer`, whose key `connector` pins.
+    /// Opens every lane to `peer`, whose key `connector` pins.
     pub async fn dial_session(
         &self,
         peer: NodeId,
@@ -101,8 +104,12 @@ impl Endpoint {
         let session_id = rand::random();
         let dial_lane =
             |lane| self.limit_duration(self.dial_lane(peer, connector, lane, session_id));
-        let (control, bulk) = tokio::try_join!(dial_lane(Lane::Control), dial_lane(Lane::Bulk))?;
-        Ok(Lanes { control, bulk })
+        let (control, stream, bulk) = tokio::try_join!(
+            dial_lane(Lane::Control),
+            dial_lane(Lane::Stream),
+            dial_lane(Lane::Bulk)
+        )?;
+        Ok(Lanes { control, stream, bulk })
     }
 
     async fn dial_lane(
@@ -187,10 +194,24 @@ impl Endpoint {
         let runtime = &self.config.runtimes[lane];
         let socket =
             socket::adopt_stream(reader.get_ref(), lane, self.get_network_delay(), runtime)?;
-        let is_buffered = lane == Lane::Bulk && peer.role == Role::Producer;
-        let capacity = if is_buffered { PRODUCER_READ_BUFFER_BYTES } else { UNBUFFERED };
+        if let Some(byte_count) = self.get_in_flight_limit(peer).filter(|_| lane == Lane::Stream) {
+            SockRef::from(&socket).set_send_buffer_size(byte_count)?;
+        }
+        let capacity = if lane == Lane::Stream { STREAM_READ_BUFFER_BYTES } else { UNBUFFERED };
         *reader = BufReader::with_capacity(capacity, socket);
         Ok(stream)
+    }
+
+    /// Returns how much of the stream lane to `peer` the kernel may hold. A large group has many
+    /// connections, which then fill neither a member's link nor its queue. A small group needs each
+    /// connection's full rate.
+    fn get_in_flight_limit(&self, peer: NodeId) -> Option<usize> {
+        const MIN_GROUP_SIZE: usize = 16;
+        let group_size = self.topology.find_group(peer)?.validators.len();
+        let byte_count =
+            if self.config.node.role == Role::Producer { 64 * 1024 } else { 32 * 1024 };
+        let factor: usize = std::env::var("INFLIGHT").map_or(4, |v| v.parse().unwrap());
+        (group_size >= MIN_GROUP_SIZE && factor > 0).then_some(byte_count * factor / 4)
     }
 
     fn get_network_delay(&self) -> Duration {

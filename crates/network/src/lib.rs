@@ -1,8 +1,9 @@
-//! Authenticated byte frames between the peers of [`Chain::are_peers`].
+//! Authenticated byte frames between the peers of [`hinterland_types::Topology::are_peers`].
 //!
 //! Two peers share one session, which consists of one TCP connection per [`Lane`]. The node with
-//! the greater [`NodeId`] dials. Frames of one lane arrive in order and without loss while the
-//! session lasts. Any failure ends the whole session, so that the [`Handler`] learns of every loss.
+//! the greater [`NodeId`] dials. Frames of the control and bulk lanes arrive in order and without
+//! loss while the session lasts. Any failure ends the whole session, so that the [`Handler`] learns
+//! of every loss there.
 
 mod epoch_query;
 mod error;
@@ -22,7 +23,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use bytes::Bytes;
-use hinterland_types::{Chain, NodeId, SigningKey};
+use hinterland_types::{Chain, NodeId, Regions, SigningKey};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -34,23 +35,32 @@ use crate::outbox::Outbox;
 use crate::session::Peer;
 pub use crate::socket::register_listener;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Lane {
     /// Small frames that must not wait.
     Control,
+    /// Steady data in several flows, which take turns. A slow peer loses frames, and the kernel
+    /// holds few of them, so the lane cannot fill the queue of a link.
+    Stream,
     Bulk,
+}
+
+impl Lane {
+    pub const ALL: [Self; 3] = [Self::Control, Self::Stream, Self::Bulk];
 }
 
 /// One value for each [`Lane`].
 #[derive(Debug, Default, Clone, Copy)]
 pub struct Lanes<T> {
     pub control: T,
+    pub stream: T,
     pub bulk: T,
 }
 
 impl<T> Lanes<T> {
     pub fn from_fn(mut create_value: impl FnMut(Lane) -> T) -> Self {
-        Self { control: create_value(Lane::Control), bulk: create_value(Lane::Bulk) }
+        let [control, stream, bulk] = Lane::ALL.map(&mut create_value);
+        Self { control, stream, bulk }
     }
 }
 
@@ -60,6 +70,7 @@ impl<T> Index<Lane> for Lanes<T> {
     fn index(&self, lane: Lane) -> &T {
         match lane {
             Lane::Control => &self.control,
+            Lane::Stream => &self.stream,
             Lane::Bulk => &self.bulk,
         }
     }
@@ -69,7 +80,8 @@ impl<T> Index<Lane> for Lanes<T> {
 #[derive(Debug, Clone, Copy)]
 pub struct LaneLimits {
     pub max_frame_bytes: u32,
-    /// The size of the unsent frames at which the session is ended.
+    /// The size of the unsent frames at which the session is ended, or at which a flow of the
+    /// stream lane loses frames.
     pub send_queue_bytes: u32,
     /// The size of the frames whose [`Credit`] the handler may hold. A larger frame is admitted
     /// when the handler holds no other.
@@ -79,6 +91,7 @@ pub struct LaneLimits {
 #[derive(Clone)]
 pub struct NetworkConfig {
     pub chain: Arc<Chain>,
+    pub regions: Arc<Regions>,
     pub node: NodeId,
     pub network_key: SigningKey,
     /// Peers with another version are refused.
@@ -164,7 +177,7 @@ impl Network {
                 let outbox = Arc::new(Outbox::new(config.limits));
                 let endpoint = self.peers.endpoint.subscribe();
                 let peer = Peer::new(id, endpoint, outbox.clone(), self.handler.clone());
-                let (connections, receiver) = mpsc::channel(2);
+                let (connections, receiver) = mpsc::channel(Lane::ALL.len());
                 if config.is_dialled_by(id) {
                     tasks.spawn_on(peer.accept_sessions(receiver), &config.runtimes.control);
                 } else {
@@ -178,10 +191,15 @@ impl Network {
     /// Queues `frame` without blocking, and returns whether it was queued. It is dropped if there
     /// is no session with `peer`. If it exceeds a limit of `lane`, the session ends too.
     pub fn send_frame(&self, peer: NodeId, lane: Lane, frame: Bytes) -> bool {
+        self.send_flow_frame(peer, lane, 0, frame)
+    }
+
+    /// Like [`Network::send_frame`], for one of the few flows of the stream lane.
+    pub fn send_flow_frame(&self, peer: NodeId, lane: Lane, flow: u16, frame: Bytes) -> bool {
         self.peers
             .read_handles()
             .get(&peer)
-            .is_some_and(|handle| handle.outbox.push_frame(lane, frame))
+            .is_some_and(|handle| handle.outbox.push_frame(lane, flow, frame))
     }
 
     /// Returns how much of `send_queue_bytes` is in use for `peer`.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::task::{AbortHandle, JoinSet};
 
-use crate::Peers;
+use crate::{Lane, Peers};
 
 /// The number of concurrent handshakes beyond those that all peers need when they dial at once.
 const SPARE_HANDSHAKE_COUNT: usize = 64;
@@ -28,7 +28,7 @@ pub(crate) async fn accept_connections(listener: TcpListener, peers: Arc<Peers>)
             }
         };
         let endpoint = peers.endpoint.borrow().clone();
-        let max_handshake_count = 2 * endpoint.links.len() + SPARE_HANDSHAKE_COUNT;
+        let max_handshake_count = Lane::ALL.len() * endpoint.links.len() + SPARE_HANDSHAKE_COUNT;
         while handshakes.try_join_next().is_some() {}
         handshakes_by_age.retain(|(_, handshake)| !handshake.is_finished());
         // Evicting, not refusing the newest, keeps idle sockets from locking peers out.

@@ -21,7 +21,7 @@ const MAX_RECONNECT_BACKOFF: Duration = Duration::from_millis(250);
 pub(crate) struct Peer {
     id: NodeId,
     endpoint: watch::Receiver<Arc<Endpoint>>,
-    bulk_runtime: Handle,
+    runtimes: Lanes<Handle>,
     outbox: Arc<Outbox>,
     handler: Arc<dyn Handler>,
     windows: Lanes<ReceiveWindow>,
@@ -36,7 +36,7 @@ impl Peer {
     ) -> Self {
         let config = endpoint.borrow().config.clone();
         let windows = Lanes::from_fn(|lane| ReceiveWindow::new(lane, config.limits[lane]));
-        Self { id, endpoint, bulk_runtime: config.runtimes.bulk, outbox, handler, windows }
+        Self { id, endpoint, runtimes: config.runtimes, outbox, handler, windows }
     }
 
     /// Completes once the link to the peer is no longer `link`.
@@ -56,7 +56,7 @@ impl Peer {
                 continue;
             };
             let mut dialler = JoinSet::new();
-            dialler.spawn_on(dial_until_connected(endpoint, self.id, backoff), &self.bulk_runtime);
+            dialler.spawn_on(dial_until_connected(endpoint, self.id, backoff), &self.runtimes.bulk);
             let result = tokio::select! {
                 result = dialler.join_next() => result,
                 () = self.wait_for_change(Some(&link)) => continue,
@@ -72,23 +72,21 @@ impl Peer {
 
     /// The peer dials only when it has no session, so a new connection replaces the current one.
     pub async fn accept_sessions(self, mut connections: mpsc::Receiver<Connection>) {
-        let mut unpaired: Option<Connection> = None;
-        while let Some(second) = connections.recv().await {
-            let is_pair = |first: &Connection| {
-                first.session_id == second.session_id
-                    && first.link == second.link
-                    && first.lane != second.lane
-            };
-            let Some(first) = unpaired.take().filter(is_pair) else {
-                unpaired = Some(second);
-                continue;
-            };
-            let streams = match first.lane {
-                Lane::Control => Lanes { control: first.stream, bulk: second.stream },
-                Lane::Bulk => Lanes { control: second.stream, bulk: first.stream },
-            };
-            self.run_session(streams, &first.link, async { unpaired = connections.recv().await })
-                .await;
+        let mut lanes = Vec::<Connection>::new();
+        while let Some(next) = connections.recv().await {
+            lanes.retain(|held| {
+                held.session_id == next.session_id
+                    && held.link == next.link
+                    && held.lane != next.lane
+            });
+            let link = next.link.clone();
+            lanes.push(next);
+            if lanes.len() == Lane::ALL.len() {
+                lanes.sort_by_key(|connection| connection.lane);
+                let streams = Lanes::from_fn(|_| lanes.remove(0).stream);
+                self.run_session(streams, &link, async { lanes.extend(connections.recv().await) })
+                    .await;
+            }
         }
     }
 
@@ -107,12 +105,14 @@ impl Peer {
         tracing::debug!(%peer, "connected");
         self.handler.handle_connection(peer, credit);
 
-        let mut bulk_task = JoinSet::new();
+        let mut data_tasks = JoinSet::new();
+        let stream_lane = self.serve_lane(Lane::Stream, streams.stream, queues.stream);
+        data_tasks.spawn_on(stream_lane, &self.runtimes.stream);
         let bulk_lane = self.serve_lane(Lane::Bulk, streams.bulk, queues.bulk);
-        bulk_task.spawn_on(bulk_lane, &self.bulk_runtime);
+        data_tasks.spawn_on(bulk_lane, &self.runtimes.bulk);
         let error = tokio::select! {
             biased;
-            Some(result) = bulk_task.join_next() => result.unwrap_or(ConnectionError::Shutdown),
+            Some(result) = data_tasks.join_next() => result.unwrap_or(ConnectionError::Shutdown),
             _ = queues_closed => ConnectionError::SendLimitExceeded,
             () = replaced => ConnectionError::Replaced,
             error = self.serve_lane(Lane::Control, streams.control, queues.control) => error,
@@ -120,8 +120,8 @@ impl Peer {
             () = self.wait_for_change(Some(link)) => ConnectionError::Replaced,
         };
         self.outbox.close_queues();
-        // No bulk frame may follow the disconnection event.
-        bulk_task.shutdown().await;
+        // No frame may follow the disconnection event.
+        data_tasks.shutdown().await;
         if error.is_protocol_violation() {
             tracing::warn!(%peer, %error, "disconnected");
         } else {

@@ -24,7 +24,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// retransmissions, and ends the session before their backoff exceeds 1.3 s. See
 /// `journal/dead-connections.md`.
 const CONTROL_USER_TIMEOUT: Duration = Duration::from_millis(2_300);
-/// The timeout also runs while the receive window is closed, which is normal on the bulk lane of a
+/// The timeout also runs while the receive window is closed, which is normal on the other lanes of a
 /// busy peer. A partition ends the session through the control lane.
 const BULK_USER_TIMEOUT: Duration = Duration::from_secs(30);
 /// The number of one-way network delays that is added to each timeout.
@@ -78,7 +78,7 @@ pub(crate) fn adopt_stream(
             socket.set_tcp_keepalive(&keepalive)?;
             CONTROL_USER_TIMEOUT
         }
-        Lane::Bulk => BULK_USER_TIMEOUT,
+        Lane::Stream | Lane::Bulk => BULK_USER_TIMEOUT,
     };
     set_user_timeout(&socket, user_timeout + DELAY_ALLOWANCE * network_delay)?;
     let _context = runtime.enter();

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use hinterland_consensus::Fault;
 use hinterland_storage::{DEFAULT_SEGMENT_LENGTH, StateDirectory};
-use hinterland_types::{Chain, ChainId, Genesis, NodeId, NodeKeys, Role};
+use hinterland_types::{Chain, ChainId, Genesis, NodeId, NodeKeys, Regions, Role};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,9 @@ pub struct NodeConfig {
     pub api_tls: Option<ApiTlsConfig>,
     #[serde(default)]
     pub history: HistoryConfig,
+    /// The nodes of each region, from which the relay groups follow. Every node needs the same table.
+    #[serde(default, skip_serializing_if = "Regions::is_empty")]
+    pub regions: Regions,
 }
 
 /// How the node stores old blocks and catches up. No setting affects a block's roots.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_consensus::{Action, Event, Message, Protocol, Time};
+use hinterland_dissemination::VerificationTask;
 use hinterland_types::Timestamp;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
@@ -24,6 +25,9 @@ use crate::timing::BlockTimer;
 
 /// The longest time without a tick. It keeps the status current and follows wall clock steps.
 const MAX_TICK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The interval at which the metrics of the data path are updated.
+const SAMPLING_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
@@ -48,6 +52,7 @@ pub(crate) struct Dispatcher {
     pub repairer: Repairer,
     pub epochs: EpochFollower,
     pub jobs: std::sync::mpsc::Sender<Job>,
+    pub verifications: std::sync::mpsc::Sender<VerificationTask>,
     pub writes: WriteQueue,
     pub metrics: Arc<Metrics>,
     pub block_timer: BlockTimer,
@@ -70,6 +75,7 @@ impl Driver {
     ) -> Result<Infallible, NodeError> {
         let mut timer = pin!(sleep_until(self.handle_event(Event::Tick).await));
         let mut request_id = 0;
+        let mut sampled_at = Instant::now();
         loop {
             // The unbiased selection keeps any source from starving the others.
             let (event, _credit) = tokio::select! {
@@ -87,6 +93,13 @@ impl Driver {
             self.dispatcher.metrics.protocol_queue_length.set(inputs.len() as u64);
             let wake_at = self.handle_event(event).await;
             timer.as_mut().reset(wake_at);
+            if sampled_at.elapsed() >= SAMPLING_INTERVAL {
+                sampled_at = Instant::now();
+                self.dispatcher
+                    .metrics
+                    .data
+                    .record_statistics(&self.protocol.get_data_statistics());
+            }
         }
     }
 
@@ -134,6 +147,8 @@ impl Dispatcher {
                 let timing = self.block_timer.record_task(&task);
                 self.push_job(Job::Execute(task, timing));
             }
+            // The verifier thread ends only when this sender is dropped.
+            Action::VerifyBatches(task) => drop(self.verifications.send(task)),
             Action::Import(task) => self.push_job(Job::Import(task)),
             Action::Persist { sequence, blocks, record } => {
                 self.writes.push_write(Write::Persist { sequence, blocks, record: record.into() });

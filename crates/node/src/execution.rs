@@ -1,4 +1,4 @@
-//! The executor thread: it runs the protocol's tasks.
+//! The executor thread: it runs the protocol's tasks. The verifier thread prepares their batches.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use hinterland_api::Api;
 use hinterland_consensus::{Event, Executor, Fault, ImportOutput, ImportTask, Task, TaskOutput};
-use hinterland_storage::StorageError;
+use hinterland_dissemination::VerificationTask;
+use hinterland_storage::{StorageError, lower_thread_priority};
 use hinterland_types::api::BlockTiming;
 
 use crate::checkpoints::DiskSnapshotStore;
@@ -100,5 +101,13 @@ impl ExecutorThread {
             None => {}
         }
         Ok(())
+    }
+}
+
+/// Verifies batches with the processor time that the other threads leave.
+pub(crate) fn run_verifications(tasks: Receiver<VerificationTask>, inbox: &Inbox) {
+    lower_thread_priority();
+    for task in tasks {
+        inbox.push_event(Event::BatchesVerified(task.run()));
     }
 }

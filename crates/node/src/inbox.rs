@@ -2,18 +2,14 @@
 
 use std::sync::Arc;
 
-use hinterland_api::Api;
-use hinterland_consensus::{Event, MAX_STREAM_MESSAGE_BYTES, Message};
+use hinterland_consensus::{Event, Message};
 use hinterland_network::{Credit, Handler, Lane};
-use hinterland_types::{Batch, BatchError, Chain, Directory, MAX_BATCH_BYTES, NodeId};
+use hinterland_types::NodeId;
 use tokio::sync::mpsc;
 
 use crate::NodeError;
 use crate::metrics::Metrics;
-use crate::outbound::get_lane;
-
-/// Bounds the signatures that one frame makes the node verify.
-const MAX_BATCHES_FRAME_BYTES: usize = MAX_STREAM_MESSAGE_BYTES + 2 * MAX_BATCH_BYTES;
+use crate::outbound::get_route;
 
 pub(crate) enum Input {
     /// The credit is returned to the sending peer once the event is handled.
@@ -53,16 +49,9 @@ enum FrameError {
     Malformed(#[from] std::io::Error),
     #[error("the message does not belong on lane {lane:?}")]
     WrongLane { lane: Lane },
-    #[error("the message has {length} bytes; the limit of its kind is {limit}")]
-    TooLong { length: usize, limit: usize },
-    #[error(transparent)]
-    InvalidBatch(#[from] BatchError),
 }
 
 pub(crate) struct PeerHandler {
-    pub chain: Arc<Chain>,
-    /// The source of the directory under which forwarded batches are verified.
-    pub api: Api,
     pub inbox: Inbox,
     pub metrics: Arc<Metrics>,
 }
@@ -75,7 +64,7 @@ impl Handler for PeerHandler {
 
     fn handle_frame(&self, sender: NodeId, lane: Lane, frame: Vec<u8>, credit: Credit) {
         self.metrics.received_bytes[lane].inc_by(frame.len() as u64);
-        match decode_message(&self.chain, &self.api.get_directory(), lane, &frame) {
+        match decode_message(lane, &frame) {
             Ok(message) => {
                 let event = Event::MessageReceived { sender, message };
                 self.inbox.push_input(Input::Event(event, Some(credit)));
@@ -94,38 +83,11 @@ impl Handler for PeerHandler {
     }
 }
 
-/// Verifies streamed batches too. The verdict is memoised, so replay does not repeat the work.
-fn decode_message(
-    chain: &Chain,
-    directory: &Directory,
-    lane: Lane,
-    frame: &[u8],
-) -> Result<Message, FrameError> {
-    let mut message = borsh::from_slice(frame)?;
-    if get_lane(&message) != lane {
+/// Verifies no signature, so a frame costs time only in proportion to its length.
+fn decode_message(lane: Lane, frame: &[u8]) -> Result<Message, FrameError> {
+    let message = borsh::from_slice(frame)?;
+    if get_route(&message).0 != lane {
         return Err(FrameError::WrongLane { lane });
-    }
-    let has_batches = matches!(message, Message::Batches(_) | Message::RelayedBatches(_));
-    if has_batches && frame.len() > MAX_BATCHES_FRAME_BYTES {
-        return Err(FrameError::TooLong { length: frame.len(), limit: MAX_BATCHES_FRAME_BYTES });
-    }
-    let verify_all = |batches: &[Arc<Batch>]| {
-        Batch::verify_all(chain, directory, batches.iter().map(Arc::as_ref))
-    };
-    match &mut message {
-        Message::Batches(batches) => {
-            if let Err(error) = verify_all(batches) {
-                // An honest sender may have accepted one of them before a key was rotated.
-                batches.retain(|batch| batch.verify(chain, directory).is_ok());
-                if batches.is_empty() {
-                    return Err(error.into());
-                }
-            }
-        }
-        Message::Backlog(batch) => batch.verify(chain, directory)?,
-        // The producer's signature covers them all, so an invalid one stays until a replay needs it.
-        Message::RelayedBatches(relayed) => drop(verify_all(&relayed.batches)),
-        _ => {}
     }
     Ok(message)
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use hinterland_consensus::{MAX_BULK_MESSAGE_BYTES, MAX_CONTROL_MESSAGE_BYTES, Message};
+use hinterland_dissemination::{MAX_CHUNK_BYTES, TrafficClass};
 use hinterland_network::{Bytes, Lane, LaneLimits, Lanes, Network};
 use hinterland_types::{NodeId, encode};
 
@@ -16,6 +17,11 @@ pub(crate) const LANE_LIMITS: Lanes<LaneLimits> = Lanes {
         send_queue_bytes: MIB,
         receive_window_bytes: MAX_CONTROL_MESSAGE_BYTES as u32,
     },
+    stream: LaneLimits {
+        max_frame_bytes: MAX_CHUNK_BYTES as u32 + 1_024,
+        send_queue_bytes: 8 * MIB,
+        receive_window_bytes: MIB / 4,
+    },
     bulk: LaneLimits {
         max_frame_bytes: MAX_BULK_MESSAGE_BYTES as u32,
         send_queue_bytes: MAX_BULK_MESSAGE_BYTES as u32 + 32 * MIB,
@@ -23,8 +29,13 @@ pub(crate) const LANE_LIMITS: Lanes<LaneLimits> = Lanes {
     },
 };
 
-pub(crate) fn get_lane(message: &Message) -> Lane {
-    if message.is_bulk() { Lane::Bulk } else { Lane::Control }
+/// Returns the lane of `message`, and its flow there.
+pub(crate) fn get_route(message: &Message) -> (Lane, u16) {
+    match message.get_class() {
+        TrafficClass::Control => (Lane::Control, 0),
+        TrafficClass::Stream(producer) => (Lane::Stream, producer.0),
+        TrafficClass::Bulk => (Lane::Bulk, 0),
+    }
 }
 
 #[derive(Clone)]
@@ -36,9 +47,10 @@ pub(crate) struct MessageSender {
 impl MessageSender {
     /// Encodes `message` once, and shares the bytes among the queues of `recipients`.
     pub fn send_message(&self, recipients: &[NodeId], message: &Message) {
-        let (lane, frame) = (get_lane(message), Bytes::from(encode(message)));
+        let (lane, flow) = get_route(message);
+        let frame = Bytes::from(encode(message));
         for &recipient in recipients {
-            if self.network.send_frame(recipient, lane, frame.clone()) {
+            if self.network.send_flow_frame(recipient, lane, flow, frame.clone()) {
                 self.metrics.sent_bytes[lane].inc_by(frame.len() as u64);
             }
         }

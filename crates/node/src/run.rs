@@ -22,7 +22,7 @@ use tokio::task::JoinSet;
 use crate::checkpoints::{CHECKPOINT_QUEUE_LENGTH, CheckpointThread, DiskSnapshotStore};
 use crate::driver::{Clock, Dispatcher, Driver};
 use crate::epochs::{EpochFollower, EpochWrite, poll_epoch_proofs};
-use crate::execution::{ExecutorThread, StopSignal};
+use crate::execution::{ExecutorThread, StopSignal, run_verifications};
 use crate::handle::SharedHandle;
 use crate::inbox::{Inbox, PeerHandler};
 use crate::metrics::Metrics;
@@ -172,6 +172,12 @@ impl<'a> Startup<'a> {
         };
         spawn_thread(scope, "storage", move || storage.run_writes(write_receiver))?;
 
+        let (verifications, verification_receiver) = mpsc::channel();
+        let verifier_inbox = inbox.clone();
+        spawn_thread(scope, "verifier", move || {
+            run_verifications(verification_receiver, &verifier_inbox)
+        })?;
+
         let (jobs, job_receiver) = mpsc::channel();
         let (_stop_on_drop, stop) = StopSignal::new();
         let execution = ExecutorThread {
@@ -189,6 +195,7 @@ impl<'a> Startup<'a> {
         let setup = NodeSetup {
             chain: chain.clone(),
             node: config.node,
+            regions: Arc::new(config.regions.clone()),
             keys,
             recovery_nonce: Nonce(rand::random()),
             finalized,
@@ -207,6 +214,7 @@ impl<'a> Startup<'a> {
             repairer,
             epochs,
             jobs,
+            verifications,
             writes,
             metrics,
             block_timer,
@@ -237,14 +245,14 @@ impl<'a> Startup<'a> {
     ) -> Result<Arc<Network>, NodeError> {
         let config = NetworkConfig {
             chain: self.chain.clone(),
+            regions: Arc::new(self.config.regions.clone()),
             node: self.config.node,
             network_key: self.keys.network_key.clone(),
             protocol_version: PROTOCOL_VERSION,
             limits: LANE_LIMITS,
             runtimes: self.runtimes.get_lane_handles(),
         };
-        let (chain, metrics) = (self.chain.clone(), self.metrics.clone());
-        let handler = Arc::new(PeerHandler { chain, api: self.api.clone(), inbox, metrics });
+        let handler = Arc::new(PeerHandler { inbox, metrics: self.metrics.clone() });
         let network = Network::start(config, listener, handler);
         network.map(Arc::new).map_err(NodeError::during("accept peers"))
     }
@@ -302,7 +310,7 @@ async fn wait_for_signal() -> io::Result<()> {
     Ok(())
 }
 
-/// A producer has two sockets per node, and the usual soft limit is 1,024.
+/// A producer has three sockets per node, and the usual soft limit is 1,024.
 fn raise_open_file_limit() {
     let limits = getrlimit(Resource::RLIMIT_NOFILE);
     if let Err(error) = limits.and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard))

@@ -7,12 +7,12 @@ use hinterland_network::Lanes;
 use hinterland_types::Role;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-/// A producer encrypts each batch many times, and verifies those of every client. After a start, a
-/// leader has to accept two TLS connections from every validator before they replace it.
+/// A producer verifies the batches of every client. After a start, a leader has to accept three TLS
+/// connections from every validator before they replace it.
 const MAX_WORKERS: usize = 4;
 
 pub(crate) struct Runtimes {
-    /// Has no thread of its own. A control message reaches the protocol without a thread switch.
+    /// Has no thread of its own. A control message or a chunk reaches the protocol without a thread switch.
     pub control: Runtime,
     pub bulk: Runtime,
     pub api: Runtime,
@@ -33,6 +33,11 @@ impl Runtimes {
     }
 
     pub fn get_lane_handles(&self) -> Lanes<Handle> {
-        Lanes { control: self.control.handle().clone(), bulk: self.bulk.handle().clone() }
+        let control = self.control.handle();
+        Lanes {
+            control: control.clone(),
+            stream: control.clone(),
+            bulk: self.bulk.handle().clone(),
+        }
     }
 }

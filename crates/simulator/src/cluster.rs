@@ -9,7 +9,7 @@ use hinterland_consensus::Fault;
 use hinterland_consensus::HistoryStore;
 use hinterland_types::api::NodeStatus;
 use hinterland_types::testing::Fixture;
-use hinterland_types::{Chain, Evidence, Height, NodeId, Role, SafetyRecord};
+use hinterland_types::{Chain, Evidence, Height, NodeId, Regions, Role, SafetyRecord, Topology};
 use rand::{RngExt, SeedableRng};
 
 use crate::checker::Checker;
@@ -34,6 +34,9 @@ pub enum Scheduled {
 pub struct Cluster {
     pub(crate) config: ClusterConfig,
     pub(crate) fixture: Rc<Fixture>,
+    pub(crate) regions: Arc<Regions>,
+    /// That of the first epoch.
+    pub(crate) topology: Topology,
     pub(crate) random: Random,
     pub(crate) queue: EventQueue<Scheduled>,
     /// A twin directly follows the host whose keys it has.
@@ -74,7 +77,10 @@ impl Cluster {
             }
             host_ranges[node.role as usize].push(first_index..hosts.len());
         }
+        let regions = Arc::new(config.create_regions());
         let mut cluster = Self {
+            topology: Topology::new(&fixture.chain, &regions),
+            regions,
             random: Random::seed_from_u64(config.seed),
             queue: EventQueue::new(),
             network: Network::new(hosts.len(), config.link),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hinterland_consensus::Fault;
 use hinterland_types::testing::{Fixture, FixtureConfig};
-use hinterland_types::{Chain, NodeId, Parameters, Role};
+use hinterland_types::{Chain, NodeId, Parameters, Regions, Role};
 
 use crate::scheme::InsecureScheme;
 
@@ -52,7 +52,8 @@ pub struct ClusterConfig {
     pub producer_count: u16,
     pub leader_count: u16,
     pub archive_count: u16,
-    pub relay_group_count: u16,
+    /// Node i of each role is labelled with region i modulo this.
+    pub region_count: u16,
     pub block_interval_ms: u16,
     /// The number of further hosts of each role but archives, which a change can add.
     pub spare_count: u16,
@@ -81,7 +82,7 @@ impl Default for ClusterConfig {
             producer_count: 3,
             leader_count: 2,
             archive_count: 0,
-            relay_group_count: Parameters::default().relay_group_count,
+            region_count: 1,
             block_interval_ms: 500,
             spare_count: 0,
             faults: BTreeMap::new(),
@@ -98,8 +99,8 @@ impl Default for ClusterConfig {
     }
 }
 
-/// The node count of each role, `relay_group_count`, `block_interval_ms`, and whether signatures are real.
-type FixtureKey = ([u16; 6], bool);
+/// The node count of each role, `block_interval_ms`, and whether signatures are real.
+type FixtureKey = ([u16; 5], bool);
 
 thread_local! {
     /// Deriving keys takes longer than a whole schedule, so each thread does it once per topology.
@@ -126,9 +127,16 @@ impl ClusterConfig {
         }
     }
 
+    pub(crate) fn create_regions(&self) -> Regions {
+        let iter_role =
+            |role| (0..self.count_hosts(role)).map(move |index| NodeId::new(role, index));
+        let nodes = Role::ALL.into_iter().flat_map(iter_role);
+        nodes.map(|node| (format!("region-{}", node.index % self.region_count), node)).collect()
+    }
+
     pub(crate) fn get_fixture(&self) -> Rc<Fixture> {
         let Self { validator_count, producer_count, leader_count, archive_count, .. } = *self;
-        let Self { relay_group_count, block_interval_ms, .. } = *self;
+        let Self { block_interval_ms, .. } = *self;
         let create_fixture = || {
             let mut fixture = Fixture::new(&FixtureConfig {
                 validator_count,
@@ -137,7 +145,6 @@ impl ClusterConfig {
                 archive_count,
                 participant_count: PARTICIPANT_COUNT,
                 parameters: Parameters {
-                    relay_group_count,
                     block_interval_ms: block_interval_ms.into(),
                     ..Parameters::default()
                 },
@@ -151,14 +158,8 @@ impl ClusterConfig {
             }
             Rc::new(fixture)
         };
-        let topology = [
-            validator_count,
-            producer_count,
-            leader_count,
-            archive_count,
-            relay_group_count,
-            block_interval_ms,
-        ];
+        let topology =
+            [validator_count, producer_count, leader_count, archive_count, block_interval_ms];
         let key = (topology, self.uses_real_signatures);
         FIXTURES.with_borrow_mut(|cache| cache.entry(key).or_insert_with(create_fixture).clone())
     }

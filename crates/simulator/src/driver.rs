@@ -43,6 +43,7 @@ impl Cluster {
         let setup = NodeSetup {
             chain: chain.clone(),
             node: host.id.node,
+            regions: self.regions.clone(),
             keys,
             recovery_nonce: Nonce(self.random.random()),
             finalized,
@@ -81,7 +82,7 @@ impl Cluster {
         let (now, host) = (self.now(), &mut self.hosts[index]);
         let Some(process) = &mut host.process else { return Ok(()) };
         if let Some(backlog) = &mut process.backlog {
-            backlog.push(input);
+            backlog.push_back(input);
             return Ok(());
         }
         let event = match input {
@@ -191,6 +192,15 @@ impl Cluster {
                 }
             }
             Action::Execute(task) => self.execute_task(index, task),
+            Action::VerifyBatches(task) => {
+                let finished_at =
+                    self.now() + self.sample_duration(Duration::ZERO, MAX_TASK_OVERHEAD);
+                self.schedule_input(
+                    finished_at,
+                    index,
+                    Input::Event(Event::BatchesVerified(task.run())),
+                );
+            }
             Action::Persist { sequence, blocks, record } => {
                 blocks.into_iter().for_each(|block| disk.append_record(Record::Block(block)));
                 disk.append_record(Record::Safety(Box::new(record)));

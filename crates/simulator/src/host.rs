@@ -1,5 +1,6 @@
 //! One simulated machine and the node process on it.
 
+use std::collections::LinkedList;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,8 +66,9 @@ pub struct Process {
     pub executor_busy_until: Duration,
     pub disk_busy_until: Duration,
     pub published_height: Height,
-    /// `Some` while the process is paused, with the inputs that wait for it.
-    pub backlog: Option<Vec<Input>>,
+    /// `Some` while the process is paused, with the inputs that wait for it. A list grows evenly, so
+    /// a test of the nodes' memory sees no doubling of a buffer.
+    pub backlog: Option<LinkedList<Input>>,
 }
 
 pub struct Host {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hinterland_consensus::{Event, Message};
+use hinterland_dissemination::TrafficClass;
 use hinterland_types::NodeId;
 use rand::RngExt;
 
@@ -44,8 +45,8 @@ struct Endpoint {
     generation: u32,
     /// Whether a partition drops what this end sends.
     is_blocked: bool,
-    /// The latest arrival time of what this end has sent in the control and the bulk lane.
-    lane_busy_until: [Duration; 2],
+    /// The latest arrival time of what this end has sent in each lane.
+    lane_busy_until: [Duration; 3],
 }
 
 /// The queue that all bulk messages of a host share, if `uplink_bytes_per_s` is set.
@@ -70,6 +71,14 @@ pub struct Network {
     pub interceptor: Option<Interceptor>,
     /// Since when every message has arrived within the delay that the timers allow for.
     pub timely_since: Option<Duration>,
+}
+
+fn get_lane_index(message: &Message) -> usize {
+    match message.get_class() {
+        TrafficClass::Control => 0,
+        TrafficClass::Stream(_) => 1,
+        TrafficClass::Bulk => 2,
+    }
 }
 
 impl Network {
@@ -210,7 +219,7 @@ impl Cluster {
             let mut arrival = self.reserve_uplink(sender, message) + self.sample_delay();
             let is_ordered = !self.sample_event(link.reordering_probability);
             let endpoint = self.network.get_endpoint(sender, recipient);
-            let busy_until = &mut endpoint.lane_busy_until[usize::from(message.is_bulk())];
+            let busy_until = &mut endpoint.lane_busy_until[get_lane_index(message)];
             *busy_until = arrival.max(*busy_until);
             if is_ordered {
                 arrival = *busy_until;
@@ -224,7 +233,9 @@ impl Cluster {
     /// Returns when `message` has left `sender`. Control messages do not wait.
     fn reserve_uplink(&mut self, sender: usize, message: &Message) -> Duration {
         let now = self.now();
-        let Some(rate) = self.config.uplink_bytes_per_s.filter(|_| message.is_bulk()) else {
+        let Some(rate) =
+            self.config.uplink_bytes_per_s.filter(|_| message.get_class() != TrafficClass::Control)
+        else {
             return now;
         };
         let length = borsh::object_length(message).expect("a message encodes") as u64;
@@ -268,8 +279,7 @@ impl Cluster {
 
     /// With spare hosts all nodes are peers, so that nodes outside the epoch keep sending messages.
     fn are_peers(&self, first: NodeId, second: NodeId) -> bool {
-        (self.config.spare_count > 0 && first != second)
-            || self.fixture.chain.are_peers(first, second)
+        (self.config.spare_count > 0 && first != second) || self.topology.are_peers(first, second)
     }
 
     fn can_connect(&mut self, first: usize, second: usize) -> bool {

@@ -105,7 +105,7 @@ fn create_plan(random: &mut Random, seed: u64, options: ScheduleOptions) -> (Clu
         ..ClusterConfig::default()
     };
     if seed % 5 < 2 {
-        config.relay_group_count = validator_count / (2 + (seed / 5 % 3) as u16);
+        config.region_count = 2 + (seed / 5 % 3) as u16;
     }
     let chain = config.get_fixture().chain.clone();
     let mut shuffle_nodes = |role| {

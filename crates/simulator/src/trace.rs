@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use hinterland_consensus::{Action, Event, ExecutionReport, Message, Progress, Task};
+use hinterland_dissemination::{DataMessage, Item};
 use hinterland_types::{Block, BlockRef, VoteData};
 
 use crate::HostId;
@@ -84,19 +85,36 @@ fn describe_progress(progress: &Progress) -> String {
 fn describe_message(message: &Message) -> Option<String> {
     Some(match message {
         Message::Heartbeat | Message::LeaderHeartbeat { handover_term: None, .. } => return None,
-        Message::Batches(batches) => format!("Batches ({})", batches.len()),
-        Message::RelayedBatches(relayed) => {
-            format!("RelayedBatches ({}) of producer {}", relayed.batches.len(), relayed.source)
+        Message::Data(DataMessage::Acknowledgement(_) | DataMessage::StreamStatus(_)) => {
+            return None;
         }
-        Message::CompactBlock(compact) => {
-            format!("CompactBlock {:?}", compact.header.header.compute_id())
+        Message::Data(DataMessage::Chunk(chunk, duty)) => {
+            let id = chunk.id();
+            format!(
+                "Chunk {} of producer {} ({} bytes) {duty:?}",
+                id.index,
+                id.stream.producer,
+                chunk.payload.len()
+            )
+        }
+        Message::Data(DataMessage::Request(Item::Chunk(id))) => {
+            format!("Request chunk {} of producer {}", id.index, id.stream.producer)
+        }
+        Message::Data(DataMessage::Manifest(manifest)) => {
+            let header = &manifest.header.header;
+            format!(
+                "Manifest h{}/s{}/{:.6}",
+                header.height,
+                header.slot,
+                header.compute_id().to_string()
+            )
         }
         Message::BuildRequest(request) => format!(
-            "BuildRequest term {} slot {} parent {} limit {}",
+            "BuildRequest term {} slot {} parent {} is_empty {}",
             request.term,
             request.slot,
             describe_ref(request.parent),
-            request.size_limit
+            request.is_empty
         ),
         Message::Block(block) => format!("Block {}", describe_block(block)),
         Message::Proposal(proposal) => format!("Proposal {}", describe_vote(&proposal.signed.data)),
@@ -118,7 +136,7 @@ fn describe_message(message: &Message) -> Option<String> {
 
 fn describe_event(event: &Event) -> Option<String> {
     Some(match event {
-        Event::Tick => return None,
+        Event::Tick | Event::BatchesVerified(_) => return None,
         Event::MessageReceived { sender, message } => {
             format!("{} from {sender}", describe_message(message)?)
         }
@@ -140,6 +158,7 @@ fn describe_action(action: &Action) -> Option<String> {
             0..=4 => format!("{} to {recipients:?}", describe_message(message)?),
             count => format!("{} to {count} nodes", describe_message(message)?),
         },
+        Action::VerifyBatches(_) => return None,
         Action::Execute(Task::Replay(block)) => format!("Replay {}", describe_ref(block.to_ref())),
         Action::Execute(Task::Apply { block, .. }) => {
             format!("Apply {}", describe_ref(block.to_ref()))

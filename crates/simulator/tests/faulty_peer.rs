@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_consensus::{Fault, Message, Proposal, Timeout};
+use hinterland_dissemination::DataMessage;
 use hinterland_simulator::{Cluster, ClusterConfig, Violation};
 use hinterland_types::*;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -19,8 +20,8 @@ const MESSAGES_PER_FLOOD: usize = 20_000;
 const MAX_HELD_BYTES: i64 = 512 * 1024;
 const EXTREME_VALUES: [u64; 6] = [0, 1, u16::MAX as u64, u32::MAX as u64, u64::MAX - 1, u64::MAX];
 
-/// The latest frame of each kind of message, by its first byte.
-type Frames = Rc<RefCell<BTreeMap<u8, Vec<u8>>>>;
+/// The latest frame of each kind of message, by its tags.
+type Frames = Rc<RefCell<BTreeMap<[u8; 2], Vec<u8>>>>;
 
 /// Returns a cluster that has recovered, synced and equivocated, so that most kinds have a frame.
 fn start_cluster(seed: u64, faulty_peer: NodeId) -> Result<(Cluster, Frames), Violation> {
@@ -32,7 +33,8 @@ fn start_cluster(seed: u64, faulty_peer: NodeId) -> Result<(Cluster, Frames), Vi
     let shared_frames = frames.clone();
     cluster.set_interceptor(move |envelope| {
         let frame = encode(envelope.message);
-        shared_frames.borrow_mut().insert(frame[0], frame);
+        let inner_tag = if let Message::Data(_) = envelope.message { frame[1] } else { 0 };
+        shared_frames.borrow_mut().insert([frame[0], inner_tag], frame);
         Some(Duration::ZERO)
     });
     let archive = NodeId::new(Role::Archive, 0);
@@ -139,7 +141,14 @@ impl FaultyPeer {
             | Message::ProgressRequest { .. }
             | Message::RecoveryRequest(_)
             | Message::StatusRequest { .. }
-            | Message::BlockRequest { .. }
+            | Message::Data(
+                DataMessage::StreamStatus(_)
+                | DataMessage::Acknowledgement(_)
+                | DataMessage::Manifest(_)
+                | DataMessage::Request(_)
+                | DataMessage::Unavailable(_)
+                | DataMessage::Batches(..),
+            )
             | Message::SyncRequest { .. } => Some(mutated),
             _ => Some(self.sign_mutation(cluster, borsh::from_slice(&original).unwrap())),
         }

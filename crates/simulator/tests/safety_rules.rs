@@ -122,7 +122,7 @@ impl Adversary {
     ) {
         let key = self.cluster.fixture().node_keys[&LEADER].leader_key.as_ref().unwrap();
         let signed = SignedProposal::sign(self.cluster.chain(), key, data);
-        let proposal = Arc::new(Proposal { signed, justify: justify.clone(), size_limit: 0 });
+        let proposal = Arc::new(Proposal { signed, justify: justify.clone() });
         for &voter in voters {
             for message in [Message::Block(block.clone()), Message::Proposal(proposal.clone())] {
                 self.cluster.inject_message(LEADER, validator(voter), message);

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Batch, BlockId, Chain, Epoch, Hash, Height, Name, ProducerIndex, Signable, Signature, Slot,
-    TradeRef, Transaction, encode,
+    Batch, BatchId, BlockId, Chain, Epoch, Hash, Height, Name, ProducerIndex, Signable, Signature,
+    Slot, TradeRef, Transaction, encode,
 };
 
 /// The limit on the sum of the encoded lengths of a block's batches.
@@ -113,7 +113,12 @@ pub struct PayloadMismatch {
 
 pub fn compute_payload_root(batches: &[Arc<Batch>]) -> Hash {
     let entries: Vec<_> = batches.iter().map(|batch| (batch.id(), batch.signature())).collect();
-    Hash(blake3::hash(&encode(&entries)).into())
+    hash_payload_entries(&entries)
+}
+
+/// Returns the `payload_root` of the batches with these ids and signatures.
+pub fn hash_payload_entries(entries: &[(BatchId, Signature)]) -> Hash {
+    Hash(blake3::hash(&encode(entries)).into())
 }
 
 /// Iterates over the confirmations of `batches` in execution order, each with its signer.

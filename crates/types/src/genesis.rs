@@ -12,6 +12,8 @@ use crate::{
 };
 
 pub const GENESIS_FORMAT_VERSION: u32 = 1;
+/// The number of ancestors whose sizes limit that of a block.
+pub const RECENT_SIZE_COUNT: usize = 14;
 pub const MAX_PARTICIPANT_COUNT: usize = 10_000;
 pub const MAX_CREDIT_LIMIT: Amount = Amount(10i128.pow(30));
 
@@ -56,8 +58,7 @@ pub struct Parameters {
     /// The number of unmatched confirmations that one participant may have. Each counts once per
     /// started 40 bytes of its `trade_id`.
     pub pending_quota: u32,
-    /// The number of validators to which a producer sends a batch itself. They relay it to any
-    /// others. The chain id omits it, as it omits the addresses.
+    /// Ignored: the relay groups follow from the regions. The chain id omits it.
     #[borsh(skip)]
     pub relay_group_count: u16,
 }
@@ -88,6 +89,14 @@ impl Parameters {
     /// A short interval or delay does not shorten it.
     pub fn get_producer_timeout(&self) -> Duration {
         Duration::from_millis(self.block_interval_ms.max(500) + 3 * self.network_delay_ms.max(50))
+    }
+
+    /// Returns the most confirmations that a block may hold, given the sizes of its nearest
+    /// [`RECENT_SIZE_COUNT`] ancestors.
+    pub fn get_block_size_limit(&self, recent_sizes: impl IntoIterator<Item = u32>) -> u32 {
+        const MAX_GROWTH_FACTOR: u32 = 4;
+        let largest_size = recent_sizes.into_iter().fold(0, u32::max);
+        (MAX_GROWTH_FACTOR * largest_size).clamp(self.base_block_size, self.max_block_size)
     }
 
     pub fn network_delay(&self) -> Duration {

@@ -1,7 +1,7 @@
 //! `censor`: acknowledges batches, and never includes or forwards one.
 
 use super::wrapper::{Behaviour, Context};
-use crate::{Action, Event, Message, Task};
+use crate::{Action, Event, Task};
 
 pub struct Censor;
 
@@ -12,9 +12,6 @@ impl Behaviour for Censor {
                 context.actions.push(Action::AnswerSubmission { request_id, result: Ok(()) });
                 None
             }
-            Event::MessageReceived {
-                message: Message::Batches(_) | Message::Backlog(_), ..
-            } => None,
             event => Some(event),
         }
     }

@@ -1,4 +1,4 @@
-//! `equivocate`: signs conflicting blocks, proposals and votes.
+//! `equivocate`: signs conflicting blocks, proposals and votes, and relays to every second member.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -90,7 +90,15 @@ impl Behaviour for Equivocate {
         Some(event)
     }
 
-    fn filter_message(&mut self, context: &mut Context, recipients: Vec<NodeId>, message: Message) {
+    fn filter_message(
+        &mut self,
+        context: &mut Context,
+        mut recipients: Vec<NodeId>,
+        message: Message,
+    ) {
+        if context.is_relaying(&message) {
+            recipients = recipients.into_iter().step_by(2).collect();
+        }
         let rival = match &message {
             Message::Block(block) => {
                 let entry = self.rivals.iter().find(|(block_id, _)| *block_id == block.id());
@@ -110,7 +118,7 @@ impl Behaviour for Equivocate {
 
     fn filter_action(&mut self, context: &mut Context, action: Action) {
         if let Action::Execute(Task::Build { template, candidates }) = &action {
-            let candidates = candidates.iter().rev().skip(1).cloned().collect();
+            let candidates = candidates.iter().skip(1).cloned().collect();
             context.actions.push(Action::Execute(Task::Build { template: *template, candidates }));
         }
         context.actions.push(action);

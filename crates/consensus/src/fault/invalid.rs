@@ -1,7 +1,9 @@
-//! `invalid`: sends blocks that fail replay, proposes such blocks, and sends bad vote signatures.
+//! `invalid`: sends blocks that fail replay, proposes such blocks, and sends bad vote signatures and
+//! corrupt chunks.
 
 use std::sync::Arc;
 
+use hinterland_dissemination::{Chunk, DataMessage};
 use hinterland_types::{
     Batch, BatchContent, Block, Hash, NodeId, Nonce, Price, Quantity, QuarterHour, Role,
     SignatureShare, Slot, Trade, Vote, VoteData,
@@ -103,6 +105,13 @@ impl Behaviour for Invalid {
                 }
                 None => vec![message],
             },
+            Message::Data(DataMessage::Chunk(chunk, duty)) if context.is_relaying(&message) => {
+                let truncated = Chunk::new(
+                    chunk.signed.clone(),
+                    chunk.payload.iter().skip(1).copied().collect(),
+                );
+                vec![Message::Data(DataMessage::Chunk(truncated.into(), *duty))]
+            }
             Message::Vote(vote) => vec![corrupt_vote(context, vote.data); 2],
             _ => vec![message],
         };

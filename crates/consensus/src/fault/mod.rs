@@ -5,18 +5,31 @@ mod equivocate;
 mod invalid;
 mod mode;
 mod mute;
-mod relay;
 mod slow;
 mod withhold;
 mod wrapper;
 
 pub use mode::{Fault, FaultError};
 
-pub(crate) use relay::FaultyRelay;
-use wrapper::Behaviour;
-pub(crate) use wrapper::FaultyNode;
+use self::wrapper::{Behaviour, FaultyNode};
+use crate::{Node, NodeSetup, Protocol, Time};
 
-pub(crate) fn create_behaviour(fault: Fault) -> Option<Box<dyn Behaviour>> {
+/// Creates a node that is honest if `fault` is `None`.
+pub fn create_node(
+    setup: NodeSetup,
+    fault: Option<Fault>,
+    now: Time,
+) -> Result<Box<dyn Protocol>, FaultError> {
+    if let Some(fault) = fault {
+        fault.check_node(&setup.chain, setup.node)?;
+    }
+    Ok(match fault.and_then(create_behaviour) {
+        Some(behaviour) => Box::new(FaultyNode::new(setup, behaviour, now)),
+        None => Box::new(Node::new(setup, now)),
+    })
+}
+
+fn create_behaviour(fault: Fault) -> Option<Box<dyn Behaviour>> {
     Some(match fault {
         // The driver slows the replay down, with `Fault::get_execution_delay`.
         Fault::SlowReplay(_) => return None,

@@ -1,5 +1,6 @@
 //! `mute`: sends only heartbeats, and the requests that it needs to follow the chain.
 
+use hinterland_dissemination::DataMessage;
 use hinterland_types::NodeId;
 
 use super::wrapper::{Behaviour, Context};
@@ -13,7 +14,7 @@ impl Behaviour for Mute {
         | Message::LeaderHeartbeat { .. }
         | Message::RecoveryRequest { .. }
         | Message::ProgressRequest { .. }
-        | Message::BlockRequest { .. }
+        | Message::Data(DataMessage::Request(_))
         | Message::SyncRequest { .. }
         | Message::SnapshotRequest(_) = message
         {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use hinterland_types::{BlockId, NodeId};
+use hinterland_types::{BlockHeader, BlockId, NodeId};
 
 use super::wrapper::{Behaviour, Context, Deferred, push_recent};
 use crate::{Event, ExecutionReport, Instant, Message};
@@ -29,8 +29,10 @@ impl Behaviour for Slow {
                 self.has_seen_trade |= !block.batches().is_empty();
                 push_recent(&mut self.release_times, (block.id(), due_at));
             }
-            Event::MessageReceived { message: Message::Block(block), .. } => {
-                self.has_seen_trade |= !block.batches().is_empty();
+            Event::MessageReceived { message, .. }
+                if let Some(header) = message.find_block_header() =>
+            {
+                self.has_seen_trade |= header.confirmation_count > 0;
             }
             Event::MessageReceived { message: Message::Vote(_), .. } if self.has_seen_trade => {
                 context.defer_until(due_at, Deferred::Event(event));
@@ -42,8 +44,8 @@ impl Behaviour for Slow {
     }
 
     fn filter_message(&mut self, context: &mut Context, recipients: Vec<NodeId>, message: Message) {
-        if let Message::Block(block) = &message
-            && let Some(&(_, time)) = self.release_times.iter().find(|(id, _)| *id == block.id())
+        if let Some(block_id) = message.find_block_header().map(BlockHeader::compute_id)
+            && let Some(&(_, time)) = self.release_times.iter().find(|(id, _)| *id == block_id)
         {
             return context.defer_until(time, Deferred::Send { recipients, message });
         }

@@ -1,5 +1,6 @@
 //! `withhold`: sends data and certificates to only some peers.
 
+use hinterland_dissemination::DataMessage;
 use hinterland_types::{NodeId, Role};
 
 use super::wrapper::{Behaviour, Context};
@@ -27,9 +28,10 @@ impl Behaviour for Withhold {
                     _ => receives_data(peer),
                 })
             }
-            Message::Batches(_) | Message::Backlog(_) | Message::Block(_) => {
-                recipients.retain(|&peer| receives_data(peer))
-            }
+            Message::Data(
+                DataMessage::Chunk(..) | DataMessage::PayloadIndex(_) | DataMessage::Batches(..),
+            )
+            | Message::Block(_) => recipients.retain(|&peer| receives_data(peer)),
             _ => {}
         }
         context.send_message(recipients, message);

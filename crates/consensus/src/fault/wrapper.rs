@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use hinterland_dissemination::{DataMessage, Statistics};
 use hinterland_types::api::NodeStatus;
 use hinterland_types::{
     Batch, Block, BlockHeader, BlockId, Chain, NodeId, NodeKeys, SignedHeader, SignedProposal,
@@ -11,12 +12,13 @@ use hinterland_types::{
 
 use crate::{
     Action, Event, ExecutionReport, Instant, Message, Node, NodeSetup, Output, Proposal, Protocol,
-    Time,
+    Task, Time,
 };
 
 const RECENT_BLOCK_COUNT: usize = 16;
 
-/// A deviation from the protocol. The default of each method is honest.
+/// A deviation from the protocol. The default of each method is honest. A behaviour sees the node's
+/// own blocks whole, and they leave as manifests where the streams hold their batches.
 pub trait Behaviour: Send {
     /// Returns the event that the honest node receives instead of `event`.
     fn filter_event(&mut self, _context: &mut Context, event: Event) -> Option<Event> {
@@ -54,7 +56,7 @@ pub struct Context {
     pub keys: NodeKeys,
     pub now: Instant,
     pub actions: Vec<Action>,
-    /// The latest blocks that the honest node has built or received.
+    /// The latest blocks that the honest node has built or replayed.
     pub recent_blocks: VecDeque<Arc<Block>>,
     /// Ordered by time.
     deferred: VecDeque<(Instant, Deferred)>,
@@ -71,6 +73,18 @@ impl Context {
     pub fn defer_until(&mut self, time: Instant, item: Deferred) {
         let index = self.deferred.partition_point(|&(earlier, _)| earlier <= time);
         self.deferred.insert(index, (time, item));
+    }
+
+    fn record_block(&mut self, block: &Arc<Block>) {
+        if self.find_block(block.id()).is_none() {
+            push_recent(&mut self.recent_blocks, block.clone());
+        }
+    }
+
+    /// Returns whether `message` is a chunk that this node passes on as a validator.
+    pub fn is_relaying(&self, message: &Message) -> bool {
+        self.node.as_validator().is_some()
+            && matches!(message, Message::Data(DataMessage::Chunk(..)))
     }
 
     pub fn is_own_block(&self, block: &Block) -> bool {
@@ -120,17 +134,26 @@ impl FaultyNode {
 
     fn deliver_event(&mut self, now: Time, event: Event) {
         let context = &mut self.context;
-        if let Event::MessageReceived { message: Message::Block(block), .. }
-        | Event::Executed(ExecutionReport::Built { result: Ok(block), .. }) = &event
-            && context.find_block(block.id()).is_none()
-        {
-            push_recent(&mut context.recent_blocks, block.clone());
+        if let Event::Executed(ExecutionReport::Built { result: Ok(block), .. }) = &event {
+            context.record_block(block);
         }
         let output = self.honest.handle_event(now, event);
         self.honest_wake_at = output.wake_at;
+        for action in &output.actions {
+            if let Action::Execute(Task::Replay(block)) = action {
+                context.record_block(block);
+            }
+        }
         for action in output.actions {
             match action {
                 Action::Send { recipients, message } => {
+                    let block = match &message {
+                        Message::Data(DataMessage::Manifest(manifest)) => {
+                            context.find_block(manifest.header.header.compute_id())
+                        }
+                        _ => None,
+                    };
+                    let message = block.cloned().map_or(message, Message::Block);
                     self.behaviour.filter_message(context, recipients, message);
                 }
                 action => self.behaviour.filter_action(context, action),
@@ -153,6 +176,15 @@ impl Protocol for FaultyNode {
                 }
             }
         }
+        for action in &mut self.context.actions {
+            if let Action::Send { message, .. } = action
+                && let Message::Block(block) = message
+                && self.context.node == block.header().producer.into()
+                && let Some(manifest) = self.honest.data().find_manifest(block)
+            {
+                *message = Message::Data(DataMessage::Manifest(manifest));
+            }
+        }
         let deferred_at = self.context.deferred.front().map(|&(time, _)| time);
         Output {
             actions: std::mem::take(&mut self.context.actions),
@@ -162,5 +194,9 @@ impl Protocol for FaultyNode {
 
     fn get_status(&self, now: Time) -> NodeStatus {
         self.honest.get_status(now)
+    }
+
+    fn get_data_statistics(&self) -> Statistics {
+        self.honest.get_data_statistics()
     }
 }

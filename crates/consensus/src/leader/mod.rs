@@ -8,7 +8,6 @@ mod liveness;
 mod proposer;
 mod scheduler;
 mod selection;
-mod size_limit;
 mod stall;
 mod statuses;
 mod timeouts;
@@ -16,7 +15,9 @@ mod timeouts;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hinterland_types::{BlockRef, Chain, Evidence, NodeId, Role, SigningKey, ValidatorIndex, Vote};
+use hinterland_types::{
+    BlockHeader, BlockRef, Evidence, NodeId, Role, SigningKey, ValidatorIndex, Vote,
+};
 
 use self::announcer::Announcer;
 use self::collector::Suspects;
@@ -24,7 +25,6 @@ use self::handover::Handover;
 use self::liveness::Liveness;
 use self::proposer::Proposer;
 use self::scheduler::Scheduler;
-use self::size_limit::SizeLimit;
 use self::stall::StallBlockSource;
 use self::statuses::StatusAggregator;
 use self::timeouts::TimeoutAggregator;
@@ -40,7 +40,6 @@ pub(crate) struct Leader {
     executed_qc: Option<VerifiedQc>,
     stall_blocks: StallBlockSource,
     scheduler: Scheduler,
-    size_limit: SizeLimit,
     liveness: Liveness,
     handover: Handover,
     timeouts: TimeoutAggregator,
@@ -53,14 +52,13 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub fn new(chain: &Chain, leader_key: SigningKey) -> Self {
+    pub fn new(leader_key: SigningKey) -> Self {
         Self {
             leader_key,
             proposer: None,
             executed_qc: None,
             stall_blocks: StallBlockSource::default(),
             scheduler: Scheduler::default(),
-            size_limit: SizeLimit::new(chain),
             liveness: Liveness::default(),
             handover: Handover::default(),
             timeouts: TimeoutAggregator::default(),
@@ -82,6 +80,12 @@ impl Leader {
         }
     }
 
+    /// Notes a block that will not be assembled, because another is final at its height. It still shows
+    /// when its producer delivered.
+    pub fn handle_obsolete_header(&mut self, header: &BlockHeader) {
+        self.scheduler.handle_block(header);
+    }
+
     pub fn handle_message(
         &mut self,
         context: &mut Context,
@@ -93,13 +97,6 @@ impl Leader {
             (Message::Heartbeat, None) => self.liveness.handle_heartbeat(context, sender),
             (Message::Block(block), None) if sender == block.header().producer.into() => {
                 self.scheduler.handle_block(block.header());
-                self.size_limit.handle_block(context, block.id());
-            }
-            (Message::CompactBlock(compact), None) => {
-                let header = &compact.header.header;
-                if sender == header.producer.into() {
-                    self.scheduler.handle_block(header);
-                }
             }
             (Message::RecoveryRequest(nonce), _) => self.statuses.handle_request(sender, *nonce),
             (Message::Status(status), Some(signer)) => {
@@ -177,14 +174,11 @@ impl Leader {
         if replica.tree.is_executed(high_qc.block()) {
             self.executed_qc = Some(high_qc.clone());
         }
-        self.size_limit.finish_measurement(context, replica);
         let required_block = self.lead_term(context, replica);
         self.forward_proposed_block(context, replica);
         let justify_view = self.proposer.as_ref().and_then(Proposer::get_open_justify_view);
         let is_carried = justify_view == Some(replica.certificates.high_qc().view());
         self.announcer.advance(context, replica, has_new_qc, is_carried);
-        self.size_limit.finish_measurement(context, replica);
-        self.size_limit.start_measurement(context, replica);
         self.send_heartbeats(context, replica);
         required_block
     }

@@ -161,7 +161,7 @@ impl Proposer {
         context: &mut Context,
         replica: &mut Replica,
         leader_key: &SigningKey,
-        (round, justify, block, size_limit): (Round, VerifiedQc, BlockRef, u32),
+        (round, justify, block): (Round, VerifiedQc, BlockRef),
     ) {
         let chain = context.chain;
         let data = VoteData {
@@ -174,7 +174,6 @@ impl Proposer {
         let proposal = Arc::new(Proposal {
             signed: SignedProposal::sign(chain, leader_key, data),
             justify: QuorumCertificate::clone(&justify),
-            size_limit,
         });
         context.broadcast(Message::Proposal(proposal.clone()));
         replica.set_proposal(VerifiedProposal {

@@ -54,7 +54,7 @@ impl Scheduler {
         context: &mut Context,
         replica: &Replica,
         liveness: &Liveness,
-        (term, parent, size_limit): (Term, BlockRef, u32),
+        (term, parent): (Term, BlockRef),
         busy_until: Instant,
     ) {
         let (chain, timing) = (context.chain, context.timing);
@@ -67,17 +67,9 @@ impl Scheduler {
         let assignment = self.assignment.get_or_insert_with(|| {
             let slot = choose_slot(context, parent);
             let deadline = get_deadline(context, slot, busy_until);
-            let request = BuildRequest { term, slot, parent, size_limit };
+            let request = BuildRequest { term, slot, parent, is_empty: false };
             Assignment { request, deadline, asked_producers: BTreeSet::new() }
         });
-        // The parent's certificate, and so its measurement, usually follows the first request.
-        let is_limit_outdated = size_limit.abs_diff(assignment.request.size_limit) > size_limit / 4;
-        if is_limit_outdated
-            && !context.starts_within(assignment.request.slot, timing.network_delay)
-        {
-            assignment.request.size_limit = size_limit;
-            assignment.asked_producers.clear();
-        }
         let request = assignment.request;
 
         let started_by = context
@@ -125,7 +117,6 @@ impl Scheduler {
             let header = entry.block.header();
             entry.state != BlockState::Invalid
                 && (header.slot, header.parent_id) == (request.slot, request.parent.id)
-                && request.admits_size(header)
                 && (get_rank(header) == 0 || asked_producers.contains(&header.producer))
         });
         // Validators replay the primary's block as it arrives, so it goes before an executed one.

@@ -1,9 +1,7 @@
 //! Selects what the leader proposes next: a producer's block, a confirmation round or, to avert or
 //! end a stall, a block that can be final at once.
 
-use std::time::Duration;
-
-use hinterland_types::{Block, BlockRef, NodeId, Role, Term};
+use hinterland_types::{Block, BlockRef, Term};
 
 use super::Leader;
 use crate::context::Context;
@@ -61,28 +59,20 @@ impl Leader {
 
         let proposer = self.proposer.as_mut()?;
         let round = proposer.choose_round(context, justify.view())?;
-        if stall_block.is_some() && !replica.is_stalled(context) {
-            self.size_limit.handle_stall_block(context.chain, block.height);
-        }
         let justify = self.announcer.choose_justify(justify, block);
-        let proposal = (round, justify, block, self.size_limit.get_limit());
+        let proposal = (round, justify, block);
         proposer.propose_block(context, replica, &self.leader_key, proposal);
         self.prepare_next_block(context, replica, is_urgent)
     }
 
-    /// Sends the proposed block once to the nodes that may lack it, if its producer is dead or no
-    /// time is left. Their fetch would start late, because they cannot tell a faulty producer from a
-    /// slow one.
+    /// Sends a small proposed block once to the nodes that may lack it, if no time is left for a fetch.
     pub(super) fn forward_proposed_block(&mut self, context: &mut Context, replica: &Replica) {
         let is_urgent = self.is_urgent(context, replica);
         let Some(proposer) = &mut self.proposer else { return };
         let entry =
             proposer.get_open_block().and_then(|open| replica.tree.get_entry(get_key(open)));
         let Some(Entry { block, state: BlockState::Executed, .. }) = entry else { return };
-        let producer = NodeId::from(block.header().producer);
-        if (context.node != producer && !self.liveness.is_alive(context, producer))
-            || (is_urgent && !is_large(context, replica, block.to_ref()))
-        {
+        if is_urgent && !is_large(context, replica, block.to_ref()) {
             proposer.forward_block(context, block);
         }
     }
@@ -106,14 +96,8 @@ impl Leader {
     /// Returns whether validators will replace this leader unless it finalizes a block at once.
     fn is_urgent(&self, context: &mut Context, replica: &Replica) -> bool {
         let timing = context.timing;
-        // That takes two rounds and a margin. On a fast network, a late backup gets the rest.
-        let lead_time = match context.node.role {
-            Role::Leader => self.size_limit.get_peak_round_latency() * 2 + timing.network_delay * 2,
-            _ => Duration::MAX,
-        };
-        context.has_passed(
-            replica.get_stall_start(timing) - lead_time.min(timing.max_urgency_lead_time),
-        ) || self.timeouts.is_stall_reported(context, replica)
+        context.has_passed(replica.get_stall_start(timing) - timing.max_urgency_lead_time)
+            || self.timeouts.is_stall_reported(context, replica)
     }
 
     fn find_next_block<'a>(
@@ -126,7 +110,7 @@ impl Leader {
         if replica.tree.ends_epoch(parent, context.chain.epoch()) {
             return None;
         }
-        let assignment = (term, parent, self.size_limit.get_limit());
+        let assignment = (term, parent);
         let busy_until = self.stall_blocks.busy_until();
         self.scheduler.request_block(context, replica, &self.liveness, assignment, busy_until);
         self.scheduler.find_candidate(context, replica, parent)

@@ -48,7 +48,7 @@ impl StallBlockSource {
             (_, false) => return None,
         };
         let request =
-            BuildRequest { term, slot: slot.max(parent.slot.next()), parent, size_limit: 0 };
+            BuildRequest { term, slot: slot.max(parent.slot.next()), parent, is_empty: true };
         let is_repeated = self.last_request.is_some_and(|last| {
             (last.term, last.parent) == (term, parent) && (!is_urgent || last.slot == request.slot)
         });

@@ -1,34 +1,22 @@
 //! A producer: it accepts batches from clients, and builds a block when the leader asks for one.
 
 mod admission;
-mod mempool;
-mod overload;
-mod stream;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use hinterland_dissemination::DataMessage;
 use hinterland_ledger::BlockTemplate;
+use hinterland_types::clock::RateLimiter;
 use hinterland_types::{Block, BlockRef, NodeId, Nonce, ProducerIndex, Role, Term};
 
-use self::mempool::Mempool;
-use self::overload::Overload;
-use self::stream::BatchStream;
+pub(crate) use self::admission::handle_submission;
 use crate::context::{Context, Ticker};
-use crate::rate_limiter::RateLimiter;
 use crate::replica::{BlockState, Replica, get_key};
-use crate::{BuildRequest, Instant, MIN_SIZE_LIMIT, Message};
-
-/// The mempool holds this many blocks of the leader's current size limit.
-const MEMPOOL_BLOCK_COUNT: usize = 4;
-/// The stream runs this many blocks ahead: the one that awaits finality, and the next.
-const STREAM_WINDOW_BLOCK_COUNT: usize = 2;
+use crate::{BuildRequest, Instant, Message};
 
 pub(crate) struct Producer {
     index: ProducerIndex,
-    mempool: Mempool,
-    overload: Overload,
-    stream: BatchStream,
     /// The latest unanswered request for a block with batches, and then the latest for an empty one.
     requests: Vec<BuildRequest>,
     /// The request that the executor is answering, and since when.
@@ -46,22 +34,13 @@ impl Producer {
     pub fn new(index: ProducerIndex, nonce: Nonce, now: Instant) -> Self {
         Self {
             index,
-            mempool: Mempool::default(),
-            overload: Overload::default(),
-            stream: BatchStream::default(),
             requests: Vec::new(),
             current_build: None,
-            request_limiter: RateLimiter::new(),
+            request_limiter: RateLimiter::default(),
             attempt: u32::from_le_bytes(nonce.0.as_chunks().0[0]),
             inclusion: (Term::default(), now),
             complaint: Ticker::default(),
         }
-    }
-
-    /// Returns by how much the mempool exceeds the window of the stream.
-    fn get_excess_size(&self, context: &Context, replica: &Replica) -> usize {
-        let window = STREAM_WINDOW_BLOCK_COUNT * get_size_limit(context, replica);
-        self.mempool.size().saturating_sub(window)
     }
 
     pub fn handle_build_request(
@@ -75,12 +54,10 @@ impl Producer {
             && sender == context.chain.get_leader(request.term)
             && request.slot > request.parent.slot
         {
-            self.requests.retain(|held| {
-                held.term == request.term
-                    && held.is_for_empty_block() != request.is_for_empty_block()
-            });
+            self.requests
+                .retain(|held| held.term == request.term && held.is_empty != request.is_empty);
             self.requests.push(request);
-            self.requests.sort_by_key(BuildRequest::is_for_empty_block);
+            self.requests.sort_by_key(|held| held.is_empty);
         }
     }
 
@@ -89,7 +66,7 @@ impl Producer {
             return;
         };
         let leader = context.chain.get_leader(request.term);
-        if request.is_for_empty_block() {
+        if request.is_empty {
             // Most such blocks are never proposed, and the leader forwards those that are.
             context.send(leader, Message::Block(block.clone()));
         } else {
@@ -97,28 +74,20 @@ impl Producer {
             let is_slow = context.now.monotonic > started_at + context.timing.build_interval;
             if is_slow && leader != context.node {
                 self.requests.retain(|held| {
-                    !held.is_for_empty_block()
-                        || (held.term, held.parent) != (request.term, request.parent)
+                    !held.is_empty || (held.term, held.parent) != (request.term, request.parent)
                 });
             }
-            self.stream.remove_batches(block.batches());
-            self.stream.flush_batches(context);
-            let recipients = context.connected_peers.iter().copied().chain([context.node]);
-            context.multicast(recipients, Message::Block(block.clone()));
+            context.data.record_built_block(block);
+            context.broadcast(create_block_message(context, block));
+            context.send(context.node, Message::Block(block.clone()));
         }
     }
 
-    /// Passes on the accepted batches, since this node may be leaving, and keeps them itself.
-    pub fn end_epoch(&mut self, context: &mut Context) {
-        self.stream.flush_backlog(context);
+    pub fn end_epoch(&mut self, context: &Context) {
         (self.requests, self.inclusion.1) = (Vec::new(), context.now.monotonic);
     }
 
     pub fn handle_final_block(&mut self, context: &Context, block: &Block) {
-        self.mempool.remove_final_batches(block);
-        self.stream.remove_final_batches(block);
-        let confirmation_count = block.header().confirmation_count as usize;
-        self.overload.record_final_block(context.now.monotonic, confirmation_count);
         if block.header().producer == self.index && !block.batches().is_empty() {
             self.inclusion.1 = context.now.monotonic;
         }
@@ -127,7 +96,6 @@ impl Producer {
     /// Builds the requested block once its slot has started. Returns the parent that it needs
     /// executed first.
     pub fn advance(&mut self, context: &mut Context, replica: &mut Replica) -> Option<BlockRef> {
-        self.stream.advance(context, self.get_excess_size(context, replica));
         self.complain_if_omitted(context, replica);
         let finalized = replica.tree.finalized();
         self.requests.retain(|request| {
@@ -138,7 +106,11 @@ impl Producer {
         let build_interval = context.timing.build_interval;
         if self.current_build.is_none()
             && let Some(index) = self.requests.iter().position(|r| is_due(context, replica, r))
-            && self.request_limiter.try_acquire(context, self.requests[index].term, build_interval)
+            && context.try_acquire(
+                &mut self.request_limiter,
+                self.requests[index].term,
+                build_interval,
+            )
         {
             let request = self.requests.remove(index);
             self.answer_request(context, replica, request);
@@ -152,10 +124,7 @@ impl Producer {
         replica: &mut Replica,
         request: BuildRequest,
     ) {
-        let BuildRequest { term, slot, parent, size_limit } = request;
-        let min_size_limit = if request.is_for_empty_block() { 0 } else { MIN_SIZE_LIMIT };
-        let size_limit =
-            size_limit.max(min_size_limit).min(context.chain.parameters().max_block_size);
+        let BuildRequest { term, slot, parent, is_empty } = request;
         // A new leader may ask for a block that the previous one has already received.
         let existing = replica.tree.iter_children(parent).find(|entry| {
             let header = entry.block.header();
@@ -163,28 +132,25 @@ impl Producer {
                 && request.admits_size(header)
         });
         if let Some(entry) = existing {
-            return context
-                .send(context.chain.get_leader(term), Message::Block(entry.block.clone()));
+            let leader = context.chain.get_leader(term);
+            let is_whole = leader == context.node || is_empty;
+            let message = if is_whole {
+                Message::Block(entry.block.clone())
+            } else {
+                create_block_message(context, &entry.block)
+            };
+            return context.send(leader, message);
         }
 
         let attempt = self.attempt.wrapping_add(1);
         (self.attempt, self.current_build) = (attempt, Some((request, context.now.monotonic)));
-        let ancestors = replica.tree.iter_ancestors(get_key(parent));
-        let included = ancestors.flat_map(|entry| entry.block.batches()).map(|batch| batch.id());
-        // Spare candidates replace the batches that the ledger skips.
-        let spare_size =
-            if size_limit == 0 { 0 } else { context.chain.parameters().base_block_size as usize };
-        let max_age = context.chain.parameters().block_interval() * MEMPOOL_BLOCK_COUNT as u32;
-        let (limit, now) = (size_limit as usize + spare_size, context.now.monotonic);
-        let is_backlogged = |signer| {
-            let index = replica.directory.find_participant_index(signer);
-            index.is_some_and(|index| self.overload.is_backlogged(now, index))
-        };
+        let ancestors: Vec<_> =
+            replica.tree.iter_ancestors(get_key(parent)).map(|entry| &*entry.block).collect();
         let candidates =
-            self.mempool.select_batches(&included.collect(), limit, now, max_age, is_backlogged);
-        let template = BlockTemplate { parent, slot, producer: self.index, attempt, size_limit };
+            if is_empty { Vec::new() } else { context.data.select_batches(slot, &ancestors) };
+        let template =
+            BlockTemplate { parent, slot, producer: self.index, attempt, size_limit: u32::MAX };
         replica.start_build(context, template, candidates);
-        self.stream.flush_batches(context);
     }
 
     /// Asks the validators for another leader if a batch has waited for the omission timeout while
@@ -196,10 +162,10 @@ impl Producer {
         }
         let timeout = context.timing.omission_timeout;
         if now >= self.inclusion.1 + timeout
-            && self
-                .mempool
-                .get_oldest_arrival()
-                .is_some_and(|arrived_at| now >= arrived_at + timeout)
+            && context
+                .data
+                .get_oldest_admission()
+                .is_some_and(|admitted_at| now >= admitted_at + timeout)
             && self.complaint.poll_tick(context, context.timing.resend_interval * 2)
         {
             context.send_to_role(Role::Validator, Message::Complaint { term });
@@ -210,7 +176,7 @@ impl Producer {
 /// Returns whether the parent is executed and the slot has started. An empty block may be early,
 /// because it misses no batch by that.
 fn is_due(context: &mut Context, replica: &Replica, request: &BuildRequest) -> bool {
-    let lead_time = match request.is_for_empty_block() {
+    let lead_time = match request.is_empty {
         true => context.timing.producer_timeout,
         false => Duration::ZERO,
     };
@@ -218,7 +184,10 @@ fn is_due(context: &mut Context, replica: &Replica, request: &BuildRequest) -> b
         && context.starts_within(request.slot, lead_time)
 }
 
-fn get_size_limit(context: &Context, replica: &Replica) -> usize {
-    let size_limit = replica.get_announced_size_limit();
-    size_limit.unwrap_or(context.chain.parameters().base_block_size) as usize
+/// Returns the manifest of this producer's `block`, or the whole block if a restart has lost that.
+fn create_block_message(context: &Context, block: &Arc<Block>) -> Message {
+    match context.data.find_manifest(block) {
+        Some(manifest) => Message::Data(DataMessage::Manifest(manifest)),
+        None => Message::Block(block.clone()),
+    }
 }

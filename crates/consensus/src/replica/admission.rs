@@ -11,7 +11,7 @@ use super::block_tree::{BlockState, Entry, get_key};
 use crate::context::{Context, PeerError};
 use crate::{Action, Task};
 
-/// An honest producer rebuilds a slot only when the parent or the size limit changes.
+/// An honest producer rebuilds a slot only when the parent changes.
 const MAX_BLOCKS_PER_PRODUCER_AND_SLOT: usize = 4;
 const MAX_BYTES_PER_PRODUCER: usize = 3 * MAX_BLOCK_BYTES;
 /// A node that lags further stops keeping certified blocks, and fetches them once it has caught up.
@@ -31,7 +31,7 @@ impl Replica {
         // A standby in a stall sends a block ahead of its proposal, and has no time for a fetch.
         let is_pushed = sender == context.chain.get_leader(self.certificates.term())
             && get_slot_distance(context, &block) <= context.timing.max_block_age;
-        let is_needed = is_pushed || self.fetcher.is_missing(get_key(block.to_ref()));
+        let is_needed = is_pushed || self.is_missing(&block);
         self.evict_blocks(context, is_needed.then_some(&block));
         if !is_needed && !self.admits_unrequested(context, sender, &block) {
             return Ok(());
@@ -46,6 +46,11 @@ impl Replica {
         }
         self.tree.insert_block(block);
         Ok(())
+    }
+
+    /// Returns whether the node has asked the data path for `block`.
+    pub fn is_missing(&self, block: &Block) -> bool {
+        self.missing_blocks.contains(&get_key(block.to_ref()))
     }
 
     fn admits_unrequested(&self, context: &Context, sender: NodeId, block: &Block) -> bool {

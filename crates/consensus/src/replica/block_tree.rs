@@ -3,10 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use hinterland_dissemination::BlockKey;
 use hinterland_types::{Block, BlockId, BlockRef, Epoch, Height, View};
-
-/// Orders blocks by height, so that a parent precedes its children.
-pub(crate) type BlockKey = (Height, BlockId);
 
 pub(crate) fn get_key(block: BlockRef) -> BlockKey {
     (block.height, block.id)

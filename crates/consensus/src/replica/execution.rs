@@ -13,6 +13,8 @@ use crate::{Action, ExecutionReport, Task};
 
 /// A node whose final blocks await replay for this much slot time applies write sets instead.
 const MAX_REPLAY_LAG: Duration = Duration::from_secs(1);
+/// A node that lacks more final blocks than this catches up instead of fetching them singly.
+const MAX_FETCHED_LAG: u64 = 2;
 /// Execution pauses while this many final blocks await the disk.
 const MAX_UNPUBLISHED_HEIGHTS: u64 = 64;
 
@@ -51,6 +53,7 @@ impl Replica {
         self.tree.finalize_block(&block);
         self.finalized_block_size = block.header().confirmation_count;
         context.emit(Action::Execute(Task::Finalize(proof)));
+        context.data.handle_final_block(&block);
         self.new_final_blocks.push(block);
     }
 
@@ -82,6 +85,7 @@ impl Replica {
 
     fn start_task(&mut self, context: &mut Context, task: Task) {
         self.running_task_count += 1;
+        self.task_started_at = context.now.monotonic;
         context.emit(Action::Execute(task));
     }
 
@@ -89,6 +93,10 @@ impl Replica {
         self.running_task_count = self.running_task_count.saturating_sub(1);
         match report {
             ExecutionReport::Replayed { block, result: Ok(()) } => {
+                context.data.record_replay(
+                    block,
+                    context.now.monotonic.duration_since(self.task_started_at),
+                );
                 self.tree.set_state(block, BlockState::Executed);
             }
             ExecutionReport::Built { result: Ok(block), .. } => {
@@ -134,7 +142,12 @@ impl Replica {
                 let oldest_start = context.chain.get_slot_start(oldest.block.header().slot);
                 context.chain.get_slot_start(final_block.slot) >= oldest_start + MAX_REPLAY_LAG
             }),
-            Branch::Missing(_) | Branch::Abandoned => true,
+            // The node probably holds most batches of a block that has just become final.
+            Branch::Missing(_) => {
+                final_block.height.0 > self.tree.finalized().height.0 + MAX_FETCHED_LAG
+                    || context.has_passed(self.progress_at() + context.timing.resend_interval * 2)
+            }
+            Branch::Abandoned => true,
         };
         self.apply_synced_block(context);
         self.request_final_blocks(context, needs_sync);
@@ -149,7 +162,9 @@ impl Replica {
             match self.tree.get_branch(tip) {
                 // A faulty leader can name a block with any number of uncertified ancestors.
                 Branch::Missing(key) if !is_certified && key != get_key(tip) => {}
-                Branch::Missing(key) if key.0 > final_block.height => missing_blocks.push(key),
+                Branch::Missing(key) if key.0 > final_block.height || !needs_sync => {
+                    missing_blocks.push(key)
+                }
                 Branch::Complete(branch) if next_block.is_none() => {
                     let lowest = branch.into_iter().rfind(|e| e.state != BlockState::Executed);
                     next_block = lowest.filter(|entry| entry.state == BlockState::Received);
@@ -169,15 +184,8 @@ impl Replica {
             self.tree.set_state(&block, BlockState::Executing);
         }
         let leader = context.chain.get_leader(self.certificates.term());
-        let delay = self.get_fetch_delay(context);
-        self.fetcher.advance(context, &missing_blocks, leader, delay);
-    }
-
-    /// Returns how long to wait for a missing block, whose size is guessed from its predecessors'.
-    pub(super) fn get_fetch_delay(&self, context: &Context) -> Duration {
-        let certified = self.tree.get_entry(get_key(self.certificates.high_qc().block()));
-        let size = certified.map_or(0, |entry| entry.block.header().confirmation_count);
-        context.timing.get_fetch_delay(size.max(self.finalized_block_size))
+        context.data.set_required_blocks(&missing_blocks, leader);
+        self.missing_blocks = missing_blocks;
     }
 
     /// Returns a primary's block that the leader is likely to propose next. Replaying it now takes

@@ -7,9 +7,9 @@ mod block_tree;
 mod certificates;
 mod evidence;
 mod execution;
-mod fetcher;
 mod penalties;
 mod recovery;
+mod request;
 mod snapshot;
 mod sync;
 
@@ -18,22 +18,20 @@ use std::sync::Arc;
 pub(crate) use archives::Archives;
 pub(crate) use block_tree::{BlockState, BlockTree, Entry, ExecutedBlock, get_key};
 pub(crate) use certificates::{Certificates, VerifiedQc};
+use hinterland_dissemination::BlockKey;
 use hinterland_types::api::NodeState;
+use hinterland_types::clock::RateLimiter;
 use hinterland_types::{
-    Block, BlockId, BlockRef, Chain, Directory, Evidence, FinalityProof, Height, NodeId, Nonce,
-    VoteData,
+    Block, BlockRef, Chain, Directory, Evidence, FinalityProof, Height, NodeId, Nonce, VoteData,
 };
 pub(crate) use recovery::{check_status_quorum, hash_nonce};
 
 use self::evidence::EvidenceLog;
-use self::fetcher::BlockFetcher;
 use self::penalties::Penalties;
 use self::recovery::Recovery;
 use self::snapshot::SnapshotSync;
 use self::sync::Synchronizer;
-use crate::compaction::split_batches;
 use crate::context::{Context, PeerError, Ticker};
-use crate::rate_limiter::RateLimiter;
 use crate::{Action, Instant, Message, NodeSetup, Proposal, RecoveryCertificate, Time, Timing};
 
 /// A node that lags by more blocks than this, and by more than a block's maximum age, is syncing.
@@ -61,13 +59,15 @@ pub(crate) struct Replica {
     pub directory: Arc<Directory>,
     proposal: Option<VerifiedProposal>,
     recovery: Recovery,
-    fetcher: BlockFetcher,
+    /// The blocks that the data path is asked to fetch.
+    missing_blocks: Vec<BlockKey>,
     block_request_limiter: RateLimiter<NodeId>,
     sync: Synchronizer,
     snapshot: SnapshotSync,
     /// The blocks that the node is working towards on a leader's word, in order of priority.
     uncertified_blocks: Vec<BlockRef>,
     running_task_count: usize,
+    task_started_at: Instant,
     /// The sender and the proof of the write set that the executor is applying.
     applying: Option<(NodeId, FinalityProof)>,
     new_final_blocks: Vec<Arc<Block>>,
@@ -115,13 +115,14 @@ impl Replica {
                 nonce: setup.recovery_nonce,
                 resend: Ticker::default(),
             },
-            fetcher: BlockFetcher::default(),
-            block_request_limiter: RateLimiter::new(),
+            missing_blocks: Vec::new(),
+            block_request_limiter: RateLimiter::default(),
             sync: Synchronizer::default(),
             snapshot: SnapshotSync::new(setup.snapshot_threshold),
             archives: Archives::new(setup.keys.network_key.clone()),
             uncertified_blocks: Vec::new(),
             running_task_count: 0,
+            task_started_at: now.monotonic,
             applying: None,
             new_final_blocks: Vec::new(),
             finalized_block_size: 0,
@@ -155,11 +156,6 @@ impl Replica {
         [self.certificates.final_block(), self.certificates.high_qc().block()]
             .into_iter()
             .chain(justify_block)
-    }
-
-    /// Returns the block size limit of the latest proposal.
-    pub fn get_announced_size_limit(&self) -> Option<u32> {
-        self.proposal.as_ref().map(|latest| latest.proposal.size_limit)
     }
 
     pub fn published_height(&self) -> Height {
@@ -234,7 +230,7 @@ impl Replica {
     ) -> Result<(), PeerError> {
         match message {
             Message::Block(block) => self.handle_block(context, sender, block)?,
-            // The leader's signature covers neither `justify` nor `size_limit`.
+            // The leader's signature does not cover `justify`.
             Message::Proposal(proposal)
                 if sender == context.chain.get_leader(proposal.signed.data.view.term) =>
             {
@@ -248,18 +244,6 @@ impl Replica {
             }
             Message::RecoveryCertificate(certificate) => {
                 self.handle_recovery_certificate(context, &certificate)?;
-            }
-            Message::BlockRequest { height, block_id } => {
-                if let Some(block) = self.admit_request(context, sender, height, block_id) {
-                    context.send(sender, Message::Block(block.clone()));
-                }
-            }
-            Message::BatchRequest { height, block_id, indexes } => {
-                if let Some(block) = self.admit_request(context, sender, height, block_id) {
-                    let batches = indexes.iter().map_while(|&i| block.batches().get(i as usize));
-                    split_batches(batches.cloned().collect())
-                        .for_each(|batches| context.send(sender, Message::Batches(batches)));
-                }
             }
             Message::SyncRequest { first_height, max_count } => {
                 self.handle_sync_request(context, sender, first_height, max_count);
@@ -327,33 +311,16 @@ impl Replica {
         self.proposal = Some(proposal);
     }
 
-    /// Returns the block that `peer` asks about, if this node holds it and may answer now.
-    fn admit_request(
-        &mut self,
-        context: &mut Context,
-        peer: NodeId,
-        height: Height,
-        block_id: BlockId,
-    ) -> Option<&Arc<Block>> {
-        match self.tree.get_entry((height, block_id)) {
-            Some(Entry { block, .. }) => {
-                // An honest peer waits this long before it requests all of the block.
-                let cost = context.timing.get_fetch_delay(block.header().confirmation_count);
-                return self
-                    .block_request_limiter
-                    .try_acquire(context, peer, cost)
-                    .then_some(block);
-            }
-            None if height <= self.tree.finalized().height => self.send_progress(context, peer),
-            None => {}
-        }
-        None
-    }
-
     /// Sends `block` to a leader that may lack it, since a standby in a stall has no time to fetch it.
     pub fn send_small_block(&mut self, context: &mut Context, leader: NodeId, block: BlockRef) {
-        if let Some(block) = self.admit_request(context, leader, block.height, block.id)
-            && block.header().confirmation_count <= context.timing.stall_block_size
+        if let Some(Entry { block, .. }) = self.tree.get_entry(get_key(block))
+            && let size = block.header().confirmation_count
+            && size <= context.timing.stall_block_size
+            && context.try_acquire(
+                &mut self.block_request_limiter,
+                leader,
+                context.timing.get_fetch_delay(size),
+            )
         {
             context.send(leader, Message::Block(block.clone()));
         }

@@ -15,7 +15,7 @@ use hinterland_ledger::ChunkId;
 use hinterland_types::{BlockRef, Height, NodeId};
 
 use super::Replica;
-use super::fetcher::select_random_peers;
+use super::request::select_random_peers;
 use crate::context::Context;
 use crate::{Action, ImportResult, ImportTask, Instant, Message, SnapshotPart, SnapshotRequest};
 
@@ -171,7 +171,7 @@ impl Attempt {
         };
         let preferred = self.preferred_peers.iter().copied().find(is_idle);
         let select_random =
-            || select_random_peers(context, self.fetches.len(), None).into_iter().find(is_idle);
+            || select_random_peers(context, self.fetches.len(), |_| true).into_iter().find(is_idle);
         preferred.or_else(select_random)
     }
 
@@ -269,6 +269,7 @@ impl Replica {
                 tracing::info!(height = %block.height, "installing a snapshot");
                 self.snapshot.attempt = None;
                 self.tree.skip_to_block(block);
+                context.data.skip_to_block(block);
                 self.sync.discard_response();
                 context.emit(Action::Import(ImportTask::Install));
                 false

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use hinterland_types::{FinalizedBlock, Height, NodeId, ProofError, Role};
 
 use super::Replica;
-use super::fetcher::{Request, select_random_peers};
+use super::request::{Request, select_random_peers};
 use crate::context::{Context, PeerError, Ticker};
 use crate::snapshot::MAX_PROOF_HEADERS;
 use crate::{Action, Instant, Message};
@@ -60,7 +60,8 @@ impl Replica {
         let max_count = (last.0 - first_height.0) as u32 + 1;
         // The other peers of an archive may have pruned the blocks.
         let archive_count = usize::from(context.node.role == Role::Archive);
-        let archive = select_random_peers(context, archive_count, Some(Role::Archive)).pop();
+        let archive =
+            select_random_peers(context, archive_count, |peer| peer.role == Role::Archive).pop();
         request.send_if_due(context, archive, || Message::SyncRequest { first_height, max_count });
         self.sync.repair = Some((first_height..=last, request));
     }
@@ -160,18 +161,15 @@ impl Replica {
         if !needs_sync {
             self.sync.request = None;
         } else if self.sync.queue.is_empty() && self.applying.is_none() {
-            // A block that has just become final may still be on its way from its producer.
             let lag = target.height.0.saturating_sub(finalized.height.0);
-            let delay = self.get_fetch_delay(context) * u32::from(lag <= 2);
             // A request that is repeated too early fetches the same megabytes from many peers.
             let block_count = lag.min(MAX_BLOCKS_PER_RESPONSE.into()) as u32;
             let block_size = self.finalized_block_size.max(TYPICAL_BLOCK_SIZE);
             let transfer_time =
                 context.timing.get_fetch_delay(block_size.saturating_mul(block_count));
             let request = self.sync.request.get_or_insert_with(|| {
-                self.sync.request_deadline =
-                    context.now.monotonic + delay + context.timing.resend_interval;
-                Request::new(context, delay, transfer_time)
+                self.sync.request_deadline = context.now.monotonic + context.timing.resend_interval;
+                Request::new(transfer_time)
             });
             request.send_if_due(context, None, || Message::SyncRequest {
                 first_height: finalized.height.next(),
@@ -184,7 +182,7 @@ impl Replica {
             && self.sync.progress_poll.poll_tick(context, context.timing.resend_interval)
         {
             let message = Message::ProgressRequest { finalized_height: target.height };
-            context.multicast(select_random_peers(context, 3, None), message);
+            context.multicast(select_random_peers(context, 3, |_| true), message);
         }
     }
 }

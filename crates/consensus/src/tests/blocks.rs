@@ -62,7 +62,7 @@ fn only_a_final_block_makes_a_producer_refuse_a_batch_as_expired() {
     ));
 }
 
-/// The leader's signature covers neither `justify` nor `size_limit`.
+/// The leader's signature does not cover `justify`.
 #[test]
 fn copy_of_a_proposal_from_another_peer_does_not_displace_the_leaders() {
     let (mut validator, block) = (TestNode::start_recovered(VALIDATOR), build_block(0));

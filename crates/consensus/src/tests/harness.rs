@@ -1,25 +1,20 @@
 //! A node with its executor, and constructors of valid messages.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::sync::{Arc, LazyLock, Mutex};
+use std::collections::VecDeque;
+use std::sync::{Arc, LazyLock};
 pub use std::time::Duration;
 
+pub use hinterland_dissemination::DataMessage;
 use hinterland_ledger::{BlockTemplate, Ledger, MemoryIndex};
 use hinterland_types::merkle::MerkleTree;
-use hinterland_types::testing::{FIXTURE_GENESIS_TIME, Fixture, FixtureConfig};
+use hinterland_types::testing::{FIXTURE_GENESIS_TIME, Fixture};
 pub use hinterland_types::*;
 
-use crate::context::Context;
 use crate::replica::hash_nonce;
 pub use crate::*;
 
 /// Four validators, three producers and two leaders.
 pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(Fixture::default);
-/// Nine validators in the relay groups {0, 3, 6}, {1, 4, 7} and {2, 5, 8}.
-pub static RELAY_FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
-    let parameters = Parameters { relay_group_count: 3, ..Parameters::default() };
-    Fixture::new(&FixtureConfig { validator_count: 9, parameters, ..FixtureConfig::default() })
-});
 pub const LEADER: NodeId = NodeId::new(Role::Leader, 0);
 pub const PRODUCER: NodeId = NodeId::new(Role::Producer, 0);
 pub const VALIDATOR: NodeId = NodeId::new(Role::Validator, 0);
@@ -29,19 +24,6 @@ pub const NONCE: Nonce = Nonce::ZERO;
 pub fn read_time(elapsed: Duration) -> Time {
     let wall = FIXTURE_GENESIS_TIME + Duration::from_millis(1_500) + elapsed;
     Time { wall, monotonic: Instant(elapsed) }
-}
-
-pub fn run_in_context(run: impl FnOnce(&Context)) {
-    run(&Context {
-        chain: &FIXTURE.chain,
-        timing: &Timing::new(&FIXTURE.chain),
-        node: LEADER,
-        now: read_time(Duration::ZERO),
-        connected_peers: &BTreeSet::new(),
-        output: Output::default(),
-        next_chain: None,
-        loopback: VecDeque::new(),
-    });
 }
 
 pub fn create_view(round: u64) -> View {
@@ -88,7 +70,7 @@ pub fn create_vote_data(round: u64, block: BlockRef, justify: &QuorumCertificate
 pub fn create_proposal(round: u64, block: BlockRef, justify: &QuorumCertificate) -> Message {
     let key = FIXTURE.node_keys[&LEADER].leader_key.as_ref().unwrap();
     let signed = SignedProposal::sign(&FIXTURE.chain, key, create_vote_data(round, block, justify));
-    Message::Proposal(Arc::new(Proposal { signed, justify: justify.clone(), size_limit: 0 }))
+    Message::Proposal(Arc::new(Proposal { signed, justify: justify.clone() }))
 }
 
 pub fn create_progress(high_qc: QuorumCertificate) -> Progress {
@@ -120,31 +102,12 @@ pub fn create_recovery_certificate(
     }
 }
 
-/// Records the messages that it receives, and outputs the actions that the test has queued.
-#[derive(Clone, Default)]
-pub struct MockProtocol {
-    pub received: Arc<Mutex<Vec<Message>>>,
-    pub actions: Arc<Mutex<Vec<Action>>>,
-}
-
-impl Protocol for MockProtocol {
-    fn handle_event(&mut self, _: Time, event: Event) -> Output {
-        if let Event::MessageReceived { message, .. } = event {
-            self.received.lock().unwrap().push(message);
-        }
-        Output { actions: std::mem::take(&mut self.actions.lock().unwrap()), wake_at: None }
-    }
-
-    fn get_status(&self, _: Time) -> api::NodeStatus {
-        unreachable!("no test reads the status")
-    }
-}
-
 pub fn create_setup(fixture: &Fixture, node: NodeId) -> NodeSetup {
     let chain = &fixture.chain;
     NodeSetup {
         chain: chain.clone(),
         node,
+        regions: Arc::default(),
         keys: fixture.node_keys[&node].clone(),
         recovery_nonce: NONCE,
         finalized: None,
@@ -245,6 +208,7 @@ impl TestNode {
         match action {
             Action::Send { recipients, message } => self.sent_messages.push((recipients, message)),
             Action::AnswerSubmission { result, .. } => self.submission_result = Some(result),
+            Action::VerifyBatches(task) => return Some(Event::BatchesVerified(task.run())),
             Action::Persist { sequence, .. } => {
                 self.pending_writes.push(Event::Persisted { sequence });
             }

@@ -48,7 +48,10 @@ fn uncertified_ancestors_of_a_proposed_block_are_not_requested() {
     validator.deliver_message(LEADER, create_proposal(1, block.to_ref(), &create_genesis_qc()));
     validator.deliver_message(LEADER, Message::Block(block));
     validator.advance_time_ms(100);
-    assert_eq!(validator.count_sent(|message| matches!(message, Message::BlockRequest { .. })), 0);
+    assert_eq!(
+        validator.count_sent(|message| matches!(message, Message::Data(DataMessage::Request(_)))),
+        0
+    );
 }
 
 #[test]
@@ -68,7 +71,7 @@ fn uncertified_chain_that_a_leader_makes_a_producer_build_is_evicted() {
     assert_bounded_memory(&mut TestNode::start_recovered(PRODUCER), |producer, _| {
         producer.advance_time_ms(500);
         let slot = producer.get_current_slot();
-        let request = BuildRequest { term: Term(0), slot, parent, size_limit: 0 };
+        let request = BuildRequest { term: Term(0), slot, parent, is_empty: true };
         producer.deliver_message(LEADER, Message::BuildRequest(request));
         for (_, message) in &producer.sent_messages {
             if let Message::Block(block) = message {
@@ -130,7 +133,7 @@ fn proposal_that_does_not_prove_its_future_term_costs_no_certificate_verificatio
     let leader = FIXTURE.chain.get_leader(view.term);
     let key = FIXTURE.node_keys[&leader].leader_key.as_ref().unwrap();
     let signed = SignedProposal::sign(&FIXTURE.chain, key, data);
-    let proposal = Proposal { signed, justify, size_limit: 0 };
+    let proposal = Proposal { signed, justify };
     validator.deliver_message(leader, Message::Proposal(proposal.into()));
     assert_eq!(validator.get_status().known_height, Height(0));
 }

@@ -6,5 +6,3 @@ mod limits;
 mod rates;
 mod recovery;
 mod repair;
-mod rotation;
-mod stream;

@@ -18,22 +18,10 @@ fn count_blocks(node: &TestNode) -> usize {
 }
 
 #[test]
-fn flood_of_block_requests_is_limited_per_peer() {
-    let (mut validator, block) = (TestNode::start_recovered(VALIDATOR), build_block(0));
-    validator.deliver_message(PRODUCER, Message::Block(block.clone()));
-    let request = Message::BlockRequest { height: Height(1), block_id: block.id() };
-    flood_node(&mut validator, |_| request.clone());
-    let block_count = count_blocks(&validator);
-    assert!((1..=121).contains(&block_count), "block_count is {block_count}");
-    validator.deliver_message(PRODUCER, request);
-    assert_eq!(count_blocks(&validator), block_count + 1);
-}
-
-#[test]
 fn flood_of_build_requests_is_limited_and_the_last_one_is_answered() {
     let (mut producer, parent) =
         (TestNode::start_recovered(PRODUCER), FIXTURE.chain.genesis_block());
-    let request = BuildRequest { term: Term(0), slot: Slot(3), parent, size_limit: 0 };
+    let request = BuildRequest { term: Term(0), slot: Slot(3), parent, is_empty: true };
     flood_node(&mut producer, |_| Message::BuildRequest(request));
     producer.deliver_message(LEADER, Message::BuildRequest(request));
     let block_count = count_blocks(&producer);
@@ -91,17 +79,17 @@ fn only_a_slow_producer_omits_the_empty_sibling_of_its_block() {
     for (build_time_ms, expected) in [(10, 1), (450, 0)] {
         let mut producer = TestNode::start_recovered(PRODUCER);
         let parent = FIXTURE.chain.genesis_block();
-        let create_request = |slot, size_limit| {
-            let request = BuildRequest { term: Term(0), slot: Slot(slot), parent, size_limit };
+        let create_request = |slot, is_empty| {
+            let request = BuildRequest { term: Term(0), slot: Slot(slot), parent, is_empty };
             Event::MessageReceived { sender: LEADER, message: Message::BuildRequest(request) }
         };
         let find_template = |action| match action {
             Action::Execute(Task::Build { template, .. }) => Some(template),
             _ => None,
         };
-        let actions = producer.list_actions(create_request(3, 100));
+        let actions = producer.list_actions(create_request(3, false));
         let template = actions.into_iter().find_map(find_template).unwrap();
-        producer.deliver_event(create_request(4, 0));
+        producer.deliver_event(create_request(4, true));
         producer.advance_time_ms(build_time_ms);
         let report = ExecutionReport::Built { template, result: Ok(build_block(0)) };
         let actions = producer.list_actions(Event::Executed(report));

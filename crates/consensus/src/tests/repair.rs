@@ -7,6 +7,8 @@ fn start_repair() -> (TestNode, Vec<FinalizedBlock>, NodeId) {
     let (mut validator, chain) = (TestNode::start_recovered(VALIDATOR), build_chain(1, 0));
     let progress = create_progress(chain[0].proof.certificate.clone());
     validator.deliver_message(LEADER, Message::Progress(progress.into()));
+    // Until then it expects the block from the data path.
+    validator.advance_time_ms(500);
     validator.deliver_message(LEADER, Message::FinalizedBlocks(chain.clone()));
     let peer = report_gap(&mut validator)[0];
     (validator, chain, peer)

@@ -8,13 +8,13 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use hinterland_types::clock::RateLimiter;
 use hinterland_types::{
     Block, Chain, Hash, NodeId, Role, SafetyRecord, Term, View, Vote, VoteData, VotingKey,
 };
 
 use self::pacemaker::Pacemaker;
 use crate::context::{Context, PeerError};
-use crate::rate_limiter::RateLimiter;
 use crate::replica::Replica;
 use crate::safety_rules::SafetyRules;
 use crate::{Action, Instant, Message, Status, StatusData};
@@ -77,7 +77,7 @@ impl Validator {
             is_vote_unsent: false,
             decided_view: View::default(),
             vote_run: Default::default(),
-            vote_limiter: RateLimiter::new(),
+            vote_limiter: RateLimiter::default(),
             next_status_times: BTreeMap::new(),
         })
     }
@@ -212,7 +212,11 @@ impl Validator {
         if data.block != data.justify_block && !self.admits_new_block(context, replica, &data) {
             return;
         }
-        if !self.vote_limiter.try_acquire(context, data.view.term, context.timing.vote_interval) {
+        if !context.try_acquire(
+            &mut self.vote_limiter,
+            data.view.term,
+            context.timing.vote_interval,
+        ) {
             return;
         }
         self.decided_view = data.view;

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hinterland_node::{ApiTlsConfig, HistoryConfig, NodeConfig};
-use hinterland_types::Chain;
+use hinterland_types::{Chain, Regions};
 use rayon::prelude::*;
 
 use self::certificates::TestAuthority;
@@ -101,8 +101,11 @@ fn write_deployment(
     let chain = manifest.assemble_chain(base_directory)?;
     let instruction = credit_limits.write_proposals(&chain, &output.genesis_file())?;
     create_json(&output.genesis_file(), chain.genesis(), PUBLIC_MODE)?;
+    let regions: Regions =
+        placements.iter().filter_map(|p| Some((p.host.region.clone()?, p.node))).collect();
     let host_placements = placements.par_chunk_by(|a, b| a.host.name == b.host.name);
-    host_placements.try_for_each(|nodes| write_host(output, &chain, &installation, nodes))?;
+    host_placements
+        .try_for_each(|nodes| write_host(output, &chain, &installation, &regions, nodes))?;
     Ok(Deployment {
         warnings: failure_domains::list_warnings(&chain, &placements),
         instruction,
@@ -135,6 +138,7 @@ fn write_host(
     output: &Layout,
     chain: &Chain,
     installation: &Installation,
+    regions: &Regions,
     placements: &[Placement],
 ) -> Result<()> {
     let layout = get_host_layout(output, placements[0].host);
@@ -151,6 +155,7 @@ fn write_host(
             peer_listen_address: (host.get_listen_ip(), peer_port).into(),
             api_listen_address: (host.get_listen_ip(), api_port).into(),
             fault: None,
+            regions: regions.clone(),
             history: HistoryConfig::with_all_archives(chain, node),
             api_tls: Some(ApiTlsConfig {
                 certificate_file: relative.directory.join(API_CERTIFICATE_FILE),

@@ -6,16 +6,15 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::{LeafHasher, LeafKind, hash_node};
-use hinterland_types::{Amount, Chain, Directory, Epoch, Hash, Height, RulesVersion, Slot};
+use hinterland_types::{
+    Amount, Chain, Directory, Epoch, Hash, Height, RECENT_SIZE_COUNT, RulesVersion, Slot,
+};
 
 pub(crate) use self::trie_entries::{AccountEntry, Accumulator, BatchEntry};
 use crate::mismatches::MismatchEntry;
 use crate::pending::PendingSet;
 use crate::records::Record;
 use crate::trie::Trie;
-
-/// The number of ancestors whose sizes bound the size of a block.
-const RECENT_SIZE_COUNT: usize = 14;
 
 /// All that execution reads. A clone shares the tries.
 #[derive(Clone)]

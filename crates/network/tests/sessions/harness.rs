@@ -20,6 +20,11 @@ pub const LIMITS: Lanes<LaneLimits> = Lanes {
         send_queue_bytes: MIB,
         receive_window_bytes: 4096,
     },
+    stream: LaneLimits {
+        max_frame_bytes: 16 << 10,
+        send_queue_bytes: 1 << 20,
+        receive_window_bytes: 256 << 10,
+    },
     bulk: LaneLimits {
         max_frame_bytes: 8 * MIB,
         send_queue_bytes: 64 * MIB,
@@ -92,6 +97,7 @@ impl TestNetwork {
         });
         let mut config = NetworkConfig {
             chain: self.fixture.chain.clone(),
+            regions: Arc::default(),
             node,
             network_key: self.fixture.node_keys[&node].network_key.clone(),
             protocol_version: 1,

@@ -74,6 +74,7 @@ impl TestNetwork {
             fault: None,
             api_tls: None,
             history: Default::default(),
+            regions: Default::default(),
         }
     }
 

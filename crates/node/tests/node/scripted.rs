@@ -19,6 +19,10 @@ struct ScriptedProtocol {
 }
 
 impl Protocol for ScriptedProtocol {
+    fn get_data_statistics(&self) -> hinterland_dissemination::Statistics {
+        Default::default()
+    }
+
     fn handle_event(&mut self, now: Time, event: Event) -> Output {
         if !matches!(event, Event::Tick) {
             let _ = self.events.send(event);

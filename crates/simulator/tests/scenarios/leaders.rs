@@ -194,28 +194,26 @@ fn leaders_that_were_replaced_before_the_first_block_lead_again_within_5_s() -> 
 
 #[test]
 fn leader_cannot_keep_the_blocks_of_honest_producers_empty() -> TestResult {
-    for size_limit in [0, 1] {
-        let load = Load { trade_count: 2, ..FULL_LOAD };
-        let config = ClusterConfig { scripted_nodes: vec![leader(0)], load, ..create_config(4) };
-        let mut cluster = start_cluster(config)?;
-        let requests = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
-        let intercepted = requests.clone();
-        cluster.set_interceptor(move |Envelope { sender, recipient, message, .. }| match message {
-            Message::BuildRequest(request) if sender == leader(0) => {
-                intercepted.borrow_mut().push((recipient, BuildRequest { size_limit, ..*request }));
-                None
-            }
-            _ => Some(Duration::ZERO),
-        });
-        for _ in 0..2_000 {
-            cluster.run_for_ms(10)?;
-            for (recipient, request) in requests.take() {
-                cluster.inject_message(leader(0), recipient, Message::BuildRequest(request));
-            }
+    let load = Load { trade_count: 2, ..FULL_LOAD };
+    let config = ClusterConfig { scripted_nodes: vec![leader(0)], load, ..create_config(4) };
+    let mut cluster = start_cluster(config)?;
+    let requests = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+    let intercepted = requests.clone();
+    cluster.set_interceptor(move |Envelope { sender, recipient, message, .. }| match message {
+        Message::BuildRequest(request) if sender == leader(0) => {
+            intercepted.borrow_mut().push((recipient, BuildRequest { is_empty: true, ..*request }));
+            None
         }
-        let statistics = cluster.client_statistics();
-        let unsettled_count = statistics.trade_count - statistics.latencies.len();
-        assert!(unsettled_count < 200, "{unsettled_count} trades wait at size_limit {size_limit}");
+        _ => Some(Duration::ZERO),
+    });
+    for _ in 0..2_000 {
+        cluster.run_for_ms(10)?;
+        for (recipient, request) in requests.take() {
+            cluster.inject_message(leader(0), recipient, Message::BuildRequest(request));
+        }
     }
+    let statistics = cluster.client_statistics();
+    let unsettled_count = statistics.trade_count - statistics.latencies.len();
+    assert!(unsettled_count < 200, "{unsettled_count} trades wait");
     Ok(())
 }

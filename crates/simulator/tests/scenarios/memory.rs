@@ -41,7 +41,7 @@ fn stall_with_paused_validators_creates_no_blocks_and_keeps_memory_flat() -> Tes
         cluster.set_load(NO_LOAD);
         cluster.run_for_ms(5_000)?;
         cluster.set_interceptor(move |envelope| {
-            let is_block = matches!(envelope.message, Message::Block(_) | Message::CompactBlock(_));
+            let is_block = envelope.message.find_block_header().is_some();
             assert!(!is_block, "a block was sent; is_standby is {is_standby}");
             Some(Duration::ZERO)
         });

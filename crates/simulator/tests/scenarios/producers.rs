@@ -162,7 +162,7 @@ fn primary_that_was_late_once_regains_its_slots_from_a_backup_with_an_early_cloc
         cluster.set_clock_offset(node, if node == producer(1) { -25 } else { 25 });
     }
     cluster.set_interceptor(|Envelope { now, sender, message, .. }| {
-        let is_block = matches!(message, Message::Block(_) | Message::CompactBlock(_));
+        let is_block = message.find_block_header().is_some();
         (!is_block || sender != producer(1) || now > 5 * SECOND).then_some(Duration::ZERO)
     });
     cluster.run_for_ms(6_000)?;

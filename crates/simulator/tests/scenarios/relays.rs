@@ -5,7 +5,7 @@ use crate::support::*;
 /// 40 validators in 4 groups, with uplinks that carry about 30 copies of 3,000 trades/s.
 fn create_relay_config() -> ClusterConfig {
     let uplink_bytes_per_s = Some(3_500_000);
-    ClusterConfig { relay_group_count: 4, uplink_bytes_per_s, load: FULL_LOAD, ..create_config(40) }
+    ClusterConfig { region_count: 4, uplink_bytes_per_s, load: FULL_LOAD, ..create_config(40) }
 }
 
 #[test]
@@ -45,7 +45,7 @@ fn relays_that_vote_and_forward_nothing_cost_no_slot() -> TestResult {
     let request_count = std::rc::Rc::new(std::cell::Cell::new(0));
     let shared_count = request_count.clone();
     cluster.set_interceptor(move |Envelope { now, sender, message, .. }| match message {
-        Message::BatchRequest { .. } => {
+        Message::Data(DataMessage::Request(_)) => {
             shared_count.update(|count| count + 1);
             Some(Duration::ZERO)
         }

@@ -13,7 +13,7 @@ fn start_with_withheld_streams(config: ClusterConfig) -> Result<Cluster, Violati
     cluster.set_interceptor(|Envelope { sender, recipient, message, .. }| {
         let is_withheld = sender.role == Role::Producer
             && ![sender, recipient].contains(&producer(6))
-            && message.is_bulk();
+            && carries_data(message);
         (!is_withheld).then_some(Duration::ZERO)
     });
     Ok(cluster)
@@ -76,11 +76,7 @@ fn leader_keeps_its_term_when_a_large_proposed_block_gets_no_votes() -> TestResu
     // The fault only tells the checker that a slot may be missed.
     let mut cluster = start_cluster(config.with_fault([leader(0)], Fault::Slow(Duration::ZERO)))?;
     cluster.set_interceptor(|Envelope { recipient, message, .. }| {
-        let header = match message {
-            Message::Block(block) => block.header(),
-            Message::CompactBlock(compact) => &compact.header.header,
-            _ => return Some(Duration::ZERO),
-        };
+        let Some(header) = message.find_block_header() else { return Some(Duration::ZERO) };
         (header.slot != Slot(8) || recipient.role != Role::Validator).then_some(Duration::ZERO)
     });
     cluster.run_for_ms(5_000)?;

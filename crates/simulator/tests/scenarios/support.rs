@@ -7,6 +7,7 @@ pub use std::time::Duration;
 
 use hinterland_consensus::Proposal;
 pub use hinterland_consensus::{Fault, Message};
+pub use hinterland_dissemination::{DataMessage, TrafficClass};
 pub use hinterland_simulator::*;
 pub use hinterland_types::api::NodeState;
 pub use hinterland_types::*;
@@ -84,6 +85,11 @@ pub fn assert_slots_filled(cluster: &Cluster, replaceable: &[NodeId]) {
         rank.is_none() || !replaceable.contains(&cluster.chain().get_producer(slot, 0).into())
     });
     assert_eq!(slots, [], "(slot, rank) of the missed slots and the unexpected backup blocks");
+}
+
+/// Returns whether `message` carries batches or a block, in any form.
+pub fn carries_data(message: &Message) -> bool {
+    message.get_class() != TrafficClass::Control || message.find_block_header().is_some()
 }
 
 /// The proposals and the votes that the nodes have sent.

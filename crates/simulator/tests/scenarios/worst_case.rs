@@ -49,7 +49,7 @@ fn gap_stays_under_5_s_when_they_are_mute_or_lie() -> TestResult {
 #[test]
 fn gap_stays_under_5_s_when_they_are_mute_or_lie_as_relays_too() -> TestResult {
     for fault in [Fault::Mute, Fault::Equivocate, Fault::Invalid] {
-        let config = ClusterConfig { relay_group_count: 10, ..create_worst_config(Vec::new()) };
+        let config = ClusterConfig { region_count: 10, ..create_worst_config(Vec::new()) };
         let mut cluster = start_cluster(config.with_fault(list_faulty_nodes(), fault))?;
         cluster.run_for_ms(15_000)?;
         report_gap(&fault.to_string(), &cluster, Duration::ZERO);
@@ -75,7 +75,7 @@ fn withhold_finality(
         _ if !faulty.contains(&sender) => Some(Duration::ZERO),
         _ if sender.role == Role::Validator => None,
         _ if sender == leader(0) && now > start + heartbeat_time => None,
-        Message::Block(_) | Message::CompactBlock(_) | Message::BuildRequest(_)
+        Message::Block(_) | Message::Data(DataMessage::Manifest(_)) | Message::BuildRequest(_)
             if withholds_blocks =>
         {
             None
@@ -85,11 +85,14 @@ fn withhold_finality(
             let finalized = proposal.justify.get_finalized_block();
             finalized.is_none_or(|block| block.height < height).then_some(proposal_delay)
         }
-        Message::Batches(_) => (recipient == producer(6)).then_some(Duration::ZERO),
+        Message::Data(DataMessage::Chunk(..)) => {
+            (recipient == producer(6)).then_some(Duration::ZERO)
+        }
         Message::Heartbeat
+        | Message::Data(DataMessage::StreamStatus(_))
         | Message::LeaderHeartbeat { .. }
         | Message::BuildRequest(_)
-        | Message::CompactBlock(_)
+        | Message::Data(DataMessage::Manifest(_))
         | Message::Block(_) => Some(Duration::ZERO),
         _ => None,
     });

@@ -1,5 +1,7 @@
 //! Prometheus metrics. `docs/configuration.md` lists them.
 
+mod data_path;
+
 use std::sync::atomic::AtomicU64;
 
 use hinterland_network::{Lane, Lanes, Network};
@@ -9,6 +11,8 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
+
+use self::data_path::DataPathMetrics;
 
 type Gauge = prometheus_client::metrics::gauge::Gauge<u64, AtomicU64>;
 type Labels = [(&'static str, String); 1];
@@ -40,6 +44,7 @@ pub(crate) struct Metrics {
     pub build_seconds: Histogram,
     pub fsync_seconds: Histogram,
     pub seal_to_final_seconds: Histogram,
+    pub data: DataPathMetrics,
     registry: Registry,
 }
 
@@ -78,6 +83,7 @@ impl Metrics {
             fsync_seconds: builder.add_histogram("fsync_seconds", "Sync of the log"),
             seal_to_final_seconds: builder
                 .add_histogram("seal_to_final_seconds", "From sealing an own block to its proof"),
+            data: DataPathMetrics::new(&mut builder),
             registry: builder.0,
         }
     }
@@ -90,7 +96,7 @@ impl Metrics {
         for (state, gauge) in STATES.into_iter().zip(&self.states) {
             gauge.set((state == status.state).into());
         }
-        for lane in [Lane::Control, Lane::Bulk] {
+        for lane in Lane::ALL {
             let byte_count = network.map_or(0, |network| network.sum_queued_bytes(lane));
             self.send_queue_bytes[lane].set(byte_count as u64);
         }
@@ -135,6 +141,10 @@ impl Builder {
         Family<Labels, M>: Metric,
     {
         let create_metric = self.add_family(name, help, "lane");
-        Lanes { control: create_metric("control"), bulk: create_metric("bulk") }
+        Lanes {
+            control: create_metric("control"),
+            stream: create_metric("stream"),
+            bulk: create_metric("bulk"),
+        }
     }
 }

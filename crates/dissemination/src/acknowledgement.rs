@@ -1,0 +1,126 @@
+//! What a validator reports to the producers: its position in each stream, and how large a block it
+//! replays in time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hinterland_types::clock::Instant;
+use hinterland_types::{Parameters, Role};
+
+use crate::context::Context;
+use crate::producer::BASE_WINDOW_BYTES;
+use crate::store::ChunkStore;
+use crate::{Acknowledgement, DataMessage};
+
+/// The smallest limit on a block, in confirmations.
+pub(crate) const MIN_SIZE_LIMIT: u32 = 200;
+/// Progress that is small beside the window is reported after this long, and not every period.
+pub(crate) const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(200);
+/// An unchanged report is repeated at this interval, for a producer that has missed it.
+const REPETITION_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Acknowledger {
+    sent_at: Instant,
+    /// The bytes of all streams that have arrived since then, if a report would differ.
+    new_bytes: Option<usize>,
+    capacity: ReplayCapacity,
+}
+
+impl Acknowledger {
+    pub fn new(parameters: &Parameters) -> Self {
+        let capacity = ReplayCapacity { estimate: parameters.base_block_size, recent_overruns: 0 };
+        Self { sent_at: Instant::default(), new_bytes: Some(0), capacity }
+    }
+
+    pub fn record_progress(&mut self, byte_count: usize) {
+        *self.new_bytes.get_or_insert(0) += byte_count;
+    }
+
+    pub fn record_replay(
+        &mut self,
+        context: &Context,
+        confirmation_count: u32,
+        duration: Duration,
+    ) {
+        let budget = context.get_slot_budget() * 4 / 5;
+        self.capacity.update(context.chain.parameters(), confirmation_count, duration, budget);
+        self.record_progress(0);
+    }
+
+    pub fn get_deadline(&self, context: &Context) -> Instant {
+        let period = context.get_acknowledgement_period();
+        let delay = match self.new_bytes {
+            Some(byte_count) if byte_count >= BASE_WINDOW_BYTES / 2 => period,
+            Some(_) => MAX_ACKNOWLEDGEMENT_DELAY,
+            None => REPETITION_INTERVAL,
+        };
+        self.sent_at + delay.max(period)
+    }
+
+    pub fn send_if_due(&mut self, context: &mut Context, store: &ChunkStore) {
+        if context.now() < self.get_deadline(context) {
+            return;
+        }
+        (self.sent_at, self.new_bytes) = (context.now(), None);
+        let positions = store.streams.iter().map(|(&id, stream)| (id, stream.position)).collect();
+        let acknowledgement =
+            Acknowledgement { positions, replay_capacity: self.capacity.estimate };
+        let producers = context.chain.iter_node_ids(Role::Producer).collect();
+        context.send_message(producers, DataMessage::Acknowledgement(Arc::new(acknowledgement)));
+    }
+}
+
+/// The size of the block whose replay would fill the budget.
+struct ReplayCapacity {
+    estimate: u32,
+    /// One bit for each of the latest blocks, set if its replay exceeded the budget.
+    recent_overruns: u16,
+}
+
+impl ReplayCapacity {
+    fn update(&mut self, parameters: &Parameters, size: u32, duration: Duration, budget: Duration) {
+        let capacity = u128::from(size) * budget.as_micros() / duration.as_micros().max(1);
+        let capacity = capacity.min(parameters.max_block_size.into()) as u32;
+        let is_overrun = size > 0 && duration > budget;
+        self.recent_overruns = self.recent_overruns << 1 | u16::from(is_overrun);
+        // Fixed costs dominate a small block, so one that is in time proves no lack of capacity.
+        let is_small = size < self.estimate.min(parameters.base_block_size) / 2;
+        let min_estimate = if is_small && !is_overrun { self.estimate } else { MIN_SIZE_LIMIT };
+        // The cost of a confirmation varies between blocks, so near the capacity one cheap block
+        // must not raise the estimate far. A single overrun may be a pause of the machine.
+        let is_near_capacity = self.recent_overruns.count_ones() > 1;
+        let max_estimate =
+            if is_near_capacity { self.estimate + self.estimate / 8 } else { u32::MAX };
+        self.estimate = capacity.max(min_estimate).min(max_estimate);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the estimate after each replay of `(confirmation_count, duration_ms)`.
+    fn list_estimates(replays: &[(u32, u64)]) -> Vec<u32> {
+        let mut capacity = ReplayCapacity { estimate: 6_000, recent_overruns: 0 };
+        let update = |&(size, duration_ms)| {
+            let [duration, budget] = [duration_ms, 400].map(Duration::from_millis);
+            capacity.update(&Parameters::default(), size, duration, budget);
+            capacity.estimate
+        };
+        replays.iter().map(update).collect()
+    }
+
+    #[test]
+    fn small_block_raises_the_estimate_and_lowers_it_only_by_an_overrun() {
+        assert_eq!(
+            list_estimates(&[(100, 1), (10, 5), (0, 900), (600, 800)]),
+            [40_000, 40_000, 40_000, 300]
+        );
+    }
+
+    #[test]
+    fn estimate_recovers_at_once_from_one_overrun_and_by_an_eighth_from_two() {
+        let replays = [(6_000, 600), (4_000, 40), (40_000, 800), (20_000, 40)];
+        assert_eq!(list_estimates(&replays), [4_000, 40_000, 20_000, 22_500]);
+    }
+}

@@ -1,0 +1,111 @@
+//! The unit in which a stream is signed, relayed, acknowledged and repaired.
+//!
+//! A *run* is a sequence of whole batches. It fills one chunk, or several consecutive ones if it is
+//! a single large batch, so it decodes without any earlier part of the stream.
+
+use std::sync::{Arc, OnceLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_types::{Batch, Chain, Hash, ProducerIndex, PublicKey, Signable, Signature};
+
+/// A relay takes about 25 ms to send this to its group at 100 Mbit/s, and TCP's initial congestion
+/// window holds it.
+pub const MAX_CHUNK_BYTES: usize = 12_000;
+/// Enough for the largest transaction, which is longer than a batch of trades.
+pub const MAX_RUN_CHUNKS: usize = 32;
+
+/// A stream lasts as long as its producer's process. The producer names the key to each peer over
+/// their authenticated connection, so a relay can neither forge a stream nor revive an old one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct StreamId {
+    pub producer: ProducerIndex,
+    /// Signs the stream's chunks and nothing else.
+    pub key: PublicKey,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct ChunkId {
+    pub stream: StreamId,
+    pub index: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChunkHeader {
+    pub id: ChunkId,
+    /// The digest of the previous chunk's header.
+    pub previous_digest: Hash,
+    /// The first chunk with a batch that its producer has not seen executed. A node that has missed
+    /// data resumes there.
+    pub first_needed: u64,
+    /// The number of chunks of the same run before and after this one.
+    pub preceding_count: u8,
+    pub following_count: u8,
+    pub payload_digest: Hash,
+}
+
+impl Signable for ChunkHeader {
+    const DOMAIN: &'static str = "hinterland/chunk";
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedChunkHeader {
+    pub header: ChunkHeader,
+    pub signature: Signature,
+}
+
+impl SignedChunkHeader {
+    pub fn verify(&self, chain: &Chain) -> bool {
+        let ChunkHeader { id, first_needed, preceding_count, following_count, .. } = self.header;
+        usize::from(preceding_count) + usize::from(following_count) < MAX_RUN_CHUNKS
+            && first_needed <= id.index
+            && (u64::from(preceding_count)..u64::MAX / 2).contains(&id.index)
+            && chain.verify(id.stream.key, &self.header, self.signature)
+    }
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Chunk {
+    pub signed: SignedChunkHeader,
+    pub payload: Vec<u8>,
+    /// The batches of the run that this chunk ends, once they are decoded. The hash chain makes
+    /// them a function of this chunk's header.
+    #[borsh(skip)]
+    pub(crate) batches: OnceLock<Vec<Arc<Batch>>>,
+}
+
+impl Chunk {
+    pub fn new(signed: SignedChunkHeader, payload: Vec<u8>) -> Self {
+        Self { signed, payload, batches: OnceLock::new() }
+    }
+
+    pub fn header(&self) -> &ChunkHeader {
+        &self.signed.header
+    }
+
+    pub fn id(&self) -> ChunkId {
+        self.header().id
+    }
+
+    pub fn verify(&self, chain: &Chain) -> bool {
+        self.payload.len() <= MAX_CHUNK_BYTES
+            && compute_payload_digest(&self.payload) == self.header().payload_digest
+            && self.signed.verify(chain)
+    }
+}
+
+impl PartialEq for Chunk {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.signed, &self.payload) == (&other.signed, &other.payload)
+    }
+}
+
+impl Eq for Chunk {}
+
+pub fn compute_payload_digest(payload: &[u8]) -> Hash {
+    Hash(blake3::hash(payload).into())
+}
+
+/// Returns the batches at the start of `payload`, up to the first that is malformed.
+pub(crate) fn decode_run(mut payload: &[u8]) -> Vec<Arc<Batch>> {
+    std::iter::from_fn(|| Batch::deserialize(&mut payload).ok().map(Arc::new)).collect()
+}

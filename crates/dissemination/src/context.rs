@@ -1,0 +1,82 @@
+//! What every component needs: the time, the peers and the output.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hinterland_types::clock::{Instant, Time};
+use hinterland_types::{Block, Chain, Directory, NodeId, RelayGroup, Role, Topology};
+
+use crate::{Counters, DataMessage, VerificationTask};
+
+#[derive(Debug, Clone)]
+pub enum Output {
+    Send {
+        recipients: Vec<NodeId>,
+        message: DataMessage,
+    },
+    /// A whole block, whose header `sender` has supplied. Nothing but `payload_root` is verified.
+    Block {
+        sender: NodeId,
+        block: Arc<Block>,
+    },
+    /// To be run at low priority, and answered by [`crate::Dissemination::handle_verification`].
+    Verify(VerificationTask),
+}
+
+pub(crate) struct Context {
+    pub chain: Arc<Chain>,
+    pub topology: Arc<Topology>,
+    /// The directory at the published height.
+    pub directory: Arc<Directory>,
+    pub node: NodeId,
+    pub connected_peers: BTreeSet<NodeId>,
+    pub time: Time,
+    pub outputs: VecDeque<Output>,
+    pub counters: Counters,
+}
+
+impl Context {
+    pub fn now(&self) -> Instant {
+        self.time.monotonic
+    }
+
+    /// Returns the one-way delay δ that timeouts allow for, which is at least the default 50 ms.
+    pub fn get_network_delay(&self) -> Duration {
+        self.chain.parameters().network_delay().max(Duration::from_millis(50))
+    }
+
+    /// Returns the least time between two acknowledgements of a validator. It keeps a producer's
+    /// load at 4,000 messages/s.
+    pub fn get_acknowledgement_period(&self) -> Duration {
+        let validator_count = self.chain.count_nodes(Role::Validator) as u32;
+        Duration::from_millis(50).max(Duration::from_micros(250) * validator_count)
+    }
+
+    /// Returns the block interval, or the default 500 ms if it is shorter.
+    pub fn get_slot_budget(&self) -> Duration {
+        self.chain.parameters().block_interval().max(Duration::from_millis(500))
+    }
+
+    pub fn get_time_to_next_slot(&self) -> Duration {
+        let next_slot = self.chain.get_slot_at(self.time.wall).next();
+        self.chain.get_slot_start(next_slot).duration_since(self.time.wall)
+    }
+
+    /// Iterates over the members of this node's relay group, itself included.
+    pub fn iter_group_members(&self) -> impl Iterator<Item = NodeId> {
+        self.topology.find_group(self.node).into_iter().flat_map(RelayGroup::iter_members)
+    }
+
+    pub fn is_connected(&self, peer: NodeId) -> bool {
+        self.connected_peers.contains(&peer)
+    }
+
+    /// Sends `message` to those `recipients` that are connected.
+    pub fn send_message(&mut self, mut recipients: Vec<NodeId>, message: DataMessage) {
+        recipients.retain(|&recipient| self.is_connected(recipient));
+        if !recipients.is_empty() {
+            self.outputs.push_back(Output::Send { recipients, message });
+        }
+    }
+}

@@ -1,0 +1,382 @@
+//! One node's part of the data path: it passes each input to the components.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hinterland_types::clock::{Instant, Time};
+use hinterland_types::{
+    Batch, Block, BlockRef, Chain, Directory, Hash, NodeId, Nonce, Role, SigningKey, Slot,
+    SubmissionError, Topology,
+};
+
+use crate::acknowledgement::Acknowledger;
+use crate::assembly::{Assembler, MAX_PENDING_REQUESTS, REPAIR_SPAN};
+use crate::context::Context;
+use crate::fetcher::{Demand, Fetcher};
+use crate::producer::Producer;
+use crate::relay::Relay;
+use crate::server::Server;
+use crate::store::ChunkStore;
+use crate::verification::Verifier;
+use crate::{
+    BlockKey, Chunk, ChunkId, Counters, DataError, DataMessage, Item, Manifest, Output, RelayDuty,
+    SignedChunkHeader, Statistics, StreamStatistics, VerificationReport,
+};
+
+const CLEANUP_INTERVAL: Duration = Duration::from_millis(250);
+
+pub struct Setup<'a> {
+    pub chain: Arc<Chain>,
+    pub topology: Arc<Topology>,
+    /// The directory at the published height.
+    pub directory: Arc<Directory>,
+    pub node: NodeId,
+    pub network_key: &'a SigningKey,
+    /// Different at every start.
+    pub nonce: Nonce,
+}
+
+/// For each event, the caller calls [`Self::set_time`], then any other methods, then
+/// [`Self::advance`], and takes every output with [`Self::poll_output`].
+pub struct Dissemination {
+    context: Context,
+    store: ChunkStore,
+    relay: Relay,
+    verifier: Verifier,
+    assembler: Assembler,
+    fetcher: Fetcher,
+    server: Server,
+    acknowledger: Option<Acknowledger>,
+    producer: Option<Producer>,
+    /// Whether the set of missing items may have changed since the fetcher's last pass.
+    needs_fetch_pass: bool,
+    cleanup_at: Instant,
+}
+
+impl Dissemination {
+    pub fn new(setup: Setup, time: Time) -> Self {
+        let Setup { chain, topology, directory, node, network_key, nonce } = setup;
+        let derive_seed = |domain| Hash::of_value(domain, &(network_key.seed(), nonce));
+        let create_producer =
+            |index| Producer::new(index, derive_seed("hinterland/stream-key").into());
+        Self {
+            store: ChunkStore::default(),
+            relay: Relay::default(),
+            verifier: Verifier::default(),
+            assembler: Assembler::default(),
+            fetcher: Fetcher::new(derive_seed("hinterland/peer-selection")),
+            server: Server::default(),
+            acknowledger: node.as_validator().map(|_| Acknowledger::new(chain.parameters())),
+            producer: node.as_producer().map(create_producer),
+            needs_fetch_pass: false,
+            cleanup_at: Instant::default(),
+            context: Context {
+                chain,
+                topology,
+                directory,
+                node,
+                connected_peers: BTreeSet::new(),
+                time,
+                outputs: VecDeque::new(),
+                counters: Counters::default(),
+            },
+        }
+    }
+
+    pub fn set_time(&mut self, time: Time) {
+        self.context.time = time;
+    }
+
+    /// Switches to the nodes of another epoch. The streams continue.
+    pub fn enter_epoch(&mut self, chain: Arc<Chain>, topology: Arc<Topology>) {
+        (self.context.chain, self.context.topology) = (chain, topology);
+    }
+
+    pub fn set_directory(&mut self, directory: Arc<Directory>) {
+        if let Some(producer) = &mut self.producer {
+            producer.handle_directory(&self.context.directory, &directory);
+        }
+        self.context.directory = directory;
+    }
+
+    pub fn handle_connection(&mut self, peer: NodeId) {
+        self.context.connected_peers.insert(peer);
+        if let Some(producer) = &self.producer {
+            producer.send_status(&mut self.context, vec![peer]);
+        }
+    }
+
+    pub fn handle_disconnection(&mut self, peer: NodeId) {
+        self.context.connected_peers.remove(&peer);
+    }
+
+    /// `find_block` returns an unfinalized block that the node holds.
+    pub fn handle_message(
+        &mut self,
+        sender: NodeId,
+        message: DataMessage,
+        find_block: impl Fn(BlockKey) -> Option<Arc<Block>>,
+    ) -> Result<(), DataError> {
+        let Self { context, store, assembler, fetcher, .. } = self;
+        let now = context.now();
+        self.needs_fetch_pass |=
+            !matches!(message, DataMessage::Acknowledgement(_) | DataMessage::Request(_));
+        match message {
+            DataMessage::StreamStatus(status) => {
+                if sender == status.stream.producer.into() {
+                    store.handle_status(now, status);
+                }
+            }
+            DataMessage::Chunk(chunk, duty) => self.handle_chunk(sender, chunk, duty)?,
+            DataMessage::Announcement(signed) => self.handle_announcement(sender, &signed)?,
+            DataMessage::Acknowledgement(acknowledgement) => {
+                if let (Some(producer), Role::Validator) = (&mut self.producer, sender.role) {
+                    producer.handle_acknowledgement(store, sender, &acknowledgement);
+                }
+            }
+            DataMessage::Manifest(manifest) => {
+                assembler.handle_manifest(context, store, sender, manifest)
+            }
+            DataMessage::Request(item) => {
+                if let Some(producer) = &mut self.producer {
+                    producer.record_request(&item);
+                }
+                self.server.handle_request(context, store, find_block, (sender, item));
+            }
+            DataMessage::Unavailable(item) => fetcher.handle_answer(now, sender, &item),
+            DataMessage::PayloadIndex(index) => {
+                let key = (index.header.header.height, index.header.header.compute_id());
+                if fetcher.was_requested(&Item::PayloadIndex(key)) {
+                    fetcher.handle_answer(now, sender, &Item::PayloadIndex(key));
+                    assembler.handle_index(context, store, (sender, key), &index)?;
+                }
+            }
+            DataMessage::Batches(item, batches) => {
+                fetcher.handle_answer(now, sender, &item);
+                if let Item::Batches(key, _) = item {
+                    assembler.handle_batches(context, store, key, &batches);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_chunk(
+        &mut self,
+        sender: NodeId,
+        chunk: Arc<Chunk>,
+        duty: RelayDuty,
+    ) -> Result<(), DataError> {
+        let (id, item) = (chunk.id(), Item::Chunk(chunk.id()));
+        let Some(stream) = self.store.streams.get(&id.stream) else { return Ok(()) };
+        if let Some(stored) = self.store.find_chunk(id) {
+            self.context.counters.duplicate_chunk_count += 1;
+            if stored.chunk.signed != chunk.signed {
+                return Ok(());
+            }
+        } else if id.index < stream.first_needed && !self.fetcher.is_missing(&item) {
+            return Ok(());
+        } else if !chunk.verify(&self.context.chain) {
+            return Err(DataError::for_chunk(id));
+        } else {
+            self.store_chunk(chunk);
+            let Some(stored) = self.store.find_chunk_mut(id) else { return Ok(()) };
+            stored.was_requested = self.fetcher.was_requested(&item);
+            let delay = self.fetcher.repair_delay() * 3 / 4;
+            self.relay.handle_copy(&mut self.context, stored, (sender, duty), delay);
+            return Ok(());
+        }
+        let stored = self.store.find_chunk_mut(id).expect("the chunk is a further copy");
+        if std::mem::take(&mut stored.was_requested) {
+            self.fetcher.record_needless_repair();
+        }
+        let delay = self.fetcher.repair_delay() * 3 / 4;
+        self.relay.handle_copy(&mut self.context, stored, (sender, duty), delay);
+        Ok(())
+    }
+
+    fn store_chunk(&mut self, chunk: Arc<Chunk>) {
+        let Self { context, store, .. } = self;
+        let id = chunk.id();
+        context.counters.received_chunk_count += 1;
+        self.fetcher.record_chunk();
+        if let Some(acknowledger) = &mut self.acknowledger {
+            acknowledger.record_progress(chunk.payload.len());
+        }
+        let run = store.insert_chunk(context, chunk);
+        let batches = run.as_ref().map_or(&[][..], |run| &run.batches);
+        self.assembler.handle_chunk(context, store, id, batches);
+        if let Some(run) = &run {
+            self.verifier.push_run(context, ChunkId { index: run.indexes.end - 1, ..id });
+        }
+        let has_evicted = store.evict_chunks(context);
+        if let Some(producer) = &mut self.producer {
+            producer.handle_chunk(context, store, run, has_evicted);
+        }
+    }
+
+    fn handle_announcement(
+        &mut self,
+        sender: NodeId,
+        signed: &SignedChunkHeader,
+    ) -> Result<(), DataError> {
+        let id = signed.header.id;
+        let Some(stream) = self.store.streams.get_mut(&id.stream) else { return Ok(()) };
+        if stream.chunks.contains_key(&id.index) {
+            return Ok(());
+        }
+        if id.index >= stream.known_count {
+            if !signed.verify(&self.context.chain) {
+                return Err(DataError::for_chunk(id));
+            }
+            stream.known_count = id.index + 1;
+        }
+        self.fetcher.handle_announcement(self.context.now(), sender, Item::Chunk(id));
+        Ok(())
+    }
+
+    pub fn handle_verification(&mut self, report: &VerificationReport) {
+        self.verifier.handle_report(self.context.now(), report);
+        if let Some(producer) = &mut self.producer {
+            producer.handle_verification(&self.context, report);
+        }
+    }
+
+    /// Replaces the blocks that consensus needs and lacks. `likely_holder` is asked for them first.
+    pub fn set_required_blocks(&mut self, blocks: &[BlockKey], likely_holder: NodeId) {
+        self.needs_fetch_pass |= self.assembler.set_required_blocks(blocks, likely_holder);
+    }
+
+    /// Records that the replay of a valid block took `duration`.
+    pub fn record_replay(&mut self, block: &Block, duration: Duration) {
+        if let Some(acknowledger) = &mut self.acknowledger {
+            acknowledger.record_replay(&self.context, block.header().confirmation_count, duration);
+        }
+    }
+
+    pub fn handle_final_block(&mut self, block: &Arc<Block>) {
+        self.assembler.set_final_height(block.header().height);
+        self.server.record_final_block(block);
+        self.needs_fetch_pass = true;
+        if let Some(producer) = &mut self.producer {
+            producer.handle_final_block(&mut self.context, &mut self.store, block);
+        }
+    }
+
+    /// Queues a client's verified batch for this producer's stream.
+    pub fn submit_batch(&mut self, batch: Arc<Batch>) -> Result<(), SubmissionError> {
+        let producer = self.producer.as_mut().ok_or(SubmissionError::NotProducer)?;
+        producer.submit_batch(&mut self.context, batch)
+    }
+
+    /// Returns when this producer admitted its oldest batch that is not executed.
+    pub fn get_oldest_admission(&self) -> Option<Instant> {
+        self.producer.as_ref()?.get_oldest_admission()
+    }
+
+    /// Returns the batches of this producer's block of `slot`, in order of execution. `ancestors` are
+    /// the block's unfinalized ones, newest first.
+    pub fn select_batches(&mut self, slot: Slot, ancestors: &[&Block]) -> Vec<Arc<Batch>> {
+        let Self { context, store, verifier, producer, .. } = self;
+        let producer = producer.as_mut().expect("only a producer builds blocks");
+        producer.select_batches(context, store, verifier, slot, ancestors)
+    }
+
+    /// Records the block that the ledger has built from the latest selection.
+    pub fn record_built_block(&mut self, block: &Block) {
+        let producer = self.producer.as_mut().expect("only a producer builds blocks");
+        producer.record_built_block(&self.context, block);
+    }
+
+    /// Returns the manifest of a recent block of this producer, or of a block that holds a part of
+    /// the latest selection.
+    pub fn find_manifest(&self, block: &Block) -> Option<Arc<Manifest>> {
+        self.producer.as_ref()?.find_manifest(block)
+    }
+
+    /// Forgets the blocks up to `block`, which a snapshot has made final.
+    pub fn skip_to_block(&mut self, block: BlockRef) {
+        self.assembler.set_final_height(block.height);
+    }
+
+    /// Does whatever is due, and returns when to call it again at the latest.
+    pub fn advance(&mut self) -> Instant {
+        let Self { context, store, .. } = self;
+        let now = context.now();
+        if let Some(producer) = &mut self.producer {
+            producer.advance(context, store);
+        }
+        if now >= self.cleanup_at {
+            self.cleanup_at = now + CLEANUP_INTERVAL;
+            store.remove_obsolete_chunks(now);
+            self.needs_fetch_pass |= !self.assembler.is_idle();
+            if let Some(producer) = &mut self.producer {
+                producer.remove_dropped_chunks(store);
+            }
+        }
+        self.relay.send_announcements(context, store);
+        self.verifier.start_due_task(context, store);
+        if let Some(acknowledger) = &mut self.acknowledger {
+            acknowledger.send_if_due(context, store);
+        }
+        if std::mem::take(&mut self.needs_fetch_pass)
+            || self.fetcher.get_deadline().is_some_and(|at| now >= at)
+        {
+            self.request_missing_items();
+        }
+        let deadlines = [
+            self.relay.get_deadline(),
+            self.verifier.get_deadline(),
+            self.fetcher.get_deadline(),
+            self.acknowledger.as_ref().map(|acknowledger| acknowledger.get_deadline(&self.context)),
+            self.producer.as_ref().map(|producer| producer.get_deadline(now)),
+        ];
+        deadlines.into_iter().flatten().fold(now + CLEANUP_INTERVAL * 4, Instant::min)
+    }
+
+    fn request_missing_items(&mut self) {
+        let Self { context, fetcher, .. } = self;
+        fetcher.begin_pass();
+        self.assembler.request_missing_items(context, fetcher);
+        for (&id, stream) in &self.store.streams {
+            let first_index = stream.get_resume_index();
+            // Held chunks do not count, so one that is slow to come hides no later loss.
+            let indexes = (first_index..stream.known_count).take(16 * REPAIR_SPAN);
+            let missing =
+                indexes.filter(|index| !stream.chunks.contains_key(index)).take(REPAIR_SPAN);
+            let demand = Demand {
+                origins: &[id.producer.into()],
+                delay: fetcher.repair_delay(),
+                max_pending_count: MAX_PENDING_REQUESTS,
+            };
+            let items = missing.map(|index| Item::Chunk(ChunkId { stream: id, index }));
+            fetcher.request_items(context, demand, items);
+        }
+        fetcher.end_pass();
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.context.outputs.pop_front()
+    }
+
+    pub fn get_statistics(&self) -> Statistics {
+        let Self { context, store, producer, .. } = self;
+        let streams = store.streams.iter().map(|(&id, stream)| {
+            let flow = producer.as_ref().map(|producer| producer.get_flow(context, id, stream));
+            StreamStatistics {
+                producer: id.producer,
+                lag_chunk_count: stream.known_count.saturating_sub(stream.get_resume_index()),
+                unacknowledged_bytes: flow.map(|(unacknowledged_bytes, _)| unacknowledged_bytes),
+                window_bytes: flow.map(|(_, window_bytes)| window_bytes),
+            }
+        });
+        Statistics {
+            counters: context.counters,
+            store_bytes: store.count_memory_bytes(),
+            repair_delay: self.fetcher.repair_delay(),
+            streams: streams.collect(),
+            producer: producer.as_ref().map(|producer| producer.get_statistics(context)),
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! Requests what is missing, from the node's own group first.
+//!
+//! In each pass the other components name the items that they lack, and the fetcher forgets the
+//! rest. An item's *origins* are the nodes outside the group that should hold it. The members ask
+//! them one after another, so that an item which the whole group lacks crosses to it only a few times.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hinterland_types::clock::Instant;
+use hinterland_types::{Hash, NodeId};
+use rand::SeedableRng;
+use rand::seq::IteratorRandom;
+use rand_chacha::ChaCha8Rng;
+
+use crate::context::Context;
+use crate::{DataMessage, Item};
+
+const MIN_REPAIR_DELAY: Duration = Duration::from_millis(20);
+const MAX_REPAIR_DELAY: Duration = Duration::from_millis(400);
+/// The wait after the first refusal. It doubles with each of the next five.
+const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
+/// How long other peers are preferred to one that has not answered.
+const AVOIDANCE_TIME: Duration = Duration::from_secs(2);
+/// The most peers that are asked for a payload index at once. A third of them may never answer.
+const MAX_FAN_OUT: usize = 8;
+
+#[derive(Default)]
+struct Request {
+    missing_since: Instant,
+    attempt_count: u32,
+    origin_attempt_count: usize,
+    was_origin_asked_last: bool,
+    /// The peers that have yet to answer the latest attempt.
+    pending_peers: Vec<NodeId>,
+    /// When they are overdue or, if there is none, when the next attempt is due.
+    due_at: Instant,
+    /// The peers that have announced the item and have not been asked.
+    announcers: Vec<NodeId>,
+}
+
+/// How to obtain the items of one stream or block.
+pub(crate) struct Demand<'a> {
+    pub origins: &'a [NodeId],
+    /// How long an item may be missing before the first request.
+    pub delay: Duration,
+    /// The limit on unanswered requests.
+    pub max_pending_count: usize,
+}
+
+pub(crate) struct Fetcher {
+    requests: BTreeMap<Item, Request>,
+    /// The requests of the previous pass that the current one has not named yet.
+    previous_requests: BTreeMap<Item, Request>,
+    deadline: Option<Instant>,
+    repair_delay: Duration,
+    avoidance_expiries: BTreeMap<NodeId, Instant>,
+    random: ChaCha8Rng,
+}
+
+impl Fetcher {
+    pub fn new(seed: Hash) -> Self {
+        Self {
+            requests: BTreeMap::new(),
+            previous_requests: BTreeMap::new(),
+            deadline: None,
+            repair_delay: MIN_REPAIR_DELAY,
+            avoidance_expiries: BTreeMap::new(),
+            random: ChaCha8Rng::from_seed(seed.0),
+        }
+    }
+
+    /// How long a missing chunk counts as merely queued.
+    pub fn repair_delay(&self) -> Duration {
+        self.repair_delay
+    }
+
+    /// Shortens the repair delay by 1/64 for a chunk that has arrived.
+    pub fn record_chunk(&mut self) {
+        self.repair_delay = (self.repair_delay * 63 / 64).max(MIN_REPAIR_DELAY);
+    }
+
+    /// Lengthens it by 1/8 for a requested chunk that has arrived twice. The two balance when about
+    /// an eighth of the chunks do, so repairs cannot add more than that to a congested link.
+    pub fn record_needless_repair(&mut self) {
+        self.repair_delay = (self.repair_delay * 9 / 8).min(MAX_REPAIR_DELAY);
+    }
+
+    pub fn is_missing(&self, item: &Item) -> bool {
+        self.requests.contains_key(item)
+    }
+
+    pub fn was_requested(&self, item: &Item) -> bool {
+        self.requests.get(item).is_some_and(|request| request.attempt_count > 0)
+    }
+
+    pub fn handle_announcement(&mut self, now: Instant, sender: NodeId, item: Item) {
+        let request = self.requests.entry(item);
+        let request =
+            request.or_insert_with(|| Request { missing_since: now, ..Request::default() });
+        if !request.announcers.contains(&sender) {
+            request.announcers.push(sender);
+        }
+        if request.pending_peers.is_empty() {
+            request.due_at = now;
+        }
+    }
+
+    /// Notes that `sender` has answered a request for `item`, which may still be missing.
+    pub fn handle_answer(&mut self, now: Instant, sender: NodeId, item: &Item) {
+        let Some(request) = self.requests.get_mut(item) else { return };
+        if request.pending_peers == [sender] {
+            let backoff = INITIAL_BACKOFF * (1 << (request.attempt_count - 1).min(5));
+            request.due_at = if request.announcers.is_empty() { now + backoff } else { now };
+        }
+        request.pending_peers.retain(|&peer| peer != sender);
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.deadline
+    }
+
+    pub fn begin_pass(&mut self) {
+        self.previous_requests = std::mem::take(&mut self.requests);
+        self.deadline = None;
+    }
+
+    pub fn end_pass(&mut self) {
+        self.previous_requests.clear();
+    }
+
+    /// Requests those of `items` that are due, in order. An earlier demand of the pass has priority.
+    pub fn request_items(
+        &mut self,
+        context: &mut Context,
+        demand: Demand,
+        items: impl IntoIterator<Item = Item>,
+    ) {
+        let (now, mut pending_count) = (context.now(), 0);
+        for item in items {
+            if self.requests.contains_key(&item) {
+                continue;
+            }
+            let request = self.previous_requests.remove(&item);
+            let mut request =
+                request.unwrap_or(Request { missing_since: now, ..Request::default() });
+            if now >= request.due_at {
+                for peer in std::mem::take(&mut request.pending_peers) {
+                    self.avoidance_expiries.insert(peer, now + AVOIDANCE_TIME);
+                }
+                request.due_at = request.due_at.max(request.missing_since + demand.delay);
+            }
+            if now >= request.due_at && pending_count < demand.max_pending_count {
+                self.send_request(context, &demand, &item, &mut request);
+            }
+            pending_count += usize::from(!request.pending_peers.is_empty());
+            if request.due_at > now {
+                self.deadline =
+                    Some(self.deadline.map_or(request.due_at, |at| at.min(request.due_at)));
+            }
+            self.requests.insert(item, request);
+        }
+    }
+
+    fn send_request(
+        &mut self,
+        context: &mut Context,
+        demand: &Demand,
+        item: &Item,
+        request: &mut Request,
+    ) {
+        let (now, network_delay) = (context.now(), context.get_network_delay());
+        let origins: Vec<_> =
+            demand.origins.iter().copied().filter(|&o| context.is_connected(o)).collect();
+        let origin = origins.get(request.origin_attempt_count % origins.len().max(1)).copied();
+        let turn_at =
+            request.missing_since + demand.delay + network_delay / 2 * get_rank(context, item);
+        let is_origin_due =
+            request.attempt_count > 0 && !request.was_origin_asked_last && now >= turn_at;
+        request.announcers.retain(|&announcer| context.is_connected(announcer));
+        let mut peers = match (item, request.announcers.pop()) {
+            (_, Some(announcer)) => vec![announcer],
+            // Consensus may be waiting for the block, and the answer is small.
+            (Item::PayloadIndex(_), None) => {
+                let count = MAX_FAN_OUT.min(2 << request.attempt_count.min(8));
+                let mut peers = self.select_peers(context, count, request.attempt_count > 0);
+                peers.extend(origin.filter(|origin| !peers.contains(origin)));
+                peers
+            }
+            _ if is_origin_due && origin.is_some() => Vec::from_iter(origin),
+            _ => self.select_peers(context, 1, origin.is_none() && request.attempt_count > 1),
+        };
+        if peers.is_empty() {
+            peers =
+                origin.map_or_else(|| self.select_peers(context, 1, true), |origin| vec![origin]);
+        }
+        request.was_origin_asked_last = origin.is_some_and(|origin| peers.contains(&origin));
+        request.origin_attempt_count += usize::from(request.was_origin_asked_last);
+        request.attempt_count = request.attempt_count.saturating_add(1);
+
+        let is_near = |&peer: &NodeId| context.topology.share_group(context.node, peer);
+        let (counter, transfer_time) = match item {
+            Item::Chunk(_) => (&mut context.counters.chunk_request_count, Duration::ZERO),
+            Item::PayloadIndex(_) => {
+                (&mut context.counters.payload_index_request_count, Duration::ZERO)
+            }
+            Item::Batches(..) => (&mut context.counters.batch_request_count, network_delay * 2),
+        };
+        *counter += 1;
+        let round_trip =
+            if peers.iter().all(is_near) { network_delay / 2 } else { network_delay * 5 / 2 };
+        let factor = 1 + (request.attempt_count / 4).min(3);
+        request.due_at = now + (round_trip + transfer_time + self.repair_delay) * factor;
+        request.pending_peers.clone_from(&peers);
+        context.send_message(peers, DataMessage::Request(item.clone()));
+    }
+
+    /// Returns up to `count` random peers, of the node's own group unless `includes_other_groups`.
+    fn select_peers(
+        &mut self,
+        context: &Context,
+        count: usize,
+        includes_other_groups: bool,
+    ) -> Vec<NodeId> {
+        let peers: Vec<_> = match includes_other_groups {
+            true => context.connected_peers.iter().copied().collect(),
+            false => {
+                context.iter_group_members().filter(|&peer| context.is_connected(peer)).collect()
+            }
+        };
+        self.avoidance_expiries.retain(|_, expiry| context.now() < *expiry);
+        let is_responsive = |peer: &NodeId| !self.avoidance_expiries.contains_key(peer);
+        let has_responsive = peers.iter().any(is_responsive);
+        let candidates = peers.into_iter().filter(|peer| !has_responsive || is_responsive(peer));
+        candidates.sample(&mut self.random, count)
+    }
+}
+
+/// Returns how many members of the node's group ask an origin for `item` before it does. The order
+/// rotates with the item, so that the members fetch different items and then exchange them.
+fn get_rank(context: &Context, item: &Item) -> u32 {
+    let rotation = match item {
+        Item::Chunk(id) => id.index,
+        Item::PayloadIndex((height, _)) => height.0,
+        Item::Batches(_, indexes) => indexes.first().copied().unwrap_or_default().into(),
+    };
+    let members = || {
+        let members = context.iter_group_members();
+        members.filter(|&member| member == context.node || context.is_connected(member))
+    };
+    let offset = members().position(|member| member == context.node).unwrap_or_default();
+    (rotation.wrapping_add(offset as u64) % members().count().max(1) as u64) as u32
+}

@@ -1,0 +1,46 @@
+//! The data path: it carries batches from each producer to every node, gives a producer the
+//! candidates for its block, and turns manifests into whole blocks.
+//!
+//! The crate has no I/O, clock or threads. It authenticates every block by its `payload_root`, and
+//! consensus and the ledger see no stream, so a fault here can only delay a block.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `producer` | Admits batches, sends them as a stream under flow control, and selects a block's batches |
+//! | `store` | Holds the chunks of every stream, within a memory limit |
+//! | `relay` | Forwards and announces chunks within a relay group |
+//! | `acknowledgement` | Reports a validator's positions and replay capacity to the producers |
+//! | `verification` | Verifies batches before their block arrives |
+//! | `assembly` | Completes blocks from manifests and payload indexes |
+//! | `fetcher`, `server` | Request and serve whatever is missing |
+//!
+//! Three rules keep a saturated network from collapsing. A producer sends only a window beyond what
+//! a quorum has acknowledged. A node waits longer before a repair whenever one proves unnecessary.
+//! And no timeout makes a node push bulk data.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod acknowledgement;
+mod assembly;
+mod chunk;
+mod context;
+mod dissemination;
+mod fetcher;
+mod manifest;
+mod message;
+mod producer;
+mod relay;
+mod server;
+mod statistics;
+mod store;
+#[cfg(test)]
+mod tests;
+mod verification;
+
+pub use chunk::*;
+pub use context::Output;
+pub use dissemination::{Dissemination, Setup};
+pub use manifest::*;
+pub use message::*;
+pub use statistics::*;
+pub use verification::{VerificationReport, VerificationTask};

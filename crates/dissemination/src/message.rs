@@ -1,0 +1,113 @@
+//! The messages of the data path.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_types::{Batch, BlockId, Height, ProducerIndex};
+
+use crate::{Chunk, ChunkId, Manifest, PayloadIndex, SignedChunkHeader, StreamId};
+
+/// Orders blocks by height, so that a parent precedes its children.
+pub type BlockKey = (Height, BlockId);
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum DataMessage {
+    /// From a producer to every node, on connecting and periodically.
+    StreamStatus(StreamStatus),
+    /// From its producer to two relays per group, from a relay to its group, or after a `Request`.
+    Chunk(Arc<Chunk>, RelayDuty),
+    /// To the group of a node that holds a chunk which the others may lack.
+    Announcement(Arc<SignedChunkHeader>),
+    /// From a validator to every producer.
+    Acknowledgement(Arc<Acknowledgement>),
+    /// From the block's producer to every node.
+    Manifest(Arc<Manifest>),
+    Request(Item),
+    /// The answer to a `Request` for an item that the sender lacks.
+    Unavailable(Item),
+    PayloadIndex(Arc<PayloadIndex>),
+    /// The answer to a request for [`Item::Batches`]. It may omit the last ones.
+    Batches(Item, Vec<Arc<Batch>>),
+}
+
+/// How the transport queues a message.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum TrafficClass {
+    /// Small, and never queued behind the other classes.
+    Control,
+    /// The streams of the producers take turns, and a slow receiver loses chunks.
+    Stream(ProducerIndex),
+    Bulk,
+}
+
+impl DataMessage {
+    pub fn get_class(&self) -> TrafficClass {
+        match self {
+            Self::Chunk(chunk, _) => TrafficClass::Stream(chunk.id().stream.producer),
+            Self::PayloadIndex(_) | Self::Batches(..) => TrafficClass::Bulk,
+            Self::StreamStatus(_)
+            | Self::Announcement(_)
+            | Self::Acknowledgement(_)
+            | Self::Manifest(_)
+            | Self::Request(_)
+            | Self::Unavailable(_) => TrafficClass::Control,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StreamStatus {
+    pub stream: StreamId,
+    /// As in [`crate::ChunkHeader::first_needed`].
+    pub first_needed: u64,
+    /// The number of chunks that had been sent at the previous status, which should all have arrived.
+    pub sent_count: u64,
+}
+
+/// What a validator does with a chunk that comes directly from its producer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RelayDuty {
+    None,
+    Forward,
+    /// Announces the chunk, unless the first relay's copy arrives soon.
+    Announce,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Acknowledgement {
+    pub positions: Vec<(StreamId, Position)>,
+    /// The number of confirmations that the validator replays within the replay budget.
+    pub replay_capacity: u32,
+}
+
+/// States that a node holds one version of every needed chunk below `chunk_count`.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Position {
+    pub chunk_count: u64,
+    /// The first 16 bytes of the digest of the last of them.
+    pub digest: u128,
+}
+
+/// What a node can request from a peer.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Item {
+    Chunk(ChunkId),
+    PayloadIndex(BlockKey),
+    /// The batches at these indexes of the block.
+    Batches(BlockKey, Vec<u32>),
+}
+
+/// A message that no honest peer sends.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum DataError {
+    #[error("chunk {index} of producer {producer} does not verify")]
+    InvalidChunk { producer: ProducerIndex, index: u64 },
+    #[error("the payload index of height {height} does not match its signed header")]
+    InvalidPayloadIndex { height: Height },
+}
+
+impl DataError {
+    pub(crate) fn for_chunk(id: ChunkId) -> Self {
+        Self::InvalidChunk { producer: id.stream.producer, index: id.index }
+    }
+}

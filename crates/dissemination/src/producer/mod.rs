@@ -1,0 +1,454 @@
+//! A producer's part of the data path.
+//!
+//! A client's batch waits in `queue`, enters the `stream` when `quorum` leaves room in the window,
+//! and is a candidate in the `pool` of every producer until a `selection` that includes it is final.
+
+mod outcomes;
+mod pool;
+mod queue;
+mod quorum;
+mod selection;
+mod stream;
+mod surplus;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hinterland_types::clock::Instant;
+use hinterland_types::{
+    Authority, Batch, BatchError, Block, Chain, Directory, Height, Name, NodeId, ProducerIndex,
+    RECENT_SIZE_COUNT, Role, SigningKey, Slot, SubmissionError, Transaction,
+};
+
+use self::outcomes::{Outcomes, Reliance};
+use self::pool::Pool;
+use self::queue::{Queue, QueuedBatch};
+pub(crate) use self::quorum::BASE_WINDOW_BYTES;
+use self::quorum::QuorumTracker;
+use self::selection::{Selection, create_manifest, reduce_to_limit};
+use self::stream::OwnStream;
+use self::surplus::Surpluses;
+use crate::acknowledgement::MIN_SIZE_LIMIT;
+use crate::context::Context;
+use crate::manifest::get_batch_key;
+use crate::store::{ChunkStore, Run, Stream};
+use crate::verification::Verifier;
+use crate::{
+    Acknowledgement, DataMessage, Item, MAX_CHUNK_BYTES, MAX_RUN_CHUNKS, Manifest,
+    ProducerStatistics, StreamId, VerificationReport,
+};
+
+/// The bounds on the time for which a partial chunk waits for further batches.
+const MIN_FLUSH_DELAY: Duration = Duration::from_millis(3);
+const MAX_FLUSH_DELAY: Duration = Duration::from_millis(100);
+/// The streams together hold this many blocks of unexecuted batches.
+const BACKLOG_BLOCK_COUNT: usize = 3;
+/// A batch is not sent while another stream's unacknowledged copy is younger than this.
+const COPY_TIMEOUT: Duration = Duration::from_millis(500);
+const DEFERRAL_TIME: Duration = Duration::from_millis(50);
+
+/// Returns whether no block from `slot` on may execute `batch`.
+fn is_expired(chain: &Chain, batch: &Batch, slot: Slot) -> bool {
+    let has_expired =
+        |transaction: &Transaction| transaction.expires_at.0 <= chain.get_slot_start(slot);
+    batch.expiry_slot() < slot || batch.transaction().is_some_and(has_expired)
+}
+
+fn get_authority(batch: &Batch) -> Option<Authority> {
+    batch.transaction().map(|transaction| transaction.action.get_authority())
+}
+
+pub(crate) struct Producer {
+    queue: Queue,
+    /// When the queue is flushed although it fills no chunk.
+    flush_at: Instant,
+    /// When the deferred batches get another turn.
+    resume_at: Instant,
+    stream: OwnStream,
+    quorum: QuorumTracker,
+    pool: Pool,
+    surpluses: Surpluses,
+    /// The latest selection, and whether it has omitted a candidate.
+    selection: (Selection, bool),
+    outcomes: Outcomes,
+    /// The `confirmation_count` of the latest consecutive final blocks, newest first.
+    recent_sizes: VecDeque<u32>,
+    final_height: Height,
+}
+
+impl Producer {
+    pub fn new(index: ProducerIndex, stream_key: SigningKey) -> Self {
+        Self {
+            queue: Queue::default(),
+            flush_at: Instant::default(),
+            resume_at: Instant::default(),
+            stream: OwnStream::new(index, stream_key),
+            quorum: QuorumTracker::default(),
+            pool: Pool::default(),
+            surpluses: Surpluses::default(),
+            selection: Default::default(),
+            outcomes: Outcomes::default(),
+            recent_sizes: VecDeque::new(),
+            final_height: Height(0),
+        }
+    }
+
+    pub fn send_status(&self, context: &mut Context, peers: Vec<NodeId>) {
+        context.send_message(peers, DataMessage::StreamStatus(self.stream.create_status()));
+    }
+
+    /// The queues hold about one second of the stream. A signer that is ahead of its counterparties
+    /// leaves most of that to them.
+    pub fn submit_batch(
+        &mut self,
+        context: &mut Context,
+        batch: Arc<Batch>,
+    ) -> Result<(), SubmissionError> {
+        let (signer, length) = (batch.signer(), batch.encoded_length());
+        if length > MAX_RUN_CHUNKS * MAX_CHUNK_BYTES {
+            return Err(BatchError::TooLarge { length }.into());
+        }
+        let is_streamed =
+            self.pool.iter_copies(&batch).any(|((id, _), _)| id.stream == self.stream.id);
+        if is_streamed || self.queue.contains_batch(&batch) || self.pool.is_executed(&batch) {
+            return Ok(());
+        }
+        let capacity_bytes = BASE_WINDOW_BYTES + self.quorum.get_bytes_per_s(self.stream.id);
+        let is_ahead = batch.transaction().is_none() && self.surpluses.is_ahead(context, signer);
+        if !self
+            .queue
+            .has_capacity(signer, if is_ahead { capacity_bytes / 2 } else { capacity_bytes })
+        {
+            context.counters.refused_batch_count += 1;
+            return Err(SubmissionError::Overloaded {
+                signer,
+                queued_count: self.queue.count_confirmations(signer),
+            });
+        }
+        if self.queue.ready_bytes() == 0 {
+            self.flush_at = context.now() + get_flush_delay(context);
+        }
+        let queued = QueuedBatch { batch, admitted_at: context.now() };
+        self.queue.push_batch(queued, |signer| self.surpluses.get_cost(context, signer));
+        Ok(())
+    }
+
+    pub fn get_oldest_admission(&self) -> Option<Instant> {
+        let streamed = self.pool.iter_stream(self.stream.id, 0).next();
+        streamed
+            .map(|(_, oldest)| oldest.arrived_at)
+            .into_iter()
+            .chain(self.queue.get_oldest_admission())
+            .min()
+    }
+
+    pub fn handle_acknowledgement(
+        &mut self,
+        store: &ChunkStore,
+        validator: NodeId,
+        acknowledgement: &Acknowledgement,
+    ) {
+        self.quorum.handle_acknowledgement(store, validator, acknowledgement);
+    }
+
+    pub fn record_request(&mut self, item: &Item) {
+        self.outcomes.record_request(self.stream.id.producer, item);
+    }
+
+    /// Handles a chunk of another stream, which may have completed `run`.
+    pub fn handle_chunk(
+        &mut self,
+        context: &Context,
+        store: &ChunkStore,
+        run: Option<Run>,
+        has_evicted: bool,
+    ) {
+        if let Some(run) = run {
+            self.pool.insert_run(context.now(), &run, false);
+        }
+        if has_evicted {
+            for (&id, stream) in &store.streams {
+                self.pool
+                    .remove_before(id, stream.chunks.keys().next().copied().unwrap_or(u64::MAX));
+            }
+        }
+        self.quorum.record_change();
+    }
+
+    /// Removes the candidates whose chunks the store has dropped, or their producer no longer needs.
+    pub fn remove_dropped_chunks(&mut self, store: &ChunkStore) {
+        self.pool.remove_matching(|id, _| {
+            store.streams.get(&id.stream).is_none_or(|stream| id.index < stream.first_needed)
+        });
+    }
+
+    pub fn handle_verification(&mut self, context: &Context, report: &VerificationReport) {
+        for (id, verdicts) in &report.runs {
+            for (batch_index, &is_valid) in verdicts.iter().enumerate() {
+                if !is_valid {
+                    self.pool.remove_candidate((*id, batch_index));
+                } else if let Some(batch) = self.pool.mark_verified((*id, batch_index)).cloned()
+                    && self.pool.iter_copies(&batch).filter(|(_, copy)| copy.is_verified).count()
+                        == 1
+                {
+                    self.surpluses.record_batch(context, &batch);
+                }
+            }
+        }
+    }
+
+    /// Drops the batches of each participant whose key has been rotated.
+    pub fn handle_directory(&mut self, old: &Directory, new: &Directory) {
+        if old.digest() == new.digest() {
+            return;
+        }
+        let entries = old.participants().iter().zip(new.participants());
+        let rotated = entries.filter(|(before, after)| before.public_key != after.public_key);
+        let signers: BTreeSet<Name> = rotated.map(|(before, _)| before.name).collect();
+        self.queue.remove_matching(|batch| signers.contains(&batch.signer()));
+    }
+
+    pub fn handle_final_block(
+        &mut self,
+        context: &mut Context,
+        store: &mut ChunkStore,
+        block: &Block,
+    ) {
+        let header = block.header();
+        if std::mem::replace(&mut self.final_height, header.height).next() != header.height {
+            self.recent_sizes.clear();
+        }
+        self.recent_sizes.push_front(header.confirmation_count);
+        self.recent_sizes.truncate(RECENT_SIZE_COUNT);
+        self.pool.remove_final_batches(&context.chain, block);
+        self.queue.remove_matching(|batch| {
+            self.pool.is_executed(batch) || is_expired(&context.chain, batch, header.slot.next())
+        });
+        self.surpluses.apply_decay();
+        self.outcomes.handle_final_block(context, block);
+
+        let oldest = self.pool.iter_stream(self.stream.id, 0).next();
+        self.stream.first_needed =
+            oldest.map_or(self.stream.chunk_count, |(_, oldest)| oldest.run_indexes.start);
+        store.handle_status(context.now(), self.stream.create_status());
+        self.quorum.record_change();
+    }
+
+    /// Returns when to call `advance`. A queue that is due waits for an acknowledgement or a block.
+    pub fn get_deadline(&self, now: Instant) -> Instant {
+        let flush_at = Some(self.flush_at).filter(|&at| at > now && self.queue.ready_bytes() > 0);
+        let resume_at = self.queue.has_deferred().then_some(self.resume_at);
+        let deadlines = [flush_at, resume_at, self.quorum.get_deadline()];
+        deadlines.into_iter().flatten().fold(self.stream.next_status_at, Instant::min)
+    }
+
+    pub fn advance(&mut self, context: &mut Context, store: &mut ChunkStore) {
+        self.stream.send_status_if_due(context, store);
+        self.quorum.update_if_due(context, store);
+        if context.now() >= self.resume_at {
+            self.resume_at = context.now() + DEFERRAL_TIME;
+            self.queue.resume_deferred(|signer| self.surpluses.get_cost(context, signer));
+        }
+        let min_bytes = if context.now() >= self.flush_at { 1 } else { MAX_CHUNK_BYTES };
+        self.send_queued_batches(context, store, min_bytes);
+    }
+
+    /// Sends runs while the queue holds `min_bytes` and the window has room.
+    fn send_queued_batches(
+        &mut self,
+        context: &mut Context,
+        store: &mut ChunkStore,
+        min_bytes: usize,
+    ) {
+        if self.queue.ready_bytes() < min_bytes {
+            return;
+        }
+        let (mut unacknowledged_bytes, window_bytes) =
+            self.get_flow(context, self.stream.id, &store.streams[&self.stream.id]);
+        while self.queue.ready_bytes() >= min_bytes && unacknowledged_bytes < window_bytes {
+            let batches = self.take_run(context);
+            if batches.is_empty() {
+                return;
+            }
+            let run = self.stream.send_run(context, store, &self.quorum, batches);
+            self.pool.insert_run(context.now(), &run, true);
+            for batch in &run.batches {
+                unacknowledged_bytes += batch.encoded_length();
+                self.surpluses.record_batch(context, batch);
+            }
+        }
+    }
+
+    /// Takes the next batches that fit into one chunk, or one larger batch.
+    fn take_run(&mut self, context: &Context) -> Vec<Arc<Batch>> {
+        let (mut batches, mut byte_count) = (Vec::<Arc<Batch>>::new(), 0);
+        let backlog_limit = self.get_backlog_limit(context);
+        while let Some((turn, next)) =
+            self.queue.peek_batch(|signer| self.may_extend_backlog(context, signer, backlog_limit))
+            && (batches.is_empty() || byte_count + next.encoded_length() <= MAX_CHUNK_BYTES)
+        {
+            let queued =
+                self.queue.take_batch(turn, |signer| self.surpluses.get_cost(context, signer));
+            if self.must_defer(context, &queued.batch, &batches) {
+                self.queue.defer_batch(queued);
+            } else {
+                self.queue.release_batch(&queued.batch);
+                byte_count += queued.batch.encoded_length();
+                batches.push(queued.batch);
+            }
+        }
+        batches
+    }
+
+    fn get_backlog_limit(&self, context: &Context) -> usize {
+        let max_block_size = context.chain.parameters().max_block_size as usize;
+        (BACKLOG_BLOCK_COUNT * self.get_size_limit(context, &[])).min(2 * max_block_size)
+    }
+
+    /// A full backlog holds back neither a stream nor a signer that has less than an equal share of it.
+    fn may_extend_backlog(&self, context: &Context, signer: Name, backlog_limit: usize) -> bool {
+        let producer_count = context.chain.count_nodes(Role::Producer);
+        let own_size = self.pool.get_producer_size(self.stream.id.producer);
+        let signer_share = backlog_limit / 2 / (self.pool.count_signers() + 1);
+        self.pool.size() < backlog_limit
+            || own_size < backlog_limit / producer_count
+            || (own_size < 2 * backlog_limit && self.pool.get_signer_size(signer) < signer_share)
+    }
+
+    /// Returns whether another stream is delivering `batch`, or it is a participant's transaction that
+    /// would wait in the stream behind another. A block executes only one of those.
+    fn must_defer(&self, context: &Context, batch: &Batch, run: &[Arc<Batch>]) -> bool {
+        let now = context.now();
+        let has_copy = self.outcomes.get_reliance(now) != Reliance::None
+            && self.pool.iter_copies(batch).any(|((id, _), copy)| {
+                now < copy.arrived_at + COPY_TIMEOUT
+                    || id.index < self.quorum.get_position(id.stream)
+            });
+        let has_predecessor = matches!(get_authority(batch), Some(Authority::Participant(_))) && {
+            let streamed =
+                self.pool.iter_stream(self.stream.id, 0).map(|(_, candidate)| &candidate.batch);
+            streamed.chain(run).any(|other| get_authority(other) == get_authority(batch))
+        };
+        has_copy || has_predecessor
+    }
+
+    /// Returns the bytes of `stream` beyond its quorum position, and its window.
+    pub fn get_flow(&self, context: &Context, id: StreamId, stream: &Stream) -> (usize, usize) {
+        (
+            stream.count_bytes(self.quorum.get_position(id)..u64::MAX),
+            self.quorum.get_window_bytes(context, id),
+        )
+    }
+
+    /// Returns the least of what a quorum replays in time, what this producer's late blocks allow, and
+    /// what the ledger accepts after the unfinalized `ancestors`.
+    fn get_size_limit(&self, context: &Context, ancestors: &[&Block]) -> usize {
+        let parameters = context.chain.parameters();
+        let sizes = ancestors.iter().map(|block| block.header().confirmation_count);
+        let sizes = sizes.chain(self.recent_sizes.iter().copied()).take(RECENT_SIZE_COUNT);
+        let replay_capacity = self.quorum.replay_capacity().unwrap_or(parameters.base_block_size);
+        let limit = parameters.get_block_size_limit(sizes).min(replay_capacity.max(MIN_SIZE_LIMIT));
+        (limit as usize).min(self.outcomes.size_limit().unwrap_or(usize::MAX))
+    }
+
+    /// Returns the index from which a block may include no run of the stream `id`.
+    fn get_inclusion_limit(&self, context: &Context, id: StreamId, stream: &Stream) -> u64 {
+        let position = self.quorum.get_position(id);
+        match self.outcomes.get_reliance(context.now()) {
+            _ if id == self.stream.id => u64::MAX,
+            Reliance::None => 0,
+            Reliance::QuorumPosition => position,
+            Reliance::Window => {
+                let mut remaining_bytes = self.quorum.get_window_bytes(context, id);
+                let mut chunks = stream.chunks.range(position..);
+                let first_excess = chunks.find(|(_, stored)| {
+                    let is_excess = remaining_bytes == 0;
+                    remaining_bytes = remaining_bytes.saturating_sub(stored.chunk.payload.len());
+                    is_excess
+                });
+                first_excess.map_or(u64::MAX, |(&index, _)| index)
+            }
+        }
+    }
+
+    pub fn select_batches(
+        &mut self,
+        context: &mut Context,
+        store: &mut ChunkStore,
+        verifier: &Verifier,
+        slot: Slot,
+        ancestors: &[&Block],
+    ) -> Vec<Arc<Batch>> {
+        self.send_queued_batches(context, store, 1);
+        let included = ancestors.iter().flat_map(|block| block.batches());
+        let included: BTreeSet<_> = included.map(|batch| batch.id()).collect();
+        let (mut candidates, mut selected_keys) = (Selection::new(), BTreeSet::new());
+        // The own stream comes first, so that the block takes its copy of a batch.
+        let mut streams: Vec<_> = store.streams.iter().collect();
+        streams.sort_by_key(|&(&id, _)| id != self.stream.id);
+        for (&id, stream) in streams {
+            let end_index = self.get_inclusion_limit(context, id, stream);
+            let is_suspect = verifier.is_suspect(context.now(), id.producer);
+            let runs = self.pool.iter_stream(id, stream.first_needed);
+            for (&location, candidate) in runs.take_while(|(_, c)| c.run_indexes.start < end_index)
+            {
+                if (candidate.is_verified || !is_suspect)
+                    && !included.contains(&candidate.batch.id())
+                    && candidate.batch.check_expiry(&context.chain, slot).is_ok()
+                    && selected_keys.insert(get_batch_key(&candidate.batch))
+                {
+                    candidates.push((location, candidate.clone()));
+                }
+            }
+        }
+        let is_full = reduce_to_limit(&mut candidates, self.get_size_limit(context, ancestors));
+        // The first stream rotates by slot, so that no producer's clients always execute first.
+        candidates.sort_by_cached_key(|((id, _), _)| {
+            context.chain.get_producer_rank(slot, id.stream.producer)
+        });
+        self.selection = (candidates, is_full);
+        self.selection.0.iter().map(|(_, candidate)| candidate.batch.clone()).collect()
+    }
+
+    /// Drops the selected batches that the ledger has rejected, which would otherwise take the space
+    /// of valid ones in every block. A transaction may only have exceeded its authority's limit.
+    pub fn record_built_block(&mut self, context: &Context, block: &Block) {
+        let (selection, is_full) = &self.selection;
+        let Some(manifest) = create_manifest(selection, block) else { return };
+        self.outcomes.record_block(context.now(), Arc::new(manifest), *is_full);
+        let mut included = block.batches().iter().peekable();
+        for (location, candidate) in selection {
+            let authority = get_authority(&candidate.batch);
+            if included.next_if(|batch| **batch == candidate.batch).is_none()
+                && (authority.is_none()
+                    || block.batches().iter().all(|other| get_authority(other) != authority))
+            {
+                self.pool.remove_candidate(*location);
+            }
+        }
+    }
+
+    pub fn find_manifest(&self, block: &Block) -> Option<Arc<Manifest>> {
+        self.outcomes
+            .find_manifest(block)
+            .or_else(|| create_manifest(&self.selection.0, block).map(Arc::new))
+    }
+
+    pub fn get_statistics(&self, context: &Context) -> ProducerStatistics {
+        let oldest_admission = self.get_oldest_admission().unwrap_or(context.now());
+        ProducerStatistics {
+            size_limit: self.get_size_limit(context, &[]),
+            queued_bytes: self.queue.byte_count(),
+            oldest_batch_age: context.now().duration_since(oldest_admission),
+        }
+    }
+}
+
+/// Returns how long a partial chunk waits: half of the time that is left to reach a far primary before
+/// the next slot. Fewer chunks cost every node fewer signatures and packets.
+fn get_flush_delay(context: &Context) -> Duration {
+    let slack =
+        context.get_time_to_next_slot().saturating_sub(context.chain.parameters().network_delay());
+    (slack / 2).clamp(MIN_FLUSH_DELAY, MAX_FLUSH_DELAY)
+}

@@ -1,0 +1,178 @@
+//! The batches of all streams that no final block has executed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use hinterland_types::clock::Instant;
+use hinterland_types::{Batch, BatchId, Block, Chain, Name, ProducerIndex, Slot};
+
+use super::is_expired;
+use crate::store::Run;
+use crate::{ChunkId, StreamId};
+
+/// Sizes are counted in confirmations, and every 128 bytes count as at least one.
+const BYTES_PER_CONFIRMATION: usize = 128;
+
+pub(super) fn get_size(batch: &Batch) -> usize {
+    batch.trade_count().max(batch.encoded_length().div_ceil(BYTES_PER_CONFIRMATION))
+}
+
+/// The last chunk of a run, and the index of a batch in that run.
+pub(super) type Location = (ChunkId, usize);
+
+pub(super) fn get_first_location(stream: StreamId, index: u64) -> Location {
+    (ChunkId { stream, index }, 0)
+}
+
+#[derive(Clone)]
+pub(super) struct Candidate {
+    pub batch: Arc<Batch>,
+    pub arrived_at: Instant,
+    pub is_verified: bool,
+    /// The chunks of its run, and the number of batches in them.
+    pub run_indexes: Range<u64>,
+    pub run_length: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Pool {
+    candidates: BTreeMap<Location, Candidate>,
+    locations: BTreeMap<BatchId, Vec<Location>>,
+    /// The unexpired batches of the final blocks, ordered by expiry.
+    executed: BTreeSet<(Slot, BatchId)>,
+    size: usize,
+    signer_sizes: BTreeMap<Name, usize>,
+    producer_sizes: BTreeMap<ProducerIndex, usize>,
+}
+
+impl Pool {
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
+    pub fn get_producer_size(&self, producer: ProducerIndex) -> usize {
+        self.producer_sizes.get(&producer).copied().unwrap_or_default()
+    }
+
+    pub fn get_signer_size(&self, signer: Name) -> usize {
+        self.signer_sizes.get(&signer).copied().unwrap_or_default()
+    }
+
+    pub fn count_signers(&self) -> usize {
+        self.signer_sizes.len()
+    }
+
+    pub fn is_executed(&self, batch: &Batch) -> bool {
+        self.executed.contains(&(batch.expiry_slot(), batch.id()))
+    }
+
+    /// Iterates over the candidates of `stream` whose runs end at or after the chunk `first_index`.
+    pub fn iter_stream(
+        &self,
+        stream: StreamId,
+        first_index: u64,
+    ) -> impl Iterator<Item = (&Location, &Candidate)> {
+        self.candidates
+            .range(get_first_location(stream, first_index)..get_first_location(stream, u64::MAX))
+    }
+
+    /// Iterates over the copies of `batch` with the same signature.
+    pub fn iter_copies(&self, batch: &Batch) -> impl Iterator<Item = (Location, &Candidate)> {
+        let locations = self.locations.get(&batch.id()).into_iter().flatten();
+        let copies = locations.map(|&location| (location, &self.candidates[&location]));
+        copies.filter(move |(_, copy)| copy.batch.signature() == batch.signature())
+    }
+
+    /// Inserts the batches of `run` that are neither executed nor already in their stream.
+    pub fn insert_run(&mut self, now: Instant, run: &Run, is_verified: bool) {
+        let last_chunk = ChunkId { stream: run.stream, index: run.indexes.end - 1 };
+        for (batch_index, batch) in run.batches.iter().enumerate() {
+            if self.is_executed(batch) {
+                continue;
+            }
+            let locations = self.locations.entry(batch.id()).or_default();
+            // A batch that is signed again after a rotation keeps its id.
+            if locations.iter().filter(|(id, _)| id.stream == run.stream).count() > 1 {
+                continue;
+            }
+            let (location, size) = ((last_chunk, batch_index), get_size(batch));
+            let candidate = Candidate {
+                batch: batch.clone(),
+                arrived_at: now,
+                is_verified,
+                run_indexes: run.indexes.clone(),
+                run_length: run.batches.len(),
+            };
+            if let std::collections::btree_map::Entry::Vacant(entry) =
+                self.candidates.entry(location)
+            {
+                entry.insert(candidate);
+                locations.push(location);
+                self.size += size;
+                *self.signer_sizes.entry(batch.signer()).or_default() += size;
+                *self.producer_sizes.entry(run.stream.producer).or_default() += size;
+            } else if locations.is_empty() {
+                self.locations.remove(&batch.id());
+            }
+        }
+    }
+
+    /// Marks the candidate at `location` as valid, and returns its batch.
+    pub fn mark_verified(&mut self, location: Location) -> Option<&Arc<Batch>> {
+        let candidate = self.candidates.get_mut(&location)?;
+        candidate.is_verified = true;
+        Some(&candidate.batch)
+    }
+
+    pub fn remove_candidate(&mut self, location: Location) {
+        let Some(Candidate { batch, .. }) = self.candidates.remove(&location) else { return };
+        let locations = self.locations.get_mut(&batch.id()).expect("every candidate is indexed");
+        locations.retain(|&other| other != location);
+        if locations.is_empty() {
+            self.locations.remove(&batch.id());
+        }
+        let size = get_size(&batch);
+        self.size -= size;
+        subtract_size(&mut self.signer_sizes, batch.signer(), size);
+        subtract_size(&mut self.producer_sizes, location.0.stream.producer, size);
+    }
+
+    pub fn remove_matching(&mut self, must_remove: impl Fn(ChunkId, &Batch) -> bool) {
+        let candidates = self.candidates.iter();
+        let matching = candidates.filter(|((id, _), candidate)| must_remove(*id, &candidate.batch));
+        for location in Vec::from_iter(matching.map(|(&location, _)| location)) {
+            self.remove_candidate(location);
+        }
+    }
+
+    /// Removes the candidates of `stream` whose runs end before the chunk `end_index`.
+    pub fn remove_before(&mut self, stream: StreamId, end_index: u64) {
+        let range = get_first_location(stream, 0)..get_first_location(stream, end_index);
+        for location in Vec::from_iter(self.candidates.range(range).map(|(&location, _)| location))
+        {
+            self.remove_candidate(location);
+        }
+    }
+
+    /// Removes the batches that the final `block` has executed or outlived.
+    pub fn remove_final_batches(&mut self, chain: &Chain, block: &Block) {
+        for batch in block.batches() {
+            self.executed.insert((batch.expiry_slot(), batch.id()));
+            for location in self.locations.get(&batch.id()).cloned().unwrap_or_default() {
+                self.remove_candidate(location);
+            }
+        }
+        let next_slot = block.header().slot.next();
+        self.executed = self.executed.split_off(&(next_slot, BatchId::ZERO));
+        self.remove_matching(|_, batch| is_expired(chain, batch, next_slot));
+    }
+}
+
+fn subtract_size<K: Ord + Copy>(sizes: &mut BTreeMap<K, usize>, key: K, size: usize) {
+    let total = sizes.get_mut(&key).expect("every candidate is counted");
+    *total -= size;
+    if *total == 0 {
+        sizes.remove(&key);
+    }
+}

@@ -1,0 +1,159 @@
+//! How far a quorum of validators has received each stream, and the window beyond that.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use hinterland_types::clock::Instant;
+use hinterland_types::{NodeId, Role};
+
+use crate::context::Context;
+use crate::store::{ChunkStore, Stream};
+use crate::{Acknowledgement, Position, StreamId};
+
+/// The window of an idle stream. It holds the largest batch of trades.
+pub(crate) const BASE_WINDOW_BYTES: usize = 128 * 1024;
+/// The time over which the rate of a stream is measured.
+const RATE_PERIOD: Duration = Duration::from_secs(1);
+/// The positions are recomputed this many times per acknowledgement period at most.
+const UPDATES_PER_PERIOD: u32 = 10;
+
+#[derive(Default)]
+struct Report {
+    /// The greatest reported position whose digest is that of this node's copy.
+    matched_count: u64,
+    /// A later position, which this node may not have reached yet.
+    unmatched: Option<Position>,
+}
+
+impl Report {
+    fn match_position(&mut self, stream: &Stream) {
+        if let Some(Position { chunk_count, digest }) = self.unmatched
+            && let Some(last) = stream.chunks.get(&chunk_count.wrapping_sub(1))
+        {
+            self.unmatched = None;
+            if last.digest.truncate() == digest {
+                self.matched_count = chunk_count;
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct Progress {
+    reports: BTreeMap<NodeId, Report>,
+    /// The quorum position. It proves only f + 1 honest copies.
+    position: u64,
+    /// By how many bytes it has advanced at each time in the last `RATE_PERIOD`, and their sum.
+    advances: VecDeque<(Instant, usize)>,
+    bytes_per_s: usize,
+}
+
+#[derive(Default)]
+pub(super) struct QuorumTracker {
+    streams: BTreeMap<StreamId, Progress>,
+    replay_capacities: BTreeMap<NodeId, u32>,
+    /// The capacity of the slowest validator of the fastest quorum, once a quorum has reported.
+    replay_capacity: Option<u32>,
+    has_changed: bool,
+    next_update_at: Instant,
+}
+
+impl QuorumTracker {
+    pub fn handle_acknowledgement(
+        &mut self,
+        store: &ChunkStore,
+        validator: NodeId,
+        acknowledgement: &Acknowledgement,
+    ) {
+        self.replay_capacities.insert(validator, acknowledgement.replay_capacity);
+        for &(id, position) in acknowledgement.positions.iter().take(2 * store.streams.len()) {
+            if let Some(stream) = store.streams.get(&id) {
+                let report =
+                    self.streams.entry(id).or_default().reports.entry(validator).or_default();
+                report.match_position(stream);
+                report.unmatched =
+                    Some(position).filter(|_| position.chunk_count > report.matched_count);
+            }
+        }
+        self.has_changed = true;
+    }
+
+    /// Notes that a stream has changed, so that a position may have advanced.
+    pub fn record_change(&mut self) {
+        self.has_changed = true;
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.has_changed.then_some(self.next_update_at)
+    }
+
+    pub fn update_if_due(&mut self, context: &Context, store: &ChunkStore) {
+        let now = context.now();
+        if self.get_deadline().is_none_or(|due_at| now < due_at) {
+            return;
+        }
+        self.has_changed = false;
+        self.next_update_at = now + context.get_acknowledgement_period() / UPDATES_PER_PERIOD;
+        self.streams.retain(|id, _| store.streams.contains_key(id));
+        for (&id, stream) in &store.streams {
+            let progress = self.streams.entry(id).or_default();
+            progress.reports.values_mut().for_each(|report| report.match_position(stream));
+            let counts =
+                progress.reports.iter().map(|(&node, report)| (node, report.matched_count));
+            // A quorum has stored whatever is executed.
+            let position = find_quorum_value(context, counts).unwrap_or(0).max(stream.first_needed);
+            if position > progress.position {
+                let byte_count = stream.count_bytes(progress.position..position);
+                progress.advances.push_back((now, byte_count));
+                progress.bytes_per_s += byte_count;
+                progress.position = position;
+            }
+            while let Some((_, byte_count)) =
+                progress.advances.pop_front_if(|(at, _)| *at + RATE_PERIOD <= now)
+            {
+                progress.bytes_per_s -= byte_count;
+            }
+        }
+        let capacities = self.replay_capacities.iter().map(|(&node, &capacity)| (node, capacity));
+        self.replay_capacity =
+            find_quorum_value(context, capacities.filter(|&(node, _)| context.is_connected(node)));
+    }
+
+    pub fn get_position(&self, id: StreamId) -> u64 {
+        self.streams.get(&id).map_or(0, |progress| progress.position)
+    }
+
+    /// Returns how many chunks of the stream `validator` has acknowledged.
+    pub fn get_reported_count(&self, id: StreamId, validator: NodeId) -> u64 {
+        let report = self.streams.get(&id).and_then(|progress| progress.reports.get(&validator));
+        report.map_or(0, |report| report.matched_count)
+    }
+
+    pub fn get_bytes_per_s(&self, id: StreamId) -> usize {
+        self.streams.get(&id).map_or(0, |progress| progress.bytes_per_s)
+    }
+
+    /// Returns how far beyond its quorum position a stream may be sent or included. The rate sustains
+    /// itself while a chunk is acknowledged within 4δ and one period, and falls when queues grow.
+    pub fn get_window_bytes(&self, context: &Context, id: StreamId) -> usize {
+        let delay = context.get_network_delay() * 4 + context.get_acknowledgement_period();
+        BASE_WINDOW_BYTES + self.get_bytes_per_s(id) * delay.as_millis() as usize / 1_000
+    }
+
+    pub fn replay_capacity(&self) -> Option<u32> {
+        self.replay_capacity
+    }
+}
+
+/// Returns the greatest value that a quorum of the epoch's validators has reached.
+fn find_quorum_value<T: Ord + Copy>(
+    context: &Context,
+    values: impl Iterator<Item = (NodeId, T)>,
+) -> Option<T> {
+    let is_member =
+        |node: NodeId| node.role == Role::Validator && context.chain.get_node(node).is_some();
+    let mut values: Vec<T> =
+        values.filter(|&(node, _)| is_member(node)).map(|(_, value)| value).collect();
+    let index = values.len().checked_sub(context.chain.quorum_threshold())?;
+    Some(*values.select_nth_unstable(index).1)
+}
