@@ -240,6 +240,9 @@ impl Assembler {
 
     /// Names what each block lacks, in one pass of `fetcher`.
     pub fn request_missing_items(&mut self, context: &mut Context, fetcher: &mut Fetcher) {
+        if self.is_idle() && self.required_blocks.is_empty() {
+            return;
+        }
         let (now, network_delay) = (context.now(), context.get_network_delay());
         self.assemblies.retain(|key, assembly| {
             self.required_blocks.contains(key) || now < assembly.started_at + MAX_ASSEMBLY_TIME
@@ -277,11 +280,10 @@ impl Assembler {
         }
         // The manifest of a block that consensus has just named is usually on its way.
         let unknown = self.required_blocks.iter().filter(|key| !self.assemblies.contains_key(key));
-        request_items(
-            self.likely_holder.as_slice(),
-            network_delay / 2,
-            &mut unknown.copied().map(Item::PayloadIndex),
-        );
+        for &key in unknown {
+            let mut index = [Item::PayloadIndex(key)].into_iter();
+            request_items(self.likely_holder.as_slice(), network_delay / 2, &mut index);
+        }
     }
 }
 

@@ -1,11 +1,11 @@
 //! What every component needs: the time, the peers and the output.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_types::clock::{Instant, Time};
-use hinterland_types::{Block, Chain, Directory, NodeId, RelayGroup, Role, Topology};
+use hinterland_types::{Block, Chain, Directory, NodeId, Role, Topology};
 
 use crate::{Counters, DataMessage, VerificationTask};
 
@@ -30,13 +30,44 @@ pub(crate) struct Context {
     /// The directory at the published height.
     pub directory: Arc<Directory>,
     pub node: NodeId,
-    pub connected_peers: BTreeSet<NodeId>,
+    /// The connected nodes in ascending order, and those of them in this node's relay group.
+    peers: Vec<NodeId>,
+    group_peers: Vec<NodeId>,
     pub time: Time,
     pub outputs: VecDeque<Output>,
     pub counters: Counters,
 }
 
 impl Context {
+    pub fn new(
+        chain: Arc<Chain>,
+        topology: Arc<Topology>,
+        directory: Arc<Directory>,
+        node: NodeId,
+        time: Time,
+    ) -> Self {
+        let (peers, group_peers, outputs, counters) = Default::default();
+        Self { chain, topology, directory, node, peers, group_peers, time, outputs, counters }
+    }
+
+    pub fn enter_epoch(&mut self, chain: Arc<Chain>, topology: Arc<Topology>) {
+        self.group_peers.clone_from(&self.peers);
+        self.group_peers.retain(|&peer| topology.share_group(self.node, peer));
+        (self.chain, self.topology) = (chain, topology);
+    }
+
+    pub fn set_connected(&mut self, peer: NodeId, is_connected: bool) {
+        let update_list = |peers: &mut Vec<NodeId>| match peers.binary_search(&peer) {
+            Err(index) if is_connected => peers.insert(index, peer),
+            Ok(index) if !is_connected => drop(peers.remove(index)),
+            _ => {}
+        };
+        update_list(&mut self.peers);
+        if self.topology.share_group(self.node, peer) {
+            update_list(&mut self.group_peers);
+        }
+    }
+
     pub fn now(&self) -> Instant {
         self.time.monotonic
     }
@@ -63,13 +94,16 @@ impl Context {
         self.chain.get_slot_start(next_slot).duration_since(self.time.wall)
     }
 
-    /// Iterates over the members of this node's relay group, itself included.
-    pub fn iter_group_members(&self) -> impl Iterator<Item = NodeId> {
-        self.topology.find_group(self.node).into_iter().flat_map(RelayGroup::iter_members)
+    pub fn peers(&self) -> &[NodeId] {
+        &self.peers
+    }
+
+    pub fn group_peers(&self) -> &[NodeId] {
+        &self.group_peers
     }
 
     pub fn is_connected(&self, peer: NodeId) -> bool {
-        self.connected_peers.contains(&peer)
+        self.peers.binary_search(&peer).is_ok()
     }
 
     /// Sends `message` to those `recipients` that are connected.

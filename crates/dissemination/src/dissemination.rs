@@ -1,6 +1,5 @@
 //! One node's part of the data path: it passes each input to the components.
 
-use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +19,7 @@ use crate::server::Server;
 use crate::store::ChunkStore;
 use crate::verification::Verifier;
 use crate::{
-    BlockKey, Chunk, ChunkId, Counters, DataError, DataMessage, Item, Manifest, Output, RelayDuty,
+    BlockKey, Chunk, ChunkId, DataError, DataMessage, Item, Manifest, Output, RelayDuty,
     SignedChunkHeader, Statistics, StreamStatistics, VerificationReport,
 };
 
@@ -71,16 +70,7 @@ impl Dissemination {
             producer: node.as_producer().map(create_producer),
             needs_fetch_pass: false,
             cleanup_at: Instant::default(),
-            context: Context {
-                chain,
-                topology,
-                directory,
-                node,
-                connected_peers: BTreeSet::new(),
-                time,
-                outputs: VecDeque::new(),
-                counters: Counters::default(),
-            },
+            context: Context::new(chain, topology, directory, node, time),
         }
     }
 
@@ -90,7 +80,7 @@ impl Dissemination {
 
     /// Switches to the nodes of another epoch. The streams continue.
     pub fn enter_epoch(&mut self, chain: Arc<Chain>, topology: Arc<Topology>) {
-        (self.context.chain, self.context.topology) = (chain, topology);
+        self.context.enter_epoch(chain, topology);
     }
 
     pub fn set_directory(&mut self, directory: Arc<Directory>) {
@@ -101,14 +91,14 @@ impl Dissemination {
     }
 
     pub fn handle_connection(&mut self, peer: NodeId) {
-        self.context.connected_peers.insert(peer);
+        self.context.set_connected(peer, true);
         if let Some(producer) = &self.producer {
             producer.send_status(&mut self.context, vec![peer]);
         }
     }
 
     pub fn handle_disconnection(&mut self, peer: NodeId) {
-        self.context.connected_peers.remove(&peer);
+        self.context.set_connected(peer, false);
     }
 
     /// `find_block` returns an unfinalized block that the node holds.
@@ -341,6 +331,9 @@ impl Dissemination {
         self.assembler.request_missing_items(context, fetcher);
         for (&id, stream) in &self.store.streams {
             let first_index = stream.get_resume_index();
+            if first_index >= stream.known_count {
+                continue;
+            }
             // Held chunks do not count, so one that is slow to come hides no later loss.
             let indexes = (first_index..stream.known_count).take(16 * REPAIR_SPAN);
             let missing =

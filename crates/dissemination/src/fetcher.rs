@@ -10,7 +10,7 @@ use std::time::Duration;
 use hinterland_types::clock::Instant;
 use hinterland_types::{Hash, NodeId};
 use rand::SeedableRng;
-use rand::seq::IteratorRandom;
+use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::context::Context;
@@ -20,6 +20,9 @@ const MIN_REPAIR_DELAY: Duration = Duration::from_millis(20);
 const MAX_REPAIR_DELAY: Duration = Duration::from_millis(400);
 /// The wait after the first refusal. It doubles with each of the next five.
 const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
+/// Beyond this many attempts an item probably does not exist, and the later ones of its stream or
+/// block wait for it. Otherwise a producer could make every node poll for chunks that it only names.
+const MAX_CONCURRENT_ATTEMPTS: u32 = 6;
 /// How long other peers are preferred to one that has not answered.
 const AVOIDANCE_TIME: Duration = Duration::from_secs(2);
 /// The most peers that are asked for a payload index at once. A third of them may never answer.
@@ -27,6 +30,8 @@ const MAX_FAN_OUT: usize = 8;
 
 #[derive(Default)]
 struct Request {
+    /// Whether the current pass has named the item.
+    is_named: bool,
     missing_since: Instant,
     attempt_count: u32,
     origin_attempt_count: usize,
@@ -50,8 +55,6 @@ pub(crate) struct Demand<'a> {
 
 pub(crate) struct Fetcher {
     requests: BTreeMap<Item, Request>,
-    /// The requests of the previous pass that the current one has not named yet.
-    previous_requests: BTreeMap<Item, Request>,
     deadline: Option<Instant>,
     repair_delay: Duration,
     avoidance_expiries: BTreeMap<NodeId, Instant>,
@@ -62,7 +65,6 @@ impl Fetcher {
     pub fn new(seed: Hash) -> Self {
         Self {
             requests: BTreeMap::new(),
-            previous_requests: BTreeMap::new(),
             deadline: None,
             repair_delay: MIN_REPAIR_DELAY,
             avoidance_expiries: BTreeMap::new(),
@@ -121,12 +123,11 @@ impl Fetcher {
     }
 
     pub fn begin_pass(&mut self) {
-        self.previous_requests = std::mem::take(&mut self.requests);
         self.deadline = None;
     }
 
     pub fn end_pass(&mut self) {
-        self.previous_requests.clear();
+        self.requests.retain(|_, request| std::mem::take(&mut request.is_named));
     }
 
     /// Requests those of `items` that are due, in order. An earlier demand of the pass has priority.
@@ -137,13 +138,14 @@ impl Fetcher {
         items: impl IntoIterator<Item = Item>,
     ) {
         let (now, mut pending_count) = (context.now(), 0);
+        let mut requests = std::mem::take(&mut self.requests);
         for item in items {
-            if self.requests.contains_key(&item) {
+            let request = requests.entry(item.clone());
+            let request =
+                request.or_insert_with(|| Request { missing_since: now, ..Request::default() });
+            if std::mem::replace(&mut request.is_named, true) {
                 continue;
             }
-            let request = self.previous_requests.remove(&item);
-            let mut request =
-                request.unwrap_or(Request { missing_since: now, ..Request::default() });
             if now >= request.due_at {
                 for peer in std::mem::take(&mut request.pending_peers) {
                     self.avoidance_expiries.insert(peer, now + AVOIDANCE_TIME);
@@ -151,15 +153,18 @@ impl Fetcher {
                 request.due_at = request.due_at.max(request.missing_since + demand.delay);
             }
             if now >= request.due_at && pending_count < demand.max_pending_count {
-                self.send_request(context, &demand, &item, &mut request);
+                self.send_request(context, &demand, &item, request);
             }
             pending_count += usize::from(!request.pending_peers.is_empty());
             if request.due_at > now {
                 self.deadline =
                     Some(self.deadline.map_or(request.due_at, |at| at.min(request.due_at)));
             }
-            self.requests.insert(item, request);
+            if request.attempt_count > MAX_CONCURRENT_ATTEMPTS {
+                break;
+            }
         }
+        self.requests = requests;
     }
 
     fn send_request(
@@ -222,17 +227,14 @@ impl Fetcher {
         count: usize,
         includes_other_groups: bool,
     ) -> Vec<NodeId> {
-        let peers: Vec<_> = match includes_other_groups {
-            true => context.connected_peers.iter().copied().collect(),
-            false => {
-                context.iter_group_members().filter(|&peer| context.is_connected(peer)).collect()
-            }
-        };
+        let peers = if includes_other_groups { context.peers() } else { context.group_peers() };
         self.avoidance_expiries.retain(|_, expiry| context.now() < *expiry);
         let is_responsive = |peer: &NodeId| !self.avoidance_expiries.contains_key(peer);
-        let has_responsive = peers.iter().any(is_responsive);
-        let candidates = peers.into_iter().filter(|peer| !has_responsive || is_responsive(peer));
-        candidates.sample(&mut self.random, count)
+        let mut candidates = peers.to_vec();
+        if peers.iter().any(is_responsive) {
+            candidates.retain(is_responsive);
+        }
+        candidates.sample(&mut self.random, count).copied().collect()
     }
 }
 
@@ -244,10 +246,7 @@ fn get_rank(context: &Context, item: &Item) -> u32 {
         Item::PayloadIndex((height, _)) => height.0,
         Item::Batches(_, indexes) => indexes.first().copied().unwrap_or_default().into(),
     };
-    let members = || {
-        let members = context.iter_group_members();
-        members.filter(|&member| member == context.node || context.is_connected(member))
-    };
-    let offset = members().position(|member| member == context.node).unwrap_or_default();
-    (rotation.wrapping_add(offset as u64) % members().count().max(1) as u64) as u32
+    let peers = context.group_peers();
+    let offset = peers.partition_point(|&peer| peer < context.node);
+    (rotation.wrapping_add(offset as u64) % (peers.len() as u64 + 1)) as u32
 }

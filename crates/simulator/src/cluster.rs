@@ -1,7 +1,6 @@
 //! The event loop, and what a test can observe.
 
 use std::ops::Range;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,7 +32,7 @@ pub enum Scheduled {
 /// Nodes, their network and their clients in virtual time, which starts at genesis.
 pub struct Cluster {
     pub(crate) config: ClusterConfig,
-    pub(crate) fixture: Rc<Fixture>,
+    pub(crate) fixture: &'static Fixture,
     pub(crate) regions: Arc<Regions>,
     /// That of the first epoch.
     pub(crate) topology: Topology,
@@ -173,7 +172,7 @@ impl Cluster {
     }
 
     pub fn fixture(&self) -> &Fixture {
-        &self.fixture
+        self.fixture
     }
 
     pub fn chain(&self) -> &Chain {

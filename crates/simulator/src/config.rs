@@ -1,9 +1,7 @@
 //! The parameters of a simulated cluster.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use hinterland_consensus::Fault;
@@ -102,10 +100,8 @@ impl Default for ClusterConfig {
 /// The node count of each role, `block_interval_ms`, and whether signatures are real.
 type FixtureKey = ([u16; 5], bool);
 
-thread_local! {
-    /// Deriving keys takes longer than a whole schedule, so each thread does it once per topology.
-    static FIXTURES: RefCell<BTreeMap<FixtureKey, Rc<Fixture>>> = RefCell::default();
-}
+/// Deriving keys takes longer than a whole schedule, so the process does it once per topology.
+static FIXTURES: Mutex<BTreeMap<FixtureKey, &OnceLock<Fixture>>> = Mutex::new(BTreeMap::new());
 
 impl ClusterConfig {
     /// Returns the topology of the default devnet: 100 validators, 7 producers and 3 leaders.
@@ -134,7 +130,7 @@ impl ClusterConfig {
         nodes.map(|node| (format!("region-{}", node.index % self.region_count), node)).collect()
     }
 
-    pub(crate) fn get_fixture(&self) -> Rc<Fixture> {
+    pub(crate) fn get_fixture(&self) -> &'static Fixture {
         let Self { validator_count, producer_count, leader_count, archive_count, .. } = *self;
         let Self { block_interval_ms, .. } = *self;
         let create_fixture = || {
@@ -156,11 +152,14 @@ impl ClusterConfig {
                 let chain = Chain::with_scheme(genesis, scheme).expect("the fixture is valid");
                 fixture.chain = Arc::new(chain);
             }
-            Rc::new(fixture)
+            fixture
         };
         let topology =
             [validator_count, producer_count, leader_count, archive_count, block_interval_ms];
         let key = (topology, self.uses_real_signatures);
-        FIXTURES.with_borrow_mut(|cache| cache.entry(key).or_insert_with(create_fixture).clone())
+        let mut fixtures = FIXTURES.lock().expect("no thread panics while it holds the lock");
+        let cell = *fixtures.entry(key).or_insert_with(|| Box::leak(Box::default()));
+        drop(fixtures);
+        cell.get_or_init(create_fixture)
     }
 }

@@ -41,11 +41,28 @@ impl Report {
 #[derive(Default)]
 struct Progress {
     reports: BTreeMap<NodeId, Report>,
+    /// Whether a report has changed since the last update, or has yet to be matched.
+    has_news: bool,
     /// The quorum position. It proves only f + 1 honest copies.
     position: u64,
     /// By how many bytes it has advanced at each time in the last `RATE_PERIOD`, and their sum.
     advances: VecDeque<(Instant, usize)>,
     bytes_per_s: usize,
+}
+
+impl Progress {
+    /// Returns the position that a quorum has reported.
+    fn match_reports(&mut self, context: &Context, stream: &Stream) -> u64 {
+        if !std::mem::take(&mut self.has_news) {
+            return self.position;
+        }
+        for report in self.reports.values_mut() {
+            report.match_position(stream);
+            self.has_news |= report.unmatched.is_some();
+        }
+        let counts = self.reports.iter().map(|(&node, report)| (node, report.matched_count));
+        find_quorum_value(context, counts).unwrap_or(0)
+    }
 }
 
 #[derive(Default)]
@@ -68,11 +85,12 @@ impl QuorumTracker {
         self.replay_capacities.insert(validator, acknowledgement.replay_capacity);
         for &(id, position) in acknowledgement.positions.iter().take(2 * store.streams.len()) {
             if let Some(stream) = store.streams.get(&id) {
-                let report =
-                    self.streams.entry(id).or_default().reports.entry(validator).or_default();
+                let progress = self.streams.entry(id).or_default();
+                let report = progress.reports.entry(validator).or_default();
                 report.match_position(stream);
                 report.unmatched =
                     Some(position).filter(|_| position.chunk_count > report.matched_count);
+                progress.has_news |= report.unmatched.is_some();
             }
         }
         self.has_changed = true;
@@ -97,11 +115,8 @@ impl QuorumTracker {
         self.streams.retain(|id, _| store.streams.contains_key(id));
         for (&id, stream) in &store.streams {
             let progress = self.streams.entry(id).or_default();
-            progress.reports.values_mut().for_each(|report| report.match_position(stream));
-            let counts =
-                progress.reports.iter().map(|(&node, report)| (node, report.matched_count));
             // A quorum has stored whatever is executed.
-            let position = find_quorum_value(context, counts).unwrap_or(0).max(stream.first_needed);
+            let position = progress.match_reports(context, stream).max(stream.first_needed);
             if position > progress.position {
                 let byte_count = stream.count_bytes(progress.position..position);
                 progress.advances.push_back((now, byte_count));

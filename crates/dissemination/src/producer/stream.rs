@@ -60,7 +60,7 @@ impl OwnStream {
             self.next_status_at = context.now() + STATUS_INTERVAL;
             self.status_counts = [self.chunk_count, self.status_counts[0]];
             store.handle_status(context.now(), self.create_status());
-            let peers = context.connected_peers.iter().copied().collect();
+            let peers = context.peers().to_vec();
             context.send_message(peers, DataMessage::StreamStatus(self.create_status()));
         }
     }

@@ -1,5 +1,7 @@
 //! The simulator itself: it is deterministic, and its checks can fail.
 
+use rayon::prelude::*;
+
 use crate::support::*;
 
 #[test]
@@ -7,10 +9,11 @@ fn random_schedules_keep_every_promise() {
     // The last four have a lock on a withheld block, a leader whose clock repeats a round, a faulty
     // producer that finalizes a block first and restarts without its fault, and an only honest
     // producer that asks mute peers for a snapshot.
-    for seed in (0..200).chain([11_091_776, 14_840_793, 30_548_084, 40_039_386]) {
+    let seeds = (0..200).into_par_iter().chain([11_091_776, 14_840_793, 30_548_084, 40_039_386]);
+    seeds.for_each(|seed| {
         let report = run_schedule(seed, ScheduleOptions::default());
         assert_eq!(report.result, Ok(()), "replay with `simulate --seed {seed} --trace`");
-    }
+    });
 }
 
 #[test]
