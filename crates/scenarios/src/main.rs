@@ -1,5 +1,6 @@
 //! The `hinterland-scenarios` command.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -11,13 +12,17 @@ use anyhow::{Context, Result, ensure};
 use clap::{CommandFactory, Parser, error::ErrorKind, value_parser};
 use hinterland_devnet::files::{create_directory, read_file, read_json};
 use hinterland_devnet::key_files::read_member_secret_key;
-use hinterland_devnet::{DevnetOptions, raise_open_file_limit};
+use hinterland_devnet::{DevnetOptions, Fault, raise_open_file_limit};
+use hinterland_emulator::enter_private_namespace;
 use hinterland_scenarios::catalog::list_scenarios;
 use hinterland_scenarios::check::check_history;
 use hinterland_scenarios::history::History;
+use hinterland_scenarios::measure::event::{Event, parse_fault};
+use hinterland_scenarios::measure::{MeasureOptions, measure_network};
+use hinterland_scenarios::network::Profile;
 use hinterland_scenarios::record::Recorder;
 use hinterland_scenarios::run::{Options, run_scenario};
-use hinterland_scenarios::scenario::Topology;
+use hinterland_scenarios::scenario::{Nodes, Topology};
 use hinterland_scenarios::soak::{SoakOptions, run_soak};
 use hinterland_scenarios::workload::{LoadPhase, write_workload};
 use hinterland_types::{Chain, Name, Token};
@@ -34,6 +39,7 @@ enum Command {
     /// Prints the names of the scenarios.
     List,
     Run(RunArgs),
+    Measure(MeasureArgs),
     Soak(SoakArgs),
     Record(RecordArgs),
     /// Checks a recorded history against the promises, offline.
@@ -86,6 +92,42 @@ struct RunArgs {
     /// Keeps the subdirectories of the runs that passed, too.
     #[arg(long)]
     keep: bool,
+}
+
+/// Runs `hinterland bench` against a new deployment on the emulated network, and prints one JSON line.
+///
+/// It requires root. Node i of each role is in region i mod 4, and `bench` is in region 1.
+#[derive(clap::Args)]
+struct MeasureArgs {
+    #[arg(long, value_name = "PROFILE", default_value_t = Profile::Ordinary)]
+    network: Profile,
+    #[arg(long, value_name = "N", default_value_t = 100, value_parser = value_parser!(u16).range(1..=10_000))]
+    validators: u16,
+    #[arg(long, value_name = "N", default_value_t = 40, value_parser = value_parser!(u16).range(2..))]
+    participants: u16,
+    /// Sets a genesis parameter.
+    #[arg(long = "parameter", value_name = "NAME=VALUE")]
+    parameters: Vec<String>,
+    /// Launches nodes with a fault, such as leader-0,validator-3..5=invalid.
+    #[arg(long = "fault", value_name = "NODES=MODE", value_parser = parse_fault)]
+    faults: Vec<(Nodes, Fault)>,
+    /// Acts at a time after the start of the load. The actions are kill, wipe, start, pause and
+    /// resume, each with :NODES, and rate:NODES:MBIT_S, loss:PERCENT, isolate:REGION and heal.
+    #[arg(long = "event", value_name = "OFFSET_S:ACTION")]
+    events: Vec<Event>,
+    /// The `hinterland` binary. The default is the one beside this binary.
+    #[arg(long, value_name = "FILE")]
+    executable: Option<PathBuf>,
+    /// Holds the nodes' data during the run. The default is in memory, since one disk cannot stand
+    /// for those of all nodes.
+    #[arg(long, value_name = "DIR", default_value = "/dev/shm")]
+    data_directory: PathBuf,
+    /// Gets the nodes' logs and the report of `bench`.
+    #[arg(long, value_name = "DIR")]
+    output_directory: Option<PathBuf>,
+    /// The arguments of `hinterland bench`, such as --rate 3000 --duration-s 60.
+    #[arg(last = true, required = true, value_name = "BENCH_ARGUMENT")]
+    bench_arguments: Vec<String>,
 }
 
 /// Runs 4 validators and two archives under load and random faults, and then joins an empty validator.
@@ -152,6 +194,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
             scenarios.iter().for_each(|scenario| println!("{}", scenario.name));
         }
         Command::Run(args) => return run_scenarios(args),
+        Command::Measure(args) => return run_measurement(args),
         Command::Soak(args) => return run_soak_command(args),
         Command::Record(args) => record_network(args)?,
         Command::Check { directory } => {
@@ -199,6 +242,42 @@ fn get_exit_code(has_failure: bool, has_miss: bool) -> ExitCode {
     }
 }
 
+fn exit_with_usage_error(message: String) -> ! {
+    Command::command().error(ErrorKind::InvalidValue, message).exit()
+}
+
+fn run_measurement(args: MeasureArgs) -> Result<ExitCode> {
+    let devnet = DevnetOptions {
+        validator_count: args.validators,
+        participant_count: args.participants,
+        ..DevnetOptions::default()
+    };
+    let faults = args.faults.iter().flat_map(|(nodes, fault)| nodes.iter().map(|&n| (n, *fault)));
+    let faults: BTreeMap<_, _> = faults.collect();
+    let (nodes, event_nodes) = (devnet.list_nodes(), args.events.iter().flat_map(Event::nodes));
+    if let Some(node) = faults.keys().chain(event_nodes).find(|node| !nodes.contains(node)) {
+        exit_with_usage_error(format!("the network has no {node}"));
+    }
+    let options = MeasureOptions {
+        executable: locate_executable(args.executable)?.canonicalize()?,
+        profile: args.network,
+        devnet,
+        parameters: args.parameters,
+        faults,
+        events: args.events,
+        bench_arguments: args.bench_arguments,
+        is_interrupted: register_interrupt()?,
+    };
+    enter_private_namespace()?;
+    let directory = tempfile::TempDir::with_prefix_in("hinterland-", args.data_directory)?;
+    let log_directory = args.output_directory.unwrap_or_else(|| directory.path().into());
+    create_directory(&log_directory)?;
+    let measurement = measure_network(&options, &directory.path().canonicalize()?, &log_directory)?;
+    println!("{}", serde_json::to_string(&measurement)?);
+    let has_passed = measurement.failures.is_empty() && measurement.exited_nodes.is_empty();
+    Ok(get_exit_code(!has_passed, false))
+}
+
 fn run_soak_command(args: SoakArgs) -> Result<ExitCode> {
     let SoakArgs { trade_count, rate, segment_s, seed, archive_directory, .. } = args;
     let (executable, is_interrupted) = (locate_executable(args.executable)?, register_interrupt()?);
@@ -229,8 +308,7 @@ fn run_scenarios(args: RunArgs) -> Result<ExitCode> {
     let catalog = list_scenarios(&Topology::new(&options.devnet, args.seed));
     let find_scenario = |name: &String| {
         catalog.iter().find(|scenario| scenario.name == *name).unwrap_or_else(|| {
-            let message = format!("there is no scenario {name:?}; `list` prints the names");
-            Command::command().error(ErrorKind::InvalidValue, message).exit()
+            exit_with_usage_error(format!("there is no scenario {name:?}; `list` prints the names"))
         })
     };
     let named_scenarios = args.names.iter().map(find_scenario).collect();

@@ -8,21 +8,17 @@ mod relay;
 mod rotation;
 mod schedule;
 
-use std::fmt;
-use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::Command;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
+use std::{fmt, fs};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use hinterland_devnet::files::{PUBLIC_MODE, create_json};
 use hinterland_devnet::{AGENT_NAME, DevnetOptions};
 use hinterland_types::{Name, Timestamp};
-use serde::Deserialize;
 
 use self::cluster::Cluster;
 use self::figures::Figures;
@@ -32,6 +28,7 @@ use crate::history::{
     BENCH_HISTORY_FILE, BENCH_REPORT_FILE, CONDITIONS_FILE, History, KEY_USES_FILE, WORKLOAD_FILE,
     Window,
 };
+use crate::process::{start_bench, wait_until};
 use crate::record::Recorder;
 use crate::scenario::{Liveness, Scenario, Step};
 use crate::workload::{read_workload, write_workload};
@@ -114,7 +111,8 @@ fn record_scenario(scenario: &Scenario, options: &Options, directory: &Path) -> 
         lookup_trades: Vec::new(),
         tls_roots_pem: None,
     };
-    let (mut bench, start) = Bench::start(options, directory)?;
+    let (mut bench, start) =
+        start_bench(&mut create_bench_command(options, directory)?, directory)?;
     if scenario.history.is_some() {
         recorder.lookup_trades = read_workload(&directory.join(WORKLOAD_FILE), start)?;
     }
@@ -135,55 +133,12 @@ fn record_scenario(scenario: &Scenario, options: &Options, directory: &Path) -> 
     })
 }
 
-/// A `hinterland bench` process, which is killed when this is dropped.
-pub(crate) struct Bench(pub Child);
-
-impl Bench {
-    /// Returns when the load starts, with the time of that.
-    fn start(options: &Options, directory: &Path) -> Result<(Self, Timestamp)> {
-        #[derive(Deserialize)]
-        struct Started {
-            unix_ms: Timestamp,
-        }
-        let log_file = directory.join("bench.log");
-        let child = Command::new(options.executable.canonicalize()?)
-            .args(["bench", "--dir", DEVNET_DIRECTORY, "--workload", WORKLOAD_FILE])
-            .args(["--history", BENCH_HISTORY_FILE, "--report", BENCH_REPORT_FILE])
-            .arg(format!("--drain-timeout-s={DRAIN_TIMEOUT_S}"))
-            .current_dir(directory)
-            .stdout(Stdio::piped())
-            .stderr(File::create(&log_file)?)
-            .spawn();
-        let mut bench = Self(child.context("cannot run bench")?);
-        let mut line = String::new();
-        BufReader::new(bench.0.stdout.take().expect("stdout is piped")).read_line(&mut line)?;
-        let started: Started = serde_json::from_str(&line)
-            .with_context(|| format!("bench did not start; see {}", log_file.display()))?;
-        Ok((bench, started.unix_ms))
-    }
-
-    pub fn has_exited(&mut self) -> Result<bool> {
-        Ok(self.0.try_wait()?.is_some())
-    }
-}
-
-impl Drop for Bench {
-    fn drop(&mut self) {
-        self.0.kill().and_then(|()| self.0.wait()).ok();
-    }
-}
-
-/// Polls `condition` until it holds. Fails after `timeout`, or once `is_interrupted` is set.
-pub(crate) fn wait_until(
-    timeout: Duration,
-    is_interrupted: &AtomicBool,
-    mut condition: impl FnMut() -> Result<bool>,
-) -> Result<()> {
-    let start = Instant::now();
-    while !condition()? {
-        ensure!(!is_interrupted.load(Ordering::Relaxed), "interrupted by a signal");
-        ensure!(start.elapsed() < timeout, "the timeout of {timeout:?} has passed");
-        thread::sleep(Duration::from_millis(20));
-    }
-    Ok(())
+fn create_bench_command(options: &Options, directory: &Path) -> Result<Command> {
+    let mut command = Command::new(options.executable.canonicalize()?);
+    command
+        .args(["bench", "--dir", DEVNET_DIRECTORY, "--workload", WORKLOAD_FILE])
+        .args(["--history", BENCH_HISTORY_FILE, "--report", BENCH_REPORT_FILE])
+        .arg(format!("--drain-timeout-s={DRAIN_TIMEOUT_S}"))
+        .current_dir(directory);
+    Ok(command)
 }

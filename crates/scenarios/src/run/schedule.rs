@@ -8,10 +8,11 @@ use anyhow::{Context, Result};
 use hinterland_devnet::{AGENT_NAME, Fault, Signal};
 use hinterland_types::{NodeId, SigningKey, Slot, Timestamp};
 
+use super::Options;
 use super::cluster::Cluster;
 use super::rotation::rotate_agent_key;
-use super::{Options, wait_until};
 use crate::history::{Conditions, KeyUse, Window};
+use crate::process::wait_until;
 use crate::scenario::{Blocked, Liveness, Nodes, Scenario, Step};
 use crate::workload::LoadPhase;
 

@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::SoakOptions;
 use crate::history::Window;
-use crate::run::wait_until;
+use crate::process::wait_until;
 
 /// The time from the start of a segment to its fault.
 const FAULT_DELAY: Duration = Duration::from_secs(3);

@@ -35,9 +35,9 @@ pub use self::report::SoakReport;
 use self::sampler::sample_nodes;
 use crate::check::check_history_without_results;
 use crate::history::{BenchReport, Conditions, History};
+use crate::process::{Process, wait_until};
 use crate::record::Recorder;
 use crate::record::http::create_tls_config;
-use crate::run::{Bench, wait_until};
 
 const LAUNCH_TIMEOUT: Duration = Duration::from_secs(120);
 /// At 100,000 trades/s, a checkpoint covers 1.6 million trades, and the log keeps 12 million.
@@ -188,7 +188,7 @@ fn run_segments(
     Ok(segments)
 }
 
-fn start_bench(options: &SoakOptions, directory: &Path, segment_index: u64) -> Result<Bench> {
+fn start_bench(options: &SoakOptions, directory: &Path, segment_index: u64) -> Result<Process> {
     let child = Command::new(options.executable.canonicalize()?)
         .args(["bench", "--dir=devnet", "--signing=agent", "--report=report.json"])
         .arg(format!("--rate={}", options.rate))
@@ -198,5 +198,5 @@ fn start_bench(options: &SoakOptions, directory: &Path, segment_index: u64) -> R
         .stdout(Stdio::null())
         .stderr(File::options().create(true).append(true).open(directory.join("bench.log"))?)
         .spawn();
-    child.map(Bench).context("cannot run bench")
+    child.map(Process).context("cannot run bench")
 }

@@ -12,8 +12,8 @@ use rand_chacha::ChaCha8Rng;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use super::{Cluster, EXIT_TIMEOUT};
+use crate::process::wait_until;
 use crate::run::damage::damage_disk;
-use crate::run::wait_until;
 use crate::scenario::{Damage, Nodes};
 
 /// How much the log may grow after `fill_disks`. It is less than one block under load.

@@ -16,8 +16,9 @@ use nix::sys::signal::SigSet;
 
 use super::operator::Operator;
 use super::relay::Relays;
-use super::{DEVNET_DIRECTORY, Options, wait_until};
+use super::{DEVNET_DIRECTORY, Options};
 use crate::history::TRANSACTIONS_DIRECTORY;
+use crate::process::wait_until;
 use crate::scenario::{Blocked, Nodes, Scenario};
 
 const LAUNCH_TIMEOUT: Duration = Duration::from_secs(120);
