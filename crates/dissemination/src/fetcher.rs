@@ -128,6 +128,10 @@ impl Fetcher {
 
     pub fn end_pass(&mut self) {
         self.requests.retain(|_, request| std::mem::take(&mut request.is_named));
+        if self.requests.is_empty() {
+            // Frees the root node, which `retain` keeps.
+            self.requests.clear();
+        }
     }
 
     /// Requests those of `items` that are due, in order. An earlier demand of the pass has priority.
