@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use hinterland_storage::StoreReader;
 use hinterland_types::api::ErrorCode;
 use hinterland_types::{
-    Block, Chain, Directory, FinalityProof, FinalizedBlock, Height, ProvenResult,
+    Block, Chain, Directory, EpochRegistry, FinalityProof, FinalizedBlock, Height, ProvenResult,
     RECEIPT_FORMAT_VERSION, Receipt, ResultLocation, ResultTree,
 };
 use parking_lot::Mutex;
@@ -78,7 +78,7 @@ impl ProvableBlock {
 }
 
 pub struct BlockSource {
-    chain: Arc<Chain>,
+    epochs: EpochRegistry,
     store: OnceLock<StoreReader>,
     /// The latest published directory, which names the participants of every earlier block.
     directory: Mutex<Arc<Directory>>,
@@ -122,10 +122,10 @@ fn rebuild_block(directory: &Directory, finalized: FinalizedBlock) -> ProvableBl
 }
 
 impl BlockSource {
-    pub fn new(chain: Arc<Chain>, limits: &Limits) -> Self {
+    pub fn new(epochs: EpochRegistry, limits: &Limits) -> Self {
         Self {
-            directory: Mutex::new(chain.genesis_directory().clone()),
-            chain,
+            directory: Mutex::new(epochs.get_chain().genesis_directory().clone()),
+            epochs,
             store: OnceLock::new(),
             published: BlockCache::new(limits.max_cache_bytes / 2),
             unread_block_count: AtomicU64::new(0),
@@ -223,7 +223,7 @@ impl BlockSource {
     /// Returns the receipt of the result at a published `location`.
     pub async fn load_receipt(&self, location: ResultLocation) -> ApiResult<Receipt> {
         let block = self.load_block(location.height).await?;
-        let receipt = block.create_receipt(&self.chain, location.leaf_index);
+        let receipt = block.create_receipt(&self.epochs.get_chain(), location.leaf_index);
         require_stored(receipt, location.height, &self.get_store())
     }
 }

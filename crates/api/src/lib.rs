@@ -26,7 +26,9 @@ use std::thread;
 use hinterland_ledger::LedgerView;
 use hinterland_storage::StoreReader;
 use hinterland_types::api::{BlockTiming, NodeStatus};
-use hinterland_types::{Batch, Chain, Directory, FinalizedBlock, ResultTree, SubmissionError};
+use hinterland_types::{
+    Batch, Directory, EpochRegistry, FinalizedBlock, ResultTree, SubmissionError,
+};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
@@ -62,12 +64,12 @@ pub struct Api {
 impl Api {
     /// Reads the TLS files, if any. It needs no runtime.
     pub fn new(
-        chain: Arc<Chain>,
+        epochs: EpochRegistry,
         node: Arc<dyn NodeHandle>,
         config: ApiConfig,
     ) -> Result<Self, TlsError> {
         let tls_acceptor = config.tls.as_ref().map(server::create_tls_acceptor).transpose()?;
-        Ok(Self { state: Arc::new(ServerState::new(chain, node, config)), tls_acceptor })
+        Ok(Self { state: Arc::new(ServerState::new(epochs, node, config)), tls_acceptor })
     }
 
     /// Serves HTTP/1.1 on `listener`. Dropping the future closes every connection.

@@ -7,7 +7,9 @@ use std::time::Duration;
 use hinterland_ledger::LedgerView;
 use hinterland_storage::StoreReader;
 use hinterland_types::api::{BlockTiming, ErrorCode, NodeState, NodeStatus, TimingRecord};
-use hinterland_types::{Chain, Directory, FinalizedBlock, Height, Name, ResultTree, Timestamp};
+use hinterland_types::{
+    Chain, Directory, EpochRegistry, FinalizedBlock, Height, Name, ResultTree, Timestamp,
+};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
@@ -25,7 +27,9 @@ const MAX_CLOCK_LEAD: Duration = Duration::from_secs(10);
 const MAX_TIMING_COUNT: usize = 4_096;
 
 pub struct ServerState {
+    /// In epoch 0, for what the genesis file fixes. Nodes and proofs need `epochs`.
     pub chain: Arc<Chain>,
+    pub epochs: EpochRegistry,
     pub node: Arc<dyn NodeHandle>,
     pub limits: Limits,
     pub blocks: BlockSource,
@@ -48,10 +52,10 @@ fn get_height(view: &Option<LedgerView>) -> Option<Height> {
 }
 
 impl ServerState {
-    pub fn new(chain: Arc<Chain>, node: Arc<dyn NodeHandle>, config: ApiConfig) -> Self {
+    pub fn new(epochs: EpochRegistry, node: Arc<dyn NodeHandle>, config: ApiConfig) -> Self {
         let ApiConfig { limits, falsify_reads, .. } = config;
         Self {
-            blocks: BlockSource::new(chain.clone(), &limits),
+            blocks: BlockSource::new(epochs.clone(), &limits),
             feed_permits: Mutex::default(),
             budgets: Arc::new(Budgets::new(limits.clone())),
             scan_permits: Arc::new(Semaphore::new(limits.max_scans)),
@@ -60,7 +64,8 @@ impl ServerState {
             recent_blocks: RecentBlocks::default(),
             view: watch::Sender::new(None),
             timings: Mutex::default(),
-            chain,
+            chain: Arc::new(epochs.get_chain().to_genesis()),
+            epochs,
             node,
             limits,
             falsify_reads,
@@ -97,7 +102,7 @@ impl ServerState {
             timings.push_back(TimingRecord { height, trade_count, timing });
         }
         self.blocks.set_directory(view.directory());
-        self.recent_blocks.record_block(&self.chain, &finalized.proof);
+        self.recent_blocks.record_block(&self.epochs.get_chain(), &finalized.proof);
         self.blocks.insert_published(ProvableBlock::new(finalized, tree));
         self.view.send_replace(Some(view));
         // Freeing a large block takes milliseconds, so it follows the notification.

@@ -1,7 +1,6 @@
 //! Observes the chain during a run: its verified headers and the producers' own timings. Both are
 //! read as the run proceeds, because blocks may be pruned and producers killed before its end.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hinterland_client::ChainReader;
@@ -24,7 +23,6 @@ const HEADER_DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub(crate) struct Monitor {
-    pub chain: Arc<Chain>,
     /// The readers of the clients. Their verified heights rise with their feeds.
     pub client_readers: Vec<ChainReader>,
     /// The reader for headers and timings, which leaves the clients' heights alone.
@@ -66,9 +64,9 @@ impl Monitor {
 
     async fn measure_node_times(&self, start: Timestamp) -> NodeTimes {
         self.wait_for_next_poll(start.duration_since(Timestamp::now())).await;
-        let earlier = MetricsSnapshot::read(&self.chain, &self.reader).await;
+        let earlier = MetricsSnapshot::read(&self.reader).await;
         self.wait_for_next_poll(Duration::MAX).await;
-        MetricsSnapshot::read(&self.chain, &self.reader).await.compute_times_since(&earlier)
+        MetricsSnapshot::read(&self.reader).await.compute_times_since(&earlier)
     }
 
     async fn measure_longest_gap(&self, mut height: Height) -> Duration {
@@ -94,7 +92,7 @@ impl Monitor {
                 while next_height <= verified_height
                     && let Ok(header) = self.reader.get_block(next_height).await
                 {
-                    counter.add_header(&self.chain, &header);
+                    counter.add_header(&self.reader.chain(), &header);
                     next_height = next_height.next();
                 }
             }
@@ -110,7 +108,7 @@ impl Monitor {
     }
 
     async fn collect_timings(&self, start_height: Height, start: Timestamp) -> Vec<TimingRecord> {
-        let producers = self.chain.get_latest_epoch().iter_node_ids(Role::Producer);
+        let producers = self.reader.chain().iter_node_ids(Role::Producer);
         let polls = producers.map(|producer| self.poll_timings(producer, start_height, start));
         futures_util::future::join_all(polls).await.concat()
     }

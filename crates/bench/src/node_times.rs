@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use hinterland_client::ChainReader;
-use hinterland_types::{Chain, NodeId, Role};
+use hinterland_types::{NodeId, Role};
 use tokio::time::timeout;
 
 const MAX_VALIDATOR_COUNT: usize = 16;
@@ -24,8 +24,8 @@ pub(crate) struct NodeTimes {
 pub(crate) struct MetricsSnapshot(BTreeMap<NodeId, String>);
 
 impl MetricsSnapshot {
-    pub async fn read(chain: &Chain, reader: &ChainReader) -> Self {
-        let chain = chain.get_latest_epoch();
+    pub async fn read(reader: &ChainReader) -> Self {
+        let chain = reader.chain();
         let leaders = chain.iter_node_ids(Role::Leader).chain(chain.iter_node_ids(Role::Producer));
         let step = chain.count_nodes(Role::Validator).div_ceil(MAX_VALIDATOR_COUNT);
         let nodes = leaders.chain(chain.iter_node_ids(Role::Validator).step_by(step));

@@ -46,7 +46,6 @@ pub async fn run_bench(
     let members = Members::connect(&chain, &keys, &parties, &options).await?;
     let (end_sender, has_ended) = watch::channel(false);
     let monitor = Monitor {
-        chain: chain.clone(),
         client_readers: members.clients.values().map(|client| client.reader().clone()).collect(),
         reader: ChainReader::new(chain.clone(), Credentials::Anonymous, &options.client)?,
         has_ended,
@@ -99,7 +98,7 @@ pub async fn run_bench(
     report.mean_stage_ms = mean_stage_ms;
     report.parties = parties;
     report.failures.append(&mut failures);
-    load.sample.check_receipts(&chain, &mut report);
+    load.sample.check_receipts(&monitor.reader.chain(), &mut report);
     // A trade without a result may or may not have moved cash.
     if report.missing_count == 0 {
         members.check_balances(&balances, end_height, &mut report).await;

@@ -10,9 +10,9 @@ use std::sync::{Arc, Mutex, OnceLock};
 use anyhow::{Context, Result, ensure};
 use hinterland_devnet::files::SECRET_MODE;
 use hinterland_types::{
-    Chain, CompressedSignature, Hash, Receipt, Signature, SignatureClaim, SignatureScheme,
-    SignatureShare, SigningKey, Trade, TransactionReceipt, ValidatorIndex, VotingKey,
-    VotingPublicKey,
+    Chain, CompressedSignature, EpochRegistry, Hash, Receipt, Signature, SignatureClaim,
+    SignatureScheme, SignatureShare, SigningKey, Trade, TransactionReceipt, ValidatorIndex,
+    VotingKey, VotingPublicKey,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -54,7 +54,7 @@ fn parse_canonical<T: Serialize + DeserializeOwned>(
 
 /// Verifies receipt files with [`Receipt::verify`], checking each distinct certificate once.
 pub struct ReceiptVerifier {
-    chain: Chain,
+    epochs: EpochRegistry,
 }
 
 impl ReceiptVerifier {
@@ -63,7 +63,8 @@ impl ReceiptVerifier {
         let keys: Vec<_> = genesis.validators.iter().map(|node| node.keys.voting_key).collect();
         let scheme = chain.scheme().with_voting_keys(&keys).context("a voting_key is malformed")?;
         let scheme = CachingScheme { scheme, verdicts: Mutex::default() };
-        Ok(Self { chain: Chain::with_scheme(genesis, Box::new(scheme))? })
+        let chain = Chain::with_scheme(genesis, Box::new(scheme))?;
+        Ok(Self { epochs: EpochRegistry::new(Arc::new(chain)) })
     }
 
     pub fn verify_file(&self, path: &Path) -> Result<VerifiedReceipt> {
@@ -74,18 +75,20 @@ impl ReceiptVerifier {
             serde_json::from_slice(&bytes).context("it is not a receipt")?;
         if json.get("transaction").is_some() {
             let receipt: Box<TransactionReceipt> = parse_canonical(&bytes, &json)?;
-            receipt.verify(&self.chain)?;
+            receipt.verify(&self.epochs.get_chain())?;
+            receipt.epoch_proofs.iter().try_for_each(|proof| self.epochs.add_epoch(proof))?;
             return Ok(VerifiedReceipt::Transaction(receipt));
         }
         let receipt: Box<Receipt> = parse_canonical(&bytes, &json)?;
-        receipt.verify(&self.chain)?;
+        receipt.verify(&self.epochs.get_chain())?;
+        receipt.epoch_proofs.iter().try_for_each(|proof| self.epochs.add_epoch(proof))?;
         Ok(VerifiedReceipt::Trade(receipt))
     }
 
     /// Saves `receipt` in `output_directory`, and returns its path. An identity can be used again
     /// once its result has left the state, so a name that is taken gets the block as a suffix.
     pub fn save_in_directory(&self, output_directory: &Path, receipt: &Receipt) -> Result<PathBuf> {
-        let stem = format_file_stem(&self.chain, &receipt.trade);
+        let stem = format_file_stem(&self.epochs.get_chain(), &receipt.trade);
         let path = output_directory.join(format!("{stem}.json"));
         if self.try_save_receipt(&path, receipt)? {
             return Ok(path);

@@ -202,10 +202,10 @@ impl ChainReader {
         TransactionResponse { result, .. }: TransactionResponse,
     ) -> Result<TransactionReceipt, ProofError> {
         let (format_version, transaction) = (RECEIPT_FORMAT_VERSION, transaction.clone());
-        result.finality_proof.verify(self.chain())?;
+        result.finality_proof.verify(&self.chain())?;
         let epoch_proofs = self.chain().list_epoch_proofs(result.finality_proof.get_epoch());
         let receipt = TransactionReceipt { format_version, transaction, result, epoch_proofs };
-        self.observe_header(receipt.verify(self.chain())?);
+        self.observe_header(receipt.verify(&self.chain())?);
         Ok(receipt)
     }
 }

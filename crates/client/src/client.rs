@@ -73,13 +73,13 @@ impl Client {
         key: SigningKey,
         options: &ClientOptions,
     ) -> Result<Self, ConfigError> {
-        let (chain, directory) = (reader.chain().clone(), reader.get_directory());
+        let directory = reader.get_directory();
         if directory.find_participant(name).is_none() {
             return Err(ConfigError::NotParticipant { name });
         }
         let max_batch_size =
             if options.sign_each_confirmation { 1 } else { MAX_BATCH_CONFIRMATIONS };
-        let dispatcher = Dispatcher::new(chain, name, key, max_batch_size);
+        let dispatcher = Dispatcher::new(reader.epochs().clone(), name, key, max_batch_size);
         let (inbox, (ready_sender, is_ready)) = (Arc::<Inbox>::default(), watch::channel(false));
         let driver = run_driver(dispatcher, name, reader.clone(), inbox.clone(), ready_sender);
         let driver = tokio::spawn(driver).abort_handle();

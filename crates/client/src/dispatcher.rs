@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use foldhash::HashSet;
 use hinterland_types::{
-    Batch, BatchContent, BatchId, Chain, MAX_BATCH_CONFIRMATIONS, MAX_BATCH_LIFETIME, Name,
-    ProducerIndex, SigningKey, Slot, Timestamp, VerifiedResults, encode,
+    Batch, BatchContent, BatchId, Chain, EpochRegistry, MAX_BATCH_CONFIRMATIONS,
+    MAX_BATCH_LIFETIME, Name, ProducerIndex, SigningKey, Slot, Timestamp, VerifiedResults, encode,
 };
 
 use crate::BatchTiming;
@@ -90,7 +90,12 @@ pub(crate) struct Dispatcher {
 }
 
 impl Dispatcher {
-    pub fn new(chain: Arc<Chain>, signer: Name, key: SigningKey, max_batch_size: usize) -> Self {
+    pub fn new(
+        epochs: EpochRegistry,
+        signer: Name,
+        key: SigningKey,
+        max_batch_size: usize,
+    ) -> Self {
         assert!((1..=MAX_BATCH_CONFIRMATIONS).contains(&max_batch_size));
         Self {
             signer,
@@ -98,8 +103,8 @@ impl Dispatcher {
             session: Session::new(),
             max_batch_size,
             tracker: Tracker::new(signer),
-            router: Router::new(chain.clone()),
-            schedule: Schedule::new(chain.clone()),
+            router: Router::new(epochs.clone()),
+            schedule: Schedule::new(epochs.clone()),
             has_feed: false,
             awaited_slot: None,
             is_flushing: false,
@@ -109,7 +114,7 @@ impl Dispatcher {
             requests: BTreeMap::new(),
             next_sequence: 0,
             full_batch_count: 0,
-            chain,
+            chain: epochs.get_chain(),
         }
     }
 

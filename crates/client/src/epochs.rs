@@ -25,14 +25,14 @@ impl ChainReader {
     /// Verifies and adds the epochs that `node` knows beyond the latest known one.
     pub(crate) async fn fetch_epochs(&self, node: NodeId) -> Result<(), NodeError> {
         loop {
-            let first_epoch = self.chain().get_latest_epoch().epoch();
+            let first_epoch = self.chain().epoch();
             let path = format!("/v1/epochs?first_epoch={first_epoch}");
             let EpochsResponse { epoch, epoch_proofs, .. } =
                 self.transport().get_json(node, &path, None).await?;
             for proof in epoch_proofs.iter().take(MAX_EPOCH_PROOFS_PER_RESPONSE) {
-                self.chain().add_epoch(proof)?;
+                self.epochs().add_epoch(proof)?;
             }
-            let latest_epoch = self.chain().get_latest_epoch().epoch();
+            let latest_epoch = self.chain().epoch();
             if latest_epoch == first_epoch || latest_epoch >= epoch {
                 return Ok(());
             }

@@ -233,7 +233,7 @@ impl Feed {
         let sent_at = Instant::now();
         let body = self.await_request(request).await??;
         self.round_trip_timeout = SILENCE_TIMEOUT.max(sent_at.elapsed() * 3 / 2);
-        let mut stream = FrameStream::new(body, reader.chain().clone(), self.round_trip_timeout);
+        let mut stream = FrameStream::new(body, reader.epochs().clone(), self.round_trip_timeout);
         loop {
             let proven = tokio::select! {
                 biased;
@@ -300,7 +300,7 @@ impl Feed {
         if self.needs_other_results && proven.other_results.is_none() {
             return Err(NodeError::from_malformed("other_results is absent"));
         }
-        let (chain, session) = (self.reader.chain().clone(), self.session.clone());
+        let (chain, session) = (self.reader.chain(), self.session.clone());
         let has_pending = proven.has_pending();
         let verify = move || proven.verify(&chain, |id| session.find_batch(id));
         let verification = tokio::task::spawn_blocking(verify);
@@ -315,7 +315,7 @@ impl Feed {
         self.reader.observe_header(header);
         self.needs_other_results |= has_pending;
         self.next_height = header.height.next();
-        self.next_slot_time = get_slot_time(self.reader.chain(), header.slot.next());
+        self.next_slot_time = get_slot_time(&self.reader.chain(), header.slot.next());
         self.lag_tolerance = MIN_LAG_TOLERANCE.max(self.lag_tolerance * 3 / 4);
         (self.failure_count, self.timeout_count) = (0, 0);
         let block = FeedBlock { results: Arc::new(results), verified_at: Instant::now() };

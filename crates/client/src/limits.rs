@@ -85,7 +85,7 @@ impl JsonResponse for PositionsResponse {
 /// the node's epochs, and asks again.
 impl JsonResponse for TradeResponse {
     fn get_max_bytes(chain: &Chain) -> usize {
-        MAX_PROOF_BYTES + chain.get_latest_epoch().epoch().0 as usize * MAX_EPOCH_PROOF_JSON_BYTES
+        MAX_PROOF_BYTES + chain.epoch().0 as usize * MAX_EPOCH_PROOF_JSON_BYTES
     }
 }
 

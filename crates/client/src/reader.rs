@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 
 use hinterland_types::api::{AccountResponse, BlockResponse, PositionsResponse, ResultsRequest};
 use hinterland_types::{
-    Account, BlockHeader, Chain, Directory, FinalityProof, Height, Name, NodeId, Position,
-    ProofError, ProvenResults, Role, SigningKey, Timestamp, Token, VerifiedResults,
+    Account, BlockHeader, Chain, Directory, EpochRegistry, FinalityProof, Height, Name, NodeId,
+    Position, ProofError, ProvenResults, Role, SigningKey, Timestamp, Token, VerifiedResults,
 };
 use tokio::sync::{Notify, OnceCell};
 
@@ -50,7 +50,7 @@ pub struct Verified<T> {
 pub struct ChainReader(Arc<ReaderState>);
 
 struct ReaderState {
-    chain: Arc<Chain>,
+    epochs: EpochRegistry,
     credentials: Credentials,
     transport: Transport,
     read_timeout: Duration,
@@ -79,10 +79,11 @@ impl ChainReader {
         credentials: Credentials,
         options: &ClientOptions,
     ) -> Result<Self, ConfigError> {
+        let epochs = EpochRegistry::new(chain.clone());
         Ok(Self(Arc::new(ReaderState {
-            transport: Transport::new(&chain, options)?,
+            transport: Transport::new(epochs.clone(), options)?,
             directory: Mutex::new((Height(0), chain.genesis_directory().clone())),
-            chain,
+            epochs,
             credentials,
             read_timeout: options.read_timeout,
             verified_height: AtomicU64::new(0),
@@ -118,7 +119,12 @@ impl ChainReader {
     ) -> Result<Verified<Vec<Position>>, ReadError> {
         let verify = |PositionsResponse { proven_account: response, positions }, min_height| {
             let header = self.verify_account_header(&response, participant, min_height)?;
-            response.proof.verify_positions(self.chain(), header, &response.account, &positions)?;
+            response.proof.verify_positions(
+                &self.chain(),
+                header,
+                &response.account,
+                &positions,
+            )?;
             Ok(Verified { height: header.height, value: positions })
         };
         self.read_json(&format!("/v1/accounts/{participant}/positions"), verify).await
@@ -130,8 +136,13 @@ impl ChainReader {
         self.read_json(&format!("/v1/blocks/{height}"), verify).await
     }
 
-    pub(crate) fn chain(&self) -> &Arc<Chain> {
-        &self.0.chain
+    /// Returns the chain in the latest epoch that this reader has verified.
+    pub fn chain(&self) -> Arc<Chain> {
+        self.0.epochs.get_chain()
+    }
+
+    pub fn epochs(&self) -> &EpochRegistry {
+        &self.0.epochs
     }
 
     /// Returns the latest directory that this reader has verified, or that of genesis.
@@ -171,13 +182,13 @@ impl ChainReader {
     /// Records a header whose finality has been verified.
     pub(crate) fn observe_header(&self, header: &BlockHeader) {
         self.raise_verified_height(header.height);
-        self.lock_clock().observe_block(Instant::now(), get_slot_time(self.chain(), header.slot));
+        self.lock_clock().observe_block(Instant::now(), get_slot_time(&self.chain(), header.slot));
     }
 
     pub(crate) fn create_token(&self) -> Option<Token> {
         match &self.0.credentials {
             Credentials::Key { name, key } => {
-                Some(Token::sign(self.chain(), key, *name, self.get_token_expiry()))
+                Some(Token::sign(&self.chain(), key, *name, self.get_token_expiry()))
             }
             Credentials::Token(token) => Some(token.clone()),
             Credentials::Anonymous => None,
@@ -210,7 +221,7 @@ impl ChainReader {
             let payload = Payload::Json(json.clone());
             let body = self.transport().send_request(node, PATH, token.as_ref(), payload).await?;
             let proven = borsh::from_slice::<ProvenResults>(&read_body(body, max_bytes).await?);
-            let results = proven.map_err(NodeError::from_malformed)?.verify(self.chain())?;
+            let results = proven.map_err(NodeError::from_malformed)?.verify(&self.chain())?;
             ProofError::check_field("height", results.header().height, request.height)?;
             if !results.results().iter().map(|result| &result.leaf_index).eq(&request.leaf_indexes)
             {
@@ -270,15 +281,15 @@ impl ChainReader {
         total_timeout: Duration,
         query: impl Fn(NodeId) -> F,
     ) -> Answer<T> {
-        let ReaderState { chain, transport, .. } = &*self.0;
+        let transport = self.transport();
         loop {
-            let (chain, epoch_change) = (chain.get_latest_epoch(), Notify::new());
+            let (chain, epoch_change) = (self.chain(), Notify::new());
             let nodes = transport.list_nodes(roles, first_index);
             let query_node = async |node| {
                 let result = query(node).await;
                 if let Err(error) = &result {
                     self.follow_epochs(node, error).await;
-                    if chain.get_latest_epoch().epoch() > chain.epoch() {
+                    if self.chain().epoch() > chain.epoch() {
                         epoch_change.notify_one();
                     }
                 }
@@ -289,7 +300,7 @@ impl ChainReader {
                 () = epoch_change.notified() => continue,
                 answer = query_nodes(&nodes, chain.fault_threshold(), total_timeout, query_node) => answer,
             };
-            if answer.1.is_ok() || chain.get_latest_epoch().epoch() == chain.epoch() {
+            if answer.1.is_ok() || self.chain().epoch() == chain.epoch() {
                 return answer;
             }
         }
@@ -321,7 +332,7 @@ impl ChainReader {
         &self,
         proof: &'a FinalityProof,
     ) -> Result<&'a BlockHeader, ProofError> {
-        proof.verify(self.chain()).inspect(|header| self.observe_header(header))
+        proof.verify(&self.chain()).inspect(|header| self.observe_header(header))
     }
 
     fn lock_clock(&self) -> MutexGuard<'_, ChainClock> {

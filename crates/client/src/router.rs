@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hinterland_types::{Chain, ProducerIndex, Role, Slot};
+use hinterland_types::{Chain, EpochRegistry, ProducerIndex, Role, Slot};
 
 use crate::probe::{CONNECTION_COUNT, Probe};
 
@@ -69,7 +69,8 @@ impl ProducerState {
 }
 
 pub(crate) struct Router {
-    chain: Chain,
+    epochs: EpochRegistry,
+    chain: Arc<Chain>,
     /// Includes those that have left, which may still answer a request.
     producers: BTreeMap<ProducerIndex, ProducerState>,
     /// Stands in for the round trip of a producer that has not answered yet.
@@ -78,21 +79,26 @@ pub(crate) struct Router {
 }
 
 impl Router {
-    pub fn new(chain: Arc<Chain>) -> Self {
-        let (chain, producers) = (Chain::clone(&chain), BTreeMap::new());
-        let mut router =
-            Self { chain, producers, last_round_trip: INITIAL_ROUND_TRIP, last_request_at: None };
+    pub fn new(epochs: EpochRegistry) -> Self {
+        let (chain, producers) = (epochs.get_chain(), BTreeMap::new());
+        let mut router = Self {
+            epochs,
+            chain,
+            producers,
+            last_round_trip: INITIAL_ROUND_TRIP,
+            last_request_at: None,
+        };
         router.follow_epoch();
         router
     }
 
     /// Switches to the producers of the latest known epoch.
     pub fn follow_epoch(&mut self) {
-        if !self.producers.is_empty() && self.chain.find_epoch(self.chain.epoch().next()).is_none()
-        {
+        let latest = self.epochs.get_chain();
+        if !self.producers.is_empty() && latest.epoch() == self.chain.epoch() {
             return;
         }
-        self.chain = self.chain.get_latest_epoch();
+        self.chain = latest;
         for producer in self.list_producers() {
             self.get_state_mut(producer);
         }
@@ -291,7 +297,8 @@ mod tests {
 
     #[test]
     fn a_late_reply_raises_the_flush_lead_by_little_and_not_for_long() {
-        let (mut router, start) = (Router::new(Fixture::default().chain), Instant::now());
+        let (mut router, start) =
+            (Router::new(EpochRegistry::new(Fixture::default().chain)), Instant::now());
         let exchange = |router: &mut Router, index, sent_ms, received_ms| {
             let (producer, get_instant) =
                 (ProducerIndex(index), |ms| start + Duration::from_millis(ms));

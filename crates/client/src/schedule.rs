@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hinterland_types::{Chain, Role, Slot};
+use hinterland_types::{Chain, EpochRegistry, Role, Slot};
 
 use crate::clock::{Now, get_slot_time};
 use crate::router::Router;
@@ -37,6 +37,7 @@ const STEPS: [Step; 4] = [Step::Shared, Step::Early, Step::Middle, Step::Last];
 
 pub(crate) struct Schedule {
     chain: Arc<Chain>,
+    epochs: EpochRegistry,
     slot: Slot,
     next_step: Option<Step>,
     /// The confirmations that the next block is expected to hold.
@@ -44,8 +45,14 @@ pub(crate) struct Schedule {
 }
 
 impl Schedule {
-    pub fn new(chain: Arc<Chain>) -> Self {
-        Self { chain, slot: Slot(0), next_step: None, expected_block_size: 0 }
+    pub fn new(epochs: EpochRegistry) -> Self {
+        Self {
+            chain: epochs.get_chain(),
+            epochs,
+            slot: Slot(0),
+            next_step: None,
+            expected_block_size: 0,
+        }
     }
 
     /// Lowers the expectation by at most half, because a backlog follows the empty block of a stall.
@@ -64,7 +71,7 @@ impl Schedule {
     }
 
     fn exceeds_primary_capacity(&self) -> bool {
-        let chain = self.chain.get_latest_epoch();
+        let chain = self.epochs.get_chain();
         chain.count_nodes(Role::Validator) > MAX_UNSHARED_VALIDATORS
             || self.expected_block_size as usize * chain.count_nodes(Role::Validator)
                 > MAX_UNSHARED_COPIES

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hinterland_types::api::{BINARY_MEDIA_TYPE, CursorMismatch, ErrorCode, ErrorResponse};
-use hinterland_types::{Chain, Epoch, NodeId, ProofError, Role, Token};
+use hinterland_types::{Epoch, EpochRegistry, NodeId, ProofError, Role, Token};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE};
@@ -78,13 +78,14 @@ pub(crate) enum Payload {
 
 pub(crate) struct Transport {
     client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
-    chain: Chain,
+    epochs: EpochRegistry,
     /// Replaces the `api_url` of a node.
     endpoints: BTreeMap<NodeId, String>,
 }
 
 impl Transport {
-    pub fn new(chain: &Chain, options: &ClientOptions) -> Result<Self, ConfigError> {
+    pub fn new(epochs: EpochRegistry, options: &ClientOptions) -> Result<Self, ConfigError> {
+        let chain = epochs.get_chain();
         for node in Role::ALL.into_iter().flat_map(|role| chain.iter_node_ids(role)) {
             let default_url = &chain.get_node(node).expect("the node exists").api_url;
             let url = options.endpoints.get(&node).unwrap_or(default_url);
@@ -113,13 +114,14 @@ impl Transport {
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build(connector);
-        Ok(Self { client, chain: chain.clone(), endpoints: options.endpoints.clone() })
+        Ok(Self { client, epochs, endpoints: options.endpoints.clone() })
     }
 
     /// A node that has left keeps the URL of its last epoch, since it still serves epoch proofs.
     fn find_base_url(&self, node: NodeId) -> Option<String> {
-        let epochs = (0..=self.chain.get_latest_epoch().epoch().0).rev();
-        let mut chains = epochs.filter_map(|epoch| self.chain.find_epoch(Epoch(epoch)));
+        let latest = self.epochs.get_chain();
+        let epochs = (0..=latest.epoch().0).rev();
+        let mut chains = epochs.filter_map(|epoch| latest.find_epoch(Epoch(epoch)));
         let url = self.endpoints.get(&node).cloned();
         let url =
             url.or_else(|| chains.find_map(|chain| Some(chain.get_node(node)?.api_url.clone())));
@@ -129,7 +131,7 @@ impl Transport {
     /// Lists the nodes of the latest epoch that have an endpoint, role by role. Each role starts at the index `offset`.
     pub fn list_nodes(&self, roles: &[Role], offset: usize) -> Vec<NodeId> {
         let list_role = |&role: &Role| {
-            let mut nodes = Vec::from_iter(self.chain.get_latest_epoch().iter_node_ids(role));
+            let mut nodes = Vec::from_iter(self.epochs.get_chain().iter_node_ids(role));
             nodes.retain(|&node| self.find_base_url(node).is_some());
             let rotation = offset.checked_rem(nodes.len()).unwrap_or(0);
             nodes.rotate_left(rotation);
@@ -187,7 +189,7 @@ impl Transport {
         token: Option<&Token>,
     ) -> Result<T, NodeError> {
         let body = self.send_request(node, path, token, Payload::None).await?;
-        serde_json::from_slice(&read_body(body, T::get_max_bytes(&self.chain)).await?)
+        serde_json::from_slice(&read_body(body, T::get_max_bytes(&self.epochs.get_chain())).await?)
             .map_err(NodeError::from_malformed)
     }
 }

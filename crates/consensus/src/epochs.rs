@@ -72,7 +72,7 @@ pub(crate) fn accept_proof(
     proof: &Arc<EpochProof>,
 ) -> Result<(), PeerError> {
     if proof.change.epoch == context.chain.epoch() {
-        context.next_chain = Some(context.chain.add_epoch(proof)?);
+        context.next_chain = Some(context.chain.with_epoch(proof)?);
     }
     Ok(())
 }

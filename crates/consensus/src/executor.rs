@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use hinterland_ledger::{BlockTemplate, ExecutionError, Ledger, LedgerView};
 use hinterland_types::{
-    Batch, Block, BlockId, BlockResults, FinalityProof, FinalizedBlock, IndexEntry, ResultTree,
-    SigningKey,
+    Batch, Block, BlockId, BlockResults, Chain, FinalityProof, FinalizedBlock, IndexEntry,
+    ResultTree, SigningKey,
 };
 
 use crate::snapshot::Import;
@@ -29,6 +29,8 @@ pub enum Task {
     /// Finalizes the executed block that the proof ends in.
     Finalize(FinalityProof),
     SetProducerKey(SigningKey),
+    /// Precedes every block of the epoch of the chain.
+    EnterEpoch(Arc<Chain>),
 }
 
 #[derive(Debug, Clone)]
@@ -118,6 +120,10 @@ impl Executor {
                 self.producer_key = Some(key);
                 return None;
             }
+            Task::EnterEpoch(chain) => {
+                self.ledger.set_chain(chain);
+                return None;
+            }
             Task::Finalize(proof) => {
                 return Some(TaskOutput::Finalized(Box::new(self.finalize_block(proof))));
             }
@@ -135,8 +141,11 @@ impl Executor {
             ImportTask::Verify(request, part) => (request, part),
             ImportTask::Install => {
                 let import = self.import.take().expect("a manifest precedes the installation");
+                let chain = self.get_view().chain().clone();
                 let publication;
                 (self.ledger, publication) = import.finish(store.build_index()?);
+                // An epoch may have started during the import.
+                self.ledger.set_chain(chain);
                 return Ok(Some(ImportOutput::Installed(Box::new(publication))));
             }
             ImportTask::Discard => {

@@ -45,8 +45,7 @@ struct Components {
 }
 
 impl Node {
-    pub fn new(mut setup: NodeSetup, now: Time) -> Self {
-        setup.chain = Arc::new(setup.chain.get_latest_epoch());
+    pub fn new(setup: NodeSetup, now: Time) -> Self {
         let replica = Replica::new(&setup, now);
         let NodeSetup {
             chain,
@@ -114,7 +113,8 @@ impl Node {
         let recipients = self.connected_peers.iter().copied().collect();
         // The proof is stored before the block that it names, so no restart finds only the block.
         let announcement = Action::Send { recipients, message: Message::EpochProof(proof) };
-        actions.splice(..0, [announcement, Action::EnterEpoch(self.chain.clone())]);
+        let task = Action::Execute(Task::EnterEpoch(self.chain.clone()));
+        actions.splice(..0, [announcement, Action::EnterEpoch(self.chain.clone()), task]);
     }
 
     pub(crate) fn data(&self) -> &Dissemination {

@@ -142,6 +142,11 @@ impl Ledger {
         Finalization { block, tree, view: self.get_view(), entries }
     }
 
+    /// Replaces the chain by `chain`, its extension, so that blocks of its later epochs can execute.
+    pub fn set_chain(&mut self, chain: Arc<Chain>) {
+        self.finalized.chain = chain;
+    }
+
     pub fn get_view(&self) -> LedgerView {
         self.finalized.clone()
     }

@@ -8,7 +8,7 @@ use hinterland_api::NodeHandle;
 use hinterland_consensus::Event;
 use hinterland_network::{Network, fetch_epoch_proof};
 use hinterland_storage::{StorageError, store_epochs};
-use hinterland_types::{Chain, Height, NodeId, NodeKeys, Parameters, Timestamp};
+use hinterland_types::{Chain, EpochRegistry, Height, NodeId, NodeKeys, Parameters, Timestamp};
 use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
 
@@ -43,6 +43,8 @@ impl EpochWrite {
 
 pub(crate) struct EpochFollower {
     pub current: EpochWrite,
+    /// Shows the epoch to the API, the repairer and the poller.
+    pub registry: EpochRegistry,
     pub keys: NodeKeys,
     pub network: Arc<Network>,
     pub writes: WriteQueue,
@@ -57,6 +59,7 @@ impl EpochFollower {
     pub fn enter_epoch(&mut self, chain: Arc<Chain>) {
         let is_member = chain.get_node(self.current.key_files.node).is_some();
         tracing::info!(epoch = %chain.epoch(), is_member, "entered an epoch");
+        self.registry.advance_to(chain.clone());
         self.current.chain = chain;
         self.load_keys();
         self.writes.push_write(Write::Epoch(self.current.clone()));
@@ -101,19 +104,22 @@ impl EpochFollower {
 /// Asks random nodes for the next epoch proof while this node is no member or sees no new block. It
 /// may have no authenticated peer then, because it or they have joined or changed keys.
 pub(crate) async fn poll_epoch_proofs(
-    chain: Arc<Chain>,
+    registry: EpochRegistry,
     node: NodeId,
     handle: Arc<SharedHandle>,
     inbox: Inbox,
 ) {
-    let network_delay =
-        chain.parameters().network_delay().max(Parameters::default().network_delay());
+    let network_delay = registry
+        .get_chain()
+        .parameters()
+        .network_delay()
+        .max(Parameters::default().network_delay());
     let mut queries = JoinSet::new();
     let mut progress = (Height(0), Instant::now());
     loop {
         tokio::time::sleep(network_delay * POLL_INTERVAL_FACTOR).await;
         while queries.try_join_next().is_some() {}
-        let (chain, status) = (chain.get_latest_epoch(), handle.get_status());
+        let (chain, status) = (registry.get_chain(), handle.get_status());
         let has_progressed = status.known_height != progress.0 && status.state.may_answer_reads();
         if has_progressed || Timestamp::now() < chain.genesis().genesis_time_ms {
             progress = (status.known_height, Instant::now());

@@ -93,7 +93,7 @@ fn recover_epochs(
         let mut proof = rebuild_epoch_proof(log, chain.epoch())?.map(Arc::new);
         chain = loop {
             let current = proof.filter(|proof| proof.change.epoch == chain.epoch());
-            if let Some(next) = current.and_then(|proof| chain.add_epoch(&proof).ok()) {
+            if let Some(next) = current.and_then(|proof| chain.with_epoch(&proof).ok()) {
                 break next;
             }
             if stop.wait_timeout(EPOCH_QUERY_INTERVAL) {

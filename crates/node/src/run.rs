@@ -13,7 +13,7 @@ use hinterland_consensus::{
 };
 use hinterland_network::{Network, NetworkConfig};
 use hinterland_storage::{Scrubber, load_epochs};
-use hinterland_types::{Chain, NodeKeys, Nonce, Role};
+use hinterland_types::{Chain, EpochRegistry, NodeKeys, Nonce, Role};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
@@ -80,9 +80,11 @@ pub fn run_node_until(
     let runtimes = Runtimes::new(config.node.role).map_err(NodeError::during("start a runtime"))?;
     let metrics = Arc::new(Metrics::new());
     let handle = Arc::new(SharedHandle::new(&chain, config.node, metrics.clone()));
-    let api = Api::new(chain.clone(), handle.clone(), create_api_config(config, &chain))?;
+    let registry = EpochRegistry::new(chain.clone());
+    let api = Api::new(registry.clone(), handle.clone(), create_api_config(config, &chain))?;
     start_api(&api, listeners.api, &runtimes).map_err(NodeError::during("serve the API"))?;
-    let startup = Startup { config, chain, keys, runtimes: &runtimes, metrics, handle, api };
+    let startup =
+        Startup { config, chain, registry, keys, runtimes: &runtimes, metrics, handle, api };
     // Cancelling `run_threads` closes the queues of its threads, and the scope joins them.
     thread::scope(|scope| {
         runtimes.control.block_on(async {
@@ -99,6 +101,7 @@ pub fn run_node_until(
 struct Startup<'a> {
     config: &'a NodeConfig,
     chain: Arc<Chain>,
+    registry: EpochRegistry,
     keys: NodeKeys,
     runtimes: &'a Runtimes,
     metrics: Arc<Metrics>,
@@ -115,17 +118,18 @@ impl<'a> Startup<'a> {
     ) -> Result<(), NodeError> {
         let Restored { chain, keys, mut store, contents, executor, checkpoints, finalized } =
             self.restore_state(scope).await?;
+        self.registry.advance_to(chain.clone());
         (self.chain, self.keys) = (chain, keys);
         let (inbox, inputs) = Inbox::new();
         let network = self.start_network(peer_listener, inbox.clone())?;
-        let Self { config, chain, keys, runtimes, metrics, handle, api } = self;
+        let Self { config, chain, registry, keys, runtimes, metrics, handle, api } = self;
         api.restore(store.create_reader(), executor.get_view());
         let directory = executor.get_view().directory().clone();
         let submissions = handle.start_submissions(&network);
         let sender = MessageSender { network: network.clone(), metrics: metrics.clone() };
         let (writes, write_receiver) = WriteQueue::new(metrics.clone());
         let (bulk_runtime, state) = (runtimes.bulk.handle().clone(), config.get_state_directory());
-        let repairer = Repairer::new(chain.clone(), writes.clone(), bulk_runtime.clone());
+        let repairer = Repairer::new(registry.clone(), writes.clone(), bulk_runtime.clone());
         let reader = store.create_reader();
         let sync_server =
             SyncServer::new(sender.clone(), reader, state.clone(), inbox.clone(), bulk_runtime);
@@ -134,6 +138,7 @@ impl<'a> Startup<'a> {
         key_files.erase_retired_keys(&chain);
         let mut epochs = EpochFollower {
             current: EpochWrite { chain: chain.clone(), data_directory, key_files },
+            registry: registry.clone(),
             keys: keys.clone(),
             network,
             writes: writes.clone(),
@@ -144,7 +149,7 @@ impl<'a> Startup<'a> {
         let known_height = finalized.as_ref().map(|proof| proof.header().height);
         epochs.connect_peers(known_height.unwrap_or_default() <= chain.start_block().height);
         let mut poller = JoinSet::new();
-        let poll = poll_epoch_proofs(chain.clone(), config.node, handle.clone(), inbox.clone());
+        let poll = poll_epoch_proofs(registry, config.node, handle.clone(), inbox.clone());
         poller.spawn_on(poll, runtimes.bulk.handle());
 
         let (checkpoint_jobs, checkpoint_receiver) = mpsc::sync_channel(CHECKPOINT_QUEUE_LENGTH);
@@ -274,7 +279,6 @@ fn create_api_config(config: &NodeConfig, chain: &Chain) -> ApiConfig {
 fn count_api_descriptors(chain: &Chain) -> usize {
     let (limit, _) = getrlimit(Resource::RLIMIT_NOFILE).expect("RLIMIT_NOFILE is a valid resource");
     let limit = usize::try_from(limit).unwrap_or(usize::MAX);
-    let chain = chain.get_latest_epoch();
     let node_count: usize = Role::ALL.into_iter().map(|role| chain.count_nodes(role)).sum();
     // The proportional part is for the nodes of later epochs.
     let reserved_count = STORAGE_DESCRIPTOR_COUNT + DESCRIPTORS_PER_NODE * node_count + limit / 8;

@@ -12,7 +12,7 @@ use hinterland_consensus::{
 };
 use hinterland_network::Lane;
 use hinterland_storage::{StateDirectory, StorageError, StoreReader};
-use hinterland_types::{Chain, Directory, FinalizedBlock, Height, NodeId};
+use hinterland_types::{Directory, EpochRegistry, FinalizedBlock, Height, NodeId};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
@@ -120,20 +120,20 @@ impl SyncServer {
 
 /// Performs `Action::RepairBlocks`, one at a time.
 pub(crate) struct Repairer {
-    chain: Arc<Chain>,
+    epochs: EpochRegistry,
     writes: WriteQueue,
     runtime: Handle,
     permits: Arc<Semaphore>,
 }
 
 impl Repairer {
-    pub fn new(chain: Arc<Chain>, writes: WriteQueue, runtime: Handle) -> Self {
-        Self { chain, writes, runtime, permits: Arc::new(Semaphore::new(1)) }
+    pub fn new(epochs: EpochRegistry, writes: WriteQueue, runtime: Handle) -> Self {
+        Self { epochs, writes, runtime, permits: Arc::new(Semaphore::new(1)) }
     }
 
     pub fn repair_blocks(&self, blocks: Vec<FinalizedBlock>, directory: Arc<Directory>) {
         let Ok(permit) = self.permits.clone().try_acquire_owned() else { return };
-        let (chain, writes) = (self.chain.clone(), self.writes.clone());
+        let (chain, writes) = (self.epochs.get_chain(), self.writes.clone());
         self.runtime.spawn_blocking(move || {
             let blocks = select_verified_blocks(&chain, &directory, blocks);
             writes.push_write(Write::Repair { blocks, _permit: permit });

@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 
 use hinterland_ledger::{ExecutionError, Ledger};
-use hinterland_types::{BlockRef, Chain, Height, TradeIndex};
+use hinterland_types::{BlockRef, Chain, EpochRegistry, Height, TradeIndex};
 use rayon::prelude::*;
 
 use crate::{ExportError, ExportRecord};
@@ -51,15 +51,17 @@ pub fn replay_chain(
     let mut summary =
         AuditSummary { last_block: chain.genesis_block(), confirmation_count: 0, trade_count: 0 };
     visit_state(&mut ledger);
+    let epochs = &EpochRegistry::new(chain.clone());
     thread::scope(|scope| {
         let (sender, groups) = mpsc::sync_channel(1);
         scope.spawn(move || {
-            while let Some(group) = read_verified_group(chain, &mut records)
+            while let Some(group) = read_verified_group(epochs, &mut records)
                 && sender.send(group).is_ok()
             {}
         });
         for record in groups.into_iter().flatten() {
             let height = summary.last_block.height.next();
+            ledger.set_chain(epochs.get_chain());
             let replayed = replay_record(&mut ledger, &mut summary, record);
             replayed.map_err(|reason| BadBlock { height, reason: reason.into() })?;
             visit_state(&mut ledger);
@@ -69,7 +71,10 @@ pub fn replay_chain(
 }
 
 /// Returns `None` at the end of `records`. A read error is the last item of its group.
-fn read_verified_group(chain: &Chain, records: &mut impl BufRead) -> Option<Vec<ReadResult>> {
+fn read_verified_group(
+    epochs: &EpochRegistry,
+    records: &mut impl BufRead,
+) -> Option<Vec<ReadResult>> {
     let (mut group, mut byte_count) = (Vec::new(), 0);
     while group.len() < MAX_GROUP_LENGTH
         && byte_count < MAX_GROUP_BYTES
@@ -83,7 +88,7 @@ fn read_verified_group(chain: &Chain, records: &mut impl BufRead) -> Option<Vec<
             break;
         }
     }
-    let verify = |record: ExportRecord| record.verify_signatures(chain).map(|()| record);
+    let verify = |record: ExportRecord| record.verify_signatures(epochs).map(|()| record);
     (!group.is_empty()).then(|| group.into_par_iter().map(|read| read.and_then(verify)).collect())
 }
 

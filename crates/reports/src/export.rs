@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::{
-    Block, BlockRef, Chain, ChainId, EpochProof, FinalityProof, MAX_BLOCK_BYTES, ProofError, encode,
+    Block, BlockRef, Chain, ChainId, EpochProof, EpochRegistry, FinalityProof, MAX_BLOCK_BYTES,
+    ProofError, encode,
 };
 
 const MAGIC: [u8; 16] = *b"hinterland-chain";
@@ -89,15 +90,16 @@ impl ExportRecord {
         Ok(ProofError::check_field("parent_id", header.parent_id, parent.id)?)
     }
 
-    /// Checks that the block is final on `chain` and that its producer signed it. If it ends its
-    /// epoch, `chain` learns the next one.
-    pub fn verify_signatures(&self, chain: &Chain) -> Result<(), ExportError> {
+    /// Checks that the block is final and that its producer signed it. If it ends its
+    /// epoch, it adds the next one to `epochs`.
+    pub fn verify_signatures(&self, epochs: &EpochRegistry) -> Result<(), ExportError> {
+        let chain = &epochs.get_chain();
         let proven_id = self.proof.verify(chain)?.compute_id();
         ProofError::check_field("block_id", self.block.id(), proven_id)?;
         let is_signed = self.block.signed_header().verify(chain);
         is_signed.then_some(()).ok_or(ExportError::InvalidProducerSignature)?;
         if let Some(proof) = EpochProof::for_block(&self.block, &self.proof.certificate) {
-            chain.add_epoch(&Arc::new(proof))?;
+            epochs.add_epoch(&Arc::new(proof))?;
         }
         Ok(())
     }

@@ -185,6 +185,7 @@ pub struct Conditions {
 }
 
 pub struct History {
+    /// In the last epoch that valid proofs of `audit` reach.
     pub chain: Chain,
     pub observations: Vec<Observation>,
     pub audit: Audit,
@@ -213,8 +214,11 @@ impl History {
         let conditions = find_file(CONDITIONS_FILE).as_deref().map(read_json).transpose()?;
         let transactions = find_file(TRANSACTIONS_DIRECTORY).as_deref().map(read_receipts);
         let key_uses = find_file(KEY_USES_FILE).as_deref().map(read_json).transpose()?;
+        let genesis = Chain::new(read_json(&directory.join(GENESIS_FILE))?)?;
+        // `check_chain` reports an invalid proof.
+        let add_epoch = |chain: Chain, proof| chain.with_epoch(proof).unwrap_or(chain);
         Ok(Self {
-            chain: Chain::new(read_json(&directory.join(GENESIS_FILE))?)?,
+            chain: audit.epoch_proofs.iter().fold(genesis, add_epoch),
             observations: read_json_lines(&directory.join(OBSERVATIONS_FILE))?,
             audit,
             results: read_results(&directory.join(RESULTS_FILE))?,

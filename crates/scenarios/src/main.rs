@@ -25,7 +25,7 @@ use hinterland_scenarios::run::{Options, run_scenario};
 use hinterland_scenarios::scenario::{Nodes, Topology};
 use hinterland_scenarios::soak::{SoakOptions, run_soak};
 use hinterland_scenarios::workload::{LoadPhase, write_workload};
-use hinterland_types::{Chain, Name, Token};
+use hinterland_types::{Chain, EpochRegistry, Name, Token};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 const MISSED_TARGET_STATUS: u8 = 3;
@@ -346,7 +346,7 @@ fn record_network(args: RecordArgs) -> Result<()> {
     let chain = Chain::new(read_json(&args.genesis)?).context("the genesis file is invalid")?;
     let probe_key = args.probe_key.as_deref().map(read_member_secret_key).transpose()?;
     let recorder = Recorder {
-        chain: &chain,
+        epochs: EpochRegistry::new(chain.into()),
         auditor_token: args.auditor_token,
         probe_keys: args.probe_signer.zip(probe_key).into_iter().collect(),
         lookup_trades: Vec::new(),

@@ -84,7 +84,7 @@ impl Cluster {
             queue: EventQueue::new(),
             network: Network::new(hosts.len(), config.link),
             clients: Clients::new(config.load),
-            checker: Checker::new(Arc::new(fixture.chain.detach_genesis()), &hosts),
+            checker: Checker::new(fixture.chain.clone(), &hosts),
             trace: Trace::new(config.prints_trace),
             config,
             fixture,

@@ -25,11 +25,8 @@ const MAX_IMMEDIATE_TICK_COUNT: u32 = 100;
 impl Cluster {
     /// Starts a process from whatever the disk of the host holds.
     pub(crate) fn start_process(&mut self, index: usize) {
-        let genesis = self.fixture.chain.detach_genesis();
-        for proof in &self.hosts[index].disk.epoch_proofs {
-            genesis.add_epoch(proof).expect("a stored epoch proof verifies");
-        }
-        let chain = Arc::new(genesis.get_latest_epoch());
+        let chain = self.fixture.chain.with_epochs(&self.hosts[index].disk.epoch_proofs);
+        let chain = Arc::new(chain.expect("a stored epoch proof verifies"));
         let keys = self.get_keys(&chain, self.hosts[index].id.node);
         let (now, host) = (self.now(), &mut self.hosts[index]);
         let restored = restore_executor(&host.disk, &chain, keys.producer_key.clone(), || false);

@@ -28,7 +28,7 @@ pub(crate) fn derive_keys(node: NodeId, epoch: Epoch) -> NodeKeys {
 impl Cluster {
     /// The chain in the latest epoch that an honest node has entered or finalized the start of.
     pub fn get_current_epoch(&self) -> Chain {
-        self.checker.chain.get_latest_epoch()
+        Chain::clone(&self.checker.chain)
     }
 
     /// Offers every producer a change that removes `removals`, and adds or rekeys `updates`.
@@ -86,7 +86,8 @@ impl Cluster {
         }
     }
 
-    pub(crate) fn enter_epoch(&mut self, index: usize, chain: &Chain) {
+    pub(crate) fn enter_epoch(&mut self, index: usize, chain: &Arc<Chain>) {
+        self.hosts[index].get_process().chain = chain.clone();
         let (node, proof) =
             (self.hosts[index].id.node, chain.start_proof().expect("an epoch ended"));
         self.hosts[index].disk.append_record(Record::Epoch(proof.clone()));

@@ -17,10 +17,7 @@ const FILE_NAME: &str = "epochs";
 pub fn load_epochs(data_directory: &Path, chain: &Chain) -> Result<Chain> {
     let path = data_directory.join(FILE_NAME);
     let proofs: Vec<Arc<EpochProof>> = read_envelope(&path)?.unwrap_or_default();
-    for proof in &proofs {
-        chain.add_epoch(proof).map_err(|error| StorageError::damaged(&path, error))?;
-    }
-    Ok(chain.get_latest_epoch())
+    chain.with_epochs(&proofs).map_err(|error| StorageError::damaged(&path, error))
 }
 
 /// Durably stores the proofs that lead to the epoch of `chain`.

@@ -1,13 +1,13 @@
 //! A validated genesis file, with its nodes, its quorum sizes and the signatures bound to it. The
 //! modules `epoch`, `schedule` and `topology` have the other methods of [`Chain`].
 //!
-//! A [`Chain`] answers for one epoch. Its clones share the list of the verified epochs, so whoever
-//! holds any of them can verify a proof from every epoch that the process has learned of.
+//! A [`Chain`] is immutable. It answers for one epoch, and verifies proofs of that epoch and of earlier
+//! ones. Tasks that follow later epochs together share an [`crate::EpochRegistry`].
 
 use std::fmt;
 use std::sync::Arc;
 
-use crate::epoch::{EpochList, EpochState};
+use crate::epoch::EpochState;
 use crate::{
     BlockId, BlockRef, ChainId, Directory, Epoch, Genesis, GenesisError, GenesisNode, Hash, Height,
     NodeId, NodeSet, Parameters, PublicKey, Role, Signable, Signature, SignatureClaim,
@@ -20,7 +20,8 @@ pub struct Chain {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) directory: Arc<Directory>,
     pub(crate) current: Arc<EpochState>,
-    pub(crate) epochs: Arc<EpochList>,
+    /// Indexed by epoch. The entries after `current` belong to a later chain that shares the list.
+    pub(crate) epochs: Arc<[Arc<EpochState>]>,
 }
 
 impl fmt::Debug for Chain {
@@ -63,7 +64,7 @@ impl Chain {
             start_block: get_genesis_block(id),
             start_proof: None,
         });
-        let epochs = EpochList::new(current.clone());
+        let epochs = Arc::from([current.clone()]);
         Ok(Self { id, genesis: Arc::new(genesis), directory, current, epochs })
     }
 

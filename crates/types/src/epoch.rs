@@ -1,6 +1,6 @@
-//! The proof that an epoch has ended, and the list of the epochs that such proofs have established.
+//! The proof that an epoch has ended, and the methods of [`Chain`] that move between epochs.
 
-use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -59,19 +59,6 @@ pub(crate) struct EpochState {
     pub start_proof: Option<Arc<EpochProof>>,
 }
 
-/// The verified epochs, indexed by number. The list only grows.
-pub(crate) struct EpochList(RwLock<Vec<Arc<EpochState>>>);
-
-impl EpochList {
-    pub fn new(first: Arc<EpochState>) -> Arc<Self> {
-        Arc::new(Self(RwLock::new(vec![first])))
-    }
-
-    fn read_states(&self) -> RwLockReadGuard<'_, Vec<Arc<EpochState>>> {
-        self.0.read().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
 impl Chain {
     pub fn epoch(&self) -> Epoch {
         self.current.epoch
@@ -87,28 +74,26 @@ impl Chain {
         self.current.start_proof.as_ref()
     }
 
-    /// Returns the chain in `epoch`, if [`Chain::add_epoch`] has reached it.
+    /// Returns the chain in `epoch`, unless that is later than the epoch of `self`.
     pub fn find_epoch(&self, epoch: Epoch) -> Option<Self> {
-        let current = self.epochs.read_states().get(epoch.0 as usize)?.clone();
+        let current = self.list_states().get(epoch.0 as usize)?.clone();
         Some(Self { current, ..self.clone() })
     }
 
-    pub fn get_latest_epoch(&self) -> Self {
-        let current = self.epochs.read_states().last().expect("epoch 0 exists").clone();
-        Self { current, ..self.clone() }
-    }
-
-    /// Lists the known proofs that lead from the genesis file to `epoch`.
+    /// Lists the proofs that lead from the genesis file to `epoch`, or to the epoch of `self` if
+    /// that is earlier.
     pub fn list_epoch_proofs(&self, epoch: Epoch) -> Vec<Arc<EpochProof>> {
-        let states = self.epochs.read_states();
-        let states = states.iter().take_while(|state| state.epoch <= epoch);
+        let states = self.list_states().iter().take_while(|state| state.epoch <= epoch);
         states.filter_map(|state| state.start_proof.clone()).collect()
     }
 
-    /// Returns a chain in epoch 0 that knows no later epoch, and does not learn those of `self`.
-    pub fn detach_genesis(&self) -> Self {
-        let current = self.epochs.read_states()[0].clone();
-        Self { epochs: EpochList::new(current.clone()), current, ..self.clone() }
+    /// Returns the chain in epoch 0.
+    pub fn to_genesis(&self) -> Self {
+        Self { current: self.epochs[0].clone(), ..self.clone() }
+    }
+
+    fn list_states(&self) -> &[Arc<EpochState>] {
+        &self.epochs[..=self.epoch().0 as usize]
     }
 
     /// Returns the nodes that follow those of this epoch if `change` applies.
@@ -120,40 +105,41 @@ impl Chain {
         self.nodes().apply_change(self.genesis(), change)
     }
 
-    /// Verifies `proof` under the epoch that it ends, and returns the chain in the next epoch.
-    /// Every clone of `self` can find that epoch afterwards.
-    pub fn add_epoch(&self, proof: &Arc<EpochProof>) -> Result<Self, ProofError> {
+    /// Verifies `proof` under the epoch that it ends. Returns the chain in the next epoch, or `self`
+    /// if it already contains that epoch.
+    pub fn with_epoch(&self, proof: &Arc<EpochProof>) -> Result<Self, ProofError> {
         let epoch = proof.change.epoch;
         let ended = self.find_epoch(epoch).ok_or(ProofError::UnknownEpoch { epoch })?;
-        let known = self.find_epoch(epoch.next());
-        if let Some(known) = known.filter(|known| known.start_proof() == Some(proof)) {
-            return Ok(known);
-        }
-        let start_block = proof.verify(&ended)?;
-        if self.find_epoch(epoch.next()).is_none() {
-            let state = Arc::new(ended.create_next_state(proof, start_block).map_err(Box::new)?);
-            let mut states = self.epochs.0.write().unwrap_or_else(PoisonError::into_inner);
-            if states.len() == state.epoch.0 as usize {
-                states.push(state);
+        if let Some(next) = self.find_epoch(epoch.next()) {
+            if next.start_proof() != Some(proof) {
+                let start_block = proof.verify(&ended)?;
+                ProofError::check_field("block_id", start_block.id, next.start_block().id)?;
             }
+            return Ok(self.clone());
         }
-        let next = self.find_epoch(epoch.next()).expect("the epoch has been added");
-        ProofError::check_field("block_id", start_block.id, next.start_block().id)?;
-        Ok(next)
+        let start_block = proof.verify(self)?;
+        let current = Arc::new(self.create_next_state(proof, start_block).map_err(Box::new)?);
+        let epochs = self.list_states().iter().chain([&current]).cloned().collect();
+        Ok(Self { current, epochs, ..self.clone() })
+    }
+
+    /// Applies [`Chain::with_epoch`] to each of `proofs` in order.
+    pub fn with_epochs(&self, proofs: &[Arc<EpochProof>]) -> Result<Self, ProofError> {
+        proofs.iter().try_fold(self.clone(), |chain, proof| chain.with_epoch(proof))
     }
 
     /// Verifies `proofs`, which must lead from epoch 0 to that of `finality_proof`.
-    pub(crate) fn add_epochs(
+    pub(crate) fn with_receipt_epochs(
         &self,
         proofs: &[Arc<EpochProof>],
         finality_proof: &FinalityProof,
-    ) -> Result<(), ProofError> {
+    ) -> Result<Self, ProofError> {
         let expected = finality_proof.get_epoch().0 as usize;
         ProofError::check_field("the number of epoch_proofs", proofs.len(), expected)?;
-        proofs.iter().zip(0..).try_for_each(|(proof, index)| {
+        for (proof, index) in proofs.iter().zip(0..) {
             ProofError::check_field("the epoch of a change", proof.change.epoch, Epoch(index))?;
-            self.add_epoch(proof).map(drop)
-        })
+        }
+        self.with_epochs(proofs)
     }
 
     fn create_next_state(

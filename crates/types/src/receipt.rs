@@ -194,7 +194,7 @@ impl Receipt {
     pub fn verify(&self, chain: &Chain) -> Result<(), ProofError> {
         ProofError::check_field("format_version", self.format_version, RECEIPT_FORMAT_VERSION)?;
         ProofError::check_field("chain_id", self.chain_id, chain.id())?;
-        chain.add_epochs(&self.epoch_proofs, &self.finality_proof)?;
+        let chain = &chain.with_receipt_epochs(&self.epoch_proofs, &self.finality_proof)?;
         let header = self.finality_proof.verify(chain)?;
         ProofError::check_field("height", self.height, header.height)?;
         ProofError::check_field("block_id", self.block_id, header.compute_id())?;

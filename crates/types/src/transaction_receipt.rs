@@ -62,7 +62,7 @@ impl TransactionReceipt {
     pub fn verify(&self, chain: &Chain) -> Result<&BlockHeader, ProofError> {
         ProofError::check_field("format_version", self.format_version, RECEIPT_FORMAT_VERSION)?;
         ProofError::check_field("chain_id", self.transaction.chain_id, chain.id())?;
-        chain.add_epochs(&self.epoch_proofs, &self.result.finality_proof)?;
+        let chain = &chain.with_receipt_epochs(&self.epoch_proofs, &self.result.finality_proof)?;
         self.result.verify(chain, self.transaction.compute_id())
     }
 }

@@ -152,7 +152,8 @@ async fn collect_results(
         if let Outcome::Duplicate(location) = outcome {
             originals.push((location, results.len()));
         }
-        let receipt = outcome.is_final().then(|| block.create_receipt(&state.chain, leaf_index));
+        let receipt =
+            outcome.is_final().then(|| block.create_receipt(&state.epochs.get_chain(), leaf_index));
         results.push(TradeOutcome {
             trade_id: trade.to_trade_id(),
             outcome,

@@ -35,8 +35,9 @@ pub async fn list_epochs(
         let _ = state.get_readable_view(Height(query.min_height)).await;
     }
     let height = state.get_status().finalized_height;
-    let epoch = state.chain.get_latest_epoch().epoch();
-    let proofs = state.chain.list_epoch_proofs(epoch).into_iter().skip(query.first_epoch as usize);
+    let chain = state.epochs.get_chain();
+    let epoch = chain.epoch();
+    let proofs = chain.list_epoch_proofs(epoch).into_iter().skip(query.first_epoch as usize);
     Json(EpochsResponse {
         height,
         epoch,

@@ -39,7 +39,7 @@ pub async fn list_evidence(
         };
         return stream_scan(state, auditor, JSON_MEDIA_TYPE, write_output).await;
     }
-    let (chain, store) = (state.chain.clone(), state.blocks.get_store());
+    let (chain, store) = (state.epochs.get_chain(), state.blocks.get_store());
     let read_records = move || {
         let summaries = store.list_evidence()?;
         Ok(summaries.iter().filter_map(|summary| create_public_record(&chain, summary)).collect())
@@ -81,7 +81,9 @@ fn write_private_response(
     write!(output, r#"{{"height":{height},"evidence":["#)?;
     let mut separator = "";
     for summary in store.list_evidence()? {
-        let Some(mut record) = create_public_record(&state.chain, &summary) else { continue };
+        let Some(mut record) = create_public_record(&state.epochs.get_chain(), &summary) else {
+            continue;
+        };
         output.get_ref().wait_for_capacity()?;
         let mut block_bytes = None;
         if let EvidenceSummary::InvalidBlock(stored) = &summary

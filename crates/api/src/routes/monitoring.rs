@@ -45,7 +45,7 @@ pub async fn get_overview(
 ) -> Json<OverviewResponse> {
     // The status in the response tells the client why `min_height` was not reached.
     let _ = state.get_readable_view(query.min_height).await;
-    let chain = state.chain.get_latest_epoch();
+    let chain = state.epochs.get_chain();
     let list_indexes = |role| chain.iter_node_ids(role).map(|node| node.index).collect();
     let status = state.get_status();
     Json(OverviewResponse {

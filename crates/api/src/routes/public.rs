@@ -67,7 +67,7 @@ pub async fn get_block(
         slot: header.slot,
         timestamp_ms: state.chain.get_slot_start(header.slot),
         producer: header.producer.into(),
-        producer_rank: state.chain.get_header_rank(header),
+        producer_rank: state.epochs.get_chain().get_header_rank(header),
         confirmation_count: header.confirmation_count,
         trade_count: header.trade_count,
         results_root: header.results_root,

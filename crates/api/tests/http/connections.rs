@@ -3,6 +3,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use hinterland_api::{Api, ApiConfig, TlsFiles};
+use hinterland_types::EpochRegistry;
 use hinterland_types::api::{NodeState, NodeStatus};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -85,6 +86,9 @@ async fn missing_tls_file_is_named() {
     let path = directory.path().join("missing.pem");
     let tls = Some(TlsFiles { certificate_file: path.clone(), private_key_file: path.clone() });
     let config = ApiConfig { tls, ..ApiConfig::default() };
-    let error = Api::new(server.fixture.chain.clone(), server.node.clone(), config).err().unwrap();
+    let error =
+        Api::new(EpochRegistry::new(server.fixture.chain.clone()), server.node.clone(), config)
+            .err()
+            .unwrap();
     assert!(error.to_string().contains(&format!("certificate_file {}", path.display())), "{error}");
 }

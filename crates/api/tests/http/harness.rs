@@ -10,6 +10,7 @@ use axum::http::{HeaderMap, Request, Response, header, request};
 use hinterland_api::{Api, ApiConfig, Limits, NodeHandle, SubmissionFuture};
 use hinterland_ledger::{BlockTemplate, Finalization, Ledger, MemoryIndex};
 use hinterland_storage::Store;
+use hinterland_types::EpochRegistry;
 use hinterland_types::api::*;
 use hinterland_types::testing::{Fixture, parse_name};
 use hinterland_types::*;
@@ -117,7 +118,7 @@ impl TestServer {
             has_defect: false.into(),
             accepted_batches: sender,
         });
-        let api = Api::new(chain.clone(), node.clone(), config).unwrap();
+        let api = Api::new(EpochRegistry::new(chain.clone()), node.clone(), config).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         tokio::spawn(api.clone().serve(listener));

@@ -101,7 +101,7 @@ fn export_chain(session: &SessionArgs, path: &Path) -> Result<()> {
         read_export_header(&mut records, chain)?;
         while let Some(record) = ExportRecord::read_from(&mut records)? {
             record.check_parent(last_block)?;
-            record.verify_signatures(chain)?;
+            record.verify_signatures(session.reader.epochs())?;
             record.write_to(&mut writer)?;
             last_block = record.block.to_ref();
             progress_bar.set_position(last_block.height.0);

@@ -41,6 +41,6 @@ pub fn run(Args { dir, additions, removals, rekeyings }: Args) -> Result<()> {
     let reader =
         ChainReader::new(chain.clone(), Credentials::Anonymous, &ClientOptions::default())?;
     tokio::runtime::Runtime::new()?.block_on(reader.refresh_epochs(EPOCH_QUERY_TIMEOUT));
-    let change = NodeChange { epoch: chain.get_latest_epoch().epoch(), removals, updates };
+    let change = NodeChange { epoch: reader.chain().epoch(), removals, updates };
     apply_on_devnet(&devnet, AdminAction::ChangeNodes(change))
 }

@@ -111,7 +111,7 @@ fn export_evidence(session: &Session, output: &Path) -> Result<()> {
             for record in answer {
                 let text = serde_json::to_string(&record)?;
                 if seen_digests.insert(Hash::of_value("hinterland/evidence", &text)) {
-                    let evidence = verify_record(&session.chain, &record)?;
+                    let evidence = verify_record(&session.reader.chain(), &record)?;
                     let digest = Hash::of_value("hinterland/evidence", &evidence);
                     records.insert((record.offender, digest), record);
                 }
@@ -125,7 +125,8 @@ fn export_evidence(session: &Session, output: &Path) -> Result<()> {
     }
     ensure!(answer_count > 0, "none of the {} nodes answered", nodes.len());
     let (chain_id, evidence) = (session.chain.id(), Vec::from_iter(records.into_values()));
-    let epoch_proofs = session.chain.list_epoch_proofs(session.chain.get_latest_epoch().epoch());
+    let chain = session.reader.chain();
+    let epoch_proofs = chain.list_epoch_proofs(chain.epoch());
     let file =
         EvidenceFile { format_version: EVIDENCE_FORMAT_VERSION, chain_id, evidence, epoch_proofs };
     create_json(output, &file, 0o600)?;
@@ -144,7 +145,7 @@ fn verify_file(chain: &Arc<Chain>, chain_file: Option<&Path>, path: &Path) -> Re
     let file: EvidenceFile = read_json(path)?;
     ProofError::check_field("format_version", file.format_version, EVIDENCE_FORMAT_VERSION)?;
     ProofError::check_field("chain_id", file.chain_id, chain.id())?;
-    file.epoch_proofs.iter().try_for_each(|proof| chain.add_epoch(proof).map(drop))?;
+    let chain = &Arc::new(chain.with_epochs(&file.epoch_proofs)?);
     let checked: Vec<_> = file.evidence.iter().map(|record| verify_record(chain, record)).collect();
     let replays =
         chain_file.map(|path| replay_accused_blocks(chain, path, &checked)).transpose()?;

@@ -64,7 +64,12 @@ pub fn run(args: Args) -> Result<()> {
     let (summary, are_sums_proven) = session.try_nodes(|node| {
         let output = BufWriter::new(File::create(file.path())?);
         let mut writer = StatementWriter::new(&session.chain, scope.clone(), args.format, output)?;
-        add_proven_results(&session.chain, height, session.download(node, &path)?, &mut writer)?;
+        add_proven_results(
+            &session.reader.chain(),
+            height,
+            session.download(node, &path)?,
+            &mut writer,
+        )?;
         let are_sums_proven = writer.check_positions(&positions)?;
         Ok((writer.finish()?, are_sums_proven))
     })?;

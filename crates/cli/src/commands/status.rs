@@ -58,21 +58,21 @@ impl Row {
 pub fn run(args: Args) -> Result<()> {
     let chain = Arc::new(load_chain(&args.genesis)?);
     let options = args.tls.create_options()?;
-    let reader = ChainReader::new(chain.clone(), Credentials::Anonymous, &options)?;
+    let reader = ChainReader::new(chain, Credentials::Anonymous, &options)?;
     let runtime = tokio::runtime::Runtime::new()?;
     let deadline = Instant::now() + Duration::from_secs(args.wait_s.into());
     let count_unhealthy =
         |rows: &[Row]| rows.iter().filter(|row| !row.is_healthy(args.max_lag)).count();
-    let mut rows = runtime.block_on(fetch_rows(&chain, &reader));
+    let mut rows = runtime.block_on(fetch_rows(&reader));
     while count_unhealthy(&rows) > 0 && Instant::now() < deadline {
         std::thread::sleep(POLL_INTERVAL);
-        rows = runtime.block_on(fetch_rows(&chain, &reader));
+        rows = runtime.block_on(fetch_rows(&reader));
     }
     if args.json {
         rows.iter().try_for_each(|row| print_line(serde_json::to_string(row)?))?;
     } else {
-        print_table(&chain.get_latest_epoch(), &rows)?;
-        eprintln!("Epoch {}", chain.get_latest_epoch().epoch());
+        print_table(&reader.chain(), &rows)?;
+        eprintln!("Epoch {}", reader.chain().epoch());
     }
     let (unhealthy_count, node_count) = (count_unhealthy(&rows), rows.len());
     ensure!(
@@ -94,9 +94,9 @@ async fn fetch_statuses(reader: &ChainReader, nodes: impl Iterator<Item = NodeId
     stream::iter(nodes).map(fetch_row).buffer_unordered(MAX_CONCURRENT_REQUESTS).collect().await
 }
 
-async fn fetch_rows(chain: &Chain, reader: &ChainReader) -> Vec<Row> {
+async fn fetch_rows(reader: &ChainReader) -> Vec<Row> {
     reader.refresh_epochs(REQUEST_TIMEOUT).await;
-    let chain = chain.get_latest_epoch();
+    let chain = reader.chain();
     let nodes = Role::ALL.into_iter().flat_map(|role| chain.iter_node_ids(role));
     let mut rows = fetch_statuses(reader, nodes).await;
 

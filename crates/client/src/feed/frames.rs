@@ -1,12 +1,11 @@
 //! Decodes the frames of one feed connection.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
 use bytes::{Buf, BytesMut};
 use hinterland_types::api::FeedFrame;
-use hinterland_types::{Chain, CompactResults, FinalityProof, Height, ProofError};
+use hinterland_types::{CompactResults, EpochRegistry, FinalityProof, Height, ProofError};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::time::timeout;
@@ -23,7 +22,7 @@ const MAX_BYTES_PER_CONFIRMATION: usize = 64;
 
 pub(super) struct FrameStream {
     body: Incoming,
-    chain: Arc<Chain>,
+    epochs: EpochRegistry,
     buffer: BytesMut,
     /// The timeout within a frame, whose remainder may wait for a TCP acknowledgement.
     round_trip_timeout: Duration,
@@ -32,8 +31,14 @@ pub(super) struct FrameStream {
 }
 
 impl FrameStream {
-    pub fn new(body: Incoming, chain: Arc<Chain>, round_trip_timeout: Duration) -> Self {
-        Self { body, chain, buffer: BytesMut::new(), round_trip_timeout, is_length_verified: false }
+    pub fn new(body: Incoming, epochs: EpochRegistry, round_trip_timeout: Duration) -> Self {
+        Self {
+            body,
+            epochs,
+            buffer: BytesMut::new(),
+            round_trip_timeout,
+            is_length_verified: false,
+        }
     }
 
     /// Returns the next results, which are expected for `height`. Cancellation loses no data.
@@ -71,7 +76,7 @@ impl FrameStream {
     fn verify_length(&self, height: Height) -> Result<(), NodeError> {
         let (length, _tag, proof) = <(u32, u8, FinalityProof)>::deserialize(&mut &self.buffer[..])
             .map_err(NodeError::from_malformed)?;
-        let header = proof.verify(&self.chain)?;
+        let header = proof.verify(&self.epochs.get_chain())?;
         ProofError::check_field("height", header.height, height)?;
         let limit = MAX_PROOF_BYTES
             + MAX_BYTES_PER_LEAF * header.leaf_count as usize

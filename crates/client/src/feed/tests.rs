@@ -87,7 +87,7 @@ async fn read_frame(fixture: &Fixture, bytes: Vec<u8>, height: Height) -> Result
         connect_to_mock(fixture.chain.clone(), Duration::ZERO, move |_| bytes.clone()).await;
     let node = NodeId::new(Role::Producer, 0);
     let body = reader.transport().send_request(node, "/v1/feed", None, Payload::None).await?;
-    let mut stream = FrameStream::new(body, fixture.chain.clone(), SILENCE_TIMEOUT);
+    let mut stream = FrameStream::new(body, reader.epochs().clone(), SILENCE_TIMEOUT);
     let results = stream.read_results(height).await?;
     Ok(results.other_results.unwrap().len())
 }
@@ -122,9 +122,8 @@ async fn refuses_a_long_frame_before_its_end_unless_a_final_header_justifies_its
 /// Returns a feed that knows only epoch 0, and whose nodes have block 2 of epoch 1.
 async fn create_feed_of_old_epoch(delay: Duration) -> Feed {
     let fixture = Fixture::default();
-    let (chain, epoch, height) = (fixture.chain.detach_genesis(), Epoch(1), Height(2));
-    replace_producers(&fixture);
-    let epoch_proofs = fixture.chain.list_epoch_proofs(epoch);
+    let (chain, epoch, height) = (fixture.chain.to_genesis(), Epoch(1), Height(2));
+    let epoch_proofs = replace_producers(&fixture).list_epoch_proofs(epoch);
     let FinalityProof { certificate, headers } = &epoch_proofs[0].finality_proof;
     let header = BlockHeader { epoch, height, node_change: None, ..headers[0].clone() };
     let block = BlockRef { height, slot: header.slot, id: header.compute_id() };
@@ -198,6 +197,8 @@ async fn a_long_round_trip_does_not_extend_the_timeout_between_frames() {
     let reader = connect_to_mock(chain.clone(), 8 * SILENCE_TIMEOUT, create_body).await;
     let node = NodeId::new(Role::Producer, 0);
     let body = reader.transport().send_request(node, "/v1/feed", None, Payload::None).await;
-    let result = FrameStream::new(body.unwrap(), chain, hour).read_results(Height(1)).await;
+    let result = FrameStream::new(body.unwrap(), reader.epochs().clone(), hour)
+        .read_results(Height(1))
+        .await;
     assert!(matches!(result, Err(NodeError::Timeout)));
 }

@@ -100,11 +100,13 @@ async fn refuses_a_json_response_beyond_the_limit_of_its_route() {
 async fn reads_a_trade_whose_length_only_a_later_epoch_justifies() {
     let fixture = Fixture::default();
     let trade = fixture.create_trade("a", 0, 1);
-    let (chain, identity) = (fixture.chain.detach_genesis(), trade.to_identity());
-    replace_producers(&fixture);
+    let (chain, identity) = (fixture.chain.to_genesis(), trade.to_identity());
     let (height, epoch, submitter) = (Height(1), Epoch(1), get_utility_name(0));
-    let epochs =
-        EpochsResponse { height, epoch, epoch_proofs: fixture.chain.list_epoch_proofs(epoch) };
+    let epochs = EpochsResponse {
+        height,
+        epoch,
+        epoch_proofs: replace_producers(&fixture).list_epoch_proofs(epoch),
+    };
     let response =
         TradeResponse { height, status: api::TradeState::Pending, trade, submitter, receipt: None };
     let create_body = move |path: &str| match path.starts_with("/v1/epochs") {

@@ -47,12 +47,12 @@ impl ChainReader {
     async fn find_current_height(&self) -> Answer<()> {
         let deadline = Instant::now() + self.read_timeout();
         loop {
-            let epoch = self.chain().get_latest_epoch().epoch();
+            let epoch = self.chain().epoch();
             let answer = match self.verify_quorum_height().await {
                 Ok(node) => (node, Ok(())),
                 Err(statuses) => self.verify_reported_heights(statuses).await,
             };
-            if self.chain().get_latest_epoch().epoch() > epoch {
+            if self.chain().epoch() > epoch {
                 continue;
             }
             if answer.1.is_ok() || Instant::now() >= deadline {
@@ -65,7 +65,7 @@ impl ChainReader {
     /// Verifies a final block whose height no `certified_height` of some quorum exceeds, and returns
     /// the node that served it. On failure, returns the validators' answers.
     async fn verify_quorum_height(&self) -> Result<NodeId, Vec<Answer<NodeStatus>>> {
-        let quorum_size = self.chain().get_latest_epoch().quorum_threshold();
+        let quorum_size = self.chain().quorum_threshold();
         let mut requests = std::pin::pin!(self.request_statuses(&[Role::Validator]).fuse());
         let (mut answers, mut heights) = (Vec::new(), Vec::new());
         loop {

@@ -141,9 +141,9 @@ impl ChainReader {
             ProofError::check_field("participant", summary.participant, participant)?;
             let transactions = summary.transactions.clone();
             let (header, results) = match &child {
-                Some(child) => proven_results.verify_as_parent(self.chain(), child)?,
+                Some(child) => proven_results.verify_as_parent(&self.chain(), child)?,
                 None => {
-                    let last = proven_results.verify(self.chain())?;
+                    let last = proven_results.verify(&self.chain())?;
                     self.observe_header(last.header());
                     (last.header().clone(), last.results().to_vec())
                 }

@@ -78,7 +78,7 @@ impl ChainReader {
         }
 
         // One of f + 1 results is an honest validator's, which is the latest.
-        let fault_threshold = self.chain().get_latest_epoch().fault_threshold();
+        let fault_threshold = self.chain().fault_threshold();
         if lock_results().validators.len() <= fault_threshold {
             let query_archive = async |node| {
                 if let TradeLookup::Final(receipt) = self.fetch_trade(node, &path, identity).await?
@@ -110,7 +110,7 @@ impl ChainReader {
             }
             Err(error) => return Err(error),
         };
-        receipt.verify(self.chain())?;
+        receipt.verify(&self.chain())?;
         ProofError::check_field("the identity", &receipt.trade.to_identity(), identity)?;
         ProofError::check_field("the finality of result", receipt.result.is_final(), true)?;
         self.observe_header(receipt.finality_proof.header());

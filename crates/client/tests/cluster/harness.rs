@@ -9,6 +9,7 @@ use hinterland_api::{Api, ApiConfig, NodeHandle, SubmissionFuture};
 use hinterland_client::{Client, ClientOptions, Resolution};
 use hinterland_ledger::{BlockTemplate, Ledger, MemoryIndex};
 use hinterland_storage::Store;
+use hinterland_types::EpochRegistry;
 use hinterland_types::api::{BlockTiming, NodeState, NodeStatus};
 use hinterland_types::testing::{Fixture, FixtureConfig, parse_name};
 use hinterland_types::*;
@@ -143,7 +144,7 @@ impl Cluster {
                 .endpoints
                 .insert(name, format!("{scheme}://{}", listener.local_addr().unwrap()));
             listener.set_nonblocking(true).unwrap();
-            let api = Api::new(chain.clone(), node.clone(), config).unwrap();
+            let api = Api::new(EpochRegistry::new(chain.clone()), node.clone(), config).unwrap();
             api.restore(store.create_reader(), ledger.get_view());
             servers.insert(name, Server { node, api, listener, task: Mutex::default() });
         }

@@ -17,21 +17,30 @@ fn create_removal(fixture: &Fixture, node: &str) -> Arc<Batch> {
 fn block_applies_one_change_and_has_no_child_until_its_epoch_proof_is_known() {
     let fixture = Fixture::default();
     let mut ledger = Ledger::new(fixture.chain.clone(), Arc::new(MemoryIndex::default()));
-    let mut build_block = |parent: BlockRef, producer_index, batches: &[Arc<Batch>]| {
-        let (slot, producer) = (parent.slot.next(), ProducerIndex(producer_index));
-        let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit: 100 };
-        let key = fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
-        ledger.build_block(&template, batches, key)
-    };
+    let build_block =
+        |ledger: &mut Ledger, parent: BlockRef, producer_index, batches: &[Arc<Batch>]| {
+            let (slot, producer) = (parent.slot.next(), ProducerIndex(producer_index));
+            let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit: 100 };
+            let key = fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
+            ledger.build_block(&template, batches, key)
+        };
     let batches = ["producer-1", "producer-2"].map(|node| create_removal(&fixture, node));
-    let last = build_block(fixture.chain.genesis_block(), 0, &batches).unwrap();
+    let last = build_block(&mut ledger, fixture.chain.genesis_block(), 0, &batches).unwrap();
     assert_eq!(last.batches().len(), 2);
     let expected = InvalidBlock::EpochNotStarted { epoch: Epoch(1) };
-    assert_eq!(build_block(last.to_ref(), 0, &[]), Err(ExecutionError::Invalid(expected)));
+    assert_eq!(
+        build_block(&mut ledger, last.to_ref(), 0, &[]),
+        Err(ExecutionError::Invalid(expected))
+    );
 
     let proof = EpochProof::for_block(&last, &fixture.prove_finality(&last).certificate).unwrap();
-    assert_eq!(fixture.chain.add_epoch(&Arc::new(proof)).unwrap().start_block(), last.to_ref());
+    let chain = fixture.chain.with_epoch(&Arc::new(proof)).unwrap();
+    assert_eq!(chain.start_block(), last.to_ref());
+    ledger.set_chain(Arc::new(chain));
     let expected = InvalidBlock::UnknownProducer { producer: ProducerIndex(1) };
-    assert_eq!(build_block(last.to_ref(), 1, &[]), Err(ExecutionError::Invalid(expected)));
-    assert_eq!(build_block(last.to_ref(), 2, &[]).unwrap().header().epoch, Epoch(1));
+    assert_eq!(
+        build_block(&mut ledger, last.to_ref(), 1, &[]),
+        Err(ExecutionError::Invalid(expected))
+    );
+    assert_eq!(build_block(&mut ledger, last.to_ref(), 2, &[]).unwrap().header().epoch, Epoch(1));
 }

@@ -49,7 +49,7 @@ impl FinalChain {
 
 pub fn check_chain(history: &History, violations: &mut Violations) -> FinalChain {
     for proof in &history.audit.epoch_proofs {
-        if let Err(error) = history.chain.add_epoch(proof) {
+        if let Err(error) = history.chain.with_epoch(proof) {
             let description =
                 format!("the proof of epoch {} is invalid: {error}", proof.change.epoch);
             violations.add(Check::ValidProof, description);

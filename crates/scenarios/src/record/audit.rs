@@ -12,8 +12,8 @@ use hinterland_types::api::{
     NodeStatus, PositionsResponse, ResultsRequest,
 };
 use hinterland_types::{
-    BlockId, Chain, DirectoryEntry, FinalityProof, Height, NodeId, ProvenResults, Timestamp, Trade,
-    encode,
+    BlockId, DirectoryEntry, EpochRegistry, FinalityProof, Height, NodeId, ProvenResults,
+    Timestamp, Trade, encode,
 };
 use rand::seq::IndexedRandom;
 use rayon::prelude::*;
@@ -29,7 +29,7 @@ const LOOKUPS_PER_NODE: usize = 5;
 const MAX_CONCURRENT_BLOCKS: usize = 32;
 
 pub struct Auditor<'a> {
-    chain: &'a Chain,
+    epochs: &'a EpochRegistry,
     /// The nodes that have caught up.
     endpoints: Vec<Endpoint>,
     failures: Mutex<Vec<(NodeId, String)>>,
@@ -37,12 +37,12 @@ pub struct Auditor<'a> {
 
 impl<'a> Auditor<'a> {
     /// Waits until each node is active above every height that has been reported so far.
-    pub fn wait_for_catch_up(chain: &'a Chain, endpoints: Vec<Endpoint>) -> Self {
+    pub fn wait_for_catch_up(epochs: &'a EpochRegistry, endpoints: Vec<Endpoint>) -> Self {
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
         let get_status = |endpoint: &Endpoint| endpoint.get_json::<NodeStatus>("/v1/status");
         let statuses = endpoints.par_iter().filter_map(|endpoint| get_status(endpoint).ok());
         let height = statuses.map(|status| status.finalized_height).max().unwrap_or_default();
-        let mut auditor = Self { chain, endpoints: Vec::new(), failures: Mutex::default() };
+        let mut auditor = Self { epochs, endpoints: Vec::new(), failures: Mutex::default() };
         let has_caught_up = |endpoint: &Endpoint| {
             let check_status = || match get_status(endpoint)? {
                 NodeStatus { state: NodeState::Active, finalized_height, .. }
@@ -62,8 +62,9 @@ impl<'a> Auditor<'a> {
     pub fn download_audit(self, end_unix_ms: Timestamp, output: &mut impl Write) -> Result<Audit> {
         self.endpoints.par_iter().for_each(|endpoint| {
             let deadline = Instant::now() + RETRY_TIMEOUT;
-            self.retry_until(deadline, endpoint, "epochs", || endpoint.fetch_epochs(self.chain));
+            self.retry_until(deadline, endpoint, "epochs", || endpoint.fetch_epochs(self.epochs));
         });
+        let chain = self.epochs.get_chain();
         let get_directory = |e| self.get_json::<DirectoryResponse>(e, "/v1/directory");
         let response = self.endpoints.iter().find_map(get_directory);
         let participants = response.map(|r| r.directory.participants).unwrap_or_default();
@@ -99,7 +100,7 @@ impl<'a> Auditor<'a> {
         Ok(Audit {
             format_version: FORMAT_VERSION,
             end_unix_ms,
-            epoch_proofs: self.chain.list_epoch_proofs(self.chain.get_latest_epoch().epoch()),
+            epoch_proofs: chain.list_epoch_proofs(chain.epoch()),
             chains,
             proofs,
             accounts,
@@ -139,8 +140,10 @@ impl<'a> Auditor<'a> {
         let headers = proofs.iter().filter_map(|proof| proof.headers.last());
         let leaf_counts: BTreeMap<_, _> = headers.map(|h| (h.height, h.leaf_count)).collect();
         let mut sample = Vec::new();
-        let sources =
-            self.endpoints.iter().filter(|endpoint| !may_prune(self.chain, endpoint.node));
+        let sources = self
+            .endpoints
+            .iter()
+            .filter(|endpoint| !may_prune(&self.epochs.get_chain().to_genesis(), endpoint.node));
         let blocks = Vec::from_iter(leaf_counts.into_iter().zip(sources.cycle()));
         let download_block = |&((height, leaf_count), endpoint): &((Height, u32), &Endpoint)| {
             // The summary leaf of each participant admitted earlier and the leaves of the
@@ -200,7 +203,7 @@ impl<'a> Auditor<'a> {
     ) -> Option<Option<T>> {
         let send_request = || match endpoint.get_json(path) {
             Err(RequestError::Refused(Refusal { code: ErrorCode::Pruned, .. }))
-                if may_prune(self.chain, endpoint.node) =>
+                if may_prune(&self.epochs.get_chain().to_genesis(), endpoint.node) =>
             {
                 Ok(None)
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hinterland_types::api::{BINARY_MEDIA_TYPE, EpochsResponse, ErrorResponse};
-use hinterland_types::{Chain, NodeId, Token, Trade};
+use hinterland_types::{EpochRegistry, NodeId, Token, Trade};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -80,15 +80,15 @@ impl Endpoint {
         Ok(serde_json::from_slice(&read_body(response)?)?)
     }
 
-    /// Adds the epochs that the node knows to `chain`, which verifies their proofs.
-    pub fn fetch_epochs(&self, chain: &Chain) -> Result<(), RequestError> {
+    /// Adds the epochs that the node knows to `epochs`, which verifies their proofs.
+    pub fn fetch_epochs(&self, epochs: &EpochRegistry) -> Result<(), RequestError> {
         loop {
-            let first_epoch = chain.get_latest_epoch().epoch();
+            let first_epoch = epochs.get_chain().epoch();
             let path = format!("/v1/epochs?first_epoch={first_epoch}");
             for proof in self.get_json::<EpochsResponse>(&path)?.epoch_proofs {
-                chain.add_epoch(&proof)?;
+                epochs.add_epoch(&proof)?;
             }
-            if chain.get_latest_epoch().epoch() == first_epoch {
+            if epochs.get_chain().epoch() == first_epoch {
                 return Ok(());
             }
         }

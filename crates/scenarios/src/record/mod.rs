@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hinterland_devnet::files::{PUBLIC_MODE, create_directory, create_json};
-use hinterland_types::{Chain, Name, SigningKey, Timestamp, Token, Trade};
+use hinterland_types::{EpochRegistry, Name, SigningKey, Timestamp, Token, Trade};
 use rayon::prelude::*;
 use ureq::tls::TlsConfig;
 
@@ -27,9 +27,9 @@ use crate::history::{AUDIT_FILE, GENESIS_FILE, OBSERVATIONS_FILE, Observation, R
 const MAX_QUEUED_OBSERVATIONS: usize = 4_096;
 const EPOCH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
-pub struct Recorder<'a> {
+pub struct Recorder {
     /// The nodes of all its epochs are polled, at their `api_url`s.
-    pub chain: &'a Chain,
+    pub epochs: EpochRegistry,
     pub auditor_token: Token,
     /// The participants that sign probe batches. Without any, writes are not probed.
     pub probe_keys: Vec<(Name, SigningKey)>,
@@ -39,7 +39,7 @@ pub struct Recorder<'a> {
     pub tls_roots_pem: Option<Vec<u8>>,
 }
 
-impl Recorder<'_> {
+impl Recorder {
     /// Polls every node while `run` executes and until all have caught up, then downloads the
     /// audit. `run` must leave every node running and honest.
     pub fn record_history<T>(
@@ -47,9 +47,9 @@ impl Recorder<'_> {
         directory: &Path,
         run: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
-        let chain = self.chain;
+        let epochs = &self.epochs;
         create_directory(directory)?;
-        create_json(&directory.join(GENESIS_FILE), chain.genesis(), PUBLIC_MODE)?;
+        create_json(&directory.join(GENESIS_FILE), epochs.get_chain().genesis(), PUBLIC_MODE)?;
         let observations_file = create_file(&directory.join(OBSERVATIONS_FILE))?;
         let tls = create_tls_config(self.tls_roots_pem.as_deref())?;
         let list_endpoints = || self.list_endpoints(&tls);
@@ -61,8 +61,8 @@ impl Recorder<'_> {
             scope.spawn(|| self.poll_nodes(&tls, sender, &is_stopped));
             let result = run().map(|output| {
                 // The audit repeats this request, and records a failure.
-                list_endpoints().par_iter().for_each(|e| drop(e.fetch_epochs(chain)));
-                (output, Auditor::wait_for_catch_up(chain, list_endpoints()), Timestamp::now())
+                list_endpoints().par_iter().for_each(|e| drop(e.fetch_epochs(epochs)));
+                (output, Auditor::wait_for_catch_up(epochs, list_endpoints()), Timestamp::now())
             });
             is_stopped.store(true, Ordering::Relaxed);
             writer.join().expect("the writer does not panic").and(result)
@@ -77,7 +77,7 @@ impl Recorder<'_> {
 
     /// Lists the nodes of the latest known epoch.
     pub(crate) fn list_endpoints(&self, tls: &TlsConfig) -> Vec<Endpoint> {
-        let chain = self.chain.get_latest_epoch();
+        let chain = self.epochs.get_chain();
         let nodes = chain.nodes().iter();
         nodes
             .map(|(id, node)| Endpoint::new(id, &node.api_url, &self.auditor_token, tls.clone()))
@@ -91,24 +91,28 @@ impl Recorder<'_> {
         sender: SyncSender<Observation>,
         is_stopped: &AtomicBool,
     ) {
-        let Self { chain, probe_keys, lookup_trades, .. } = self;
+        let Self { epochs, probe_keys, lookup_trades, .. } = self;
+        let chain = &epochs.get_chain();
         let mut polled_nodes = BTreeSet::new();
         thread::scope(|scope| {
             while !is_stopped.load(Ordering::Relaxed) {
-                let (epoch, endpoints) =
-                    (chain.get_latest_epoch().epoch(), self.list_endpoints(tls));
+                let (epoch, endpoints) = (epochs.get_chain().epoch(), self.list_endpoints(tls));
                 let node_count = endpoints.len();
                 for (index, endpoint) in endpoints.into_iter().enumerate() {
                     if polled_nodes.insert(endpoint.node) {
                         let observations = sender.clone();
-                        let poller =
-                            Poller { chain, endpoint, probe_keys, lookup_trades, observations };
+                        let poller = Poller {
+                            chain,
+                            epochs,
+                            endpoint,
+                            probe_keys,
+                            lookup_trades,
+                            observations,
+                        };
                         scope.spawn(move || poller.poll_node(index, node_count, is_stopped));
                     }
                 }
-                while !is_stopped.load(Ordering::Relaxed)
-                    && chain.get_latest_epoch().epoch() == epoch
-                {
+                while !is_stopped.load(Ordering::Relaxed) && epochs.get_chain().epoch() == epoch {
                     thread::sleep(EPOCH_CHECK_INTERVAL);
                 }
             }

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use hinterland_types::api::{BatchRequest, BlockResponse, NodeState, NodeStatus};
 use hinterland_types::{
-    Batch, BatchContent, Chain, Height, Name, Nonce, Price, Quantity, QuarterHour, Role,
-    SigningKey, Timestamp, Trade,
+    Batch, BatchContent, Chain, EpochRegistry, Height, Name, Nonce, Price, Quantity, QuarterHour,
+    Role, SigningKey, Timestamp, Trade,
 };
 use rand::seq::IndexedRandom;
 
@@ -22,6 +22,7 @@ const PROBE_LIFETIME: Duration = Duration::from_secs(30);
 
 pub struct Poller<'a> {
     pub chain: &'a Chain,
+    pub epochs: &'a EpochRegistry,
     pub endpoint: Endpoint,
     pub probe_keys: &'a [(Name, SigningKey)],
     pub lookup_trades: &'a [Trade],
@@ -90,7 +91,7 @@ impl Poller<'_> {
         self.observe_request(|| self.endpoint.get_json(&path).map(Response::Account));
         if status.state == NodeState::Active {
             // This only finds the nodes to poll. The audit checks the epochs that each node serves.
-            self.endpoint.fetch_epochs(self.chain).ok();
+            self.endpoint.fetch_epochs(self.epochs).ok();
         }
         if status.state.may_answer_reads() && status.finalized_height > Height(0) {
             self.observe_request(|| {

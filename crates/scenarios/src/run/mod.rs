@@ -18,7 +18,7 @@ use std::{fmt, fs};
 use anyhow::Result;
 use hinterland_devnet::files::{PUBLIC_MODE, create_json};
 use hinterland_devnet::{AGENT_NAME, DevnetOptions};
-use hinterland_types::{Name, Timestamp};
+use hinterland_types::{EpochRegistry, Name, Timestamp};
 
 use self::cluster::Cluster;
 use self::figures::Figures;
@@ -105,7 +105,7 @@ fn record_scenario(scenario: &Scenario, options: &Options, directory: &Path) -> 
     let probe_signers =
         PROBE_SIGNERS.into_iter().filter(|&name| name != AGENT_NAME || !rotates_key);
     let mut recorder = Recorder {
-        chain: &chain,
+        epochs: EpochRegistry::new(chain.clone()),
         auditor_token: cluster.devnet.auditor_token().clone(),
         probe_keys: probe_signers.map(read_key).collect::<Result<_>>()?,
         lookup_trades: Vec::new(),

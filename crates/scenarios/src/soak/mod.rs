@@ -24,7 +24,7 @@ use hinterland_bench::Report;
 use hinterland_devnet::files::{create_directory, read_json};
 use hinterland_devnet::{AGENT_NAME, Devnet, DevnetOptions};
 use hinterland_node::NodeConfig;
-use hinterland_types::{Role, Timestamp};
+use hinterland_types::{EpochRegistry, Role, Timestamp};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -105,7 +105,7 @@ fn observe_soak(
     let (chain, tls) = (devnet.chain().clone(), create_tls_config(None)?);
     let auditor_token = devnet.auditor_token().clone();
     let recorder = Recorder {
-        chain: &chain,
+        epochs: EpochRegistry::new(chain.clone()),
         auditor_token,
         probe_keys: Vec::new(),
         lookup_trades: Vec::new(),
@@ -135,7 +135,7 @@ fn observe_soak(
     })?;
 
     let history = History {
-        chain: (*chain).clone(),
+        chain: (*recorder.epochs.get_chain()).clone(),
         observations,
         audit: findings.audit.clone(),
         results: Vec::new(),

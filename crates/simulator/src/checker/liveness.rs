@@ -33,7 +33,7 @@ impl Checker {
         if now < self.next_gap_check {
             return Ok(());
         }
-        let epoch = self.chain.get_latest_epoch().epoch();
+        let epoch = self.chain.epoch();
         if epoch != self.epoch_started_at.0 {
             self.epoch_started_at = (epoch, now);
         }
@@ -50,7 +50,7 @@ impl Checker {
     /// Returns since when the same quorum and the same honest producer have been available on a
     /// timely network, with enough safety records for the rest of that quorum to recover.
     fn find_live_since(&self, hosts: &[Host], timely_since: Option<Duration>) -> Option<Duration> {
-        let chain = &self.chain.get_latest_epoch();
+        let chain = &self.chain;
         let quorum = chain.quorum_threshold();
         let iter_role = |hosts, role| {
             iter_role(hosts, role).filter(|host| chain.get_node(host.id.node).is_some())

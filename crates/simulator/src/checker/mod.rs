@@ -151,9 +151,12 @@ impl Checker {
                 Ok(())
             }
             Action::EnterEpoch(chain) => {
-                let mut proofs = chain.list_epoch_proofs(chain.epoch()).into_iter();
-                let result = proofs.try_for_each(|proof| self.chain.add_epoch(&proof).map(drop));
-                result.map_err(|error| Violation::FalseEpochProof { node: host.id.node, error })
+                let result = self.chain.with_epochs(&chain.list_epoch_proofs(chain.epoch()));
+                let node = host.id.node;
+                self.chain =
+                    result.map_err(|error| Violation::FalseEpochProof { node, error })?.into();
+                self.reference_ledger.set_chain(self.chain.clone());
+                Ok(())
             }
             Action::StoreEvidence(evidence) => self.check_evidence(host.id.node, evidence),
             Action::RepairBlocks { blocks, directory } => {

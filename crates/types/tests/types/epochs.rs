@@ -20,14 +20,19 @@ fn ended_epoch_finalizes_no_rival_of_its_last_block_and_no_later_block() {
     let last = prove_block(2, Some(change.compute_digest()));
     let [earlier, rival, later] = [1, 2, 3].map(|height| prove_block(height, None));
     let epoch_proof = EpochProof { change, finality_proof: last.clone() };
-    fixture.chain.add_epoch(&Arc::new(epoch_proof)).unwrap();
+    let registry = EpochRegistry::new(fixture.chain.clone());
+    registry.clone().add_epoch(&Arc::new(epoch_proof)).unwrap();
+    let chain = registry.get_chain();
+    assert_eq!((chain.epoch(), fixture.chain.epoch()), (Epoch(1), Epoch(0)));
+    assert!(chain.to_genesis().find_epoch(Epoch(1)).is_none());
+    assert!(!registry.advance_to(fixture.chain.clone()));
 
     for proof in [earlier, last] {
-        assert_eq!(proof.verify(&fixture.chain), Ok(proof.header()));
+        assert_eq!(proof.verify(&chain), Ok(proof.header()));
     }
     for proof in [rival, later] {
         let expected = ProofError::AfterEpochEnd { epoch: Epoch(0), last_height: Height(2) };
-        assert_eq!(proof.verify(&fixture.chain), Err(expected));
-        assert_eq!(proof.verify(&fixture.chain.detach_genesis()), Ok(proof.header()));
+        assert_eq!(proof.verify(&chain), Err(expected));
+        assert_eq!(proof.verify(&fixture.chain), Ok(proof.header()));
     }
 }

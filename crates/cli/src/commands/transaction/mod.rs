@@ -203,7 +203,7 @@ async fn submit_transactions(
     transactions: &[SignedTransaction],
     output_directory: Option<&Path>,
 ) -> Result<()> {
-    let reader = ChainReader::new(chain.clone(), Credentials::Anonymous, options)?;
+    let reader = ChainReader::new(chain, Credentials::Anonymous, options)?;
     for signed in transactions {
         let transaction_id = signed.transaction.compute_id();
         let receipt = reader.submit_transaction(signed).await;
@@ -215,7 +215,8 @@ async fn submit_transactions(
         let outcome = receipt.result.outcome;
         if let (TransactionOutcome::InvalidNodeChange, AdminAction::ChangeNodes(change)) =
             (outcome, &signed.transaction.action)
-            && let Some(chain) = chain.find_epoch(receipt.result.finality_proof.get_epoch())
+            && let Some(chain) =
+                reader.chain().find_epoch(receipt.result.finality_proof.get_epoch())
             && let Err(error) = chain.apply_node_change(change)
         {
             bail!("transaction {transaction_id} changed nothing: {error}");

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
 use hinterland_ledger::{BlockTemplate, Ledger, MemoryIndex};
+use hinterland_types::EpochRegistry;
 use hinterland_types::testing::*;
 use hinterland_types::*;
 use tokio::sync::mpsc;
@@ -59,6 +60,7 @@ pub struct Harness {
     pub pending_tags: Vec<u64>,
     pub duplicates: Vec<Duplicate>,
     pub dispatcher: Dispatcher,
+    pub epochs: EpochRegistry,
     ledger: Ledger,
     origin: Instant,
     sender: UpdateSender,
@@ -78,7 +80,8 @@ impl Harness {
     pub fn with_config(config: FixtureConfig, max_batch_size: usize) -> Self {
         let block_interval_ms = config.parameters.block_interval_ms;
         let fixture = Fixture::new(&FixtureConfig { producer_count: 7, ..config });
-        let (chain, name) = (fixture.chain.clone(), get_utility_name(0));
+        let epochs = EpochRegistry::new(fixture.chain.clone());
+        let name = get_utility_name(0);
         let key = fixture.member_keys[&name].clone();
         let (sender, updates) = mpsc::unbounded_channel();
         let mut harness = Self {
@@ -89,7 +92,8 @@ impl Harness {
             resolutions: BTreeMap::new(),
             pending_tags: Vec::new(),
             duplicates: Vec::new(),
-            dispatcher: Dispatcher::new(chain, name, key, max_batch_size),
+            dispatcher: Dispatcher::new(epochs.clone(), name, key, max_batch_size),
+            epochs,
             ledger: create_ledger(&fixture),
             origin: Instant::now(),
             sender: Arc::new(sender),

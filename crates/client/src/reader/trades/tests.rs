@@ -54,7 +54,7 @@ async fn find_trade(
     archives: &[Reply],
 ) -> Option<Reply> {
     let (served_receipts, archives) = (receipts.clone(), archives.to_vec());
-    let (height, epoch) = (Height(3), fixture.chain.get_latest_epoch().epoch());
+    let (height, epoch) = (Height(3), fixture.chain.epoch());
     let epochs =
         EpochsResponse { height, epoch, epoch_proofs: fixture.chain.list_epoch_proofs(epoch) };
     let respond = move |node: NodeId, path: &str| {
@@ -82,7 +82,7 @@ async fn find_trade(
     let read_timeout =
         Duration::from_secs(if validators.iter().any(expects_failure) { 2 } else { 60 });
     let options = ClientOptions { read_timeout, ..Default::default() };
-    let chain = Arc::new(fixture.chain.detach_genesis());
+    let chain = Arc::new(fixture.chain.to_genesis());
     let reader = connect_to_nodes(chain, Duration::ZERO, options, respond).await;
     reader.0.preferred_index.store(0, std::sync::atomic::Ordering::Relaxed);
     Some(match reader.find_trade(&receipts[0].trade.to_identity()).await.ok()? {
@@ -139,6 +139,6 @@ async fn trade_is_not_unknown_while_no_archive_answers() {
 async fn asks_an_archive_that_was_added_after_genesis() {
     let mut chain = create_receipts(0);
     assert_eq!(find_trade(&chain, [UNKNOWN; 4], &[]).await, Some(UNKNOWN));
-    change_nodes(&chain.0, &mut chain.2, Vec::new(), NodeId::new(Role::Archive, 0));
+    chain.0.chain = change_nodes(&chain.0, &mut chain.2, Vec::new(), NodeId::new(Role::Archive, 0));
     assert_eq!(find_trade(&chain, [UNKNOWN; 4], &[Settled(1)]).await, Some(Settled(1)));
 }

@@ -114,9 +114,7 @@ impl Builder {
         let mut parent = chain.genesis_block();
         for (slot, rank, trade) in &self.blocks {
             parent = self.append_block(&mut history, parent, *slot, *rank, trade);
-            if self.follows_epochs {
-                self.fixture.chain = self.fixture.chain.get_latest_epoch().into();
-            }
+            self.fixture.chain = history.chain.clone().into();
         }
         history
     }
@@ -190,7 +188,7 @@ impl Builder {
             && self.follows_epochs
         {
             let proof = Arc::new(proof);
-            chain.add_epoch(&proof).unwrap();
+            history.chain = chain.with_epoch(&proof).unwrap();
             history.audit.epoch_proofs.push(proof);
         }
 
