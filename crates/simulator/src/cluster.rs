@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use hinterland_consensus::Fault;
 use hinterland_consensus::HistoryStore;
+use hinterland_dissemination::Statistics;
 use hinterland_types::api::NodeStatus;
 use hinterland_types::testing::Fixture;
 use hinterland_types::{Chain, Evidence, Height, NodeId, Regions, Role, SafetyRecord, Topology};
@@ -15,10 +16,11 @@ use crate::checker::Checker;
 use crate::clients::{ClientEvent, Clients};
 use crate::disk::Record;
 use crate::host::{Host, Input};
+use crate::link::Links;
 use crate::network::{Network, NetworkEvent};
 use crate::queue::EventQueue;
 use crate::trace::Trace;
-use crate::{ClientStatistics, ClusterConfig, FinalBlock, HostId, Random, Violation};
+use crate::{ClusterConfig, Coverage, FinalBlock, HostId, Random, Violation};
 
 /// How long a healed cluster may take to settle every trade and bring every node up to date.
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -43,7 +45,10 @@ pub struct Cluster {
     /// The indexes into `hosts` by role and node index.
     host_ranges: [Vec<Range<usize>>; Role::ALL.len()],
     pub(crate) network: Network,
+    pub(crate) links: Links,
     pub(crate) clients: Clients,
+    /// What the honest processes that have stopped had reached.
+    pub(crate) stopped_coverage: Coverage,
     pub(crate) checker: Checker,
     pub(crate) trace: Trace,
 }
@@ -83,6 +88,8 @@ impl Cluster {
             random: Random::seed_from_u64(config.seed),
             queue: EventQueue::new(),
             network: Network::new(hosts.len(), config.link),
+            links: Links::new(hosts.len(), config.get_bandwidth()),
+            stopped_coverage: Coverage::default(),
             clients: Clients::new(config.load),
             checker: Checker::new(fixture.chain.clone(), &hosts),
             trace: Trace::new(config.prints_trace),
@@ -134,7 +141,7 @@ impl Cluster {
     /// stores and serves a block that is finalized afterwards, with all its ancestors.
     pub fn run_until_converged(&mut self) -> Result<(), Violation> {
         const POLL_INTERVAL: Duration = Duration::from_millis(100);
-        self.clients.load.trade_count = 0;
+        self.stop_load();
         let deadline = self.now() + CONVERGENCE_TIMEOUT;
         let mut target_height = None;
         loop {
@@ -145,7 +152,10 @@ impl Cluster {
                 self.check_heights(*target_height.get_or_insert(self.get_final_height().next()))
             };
             match result {
-                Ok(()) => return self.checker.check_balances(&self.clients.expected_balances),
+                Ok(()) => {
+                    let balances = self.clients.compute_expected_balances(self.fixture);
+                    return self.checker.check_balances(&balances);
+                }
                 Err(violation) if self.now() >= deadline => return Err(violation),
                 Err(_) => self.run_for(POLL_INTERVAL)?,
             }
@@ -185,6 +195,12 @@ impl Cluster {
         Some(host.process.as_ref()?.protocol.get_status(host.read_clock(self.now())))
     }
 
+    /// Returns `None` while the host has no process.
+    pub fn get_data_statistics(&self, host: impl Into<HostId>) -> Option<Statistics> {
+        let process = self.hosts[self.find_host(host.into())].process.as_ref()?;
+        Some(process.protocol.get_data_statistics())
+    }
+
     /// Returns the leader of the term that finalized the latest block.
     pub fn get_leader(&self) -> NodeId {
         self.get_current_epoch()
@@ -217,10 +233,6 @@ impl Cluster {
     pub fn count_stored_blocks(&self, host: impl Into<HostId>, producer: NodeId) -> usize {
         let blocks = self.hosts[self.find_host(host.into())].disk.blocks.values();
         blocks.filter(|block| producer == block.header().producer.into()).count()
-    }
-
-    pub fn client_statistics(&self) -> &ClientStatistics {
-        &self.clients.statistics
     }
 
     /// A digest of every event so far, with its time and its host.

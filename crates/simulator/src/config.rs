@@ -10,7 +10,8 @@ use hinterland_types::{Chain, NodeId, Parameters, Regions, Role};
 
 use crate::scheme::InsecureScheme;
 
-pub(crate) const PARTICIPANT_COUNT: u16 = 4;
+/// The number of utilities that trade in a [`Load`].
+pub(crate) const LOAD_PARTICIPANT_COUNT: u16 = 4;
 
 /// What happens to the messages on an open connection.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -21,6 +22,8 @@ pub struct LinkQuality {
     pub duplication_probability: f64,
     /// The probability that a message may overtake earlier ones in its lane.
     pub reordering_probability: f64,
+    /// The probability that a packet between regions is lost. TCP retransmits it and slows down.
+    pub packet_loss_probability: f64,
 }
 
 impl LinkQuality {
@@ -32,7 +35,23 @@ impl LinkQuality {
             loss_probability: 0.0,
             duplication_probability: 0.0,
             reordering_probability: 0.0,
+            packet_loss_probability: 0.0,
         }
+    }
+}
+
+/// The rates of a host's link. `None` is unlimited.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub struct Bandwidth {
+    pub uplink_bytes_per_s: Option<u32>,
+    pub downlink_bytes_per_s: Option<u32>,
+}
+
+impl Bandwidth {
+    /// Returns a link with the same rate in both directions.
+    pub const fn from_mbit_per_s(mbit_per_s: u32) -> Self {
+        let bytes_per_s = Some(mbit_per_s * 125_000);
+        Self { uplink_bytes_per_s: bytes_per_s, downlink_bytes_per_s: bytes_per_s }
     }
 }
 
@@ -52,6 +71,10 @@ pub struct ClusterConfig {
     pub archive_count: u16,
     /// Node i of each role is labelled with region i modulo this.
     pub region_count: u16,
+    /// The one-way delay between two regions, beyond that of `link`.
+    pub region_delay: Duration,
+    /// The number of utilities.
+    pub participant_count: u16,
     pub block_interval_ms: u16,
     /// The number of further hosts of each role but archives, which a change can add.
     pub spare_count: u16,
@@ -61,7 +84,7 @@ pub struct ClusterConfig {
     /// The nodes that a test controls by intercepting or injecting their messages.
     pub scripted_nodes: Vec<NodeId>,
     pub link: LinkQuality,
-    /// The rate at which each host sends bulk messages. With `None`, they take no time.
+    /// The rate at which each host sends, until [`crate::Cluster::set_bandwidth`]. `None` is unlimited.
     pub uplink_bytes_per_s: Option<u32>,
     pub load: Load,
     pub max_fsync_time: Duration,
@@ -81,6 +104,8 @@ impl Default for ClusterConfig {
             leader_count: 2,
             archive_count: 0,
             region_count: 1,
+            region_delay: Duration::ZERO,
+            participant_count: LOAD_PARTICIPANT_COUNT,
             block_interval_ms: 500,
             spare_count: 0,
             faults: BTreeMap::new(),
@@ -97,8 +122,8 @@ impl Default for ClusterConfig {
     }
 }
 
-/// The node count of each role, `block_interval_ms`, and whether signatures are real.
-type FixtureKey = ([u16; 5], bool);
+/// The node count of each role, `participant_count`, `block_interval_ms`, and whether signatures are real.
+type FixtureKey = ([u16; 6], bool);
 
 /// Deriving keys takes longer than a whole schedule, so the process does it once per topology.
 static FIXTURES: Mutex<BTreeMap<FixtureKey, &OnceLock<Fixture>>> = Mutex::new(BTreeMap::new());
@@ -123,23 +148,31 @@ impl ClusterConfig {
         }
     }
 
+    pub(crate) fn get_bandwidth(&self) -> Bandwidth {
+        Bandwidth { uplink_bytes_per_s: self.uplink_bytes_per_s, downlink_bytes_per_s: None }
+    }
+
+    pub(crate) fn get_region(&self, node: NodeId) -> u16 {
+        node.index % self.region_count
+    }
+
     pub(crate) fn create_regions(&self) -> Regions {
         let iter_role =
             |role| (0..self.count_hosts(role)).map(move |index| NodeId::new(role, index));
         let nodes = Role::ALL.into_iter().flat_map(iter_role);
-        nodes.map(|node| (format!("region-{}", node.index % self.region_count), node)).collect()
+        nodes.map(|node| (format!("region-{}", self.get_region(node)), node)).collect()
     }
 
     pub(crate) fn get_fixture(&self) -> &'static Fixture {
         let Self { validator_count, producer_count, leader_count, archive_count, .. } = *self;
-        let Self { block_interval_ms, .. } = *self;
+        let Self { participant_count, block_interval_ms, .. } = *self;
         let create_fixture = || {
             let mut fixture = Fixture::new(&FixtureConfig {
                 validator_count,
                 producer_count,
                 leader_count,
                 archive_count,
-                participant_count: PARTICIPANT_COUNT,
+                participant_count,
                 parameters: Parameters {
                     block_interval_ms: block_interval_ms.into(),
                     ..Parameters::default()
@@ -154,8 +187,14 @@ impl ClusterConfig {
             }
             fixture
         };
-        let topology =
-            [validator_count, producer_count, leader_count, archive_count, block_interval_ms];
+        let topology = [
+            validator_count,
+            producer_count,
+            leader_count,
+            archive_count,
+            participant_count,
+            block_interval_ms,
+        ];
         let key = (topology, self.uses_real_signatures);
         let mut fixtures = FIXTURES.lock().expect("no thread panics while it holds the lock");
         let cell = *fixtures.entry(key).or_insert_with(|| Box::leak(Box::default()));

@@ -85,13 +85,14 @@ impl Cluster {
         self.start_process(index);
     }
 
-    /// Heals the partitions, restores the configured link quality and every process except twins,
+    /// Heals the partitions, restores the configured link quality and bandwidth, every process except twins,
     /// and corrects the clocks that are too far off. Fault modes stay.
     pub fn heal_cluster(&mut self) {
         self.set_link_quality(self.config.link);
         self.heal_partitions();
         for index in 0..self.hosts.len() {
             let id = self.hosts[index].id;
+            self.links.set_bandwidth(index, self.config.get_bandwidth());
             if !id.is_twin {
                 self.restore_process(id);
             }
@@ -109,7 +110,10 @@ impl Cluster {
     fn stop_process(&mut self, index: usize, record_count: usize, detection_time: Duration) {
         let host = &mut self.hosts[index];
         host.disk.truncate_records(record_count);
-        if host.process.take().is_some() {
+        if let Some(process) = host.process.take() {
+            if host.is_honest {
+                self.stopped_coverage.add_process(process.protocol.as_ref());
+            }
             host.incarnation += 1;
             self.drop_connections(index, detection_time);
         }

@@ -128,7 +128,8 @@ impl Cluster {
             let now = self.now();
             let settled =
                 self.checker.publish_block(now, &self.hosts, self.network.timely_since)?;
-            self.clients.record_settlements(now, &settled);
+            let published = self.checker.final_blocks.last().expect("a block has been published");
+            self.clients.record_final_block(now, &published.block, &settled);
         }
         Ok(())
     }

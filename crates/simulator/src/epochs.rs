@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_consensus::Event;
-use hinterland_types::testing::FIXTURE_GENESIS_TIME;
 use hinterland_types::{
     AdminAction, Batch, Chain, Epoch, Hash, NodeChange, NodeId, NodeKeys, NodeUpdate, Role, Slot,
 };
@@ -41,7 +40,7 @@ impl Cluster {
         let updates = updates.iter().map(create_update).collect();
         let action =
             AdminAction::ChangeNodes(NodeChange { epoch, removals: removals.into(), updates });
-        let slot = self.chain().get_slot_at(FIXTURE_GENESIS_TIME + self.now());
+        let slot = self.get_current_slot();
         let signed = self.fixture.sign_transaction(action, slot);
         let batch = Batch::from_transaction(signed, Slot(slot.0 + 20)).expect("it is signed");
         let batch = Arc::new(batch);

@@ -1,5 +1,6 @@
 //! Runs random schedules on all cores, or replays one.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -7,7 +8,7 @@ use std::time::{Duration, Instant};
 use std::{iter, thread};
 
 use clap::Parser;
-use hinterland_simulator::{ScheduleOptions, run_schedule};
+use hinterland_simulator::{Coverage, ScheduleOptions, run_schedule};
 
 /// Simulates clusters under random faults, and exits 1 if a schedule breaks a promise.
 #[derive(Parser)]
@@ -34,6 +35,9 @@ struct Totals {
     failure_count: u64,
     block_count: u64,
     virtual_time: Duration,
+    /// How often each mechanism has acted, and in how many schedules.
+    event_counts: Coverage,
+    schedule_counts: Coverage,
 }
 
 fn run_seeds(seeds: impl Iterator<Item = u64>, options: ScheduleOptions) -> Totals {
@@ -46,8 +50,26 @@ fn run_seeds(seeds: impl Iterator<Item = u64>, options: ScheduleOptions) -> Tota
         }
         totals.block_count += report.final_height.0;
         totals.virtual_time += report.virtual_time;
+        for (mechanism, &count) in &report.coverage.0 {
+            totals.event_counts.add_count(mechanism, count);
+            totals.schedule_counts.add_count(mechanism, count.min(1));
+        }
     }
     totals
+}
+
+fn print_coverage(totals: &[Totals]) {
+    let mut rows = BTreeMap::<&str, (u64, u64)>::new();
+    for Totals { event_counts, schedule_counts, .. } in totals {
+        for (mechanism, event_count) in &event_counts.0 {
+            let row = rows.entry(mechanism).or_default();
+            *row = (row.0 + schedule_counts.0[mechanism], row.1 + event_count);
+        }
+    }
+    println!("{:>10} {:>12}  mechanism", "schedules", "events");
+    for (mechanism, (schedule_count, event_count)) in rows {
+        println!("{schedule_count:>10} {event_count:>12}  {mechanism}");
+    }
 }
 
 fn main() -> ExitCode {
@@ -67,6 +89,7 @@ fn main() -> ExitCode {
         let workers: Vec<_> = (0..thread_count).map(spawn_worker).collect();
         workers.into_iter().map(|worker| worker.join().expect("a worker panicked")).collect()
     });
+    print_coverage(&totals);
     let failure_count: u64 = totals.iter().map(|totals| totals.failure_count).sum();
     println!(
         "{count} schedules, {failure_count} failed, {} final blocks, {:.0?} simulated in {:.1?}",

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use hinterland_consensus::{Event, Message};
-use hinterland_dissemination::TrafficClass;
 use hinterland_types::NodeId;
 use rand::RngExt;
 
 use crate::cluster::{Cluster, Scheduled};
 use crate::host::Input;
+use crate::link::{Route, get_lane_and_flow};
 use crate::{HostId, LinkQuality, Violation};
 
 const MAX_RECONNECT_BACKOFF: Duration = Duration::from_millis(250);
@@ -49,47 +49,56 @@ struct Endpoint {
     lane_busy_until: [Duration; 3],
 }
 
-/// The queue that all bulk messages of a host share, if `uplink_bytes_per_s` is set.
-#[derive(Clone, Default)]
-struct Uplink {
-    busy_until: Duration,
-    sent_bytes: u64,
-}
-
 pub enum NetworkEvent {
-    Send { sender: usize, recipient: usize, incarnation: u32, message: Message },
-    Arrive { sender: usize, recipient: usize, generation: u32, message: Message },
-    Connect { first: usize, second: usize },
-    Close { host: usize, peer: usize, generation: u32, is_partition_timeout: bool },
+    Send {
+        sender: usize,
+        recipient: usize,
+        incarnation: u32,
+        message: Message,
+    },
+    Arrive {
+        sender: usize,
+        recipient: usize,
+        generation: u32,
+        message: Message,
+    },
+    /// The previous turn on the route has ended.
+    Turn(Route),
+    Connect {
+        first: usize,
+        second: usize,
+    },
+    Close {
+        host: usize,
+        peer: usize,
+        generation: u32,
+        is_partition_timeout: bool,
+    },
 }
 
 pub struct Network {
     host_count: usize,
     endpoints: Vec<Endpoint>,
-    uplinks: Vec<Uplink>,
     pub link: LinkQuality,
     pub interceptor: Option<Interceptor>,
     /// Since when every message has arrived within the delay that the timers allow for.
     pub timely_since: Option<Duration>,
 }
 
-fn get_lane_index(message: &Message) -> usize {
-    match message.get_class() {
-        TrafficClass::Control => 0,
-        TrafficClass::Stream(_) => 1,
-        TrafficClass::Bulk => 2,
-    }
-}
-
 impl Network {
     pub fn new(host_count: usize, link: LinkQuality) -> Self {
         let endpoints = vec![Endpoint::default(); host_count * host_count];
-        let uplinks = vec![Uplink::default(); host_count];
-        Self { host_count, endpoints, uplinks, link, interceptor: None, timely_since: None }
+        Self { host_count, endpoints, link, interceptor: None, timely_since: None }
     }
 
     fn get_endpoint(&mut self, host: usize, peer: usize) -> &mut Endpoint {
         &mut self.endpoints[host * self.host_count + peer]
+    }
+
+    /// Returns whether the connection of `route` still carries messages.
+    pub fn is_open(&mut self, route: Route) -> bool {
+        let endpoint = self.get_endpoint(route.sender, route.recipient);
+        endpoint.is_open && !endpoint.is_blocked && endpoint.generation == route.generation
     }
 
     fn is_cut(&mut self, host: usize, peer: usize) -> bool {
@@ -153,14 +162,10 @@ impl Cluster {
         self.find_hosts(recipient).for_each(|host| self.transmit_message(sender, host, &message));
     }
 
-    /// Returns the bytes of the bulk messages that `host` has sent, if `uplink_bytes_per_s` is set.
-    pub fn get_sent_bytes(&self, host: impl Into<HostId>) -> u64 {
-        self.network.uplinks[self.find_host(host.into())].sent_bytes
-    }
-
     pub(crate) fn update_timeliness(&mut self) {
         let (now, network) = (self.now(), &mut self.network);
-        let is_timely = network.link.max_delay <= self.fixture.chain.parameters().network_delay()
+        let is_timely = network.link.max_delay + self.config.region_delay
+            <= self.fixture.chain.parameters().network_delay()
             && network.link.loss_probability == 0.0
             && network.link.reordering_probability == 0.0
             && network.endpoints.iter().all(|endpoint| !endpoint.is_blocked);
@@ -186,7 +191,6 @@ impl Cluster {
 
     /// Closes the ends of a stopped host. Its peers notice after `detection_time`.
     pub(crate) fn drop_connections(&mut self, host: usize, detection_time: Duration) {
-        self.network.uplinks[host].busy_until = Duration::ZERO;
         for peer in 0..self.hosts.len() {
             self.network.get_endpoint(host, peer).is_open = false;
             let delay = detection_time + self.sample_delay();
@@ -212,37 +216,32 @@ impl Cluster {
 
     fn transmit_message(&mut self, sender: usize, recipient: usize, message: &Message) {
         let (link, endpoint) = (self.network.link, self.network.get_endpoint(sender, recipient));
-        if !endpoint.is_open || endpoint.is_blocked || self.sample_event(link.loss_probability) {
+        let (generation, lane_index) = (endpoint.generation, get_lane_and_flow(message).0);
+        let route = Route { sender, recipient, generation, lane_index };
+        if !self.network.is_open(route) || self.sample_event(link.loss_probability) {
             return;
         }
         for _ in 0..1 + u32::from(self.sample_event(link.duplication_probability)) {
-            let mut arrival = self.reserve_uplink(sender, message) + self.sample_delay();
-            let is_ordered = !self.sample_event(link.reordering_probability);
-            let endpoint = self.network.get_endpoint(sender, recipient);
-            let busy_until = &mut endpoint.lane_busy_until[get_lane_index(message)];
-            *busy_until = arrival.max(*busy_until);
-            if is_ordered {
-                arrival = *busy_until;
-            }
-            let (generation, message) = (endpoint.generation, message.clone());
-            let event = NetworkEvent::Arrive { sender, recipient, generation, message };
-            self.queue.schedule_event(arrival, Scheduled::Network(event));
+            self.queue_message(route, message.clone());
         }
     }
 
-    /// Returns when `message` has left `sender`. Control messages do not wait.
-    fn reserve_uplink(&mut self, sender: usize, message: &Message) -> Duration {
-        let now = self.now();
-        let Some(rate) =
-            self.config.uplink_bytes_per_s.filter(|_| message.get_class() != TrafficClass::Control)
-        else {
-            return now;
-        };
-        let length = borsh::object_length(message).expect("a message encodes") as u64;
-        let uplink = &mut self.network.uplinks[sender];
-        uplink.sent_bytes += length;
-        uplink.busy_until = uplink.busy_until.max(now) + Duration::from_secs(length) / rate;
-        uplink.busy_until
+    /// Delivers `message` at `time`, or after the earlier ones of its lane. Returns when that is.
+    pub(crate) fn schedule_arrival(
+        &mut self,
+        route: Route,
+        time: Duration,
+        message: Message,
+    ) -> Duration {
+        let Route { sender, recipient, generation, lane_index } = route;
+        let is_ordered = !self.sample_event(self.network.link.reordering_probability);
+        let endpoint = self.network.get_endpoint(sender, recipient);
+        let busy_until = &mut endpoint.lane_busy_until[lane_index];
+        *busy_until = time.max(*busy_until);
+        let arrival = if is_ordered { *busy_until } else { time };
+        let event = NetworkEvent::Arrive { sender, recipient, generation, message };
+        self.queue.schedule_event(arrival, Scheduled::Network(event));
+        arrival
     }
 
     pub(crate) fn handle_network_event(&mut self, event: NetworkEvent) -> Result<(), Violation> {
@@ -260,6 +259,7 @@ impl Cluster {
                     self.handle_input(recipient, Input::Event(event))?;
                 }
             }
+            NetworkEvent::Turn(route) => self.start_turn(route),
             NetworkEvent::Connect { first, second } => {
                 if self.can_connect(first, second) {
                     self.open_connection(first, second)?;
@@ -336,11 +336,11 @@ impl Cluster {
         }
     }
 
-    fn schedule_network(&mut self, delay: Duration, event: NetworkEvent) {
+    pub(crate) fn schedule_network(&mut self, delay: Duration, event: NetworkEvent) {
         self.queue.schedule_event(self.now() + delay, Scheduled::Network(event));
     }
 
-    fn sample_event(&mut self, probability: f64) -> bool {
+    pub(crate) fn sample_event(&mut self, probability: f64) -> bool {
         probability > 0.0 && self.random.random_bool(probability)
     }
 }

@@ -9,7 +9,16 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
 use crate::host::MAX_CLOCK_ERROR_MS;
-use crate::{Cluster, ClusterConfig, HostId, LinkQuality, Load, Partition, Random, Violation};
+use crate::{
+    Bandwidth, Cluster, ClusterConfig, Coverage, HostId, LinkQuality, Load, Market, Partition,
+    Random, Violation,
+};
+
+/// One seed in this many has a [`Market`], seven producers and distant regions.
+const LOADED_SEED_PERIOD: u64 = 7;
+const MARKET_PARTICIPANT_COUNT: u16 = 24;
+/// A market stops after this many trades, which bounds the cost of a schedule and of its healed phase.
+const MAX_MARKET_TRADE_COUNT: usize = 20_000;
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct ScheduleOptions {
@@ -24,6 +33,7 @@ pub struct ScheduleReport {
     pub trace_hash: u64,
     pub virtual_time: Duration,
     pub final_height: Height,
+    pub coverage: Coverage,
 }
 
 /// Runs the schedule that `seed` and `options.validator_count` determine.
@@ -43,7 +53,8 @@ pub fn run_schedule(seed: u64, options: ScheduleOptions) -> ScheduleReport {
         });
     let cluster = schedule.cluster;
     let (trace_hash, final_height) = (cluster.get_trace_hash(), cluster.get_final_height());
-    ScheduleReport { result, trace_hash, virtual_time: cluster.now(), final_height }
+    let (virtual_time, coverage) = (cluster.now(), cluster.compute_coverage());
+    ScheduleReport { result, trace_hash, virtual_time, final_height, coverage }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -60,6 +71,9 @@ enum Disruption {
     Partition,
     DegradeLinks,
     ChangeNodes,
+    LimitBandwidth,
+    LosePackets,
+    SubmitBurst,
 }
 
 #[derive(Debug)]
@@ -71,11 +85,14 @@ struct Plan {
     single_target: Option<NodeId>,
     /// The validators that may lose data or have a wrong clock. With the Byzantine ones, at most f.
     unreliable_validators: Vec<NodeId>,
+    market: Option<Market>,
 }
 
-fn choose_fault(random: &mut Random, role: Role) -> Fault {
+fn choose_fault(random: &mut Random, role: Role, is_loaded: bool) -> Fault {
     let slow = Fault::Slow(Duration::from_millis(random.random_range(100..=800)));
-    let slow_replay = Fault::SlowReplay(Duration::from_secs(random.random_range(10..=300)));
+    // Either range makes a replay take about as long as a slot.
+    let replay_time_unit = Duration::from_millis(if is_loaded { 1 } else { 1_000 });
+    let slow_replay = Fault::SlowReplay(replay_time_unit * random.random_range(10..=300u64) as u32);
     let (mute, censor) = (Fault::Mute, Fault::Censor);
     let faults =
         [slow, slow_replay, mute, censor, Fault::Equivocate, Fault::Invalid, Fault::Withhold];
@@ -87,7 +104,8 @@ fn create_plan(random: &mut Random, seed: u64, options: ScheduleOptions) -> (Clu
     use Disruption::*;
     let validator_count = options.validator_count.unwrap_or_else(|| random.random_range(4..=10));
     let max_delay_ms = *[2, 10, 50].choose(random).expect("the array is not empty");
-    let is_large = validator_count > 10 || random.random_ratio(1, 10);
+    let is_loaded = seed % LOADED_SEED_PERIOD == 3;
+    let is_large = validator_count > 10 || random.random_ratio(1, 10) || is_loaded;
     let mut config = ClusterConfig {
         seed,
         validator_count,
@@ -107,6 +125,15 @@ fn create_plan(random: &mut Random, seed: u64, options: ScheduleOptions) -> (Clu
     if seed % 5 < 2 {
         config.region_count = 2 + (seed / 5 % 3) as u16;
     }
+    let market = is_loaded.then(|| {
+        config.participant_count = MARKET_PARTICIPANT_COUNT;
+        config.region_count = random.random_range(1..=4);
+        let max_region_delay_ms = (50 - max_delay_ms) * u64::from(config.region_count > 1);
+        config.region_delay = Duration::from_millis(random.random_range(0..=max_region_delay_ms));
+        let trades_per_s =
+            *[30, 300, 3_000, 10_000].choose(random).expect("the array is not empty");
+        Market::new(0..MARKET_PARTICIPANT_COUNT, trades_per_s)
+    });
     let chain = config.get_fixture().chain.clone();
     let mut shuffle_nodes = |role| {
         let mut nodes: Vec<_> = chain.iter_node_ids(role).collect();
@@ -128,7 +155,7 @@ fn create_plan(random: &mut Random, seed: u64, options: ScheduleOptions) -> (Clu
         if random.random_ratio(1, 3) {
             config.twins.push(node);
         } else {
-            config.faults.insert(node, choose_fault(random, node.role));
+            config.faults.insert(node, choose_fault(random, node.role, is_loaded));
         }
     }
     let mut disruptions = vec![Kill, CutPower, Pause, WipeDisk, RollBackDisk, CorruptBlock];
@@ -142,8 +169,11 @@ fn create_plan(random: &mut Random, seed: u64, options: ScheduleOptions) -> (Clu
         config.spare_count = 3;
         disruptions.extend(vec![ChangeNodes; disruptions.len().div_ceil(2)]);
     }
+    if is_loaded && single_target.is_none() {
+        disruptions.extend([LimitBandwidth, LimitBandwidth, LosePackets, SubmitBurst]);
+    }
     let (step_count, unreliable_validators) = (random.random_range(0..=24), budget.to_vec());
-    (config, Plan { disruptions, step_count, single_target, unreliable_validators })
+    (config, Plan { disruptions, step_count, single_target, unreliable_validators, market })
 }
 
 struct Schedule {
@@ -161,6 +191,9 @@ impl Schedule {
         }
         let warm_up_ms = if self.plan.single_target.is_some() { 3_000 } else { 0 };
         self.cluster.run_for_ms(warm_up_ms + self.random.random_range(0..2_000))?;
+        if let Some(market) = &self.plan.market {
+            self.cluster.add_market(market.clone());
+        }
         for _ in 0..self.plan.step_count {
             if self.random.random_ratio(2, 5) {
                 self.undo_disruption(&hosts);
@@ -170,6 +203,9 @@ impl Schedule {
             // Short intervals put several disruptions into one round of the protocol.
             let max_interval_ms = self.choose_item(&[20, 200, 1_000, 2_000]);
             self.cluster.run_for_ms(self.random.random_range(0..max_interval_ms))?;
+            if self.cluster.client_statistics().trade_count > MAX_MARKET_TRADE_COUNT {
+                self.cluster.stop_markets();
+            }
         }
         self.cluster.heal_cluster();
         let mut producers = self.cluster.hosts.iter().filter(|h| h.id.node.role == Role::Producer);
@@ -203,6 +239,16 @@ impl Schedule {
             Disruption::Partition => self.add_partition(hosts),
             Disruption::DegradeLinks => self.degrade_links(),
             Disruption::ChangeNodes => self.submit_random_change(),
+            Disruption::LimitBandwidth => self.limit_bandwidth(hosts),
+            Disruption::LosePackets => {
+                let packet_loss_probability = self.choose_item(&[0.001, 0.005, 0.05]);
+                let link = LinkQuality { packet_loss_probability, ..self.cluster.config.link };
+                self.cluster.set_link_quality(link);
+            }
+            Disruption::SubmitBurst => {
+                let market = Market { uses_agent: self.random.random(), ..Market::new(0..2, 0) };
+                self.cluster.add_burst(&market, self.random.random_range(1_000..8_000));
+            }
             _ => {
                 // A large cluster needs many simultaneous faults to approach its threshold.
                 for _ in 0..self.random.random_range(1..=hosts.len().div_ceil(6)) {
@@ -285,6 +331,20 @@ impl Schedule {
             }
         }
         self.cluster.submit_node_change(chain.epoch(), &removals, &updates);
+    }
+
+    /// Limits one or both directions of some hosts' links. The lowest rate carries 500 trades/s.
+    fn limit_bandwidth(&mut self, hosts: &[HostId]) {
+        let mut bandwidth = Bandwidth::from_mbit_per_s(self.choose_item(&[1, 5, 20]));
+        match self.random.random_range(0..4) {
+            0 => bandwidth.uplink_bytes_per_s = None,
+            1 => bandwidth.downlink_bytes_per_s = None,
+            _ => {}
+        }
+        let probability = self.choose_item(&[0.3, 1.0]);
+        for &host in hosts.iter().filter(|_| self.random.random_bool(probability)) {
+            self.cluster.set_bandwidth(host, bandwidth);
+        }
     }
 
     fn degrade_links(&mut self) {

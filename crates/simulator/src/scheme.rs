@@ -1,5 +1,7 @@
 //! A forgeable signature scheme that costs a few nanoseconds per signature.
 
+use std::cell::Cell;
+
 use hinterland_types::{
     CompressedSignature, Genesis, Hash, PublicKey, Signature, SignatureClaim, SignatureScheme,
     SignatureShare, SigningKey, ValidatorIndex, VotingKey, VotingPublicKey,
@@ -9,6 +11,15 @@ use hinterland_types::{
 /// the voting key modulo 2¹²⁸, so that shares add up as BLS signatures do.
 pub struct InsecureScheme {
     voting_keys: Vec<Option<u128>>,
+}
+
+thread_local! {
+    static VERIFICATION_COUNT: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Returns how many Ed25519 signatures the clusters of this thread have verified.
+pub fn get_verification_count() -> usize {
+    VERIFICATION_COUNT.get()
 }
 
 const SCALAR_BYTES: usize = size_of::<u128>();
@@ -58,6 +69,7 @@ impl SignatureScheme for InsecureScheme {
     }
 
     fn verify_all(&self, claims: &[SignatureClaim]) -> bool {
+        VERIFICATION_COUNT.set(VERIFICATION_COUNT.get() + claims.len());
         claims.iter().all(|c| c.signature == create_signature(c.public_key, &c.digest))
     }
 
