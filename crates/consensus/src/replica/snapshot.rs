@@ -31,6 +31,9 @@ const MAX_FAILURE_COUNT: u32 = 64;
 pub(super) struct SnapshotSync {
     /// The lag in blocks from which the node asks for a snapshot.
     threshold: Option<u64>,
+    /// The snapshots since the lag was last below `threshold`. Each adds that to the lag that the next
+    /// needs, or a download that takes longer than `threshold` blocks would repeat for ever.
+    install_count: u64,
     attempt: Option<Attempt>,
 }
 
@@ -66,7 +69,7 @@ impl Fetch {
 
 impl SnapshotSync {
     pub fn new(threshold: Option<u64>) -> Self {
-        Self { threshold, attempt: None }
+        Self { threshold, install_count: 0, attempt: None }
     }
 
     pub fn handle_response(
@@ -244,7 +247,10 @@ impl Replica {
         let Some(threshold) = self.snapshot.threshold else { return false };
         let (height, now) = (self.tree.finalized().height, context.now.monotonic);
         let lag = self.certificates.final_block().height.0.saturating_sub(height.0);
-        if lag >= threshold {
+        if lag < threshold {
+            self.snapshot.install_count = 0;
+        }
+        if lag >= threshold.saturating_mul(self.snapshot.install_count + 1) {
             self.snapshot.attempt.get_or_insert_with(|| Attempt {
                 download: None,
                 fetches: vec![Fetch::new(None, now)],
@@ -268,6 +274,7 @@ impl Replica {
             Some((block, _)) if attempt.fetches.is_empty() => {
                 tracing::info!(height = %block.height, "installing a snapshot");
                 self.snapshot.attempt = None;
+                self.snapshot.install_count += 1;
                 self.tree.skip_to_block(block);
                 context.data.skip_to_block(block);
                 self.sync.discard_response();
