@@ -18,6 +18,7 @@ mod routes;
 mod scan;
 mod server;
 mod state;
+mod tls;
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -25,17 +26,17 @@ use std::thread;
 
 use hinterland_ledger::LedgerView;
 use hinterland_storage::StoreReader;
-use hinterland_types::api::{BlockTiming, NodeStatus};
+use hinterland_types::api::{BlockTiming, Diagnosis, NodeStatus};
 use hinterland_types::{
-    Batch, Directory, EpochRegistry, FinalizedBlock, ResultTree, SubmissionError,
+    Batch, Directory, EpochRegistry, FinalizedBlock, ResultTree, SubmissionError, Timestamp,
 };
 use tokio::net::TcpListener;
-use tokio_rustls::TlsAcceptor;
 
 pub use crate::config::{ApiConfig, Limits, Rate, TlsFiles};
 pub use crate::panics::{ContainedPanic, contain_panic, install_panic_policy};
-pub use crate::server::TlsError;
 use crate::state::ServerState;
+pub use crate::tls::TlsError;
+use crate::tls::TlsServer;
 
 pub type SubmissionFuture<'a> =
     Pin<Box<dyn Future<Output = Result<(), SubmissionError>> + Send + 'a>>;
@@ -52,13 +53,22 @@ pub trait NodeHandle: Send + Sync {
 
     /// Returns the metrics in the OpenMetrics text format.
     fn encode_metrics(&self) -> String;
+
+    fn get_diagnosis(&self) -> Arc<Diagnosis> {
+        Arc::default()
+    }
+
+    /// Returns the time that the node's slots follow.
+    fn read_time(&self) -> Timestamp {
+        Timestamp::now()
+    }
 }
 
 /// A handle to the server. It is cheap to clone, and usable from any thread.
 #[derive(Clone)]
 pub struct Api {
     state: Arc<ServerState>,
-    tls_acceptor: Option<TlsAcceptor>,
+    tls: Option<Arc<TlsServer>>,
 }
 
 impl Api {
@@ -68,18 +78,28 @@ impl Api {
         node: Arc<dyn NodeHandle>,
         config: ApiConfig,
     ) -> Result<Self, TlsError> {
-        let tls_acceptor = config.tls.as_ref().map(server::create_tls_acceptor).transpose()?;
-        Ok(Self { state: Arc::new(ServerState::new(epochs, node, config)), tls_acceptor })
+        let tls = config.tls.as_ref().map(TlsServer::new).transpose()?.map(Arc::new);
+        Ok(Self { state: Arc::new(ServerState::new(epochs, node, config)), tls })
     }
 
     /// Serves HTTP/1.1 on `listener`. Dropping the future closes every connection.
     pub async fn serve(self, listener: TcpListener) {
-        server::accept_connections(listener, self.tls_acceptor, self.state).await;
+        server::accept_connections(listener, self.tls, self.state).await;
     }
 
     /// Returns the latest published directory, or that of genesis before [`Api::restore`].
     pub fn get_directory(&self) -> Arc<Directory> {
         self.state.blocks.get_directory()
+    }
+
+    /// Returns when the certificate that new connections get expires, or `None` without TLS.
+    pub fn get_certificate_expiry(&self) -> Option<Timestamp> {
+        self.tls.as_ref().map(|tls| tls.get_expiry())
+    }
+
+    /// Returns the start of the latest published block's slot.
+    pub fn get_block_timestamp(&self) -> Timestamp {
+        self.state.get_block_timestamp()
     }
 
     /// Provides the restored state, once. `store` holds the block of `view`, unless it is genesis.

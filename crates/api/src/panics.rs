@@ -3,6 +3,11 @@
 
 use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe};
+use std::thread;
+use std::time::Duration;
+
+/// It allows for resolving a backtrace.
+const PRINT_TIMEOUT: Duration = Duration::from_secs(5);
 
 thread_local! {
     static IS_CONTAINED: Cell<bool> = const { Cell::new(false) };
@@ -20,6 +25,11 @@ pub fn install_panic_policy() {
         if IS_CONTAINED.get() {
             tracing::error!(panic = %information, "a request panicked");
         } else {
+            // Printing blocks while nothing reads standard error.
+            let _ = thread::Builder::new().spawn(|| {
+                thread::sleep(PRINT_TIMEOUT);
+                std::process::abort();
+            });
             print_message(information);
             std::process::abort();
         }

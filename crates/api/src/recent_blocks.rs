@@ -3,8 +3,10 @@
 use std::collections::VecDeque;
 
 use hinterland_types::api::BlockOverview;
-use hinterland_types::{BlockHeader, Chain, FinalityProof, Height, Timestamp};
+use hinterland_types::{BlockHeader, Chain, FinalityProof, Height};
 use parking_lot::Mutex;
+
+use crate::NodeHandle;
 
 const MAX_BLOCK_COUNT: usize = 128;
 
@@ -12,14 +14,15 @@ const MAX_BLOCK_COUNT: usize = 128;
 pub struct RecentBlocks(Mutex<VecDeque<BlockOverview>>);
 
 impl RecentBlocks {
-    pub fn record_block(&self, chain: &Chain, proof: &FinalityProof) {
+    pub fn record_block(&self, chain: &Chain, proof: &FinalityProof, node: &dyn NodeHandle) {
         let &BlockHeader { epoch, height, slot, producer, trade_count, .. } = proof.header();
         let overview = BlockOverview {
             epoch,
             height,
             slot,
             timestamp_ms: chain.get_slot_start(slot),
-            published_ms: Timestamp::now(),
+            published_ms: node.read_time(),
+            was_syncing: !node.get_status().state.may_answer_reads(),
             producer,
             producer_rank: chain.get_header_rank(proof.header()),
             trade_count,

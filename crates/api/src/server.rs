@@ -1,7 +1,6 @@
 //! Connections: accepting, TLS, timeouts and the limit on their number.
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,14 +8,13 @@ use axum::Router;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
+use crate::routes;
 use crate::state::ServerState;
-use crate::{TlsFiles, routes};
+use crate::tls::TlsServer;
 
 /// Thousands of clients connect at once when a node starts or another fails.
 const LISTEN_BACKLOG: i32 = 4_096;
@@ -27,34 +25,6 @@ const MAX_UNSENT_BYTES: u32 = 128 * 1024;
 const MAX_BUFFER_BYTES: usize = 64 * 1024;
 /// The pause after a failed `accept`, which usually means that no file descriptor is free.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
-
-#[derive(Debug, thiserror::Error)]
-pub enum TlsError {
-    #[error("cannot read {field} {path}: {source}")]
-    UnreadableFile { field: &'static str, path: PathBuf, source: pem::Error },
-    #[error("certificate_file and private_key_file are not a usable pair: {0}")]
-    UnusableKey(#[from] rustls::Error),
-}
-
-pub fn create_tls_acceptor(files: &TlsFiles) -> Result<TlsAcceptor, TlsError> {
-    let describe = |field, path: &PathBuf, source| TlsError::UnreadableFile {
-        field,
-        path: path.clone(),
-        source,
-    };
-    let certificates = CertificateDer::pem_file_iter(&files.certificate_file)
-        .and_then(Iterator::collect)
-        .map_err(|source| describe("certificate_file", &files.certificate_file, source))?;
-    let private_key = PrivateKeyDer::from_pem_file(&files.private_key_file)
-        .map_err(|source| describe("private_key_file", &files.private_key_file, source))?;
-    #[expect(deprecated, reason = "the ring provider has no post-quantum key exchange")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let config = rustls::ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(certificates, private_key)?;
-    Ok(Arc::new(config).into())
-}
 
 async fn serve_connection(
     stream: TcpStream,
@@ -87,13 +57,17 @@ async fn serve_connection(
 
 pub async fn accept_connections(
     listener: TcpListener,
-    tls_acceptor: Option<TlsAcceptor>,
+    tls: Option<Arc<TlsServer>>,
     state: Arc<ServerState>,
 ) {
     if let Err(error) = socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG) {
         tracing::warn!(%error, "cannot set the listen backlog to {LISTEN_BACKLOG}");
     }
     let (router, mut tasks) = (routes::create_router(state.clone()), JoinSet::new());
+    let mut watchers = JoinSet::new();
+    if let Some(tls) = &tls {
+        watchers.spawn(tls.clone().watch_files());
+    }
     loop {
         let (stream, address) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -105,7 +79,8 @@ pub async fn accept_connections(
         };
         let connection = state.budgets.open_connection(address.ip());
         let timeout = state.limits.header_timeout;
-        let serving = serve_connection(stream, tls_acceptor.clone(), router.clone(), timeout);
+        let tls_acceptor = tls.as_ref().map(|tls| tls.get_acceptor());
+        let serving = serve_connection(stream, tls_acceptor, router.clone(), timeout);
         // Each `async fn` that wraps an unboxed future holds a further copy of it.
         let serving = Box::pin(serving);
         tasks.spawn(async move {

@@ -1,6 +1,7 @@
 //! What the routes share: the node, its latest published state, and the rule for when it answers.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,8 @@ use hinterland_ledger::LedgerView;
 use hinterland_storage::StoreReader;
 use hinterland_types::api::{BlockTiming, ErrorCode, NodeState, NodeStatus, TimingRecord};
 use hinterland_types::{
-    Chain, Directory, EpochRegistry, FinalizedBlock, Height, Name, ResultTree, Timestamp,
+    Batch, Chain, Directory, EpochRegistry, FinalizedBlock, Height, Name, ResultTree,
+    SubmissionError, Timestamp,
 };
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
@@ -102,7 +104,7 @@ impl ServerState {
             timings.push_back(TimingRecord { height, trade_count, timing });
         }
         self.blocks.set_directory(view.directory());
-        self.recent_blocks.record_block(&self.epochs.get_chain(), &finalized.proof);
+        self.recent_blocks.record_block(&self.epochs.get_chain(), &finalized.proof, &*self.node);
         self.blocks.insert_published(ProvableBlock::new(finalized, tree));
         self.view.send_replace(Some(view));
         // Freeing a large block takes milliseconds, so it follows the notification.
@@ -188,10 +190,8 @@ impl ServerState {
     pub async fn get_readable_view(&self, min_height: Height) -> ApiResult<LedgerView> {
         let NodeStatus { name, state, .. } = self.get_status();
         if !state.may_answer_reads() {
-            return Err(ApiError::new(
-                ErrorCode::Syncing,
-                format_args!("the state of {name} is {state}"),
-            ));
+            let summary = format_args!("the state of {name} is {state}");
+            return Err(self.explain_refusal(ErrorCode::Syncing, summary));
         }
         let waiting =
             tokio::time::timeout(self.limits.read_timeout, self.wait_for_height(min_height));
@@ -199,6 +199,19 @@ impl ServerState {
             let height = self.get_status().finalized_height;
             let message = format_args!("min_height {min_height} exceeds finalized_height {height}");
             ApiError::new(ErrorCode::HeightNotReached, message)
+        })
+    }
+
+    /// Returns an error whose message is `summary` and the causes that the node has diagnosed.
+    pub fn explain_refusal(&self, code: ErrorCode, summary: impl Display) -> ApiError {
+        ApiError::new(code, self.node.get_diagnosis().append_causes(summary))
+    }
+
+    /// Offers a verified batch to the node.
+    pub async fn submit_batch(&self, batch: Arc<Batch>) -> ApiResult<()> {
+        self.node.submit_batch(batch).await.map_err(|error| match error {
+            SubmissionError::Stalled { .. } => self.explain_refusal(ErrorCode::Stalled, error),
+            error => error.into(),
         })
     }
 

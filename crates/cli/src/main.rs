@@ -1,6 +1,7 @@
 //! The `hinterland` command.
 
 mod commands;
+mod diagnosis;
 mod identity;
 mod mismatch_report;
 mod receipt_files;

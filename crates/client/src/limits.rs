@@ -5,7 +5,7 @@
 mod tests;
 
 use hinterland_types::api::{
-    AccountResponse, BlockResponse, DirectoryResponse, EpochsResponse,
+    AccountResponse, BlockResponse, Diagnosis, DirectoryResponse, EpochsResponse,
     MAX_EPOCH_PROOFS_PER_RESPONSE, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES, PositionsResponse,
     StatusResponse, TimingsResponse, TradeResponse, TransactionResponse,
 };
@@ -65,6 +65,7 @@ pub(crate) trait JsonResponse: DeserializeOwned {
 
 impl JsonResponse for AccountResponse {}
 impl JsonResponse for BlockResponse {}
+impl JsonResponse for Diagnosis {}
 impl JsonResponse for TransactionResponse {}
 
 impl JsonResponse for StatusResponse {

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use hinterland_consensus::{Action, Event, Message, Protocol, Time};
 use hinterland_dissemination::VerificationTask;
-use hinterland_types::Timestamp;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
@@ -16,6 +15,7 @@ use crate::NodeError;
 use crate::epochs::EpochFollower;
 use crate::execution::Job;
 use crate::handle::{Reply, SharedHandle, Submission};
+use crate::health::LocalHealth;
 use crate::inbox::Input;
 use crate::metrics::Metrics;
 use crate::outbound::MessageSender;
@@ -29,19 +29,19 @@ const MAX_TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval at which the metrics of the data path are updated.
 const SAMPLING_INTERVAL: Duration = Duration::from_millis(250);
 
-#[derive(Clone, Copy)]
 pub(crate) struct Clock {
     origin: Instant,
+    health: Arc<LocalHealth>,
 }
 
 impl Clock {
-    pub fn start() -> Self {
-        Self { origin: Instant::now() }
+    pub fn start(health: Arc<LocalHealth>) -> Self {
+        Self { origin: Instant::now(), health }
     }
 
-    pub fn read_time(self) -> Time {
+    pub fn read_time(&self) -> Time {
         let monotonic = hinterland_consensus::Instant(self.origin.elapsed());
-        Time { wall: Timestamp::now(), monotonic }
+        Time { wall: self.health.read_time(), monotonic }
     }
 }
 

@@ -4,10 +4,11 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
 use hinterland_api::{NodeHandle, SubmissionFuture};
 use hinterland_network::Network;
-use hinterland_types::api::{NodeState, NodeStatus};
-use hinterland_types::{Batch, Chain, Height, NodeId, SubmissionError, Term};
+use hinterland_types::api::{Diagnosis, NodeState, NodeStatus, Problem};
+use hinterland_types::{Batch, Chain, Height, NodeId, SubmissionError, Term, Timestamp};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::health::LocalHealth;
 use crate::metrics::Metrics;
 
 /// With `MAX_BATCH_BYTES`, this bounds the queue at 32 MiB.
@@ -18,6 +19,8 @@ pub(crate) type Submission = (Arc<Batch>, Reply);
 
 pub(crate) struct SharedHandle {
     status: Mutex<NodeStatus>,
+    diagnosis: Mutex<Arc<Diagnosis>>,
+    pub health: Arc<LocalHealth>,
     metrics: Arc<Metrics>,
     /// Unset while the node restores its ledger.
     running: OnceLock<Running>,
@@ -40,7 +43,8 @@ impl SharedHandle {
             known_height: Height(0),
             certified_height: Height(0),
         };
-        Self { status: Mutex::new(status), metrics, running: OnceLock::new() }
+        let (diagnosis, health) = Default::default();
+        Self { status: Mutex::new(status), diagnosis, health, metrics, running: OnceLock::new() }
     }
 
     /// Starts to accept batches, and returns their queue.
@@ -52,7 +56,11 @@ impl SharedHandle {
     }
 
     /// Stores `status`, and logs a change of its state or term.
-    pub fn set_status(&self, status: NodeStatus) {
+    pub fn set_status(&self, mut status: NodeStatus) {
+        // The protocol follows the chain in memory, and cannot tell that nothing is being published.
+        if status.state.may_answer_reads() && self.health.get_disk().is_blocked() {
+            status.state = NodeState::Syncing;
+        }
         let NodeStatus { state, term, leader, finalized_height, .. } = status;
         let previous = std::mem::replace(&mut *self.lock_status(), status);
         if state != previous.state {
@@ -61,6 +69,25 @@ impl SharedHandle {
         if term != previous.term {
             tracing::info!(%term, %leader, %finalized_height, "term changed");
         }
+    }
+
+    /// Stores `diagnosis`, and logs each kind of problem when it starts and when it ends.
+    pub fn set_diagnosis(&self, diagnosis: Diagnosis) {
+        let current = Arc::new(diagnosis);
+        let previous = std::mem::replace(&mut *self.lock_diagnosis(), current.clone());
+        let lacks = |diagnosis: &Diagnosis, problem: &Problem| {
+            diagnosis.problems.iter().all(|other| other.kind != problem.kind)
+        };
+        for problem in current.problems.iter().filter(|problem| lacks(&previous, problem)) {
+            tracing::warn!(kind = %problem.kind, detail = problem.message, "problem started");
+        }
+        for problem in previous.problems.iter().filter(|problem| lacks(&current, problem)) {
+            tracing::info!(kind = %problem.kind, "problem ended");
+        }
+    }
+
+    fn lock_diagnosis(&self) -> MutexGuard<'_, Arc<Diagnosis>> {
+        self.diagnosis.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn lock_status(&self) -> MutexGuard<'_, NodeStatus> {
@@ -85,6 +112,14 @@ impl NodeHandle for SharedHandle {
 
     fn encode_metrics(&self) -> String {
         let network = self.running.get().and_then(|running| running.network.upgrade());
-        self.metrics.encode_text(&self.get_status(), network.as_deref())
+        self.metrics.encode_text(&self.get_status(), &self.get_diagnosis(), network.as_deref())
+    }
+
+    fn get_diagnosis(&self) -> Arc<Diagnosis> {
+        self.lock_diagnosis().clone()
+    }
+
+    fn read_time(&self) -> Timestamp {
+        self.health.read_time()
     }
 }

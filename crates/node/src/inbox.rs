@@ -8,6 +8,7 @@ use hinterland_types::NodeId;
 use tokio::sync::mpsc;
 
 use crate::NodeError;
+use crate::health::{Heartbeat, PeerEvent};
 use crate::metrics::Metrics;
 use crate::outbound::get_route;
 
@@ -53,17 +54,24 @@ enum FrameError {
 
 pub(crate) struct PeerHandler {
     pub inbox: Inbox,
+    /// The queue of the health monitor. An event is discarded if the node is stopping.
+    pub monitor: mpsc::UnboundedSender<(NodeId, PeerEvent)>,
     pub metrics: Arc<Metrics>,
 }
 
 impl Handler for PeerHandler {
     fn handle_connection(&self, peer: NodeId, credit: Credit) {
         self.metrics.connected_peers.inc();
+        let _ = self.monitor.send((peer, PeerEvent::Connected));
         self.inbox.push_input(Input::Event(Event::PeerConnected(peer), Some(credit)));
     }
 
     fn handle_frame(&self, sender: NodeId, lane: Lane, frame: Vec<u8>, credit: Credit) {
         self.metrics.received_bytes[lane].inc_by(frame.len() as u64);
+        if let Some(heartbeat) = Heartbeat::decode_frame(lane, &frame) {
+            let _ = self.monitor.send((sender, PeerEvent::Heartbeat(heartbeat, credit)));
+            return;
+        }
         match decode_message(lane, &frame) {
             Ok(message) => {
                 let event = Event::MessageReceived { sender, message };
@@ -79,6 +87,7 @@ impl Handler for PeerHandler {
     fn handle_disconnection(&self, peer: NodeId) {
         self.metrics.connected_peers.dec();
         self.metrics.disconnections.inc();
+        let _ = self.monitor.send((peer, PeerEvent::Disconnected));
         self.inbox.push_event(Event::PeerDisconnected(peer));
     }
 }

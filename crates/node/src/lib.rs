@@ -2,13 +2,14 @@
 //!
 //! | Thread | Work |
 //! |---|---|
-//! | The caller's | The protocol, and the control lane of every peer |
+//! | The caller's | The protocol, heartbeats, and the control lane of every peer |
 //! | `bulk` | Handshakes, the bulk lane, decoding of blocks, verification of forwarded batches |
 //! | `executor` | Replaying, building and finalizing blocks, and importing a snapshot |
 //! | `storage` | Appends, `fdatasync` and pruning |
 //! | `checkpoint` | Writing checkpoints |
 //! | `scrub` | On an archive, searching the log for damage |
 //! | `api` | HTTP |
+//! | `log` | Writing to standard error |
 //!
 //! The protocol thread waits for none of the others. They report to it through one queue.
 
@@ -19,10 +20,12 @@ mod epochs;
 mod error;
 mod execution;
 mod handle;
+mod health;
 mod history;
 mod inbox;
 mod init;
 mod key_rotation;
+mod logging;
 mod metrics;
 mod outbound;
 mod pruning;
@@ -39,4 +42,5 @@ pub use error::NodeError;
 pub use hinterland_api::install_panic_policy;
 pub use hinterland_consensus::Fault;
 pub use init::{init_node, init_node_with_chain};
+pub use logging::{schedule_exit, start_logging};
 pub use run::{Listeners, ProtocolFactory, run_node, run_node_until};

@@ -47,8 +47,10 @@ pub(crate) struct MessageSender {
 impl MessageSender {
     /// Encodes `message` once, and shares the bytes among the queues of `recipients`.
     pub fn send_message(&self, recipients: &[NodeId], message: &Message) {
-        let (lane, flow) = get_route(message);
-        let frame = Bytes::from(encode(message));
+        self.send_frame(recipients, get_route(message), encode(message).into());
+    }
+
+    pub fn send_frame(&self, recipients: &[NodeId], (lane, flow): (Lane, u16), frame: Bytes) {
         for &recipient in recipients {
             if self.network.send_flow_frame(recipient, lane, flow, frame.clone()) {
                 self.metrics.sent_bytes[lane].inc_by(frame.len() as u64);

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, Scope};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hinterland_api::{Api, ApiConfig, Limits, TlsFiles};
 use hinterland_consensus::{
@@ -24,7 +24,9 @@ use crate::driver::{Clock, Dispatcher, Driver};
 use crate::epochs::{EpochFollower, EpochWrite, poll_epoch_proofs};
 use crate::execution::{ExecutorThread, StopSignal, run_verifications};
 use crate::handle::SharedHandle;
+use crate::health::Monitor;
 use crate::inbox::{Inbox, PeerHandler};
+use crate::logging::schedule_exit;
 use crate::metrics::Metrics;
 use crate::outbound::{LANE_LIMITS, MessageSender};
 use crate::pruning::Pruner;
@@ -39,6 +41,9 @@ use crate::{NodeConfig, NodeError};
 const STORAGE_DESCRIPTOR_COUNT: usize = 384;
 /// Two lanes, and a handshake that replaces each.
 const DESCRIPTORS_PER_NODE: usize = 4;
+
+/// How long the threads get to end after a signal. A process may end at any time without loss.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// A node's bound sockets.
 pub struct Listeners {
@@ -121,12 +126,15 @@ impl<'a> Startup<'a> {
         self.registry.advance_to(chain.clone());
         (self.chain, self.keys) = (chain, keys);
         let (inbox, inputs) = Inbox::new();
-        let network = self.start_network(peer_listener, inbox.clone())?;
+        let (monitor, peer_events) = tokio::sync::mpsc::unbounded_channel();
+        let handler = PeerHandler { inbox: inbox.clone(), monitor, metrics: self.metrics.clone() };
+        let network = self.start_network(peer_listener, handler)?;
         let Self { config, chain, registry, keys, runtimes, metrics, handle, api } = self;
         api.restore(store.create_reader(), executor.get_view());
         let directory = executor.get_view().directory().clone();
         let submissions = handle.start_submissions(&network);
         let sender = MessageSender { network: network.clone(), metrics: metrics.clone() };
+        let monitor = Monitor::new(registry.clone(), handle.clone(), api.clone(), sender.clone());
         let (writes, write_receiver) = WriteQueue::new(metrics.clone());
         let (bulk_runtime, state) = (runtimes.bulk.handle().clone(), config.get_state_directory());
         let repairer = Repairer::new(registry.clone(), writes.clone(), bulk_runtime.clone());
@@ -172,6 +180,8 @@ impl<'a> Startup<'a> {
             api: api.clone(),
             checkpoint_jobs,
             pruner,
+            data_directory: config.data_directory.clone(),
+            health: handle.health.clone(),
             inbox: inbox.clone(),
             metrics: metrics.clone(),
         };
@@ -210,7 +220,7 @@ impl<'a> Startup<'a> {
             snapshot_threshold: (!config.is_archive())
                 .then_some(config.history.snapshot_threshold_blocks),
         };
-        let clock = Clock::start();
+        let clock = Clock::start(handle.health.clone());
         let protocol = create_protocol(setup, config.fault, clock.read_time())?;
         let (block_timer, replies) = Default::default();
         let dispatcher = Dispatcher {
@@ -226,6 +236,8 @@ impl<'a> Startup<'a> {
             replies,
         };
         let driver = Driver { protocol, clock, dispatcher, handle };
+        let mut monitoring = JoinSet::new();
+        monitoring.spawn(monitor.run_heartbeats(peer_events));
         driver.run_protocol(inputs, submissions).await.map(|never| match never {})
     }
 
@@ -246,7 +258,7 @@ impl<'a> Startup<'a> {
     fn start_network(
         &self,
         listener: TcpListener,
-        inbox: Inbox,
+        handler: PeerHandler,
     ) -> Result<Arc<Network>, NodeError> {
         let config = NetworkConfig {
             chain: self.chain.clone(),
@@ -257,8 +269,7 @@ impl<'a> Startup<'a> {
             limits: LANE_LIMITS,
             runtimes: self.runtimes.get_lane_handles(),
         };
-        let handler = Arc::new(PeerHandler { inbox, metrics: self.metrics.clone() });
-        let network = Network::start(config, listener, handler);
+        let network = Network::start(config, listener, Arc::new(handler));
         network.map(Arc::new).map_err(NodeError::during("accept peers"))
     }
 }
@@ -311,6 +322,7 @@ async fn wait_for_signal() -> io::Result<()> {
         _ = terminate.recv() => tracing::info!("stopping on SIGTERM"),
         _ = interrupt.recv() => tracing::info!("stopping on SIGINT"),
     }
+    schedule_exit(SHUTDOWN_TIMEOUT, 1);
     Ok(())
 }
 

@@ -1,6 +1,7 @@
 //! The storage thread. It appends everything that is queued, syncs once, and only then reports.
 
 use std::iter;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
@@ -15,6 +16,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::checkpoints::CheckpointJob;
 use crate::driver::Clock;
 use crate::epochs::EpochWrite;
+use crate::health::LocalHealth;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::pruning::Pruner;
@@ -22,6 +24,7 @@ use crate::timing::read_unix_us;
 
 /// It also paces the backfill: one response of at most 4 MiB and one block per interval.
 const GAP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) enum Write {
     Persist {
@@ -71,6 +74,8 @@ pub(crate) struct StorageThread {
     pub api: Api,
     pub checkpoint_jobs: SyncSender<CheckpointJob>,
     pub pruner: Pruner,
+    pub data_directory: PathBuf,
+    pub health: Arc<LocalHealth>,
     pub inbox: Inbox,
     pub metrics: Arc<Metrics>,
 }
@@ -79,18 +84,23 @@ impl StorageThread {
     /// Returns when every [`WriteQueue`] is dropped, or at the first error, which stops the node.
     pub fn run_writes(mut self, writes: Receiver<Write>) {
         let reader = self.store.create_reader();
-        let (clock, mut gap_selector) = (Clock::start(), GapSelector::default());
-        let mut gap_check_at = Instant::now();
+        let (clock, mut gap_selector) = (Clock::start(self.health.clone()), GapSelector::default());
+        let (mut gap_check_at, mut space_check_at) = (Instant::now(), Instant::now());
+        let health = self.health.clone();
         loop {
             match writes.recv_timeout(gap_check_at.saturating_duration_since(Instant::now())) {
                 Ok(first) => {
                     let group: Vec<_> = iter::once(first).chain(writes.try_iter()).collect();
-                    if let Err(error) = self.commit_group(group) {
+                    if let Err(error) = health.time_write(|| self.commit_group(group)) {
                         return self.inbox.push_failure(error);
                     }
                 }
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
+            }
+            if space_check_at <= Instant::now() {
+                space_check_at = Instant::now() + SPACE_CHECK_INTERVAL;
+                health.measure_disk_space(&self.data_directory);
             }
             if gap_check_at <= Instant::now() {
                 gap_check_at = Instant::now() + GAP_CHECK_INTERVAL;

@@ -51,7 +51,7 @@ pub async fn submit_batch(
         admit_signed_request(signer, batch_id).await?;
     }
     if !query.wait {
-        state.node.submit_batch(batch).await?;
+        state.submit_batch(batch).await?;
         return Ok((StatusCode::ACCEPTED, Json(BatchAcknowledgement { batch_id })).into_response());
     }
 
@@ -59,7 +59,7 @@ pub async fn submit_batch(
     let caller = Caller::authenticate(&state, &headers, query.min_height).await?;
     caller.authorise(format!("the results of signer {signer}"), |subject| subject == signer)?;
     let start_height = state.get_readable_view(query.min_height).await?.block().height;
-    state.node.submit_batch(batch.clone()).await?;
+    state.submit_batch(batch.clone()).await?;
     let timeout = state.limits.batch_timeout;
     let block = tokio::time::timeout(timeout, find_block(&state, &batch, start_height)).await.map_err(|_| {
         let message = format_args!("batch {batch_id} was not final within {timeout:?}; it may execute until its expiry_slot");

@@ -58,6 +58,7 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
         .routes(routes!(transactions::get_directory))
         .routes(routes!(transactions::get_clearing_account))
         .routes(routes!(monitoring::get_overview))
+        .routes(routes!(monitoring::get_diagnosis))
         .routes(routes!(monitoring::check_liveness))
         .routes(routes!(monitoring::check_readiness))
         .split_for_parts();

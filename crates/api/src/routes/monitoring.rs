@@ -1,9 +1,9 @@
-//! Health checks, and the data of the dashboard.
+//! Health checks, the diagnosis, and the data of the dashboard.
 
 use axum::Json;
 use axum::extract::State;
-use hinterland_types::api::{ErrorCode, NodeState, NodeStatus, OverviewResponse};
-use hinterland_types::{Role, Timestamp};
+use hinterland_types::api::{Diagnosis, ErrorCode, NodeState, NodeStatus, OverviewResponse};
+use hinterland_types::{Height, Role};
 
 use super::SharedState;
 use crate::error::{ApiError, ApiResult};
@@ -30,7 +30,17 @@ pub async fn check_readiness(State(state): SharedState) -> ApiResult<Json<NodeSt
         NodeState::Stalled => ErrorCode::Stalled,
         NodeState::Recovering | NodeState::Syncing => ErrorCode::Syncing,
     };
-    Err(ApiError::new(code, format_args!("the state of {} is {}", status.name, status.state)))
+    Err(state
+        .explain_refusal(code, format_args!("the state of {} is {}", status.name, status.state)))
+}
+
+/// Returns what the node knows to be wrong with the network or with itself.
+#[utoipa::path(
+    get, path = "/v1/diagnosis",
+    responses((status = 200, description = "The current problems", body = Diagnosis)),
+)]
+pub async fn get_diagnosis(State(state): SharedState) -> Json<Diagnosis> {
+    Json(Diagnosis::clone(&state.node.get_diagnosis()))
 }
 
 /// Returns the public data of the dashboard.
@@ -48,12 +58,17 @@ pub async fn get_overview(
     let chain = state.epochs.get_chain();
     let list_indexes = |role| chain.iter_node_ids(role).map(|node| node.index).collect();
     let status = state.get_status();
+    let (height, now) = (status.finalized_height, state.node.read_time());
+    let block_age = now.duration_since(state.get_block_timestamp());
     Json(OverviewResponse {
-        height: status.finalized_height,
+        height,
+        diagnosis: Diagnosis::clone(&state.node.get_diagnosis()),
+        missing_block_count: state.blocks.count_missing_blocks(),
+        block_age_ms: (height > Height(0)).then_some(block_age.as_millis() as u64),
         epoch: chain.epoch(),
         chain_id: chain.id(),
         status,
-        current_slot: chain.get_slot_at(Timestamp::now()),
+        current_slot: chain.get_slot_at(now),
         block_interval_ms: chain.parameters().block_interval_ms,
         producers: list_indexes(Role::Producer),
         validators: list_indexes(Role::Validator),

@@ -4,8 +4,8 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use hinterland_types::Height;
 use hinterland_types::api::{BlockResponse, ErrorCode, StatusResponse, TimingsResponse};
-use hinterland_types::{Height, Timestamp};
 
 use super::SharedState;
 use crate::error::{ApiError, ApiResult};
@@ -33,7 +33,7 @@ pub async fn get_status(State(state): SharedState, query: QueryParameters) -> Js
     Json(StatusResponse {
         height,
         chain_id,
-        time_ms: Timestamp::now(),
+        time_ms: state.node.read_time(),
         missing_block_count,
         status,
     })

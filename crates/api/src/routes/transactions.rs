@@ -52,7 +52,7 @@ pub async fn submit_transaction(
                 result => result?,
             }
         }
-        state.node.submit_batch(Arc::new(batch)).await?;
+        state.submit_batch(Arc::new(batch)).await?;
     }
     let wait_for_location = async {
         loop {

@@ -1,12 +1,12 @@
-use std::io;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
-use hinterland_node::{Fault, NodeConfig, run_node};
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
+use hinterland_node::{Fault, NodeConfig, run_node, schedule_exit, start_logging};
 
 use super::UsageError;
+
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Runs a node until SIGTERM or SIGINT.
 ///
@@ -31,8 +31,9 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(fault) = args.fault.filter(|fault| !fault.applies_to(config.node.role)) {
         bail!(UsageError(format!("--fault {fault} does not apply to a {}", config.node.role)));
     }
-    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
-    let subscriber = tracing_subscriber::fmt().json().flatten_event(true).with_writer(io::stderr);
-    subscriber.with_env_filter(filter.from_env_lossy()).init();
-    Ok(run_node(&config, args.fault)?)
+    let _flush_on_drop = start_logging();
+    let result = run_node(&config, args.fault);
+    // Flushing the log and printing the error block while nothing reads standard error.
+    schedule_exit(FLUSH_TIMEOUT, result.is_err().into());
+    Ok(result?)
 }

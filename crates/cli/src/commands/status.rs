@@ -10,15 +10,16 @@ use hinterland_types::{Chain, NodeId, Role};
 use serde::Serialize;
 use tokio::time::timeout;
 
+use crate::diagnosis::{MAX_CONCURRENT_REQUESTS, fetch_problems, print_problem};
 use crate::identity::{TlsArgs, load_chain};
 use crate::terminal::{format_cell, print_line};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_CONCURRENT_REQUESTS: usize = 256;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Prints the state, finalized height and lag of every node of the current epoch.
 ///
+/// The problems that the nodes diagnose, such as the cause of a stall, follow on standard error.
 /// The exit status is 1 unless every node is active and lags by at most --max-lag blocks.
 #[derive(clap::Args)]
 pub struct Args {
@@ -44,6 +45,8 @@ struct Row {
     status: Option<NodeStatus>,
     /// The number of final blocks that the node lacks.
     lag: Option<u64>,
+    /// The number of older final blocks that the node has yet to fetch or repair.
+    missing_block_count: Option<u64>,
     /// Why there is no `status`.
     error: Option<String>,
 }
@@ -74,6 +77,9 @@ pub fn run(args: Args) -> Result<()> {
         print_table(&reader.chain(), &rows)?;
         eprintln!("Epoch {}", reader.chain().epoch());
     }
+    let nodes = rows.iter().filter(|row| row.status.is_some()).map(|row| row.node).collect();
+    let problems = runtime.block_on(fetch_problems(&reader, nodes, REQUEST_TIMEOUT));
+    problems.iter().for_each(print_problem);
     let (unhealthy_count, node_count) = (count_unhealthy(&rows), rows.len());
     ensure!(
         unhealthy_count == 0,
@@ -85,11 +91,14 @@ pub fn run(args: Args) -> Result<()> {
 
 async fn fetch_statuses(reader: &ChainReader, nodes: impl Iterator<Item = NodeId>) -> Vec<Row> {
     let fetch_row = |node| async move {
-        let result = match timeout(REQUEST_TIMEOUT, reader.get_node_status(node)).await {
+        let result = match timeout(REQUEST_TIMEOUT, reader.get_status_response(node)).await {
             Ok(result) => result.map_err(|error| error.to_string()),
             Err(_) => Err(format!("no answer within {REQUEST_TIMEOUT:?}")),
         };
-        Row { node, status: result.clone().ok(), lag: None, error: result.err() }
+        let error = result.as_ref().err().cloned();
+        let (status, missing_block_count) =
+            result.ok().map(|response| (response.status, response.missing_block_count)).unzip();
+        Row { node, status, lag: None, missing_block_count, error }
     };
     stream::iter(nodes).map(fetch_row).buffer_unordered(MAX_CONCURRENT_REQUESTS).collect().await
 }
@@ -123,7 +132,8 @@ async fn fetch_rows(reader: &ChainReader) -> Vec<Row> {
 }
 
 fn print_table(chain: &Chain, rows: &[Row]) -> Result<()> {
-    let header = ["NODE", "STATE", "HEIGHT", "LAG", "TERM", "LEADER", "API"].map(String::from);
+    let header =
+        ["NODE", "STATE", "HEIGHT", "LAG", "MISSING", "TERM", "LEADER", "API"].map(String::from);
     let format_row = |row: &Row| {
         let status = row.status.as_ref();
         let url = &chain.get_node(row.node).expect("the node is in the epoch").api_url;
@@ -132,15 +142,16 @@ fn print_table(chain: &Chain, rows: &[Row]) -> Result<()> {
             status.map_or("unreachable".into(), |status| status.state.to_string()),
             format_cell(status.map(|status| status.finalized_height)),
             format_cell(row.lag),
+            format_cell(row.missing_block_count),
             format_cell(status.map(|status| status.term)),
             format_cell(status.map(|status| status.leader)),
             row.error.as_ref().map_or(url.clone(), |error| format!("{url} ({error})")),
         ]
     };
     let mut lines = std::iter::once(header).chain(rows.iter().map(format_row));
-    lines.try_for_each(|[node, state, height, lag, term, leader, url]| {
+    lines.try_for_each(|[node, state, height, lag, missing, term, leader, url]| {
         print_line(format_args!(
-            "{node:14} {state:11} {height:>9} {lag:>6} {term:>6}  {leader:11} {url}"
+            "{node:14} {state:11} {height:>9} {lag:>6} {missing:>7} {term:>6}  {leader:11} {url}"
         ))
     })
 }

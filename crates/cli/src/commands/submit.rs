@@ -15,6 +15,7 @@ use rayon::prelude::*;
 use tokio::sync::mpsc;
 
 use super::UsageError;
+use crate::diagnosis::report_stalls;
 use crate::identity::{ConnectionArgs, DIRECTORY_TIMEOUT, Identity, IdentityArgs};
 use crate::mismatch_report::MismatchReporter;
 use crate::receipt_files::ReceiptVerifier;
@@ -33,7 +34,7 @@ const WRITER_THREAD_COUNT: usize = 4;
 /// submitted it, or an agent of both has. Running the command again is safe: no trade settles twice.
 ///
 /// Prints one tab-separated line per trade: trade_id, result, buyer, seller, height and receipt
-/// file. Exits 1 unless all trades settled.
+/// file. Exits 1 unless all trades settled. While the chain is stalled, it prints the cause.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -74,6 +75,11 @@ pub fn run(args: Args) -> Result<()> {
         )));
     }
     let runtime = tokio::runtime::Runtime::new()?;
+    if !args.dry_run {
+        let options = args.connection.create_options()?;
+        let reader = ChainReader::new(identity.chain.clone(), Credentials::Anonymous, &options)?;
+        runtime.spawn(report_stalls(reader));
+    }
     let rows = runtime
         .block_on(check_file(&args, &identity))
         .with_context(|| format!("nothing was sent from {}", args.file.display()))?;

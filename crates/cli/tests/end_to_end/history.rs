@@ -6,6 +6,7 @@ use std::process::{Child, Command, Stdio};
 
 use hinterland_devnet::Signal;
 use hinterland_node::{HistoryConfig, NodeConfig};
+use hinterland_types::api::ProblemKind;
 use serde_json::Value;
 
 use crate::harness::{Workspace, wait_for_value};
@@ -36,16 +37,6 @@ fn start_devnet(extra_arguments: &str) -> (Workspace, Value) {
 }
 
 impl Workspace {
-    /// Returns the HTTP status and the body, unless the node is down.
-    pub fn send_read(&self, node: &str, path: &str) -> Option<(u16, Value)> {
-        let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
-        let request = ureq::Agent::from(config.build()).get(self.get_node(node).api_url + path);
-        let token = format!("Bearer {}", self.open_devnet().auditor_token());
-        let mut response = request.header("Authorization", token).call().ok()?;
-        let body = serde_json::from_reader(response.body_mut().as_reader()).ok()?;
-        Some((response.status().as_u16(), body))
-    }
-
     /// Only a retryable error may precede the receipt.
     fn assert_serves_old_trade(&self, node: &str, receipt: &Value) {
         let (status, body) = wait_for_value("the old trade", || {
@@ -81,11 +72,7 @@ impl Workspace {
     }
 
     fn read_metric(&self, node: &str, name: &str) -> u64 {
-        let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
-        let response = agent.get(self.get_node(node).api_url + "/metrics").call();
-        let (text, prefix) =
-            (response.unwrap().body_mut().read_to_string().unwrap(), format!("hinterland_{name} "));
-        text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
+        self.read_gauge(node, name).unwrap() as u64
     }
 
     /// Checks that validator-1 votes, by making the quorum depend on it.
@@ -245,6 +232,11 @@ fn archive_reports_a_lost_segment_and_repairs_it_from_the_other_archive() {
     assert_eq!(wait_for_readiness(503).1["code"], "storage_unavailable");
     let (_, status) = workspace.send_read("archive-0", "/v1/status").unwrap();
     assert!(status["missing_block_count"].as_u64().unwrap() > 0, "{status}");
+    workspace.wait_for_problem("validator-0", ProblemKind::MissingBlocks, &["archive-0"]);
+    let output = workspace.run_command("status --genesis net/genesis.json --json", 1);
+    let row = output.stdout.lines().find(|line| line.contains(r#""node":"archive-0""#)).unwrap();
+    let row: Value = serde_json::from_str(row).unwrap();
+    assert!(row["missing_block_count"].as_u64().unwrap() > 0, "{row}");
     wait_for_value("the metrics of a gap", || {
         let read_metric = |name| workspace.read_metric("archive-0", name);
         (read_metric("missing_blocks") > 0 && read_metric("archived_height") == 0).then_some(())

@@ -9,7 +9,7 @@ use crate::harness::Workspace;
 const NODES: [&str; 6] =
     ["leader-0", "producer-0", "validator-0", "validator-1", "validator-2", "validator-3"];
 
-struct NodeProcess(Child);
+pub struct NodeProcess(pub Child);
 
 impl Drop for NodeProcess {
     fn drop(&mut self) {

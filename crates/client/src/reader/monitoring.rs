@@ -1,6 +1,6 @@
 //! What nodes report about themselves. None of it has a proof.
 
-use hinterland_types::api::{NodeStatus, StatusResponse, TimingRecord, TimingsResponse};
+use hinterland_types::api::{Diagnosis, NodeStatus, StatusResponse, TimingRecord, TimingsResponse};
 use hinterland_types::{Height, NodeId, ProofError};
 
 use super::{ChainReader, check_min_height, convert_answer};
@@ -26,12 +26,23 @@ impl ChainReader {
 
     /// Asks `node` once for its report, whatever its state. It has no proof.
     pub async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus, ReadError> {
-        let verify = |StatusResponse { chain_id, status, .. }| {
-            ProofError::check_field("chain_id", chain_id, self.chain().id())?;
-            ProofError::check_field("name", status.name, node)?;
-            Ok(status)
+        Ok(self.get_status_response(node).await?.status)
+    }
+
+    /// Like [`ChainReader::get_node_status`], with every field of `GET /v1/status`.
+    pub async fn get_status_response(&self, node: NodeId) -> Result<StatusResponse, ReadError> {
+        let verify = |response: StatusResponse| {
+            ProofError::check_field("chain_id", response.chain_id, self.chain().id())?;
+            ProofError::check_field("name", response.status.name, node)?;
+            Ok(response)
         };
         convert_answer(STATUS_PATH, (node, self.fetch_status(node).await.and_then(verify)))
+    }
+
+    /// Asks `node` once what is wrong with the network. The answer has no proof.
+    pub async fn get_diagnosis(&self, node: NodeId) -> Result<Diagnosis, ReadError> {
+        const PATH: &str = "/v1/diagnosis";
+        convert_answer(PATH, (node, self.transport().get_json(node, PATH, None).await))
     }
 
     /// Asks `producer` once for the timings of its own recent blocks. They have no proof.

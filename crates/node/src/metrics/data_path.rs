@@ -1,26 +1,25 @@
 //! The metrics of the data path.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 
 use hinterland_dissemination::{Counters, Statistics};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 
-use super::{Builder, Gauge, Labels};
+use super::{Builder, FloatGauge, Gauge, Labels};
 
-type SecondsGauge = prometheus_client::metrics::gauge::Gauge<f64, AtomicU64>;
 type ReadCounter = fn(&Counters) -> u64;
 
 pub(crate) struct DataPathMetrics {
     counters: Vec<(Counter, ReadCounter)>,
     store_bytes: Gauge,
-    repair_delay_seconds: SecondsGauge,
+    repair_delay_seconds: FloatGauge,
     stream_lag_chunks: Family<Labels, Gauge>,
     stream_unacknowledged_bytes: Family<Labels, Gauge>,
     stream_window_bytes: Family<Labels, Gauge>,
     size_limit: Gauge,
     admission_queue_bytes: Gauge,
-    oldest_batch_age_seconds: SecondsGauge,
+    oldest_batch_age_seconds: FloatGauge,
 }
 
 impl DataPathMetrics {

@@ -1,11 +1,13 @@
 //! Prometheus metrics. `docs/configuration.md` lists them.
 
 mod data_path;
+mod health;
 
 use std::sync::atomic::AtomicU64;
+use std::sync::{Mutex, PoisonError};
 
 use hinterland_network::{Lane, Lanes, Network};
-use hinterland_types::api::{NodeState, NodeStatus};
+use hinterland_types::api::{Diagnosis, NodeState, NodeStatus};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -13,8 +15,11 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
 use self::data_path::DataPathMetrics;
+use self::health::HealthMetrics;
+use crate::health::is_observer;
 
 type Gauge = prometheus_client::metrics::gauge::Gauge<u64, AtomicU64>;
+type FloatGauge = prometheus_client::metrics::gauge::Gauge<f64, AtomicU64>;
 type Labels = [(&'static str, String); 1];
 
 const STATES: [NodeState; 4] =
@@ -45,7 +50,9 @@ pub(crate) struct Metrics {
     pub fsync_seconds: Histogram,
     pub seal_to_final_seconds: Histogram,
     pub data: DataPathMetrics,
-    registry: Registry,
+    pub health: HealthMetrics,
+    /// The lock keeps one encoding from seeing a family that another is refilling.
+    registry: Mutex<Registry>,
 }
 
 impl Metrics {
@@ -84,12 +91,23 @@ impl Metrics {
             seal_to_final_seconds: builder
                 .add_histogram("seal_to_final_seconds", "From sealing an own block to its proof"),
             data: DataPathMetrics::new(&mut builder),
-            registry: builder.0,
+            health: HealthMetrics::new(&mut builder),
+            registry: builder.0.into(),
         }
     }
 
     /// Returns the OpenMetrics text. `network` is `None` until the store is restored.
-    pub fn encode_text(&self, status: &NodeStatus, network: Option<&Network>) -> String {
+    pub fn encode_text(
+        &self,
+        status: &NodeStatus,
+        diagnosis: &Diagnosis,
+        network: Option<&Network>,
+    ) -> String {
+        let registry = self.registry.lock().unwrap_or_else(PoisonError::into_inner);
+        // Only observers name nodes, so that the number of series is linear in the node count.
+        if is_observer(status.name) {
+            self.health.record_problem_nodes(diagnosis);
+        }
         self.finalized_height.set(status.finalized_height.0);
         self.known_height.set(status.known_height.0);
         self.term.set(status.term.0);
@@ -101,7 +119,7 @@ impl Metrics {
             self.send_queue_bytes[lane].set(byte_count as u64);
         }
         let mut text = String::new();
-        encode(&mut text, &self.registry).expect("writing to a String cannot fail");
+        encode(&mut text, &registry).expect("writing to a String cannot fail");
         text
     }
 }

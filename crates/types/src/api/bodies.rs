@@ -20,7 +20,7 @@ pub struct StatusResponse {
     /// Equal to `finalized_height`.
     pub height: Height,
     pub chain_id: ChainId,
-    /// The node's clock. It is 0 for an older node, which a rolling upgrade still has to read.
+    /// The time that the node's slots follow. It is 0 for an older node, which a rolling upgrade still has to read.
     #[serde(default)]
     pub time_ms: Timestamp,
     /// The number of final blocks that the node should hold and has yet to fetch or repair.

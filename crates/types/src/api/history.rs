@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{FeedCursor, NodeStatus};
+use super::{Diagnosis, FeedCursor, NodeStatus};
 use crate::{
     ChainId, Confirmation, Epoch, Height, ProducerIndex, ProvenResults, SignerSet, Slot, Timestamp,
 };
@@ -61,6 +61,10 @@ pub struct OverviewResponse {
     pub epoch: Epoch,
     pub chain_id: ChainId,
     pub status: NodeStatus,
+    pub diagnosis: Diagnosis,
+    pub missing_block_count: u64,
+    /// The time since the start of the slot of the node's latest final block. Null without one.
+    pub block_age_ms: Option<u64>,
     /// The slot at the node's clock.
     pub current_slot: Slot,
     pub block_interval_ms: u64,
@@ -80,6 +84,8 @@ pub struct BlockOverview {
     pub timestamp_ms: Timestamp,
     /// When the block became durable and readable on this node, by its clock.
     pub published_ms: Timestamp,
+    /// Whether the node was recovering or syncing then.
+    pub was_syncing: bool,
     pub producer: ProducerIndex,
     /// 0 for the slot's primary.
     pub producer_rank: u16,

@@ -5,6 +5,7 @@
 
 mod bodies;
 mod cursor;
+mod diagnosis;
 mod epochs;
 mod error;
 mod feed;
@@ -17,6 +18,7 @@ use utoipa::ToSchema;
 
 pub use self::bodies::*;
 pub use self::cursor::*;
+pub use self::diagnosis::*;
 pub use self::epochs::*;
 pub use self::error::*;
 pub use self::feed::*;

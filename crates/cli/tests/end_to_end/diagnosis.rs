@@ -1,0 +1,155 @@
+//! What nodes, `status` and `submit` say about a fault of the network.
+#![cfg(all(target_os = "linux", target_env = "gnu"))]
+
+use std::time::{Duration, Instant};
+
+use hinterland_devnet::{Devnet, DevnetOptions, Signal};
+use hinterland_types::Timestamp;
+use hinterland_types::api::ProblemKind;
+
+use crate::failed_fsync::compile_library;
+use crate::harness::{Workspace, wait_for_value};
+
+/// The promised time from a fault to its diagnosis.
+const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Workspace {
+    /// Restarts `nodes` with `faulty_host.c`, and with the environment variable that configures it.
+    pub fn restart_on_faulty_host(&self, nodes: &[&str], (name, value): (&str, &str)) {
+        let library = self.resolve_path("faulty_host.so");
+        if !library.exists() {
+            compile_library(self, "faulty_host");
+        }
+        nodes.iter().for_each(|node| self.signal_node(node, Signal::SIGKILL));
+        let mut start = self.create_command(&format!("devnet start --dir net {}", nodes.join(" ")));
+        assert!(start.env("LD_PRELOAD", library).env(name, value).status().unwrap().success());
+    }
+
+    /// Asserts that `status` and an unanswered `submit` both print `expected_cause`.
+    #[track_caller]
+    fn assert_commands_report(&self, expected_cause: &str, status_exit_code: i32) {
+        self.write_trades("trades.csv", &[("a", "50")]);
+        let submit = "submit --dir net --as exchange --timeout-s 4 --receipts out trades.csv";
+        let submit = self.run_command(submit, 1);
+        let status = self.run_command("status --genesis net/genesis.json", status_exit_code);
+        for output in [submit, status] {
+            let is_cause =
+                |line: &str| line.starts_with("critical: ") && line.contains(expected_cause);
+            assert!(output.stderr.lines().any(is_cause), "{output:?}");
+        }
+    }
+}
+
+#[test]
+fn killed_and_paused_validators_are_named_when_the_margin_and_the_quorum_are_lost() {
+    let workspace = Workspace::with_devnet("");
+    workspace.wait_for_health("validator-0");
+    let faults = [
+        ("validator-2", Signal::SIGKILL, ProblemKind::NoQuorumMargin),
+        ("validator-3", Signal::SIGSTOP, ProblemKind::QuorumLost),
+    ];
+    let mut failed_nodes = Vec::new();
+    for (name, signal, kind) in faults {
+        workspace.signal_node(name, signal);
+        failed_nodes.push(name);
+        let start = Instant::now();
+        for node in ["validator-0", "leader-1", "producer-2"] {
+            workspace.wait_for_problem(node, kind, &failed_nodes);
+        }
+        assert!(start.elapsed() < DIAGNOSIS_TIMEOUT, "{kind} took {:?}", start.elapsed());
+    }
+    let cause = "2 of 4 validators are available, and 3 are needed \
+                 (disconnected: validator-2; unresponsive: validator-3)";
+    workspace.assert_commands_report(cause, 1);
+    let refusal = workspace.read_body("producer-0", "/health/ready").unwrap();
+    assert!(refusal["message"].as_str().unwrap().contains(cause), "{refusal}");
+    let series = r#"problem_node{kind="quorum_lost",subject="validator-3"}"#;
+    assert_eq!(workspace.read_gauge("leader-0", series), Some(1.0));
+    let problems = workspace.list_problems("validator-0").unwrap();
+    assert!(problems.iter().all(|p| p.kind != ProblemKind::NodesUnavailable), "{problems:?}");
+
+    workspace.signal_node("validator-3", Signal::SIGCONT);
+    workspace.run_command("devnet start --dir net validator-2", 0);
+    workspace.wait_for_health("validator-0");
+}
+
+#[test]
+fn the_loss_of_all_producers_is_named_also_without_leaders() {
+    let workspace = Workspace::with_devnet("");
+    workspace.wait_for_health("validator-0");
+    let producers = ["producer-0", "producer-1", "producer-2"];
+    producers.iter().for_each(|node| workspace.signal_node(node, Signal::SIGKILL));
+    let start = Instant::now();
+    workspace.wait_for_problem("validator-0", ProblemKind::NoProducer, &producers);
+    assert!(start.elapsed() < DIAGNOSIS_TIMEOUT, "{:?}", start.elapsed());
+    assert_eq!(workspace.read_gauge("validator-0", "available_validators"), Some(4.0));
+    workspace.assert_commands_report("no producer is available", 1);
+
+    ["leader-0", "leader-1"].iter().for_each(|node| workspace.signal_node(node, Signal::SIGKILL));
+    workspace.wait_for_problem(
+        "validator-0",
+        ProblemKind::NodesUnavailable,
+        &["leader-0", "leader-1"],
+    );
+    workspace.wait_for_problem("validator-0", ProblemKind::NoProducer, &producers);
+    assert!(workspace.read_gauge("validator-0", "available_validators").unwrap().is_nan());
+}
+
+#[test]
+fn a_genesis_time_in_the_future_is_named() {
+    let workspace = Workspace::new();
+    let options = DevnetOptions {
+        validator_count: 4,
+        producer_count: 1,
+        leader_count: 1,
+        participant_count: 3,
+        genesis_delay: Duration::from_secs(3_600),
+        ..DevnetOptions::default()
+    };
+    let devnet = Devnet::create(&workspace.resolve_path("net"), &options).unwrap();
+    let names: Vec<_> = devnet.nodes().iter().map(|node| node.name.to_string()).collect();
+    workspace.run_command(&format!("devnet start --dir net {}", names.join(" ")), 0);
+    workspace.wait_for_problem("validator-0", ProblemKind::GenesisInFuture, &[]);
+    workspace.assert_commands_report("is in the future", 0);
+}
+
+#[test]
+fn wrong_clocks_that_stall_the_chain_are_named() {
+    let workspace = Workspace::with_devnet("");
+    let skewed_nodes = ["validator-2", "validator-3"];
+    workspace.restart_on_faulty_host(&skewed_nodes, ("CLOCK_OFFSET_MS", "-60000"));
+    workspace.wait_for_problem("validator-0", ProblemKind::ClockSkew, &skewed_nodes);
+    workspace.assert_commands_report("validator-2 is 60 s behind, validator-3 is 60 s behind", 1);
+
+    workspace
+        .restart_on_faulty_host(&["validator-0", "validator-1"], ("CLOCK_OFFSET_MS", "-60000"));
+    workspace.wait_for_problem("producer-0", ProblemKind::ClockBehindChain, &[]);
+}
+
+#[test]
+fn a_producer_with_a_wrong_clock_is_named_and_seals_at_the_start_of_its_slots() {
+    let workspace = Workspace::with_devnet("");
+    for offset_ms in [-500, 500] {
+        workspace
+            .restart_on_faulty_host(&["producer-1"], ("CLOCK_OFFSET_MS", &offset_ms.to_string()));
+        wait_for_value("the metric of the skew", || {
+            let offset_s = workspace.read_gauge("producer-1", "clock_offset_seconds")?;
+            ((offset_s * 1e3 - offset_ms as f64).abs() < 50.0).then_some(())
+        });
+        workspace.wait_for_problem("validator-0", ProblemKind::ClockSkew, &["producer-1"]);
+        // The timings follow the wrong clock. Uncorrected, every seal is `offset_ms` early.
+        wait_for_value("a block that is sealed at the start of its slot", || {
+            let timings = workspace.read_body("producer-1", "/v1/timings")?;
+            let timing = timings["timings"].as_array()?.last()?;
+            let block =
+                workspace.read_body("producer-1", &format!("/v1/blocks/{}", timing["height"]))?;
+            let sealed_ms = timing["sealed_unix_us"].as_i64()? / 1_000 - offset_ms;
+            let delay_ms = sealed_ms - block["timestamp_ms"].as_i64()?;
+            (block["producer_rank"] == 0 && delay_ms.abs() < 100).then_some(())
+        });
+        // Clients time their batches by it.
+        let before = Timestamp::now().0;
+        let time_ms = workspace.read_body("producer-1", "/v1/status").unwrap()["time_ms"].as_u64();
+        assert!((before - 250..Timestamp::now().0 + 250).contains(&time_ms.unwrap()));
+    }
+}

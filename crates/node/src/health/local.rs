@@ -1,0 +1,79 @@
+//! What the threads of this node record about its disk and its clock.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use hinterland_types::Timestamp;
+use nix::sys::statvfs::statvfs;
+
+/// A group of writes that takes longer than this counts as blocked.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(crate) struct LocalHealth {
+    clock_correction_ms: AtomicI64,
+    disk: Mutex<Disk>,
+}
+
+#[derive(Default, Clone, Copy)]
+pub(crate) struct Disk {
+    write_started_at: Option<Instant>,
+    pub available_bytes: u64,
+    pub capacity_bytes: u64,
+}
+
+impl Disk {
+    /// Returns how long the current group of writes has taken so far.
+    pub fn get_write_duration(&self) -> Duration {
+        self.write_started_at.map_or(Duration::ZERO, |start| start.elapsed())
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.get_write_duration() > WRITE_TIMEOUT
+    }
+
+    /// Returns whether less than 5% of the file system is available.
+    pub fn is_nearly_full(&self) -> bool {
+        self.available_bytes < self.capacity_bytes / 20
+    }
+}
+
+impl LocalHealth {
+    /// Returns the time that slots follow: the system clock with the current correction.
+    pub fn read_time(&self) -> Timestamp {
+        let correction_ms = self.clock_correction_ms.load(Ordering::Relaxed);
+        Timestamp(Timestamp::now().0.saturating_add_signed(correction_ms))
+    }
+
+    pub(super) fn set_clock_correction(&self, correction_ms: i64) {
+        self.clock_correction_ms.store(correction_ms, Ordering::Relaxed);
+    }
+
+    pub fn get_disk(&self) -> Disk {
+        *self.lock_disk()
+    }
+
+    /// Runs `write`, and exposes its duration meanwhile.
+    pub fn time_write<T>(&self, write: impl FnOnce() -> T) -> T {
+        self.lock_disk().write_started_at = Some(Instant::now());
+        let result = write();
+        self.lock_disk().write_started_at = None;
+        result
+    }
+
+    /// It may block. If the call fails, the previous figures remain.
+    #[allow(clippy::useless_conversion, reason = "the field types depend on the platform")]
+    pub fn measure_disk_space(&self, data_directory: &Path) {
+        let Ok(statistics) = self.time_write(|| statvfs(data_directory)) else { return };
+        let count_bytes = |count: u64| count.saturating_mul(statistics.fragment_size().into());
+        let mut disk = self.lock_disk();
+        disk.available_bytes = count_bytes(statistics.blocks_available().into());
+        disk.capacity_bytes = count_bytes(statistics.blocks().into());
+    }
+
+    fn lock_disk(&self) -> MutexGuard<'_, Disk> {
+        self.disk.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,23 @@
+//! Finds out which nodes work and whose clock is wrong, beside the protocol.
+//!
+//! Leaders and producers connect to every node, so they are the *observers*. Each node sends each
+//! observer a heartbeat every second, and the reply carries that observer's survey of all nodes. A
+//! node diagnoses the network from the median of the surveys. See `journal/diagnosis.md`.
+
+mod clock;
+mod heartbeat;
+mod local;
+mod monitor;
+mod peers;
+mod problems;
+mod survey;
+
+use hinterland_types::{NodeId, Role};
+
+pub(crate) use self::heartbeat::Heartbeat;
+pub(crate) use self::local::{Disk, LocalHealth};
+pub(crate) use self::monitor::{Monitor, PeerEvent};
+
+pub(crate) fn is_observer(node: NodeId) -> bool {
+    matches!(node.role, Role::Leader | Role::Producer)
+}

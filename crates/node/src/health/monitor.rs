@@ -1,0 +1,313 @@
+//! The task that exchanges heartbeats and publishes the diagnosis. It shares the protocol's thread,
+//! so a node whose protocol hangs sends none.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hinterland_api::{Api, NodeHandle};
+use hinterland_network::{Credit, Lane};
+use hinterland_types::api::{NodeState, ProblemKind, Unavailability};
+use hinterland_types::{Chain, EpochRegistry, Height, NodeId, Role, Timestamp};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, MissedTickBehavior, interval};
+
+use super::clock::{Offset, convert_timestamp, limit_milliseconds};
+use super::heartbeat::{Heartbeat, SelfReport};
+use super::is_observer;
+use super::peers::{Peer, Session};
+use super::problems::Findings;
+use super::survey::Survey;
+use crate::handle::SharedHandle;
+use crate::outbound::MessageSender;
+
+const TICK_INTERVAL: Duration = Duration::from_millis(250);
+const TICKS_PER_HEARTBEAT: u32 = 4;
+/// Bounds the replies that a peer can cause.
+const MIN_REPLY_INTERVAL_MS: i64 = 100;
+/// A peer is unresponsive after this plus 10δ without a heartbeat.
+const BASE_HEARTBEAT_TIMEOUT_MS: i64 = 2_000;
+/// How long peers get to connect to a node that has started, before it reports on them.
+const STARTUP_DELAY_MS: i64 = 1_500;
+/// The skew from which an observer follows the validators' median instead of its system clock.
+const CORRECTION_TOLERANCE_MS: i64 = 20;
+/// The skew that is reported as a problem.
+const SKEW_TOLERANCE_MS: i64 = 100;
+/// A survey's offsets are rounded to this, so that noise does not make it be sent again.
+const SURVEY_RESOLUTION_MS: i64 = 50;
+const CERTIFICATE_WARNING_PERIOD: Duration = Duration::from_secs(14 * 24 * 3_600);
+
+pub(crate) enum PeerEvent {
+    Connected,
+    /// The credit is returned to the peer once the heartbeat is handled.
+    Heartbeat(Heartbeat, Credit),
+    Disconnected,
+}
+
+pub(crate) struct Monitor {
+    node: NodeId,
+    registry: EpochRegistry,
+    chain: Arc<Chain>,
+    handle: Arc<SharedHandle>,
+    api: Api,
+    sender: MessageSender,
+    origin: Instant,
+    peers: BTreeMap<NodeId, Peer>,
+    report: SelfReport,
+    /// The own survey and its version. Only an observer has one.
+    survey: Option<(u64, Arc<Survey>)>,
+    /// The greatest known final height, and since when it has been expected to rise.
+    progress: (Height, i64),
+}
+
+impl Monitor {
+    pub fn new(
+        registry: EpochRegistry,
+        handle: Arc<SharedHandle>,
+        api: Api,
+        sender: MessageSender,
+    ) -> Self {
+        Self {
+            node: handle.get_status().name,
+            chain: registry.get_chain(),
+            registry,
+            handle,
+            api,
+            sender,
+            origin: Instant::now(),
+            peers: BTreeMap::new(),
+            report: SelfReport { process_id: rand::random(), ..SelfReport::default() },
+            survey: None,
+            progress: (Height(0), 0),
+        }
+    }
+
+    pub async fn run_heartbeats(
+        mut self,
+        mut events: mpsc::UnboundedReceiver<(NodeId, PeerEvent)>,
+    ) -> Infallible {
+        let mut ticks = interval(TICK_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        // The random phase spreads the heartbeats that an observer receives.
+        let mut phase = rand::random_range(0..TICKS_PER_HEARTBEAT);
+        self.update_report();
+        loop {
+            tokio::select! {
+                Some((peer, event)) = events.recv() => self.handle_event(peer, event),
+                _ = ticks.tick() => {
+                    self.update_report();
+                    self.update_diagnosis();
+                    phase = (phase + 1) % TICKS_PER_HEARTBEAT;
+                    if phase == 0 {
+                        let observers = self.peers.keys().filter(|&&peer| self.is_initiator(peer));
+                        observers.for_each(|&peer| self.send_heartbeat(peer));
+                    }
+                }
+            }
+        }
+    }
+
+    fn read_monotonic_ms(&self) -> i64 {
+        self.origin.elapsed().as_millis() as i64
+    }
+
+    /// Returns whether this node sends the heartbeats to which `peer` replies.
+    fn is_initiator(&self, peer: NodeId) -> bool {
+        is_observer(peer) && peer < self.node
+    }
+
+    fn handle_event(&mut self, id: NodeId, event: PeerEvent) {
+        if !is_observer(id) && !is_observer(self.node) {
+            return;
+        }
+        let (now_ms, is_initiator) = (self.read_monotonic_ms(), self.is_initiator(id));
+        let peer = self.peers.entry(id).or_default();
+        let should_send = match event {
+            PeerEvent::Connected => {
+                peer.session = Some(Session::default());
+                is_initiator
+            }
+            PeerEvent::Disconnected => {
+                peer.session = None;
+                false
+            }
+            PeerEvent::Heartbeat(heartbeat, _credit) => {
+                peer.record_heartbeat(heartbeat, now_ms);
+                let is_due = |session: &&mut Session| {
+                    // One further exchange gives the observer a round trip, and so a clock reading.
+                    let may_reply =
+                        |at_ms| !is_initiator && now_ms - at_ms >= MIN_REPLY_INTERVAL_MS;
+                    session.replied_at_ms.is_none_or(may_reply)
+                };
+                let session = peer.session.as_mut().filter(is_due);
+                session.map(|session| session.replied_at_ms = Some(now_ms)).is_some()
+            }
+        };
+        if should_send {
+            self.send_heartbeat(id);
+        }
+    }
+
+    fn send_heartbeat(&self, peer: NodeId) {
+        let Some(session) = &self.peers[&peer].session else { return };
+        let is_new = |(version, _): &(u64, _)| Some(*version) != session.held_survey_version;
+        let now_ms = self.read_monotonic_ms();
+        let heartbeat = Heartbeat {
+            report: self.report.clone(),
+            system_time: Timestamp::now(),
+            sent_at_ms: now_ms,
+            echo_ms: session.echo_offset_ms.map(|offset_ms| now_ms + offset_ms),
+            held_survey_version: session.survey.as_ref().map(|(version, _)| *version),
+            survey: self.survey.clone().filter(is_new),
+        };
+        self.sender.send_frame(&[peer], (Lane::Control, 0), heartbeat.encode_frame());
+    }
+
+    fn update_report(&mut self) {
+        let (disk, now) = (self.handle.health.get_disk(), self.handle.health.read_time());
+        self.report.unavailability = match self.handle.get_status().state {
+            _ if disk.is_blocked() => Some(Unavailability::StorageBlocked),
+            NodeState::Recovering => Some(Unavailability::Recovering),
+            NodeState::Syncing => Some(Unavailability::Syncing),
+            NodeState::Active | NodeState::Stalled => None,
+        };
+        let (metrics, expiry) = (&self.sender.metrics, self.api.get_certificate_expiry());
+        metrics.health.record_resources(&disk, expiry);
+        let certificate_warning = expiry.and_then(|expiry| match expiry.duration_since(now) {
+            Duration::ZERO => Some(ProblemKind::CertificateExpired),
+            validity => {
+                (validity < CERTIFICATE_WARNING_PERIOD).then_some(ProblemKind::CertificateExpiring)
+            }
+        });
+        let lacks_blocks = self.node.role == Role::Archive && metrics.missing_blocks.get() > 0;
+        let warnings = [
+            certificate_warning,
+            disk.is_blocked().then_some(ProblemKind::StorageBlocked),
+            disk.is_nearly_full().then_some(ProblemKind::DiskNearlyFull),
+            lacks_blocks.then_some(ProblemKind::MissingBlocks),
+        ];
+        self.report.warnings = warnings.into_iter().flatten().collect();
+    }
+
+    fn get_live_session(
+        &self,
+        peer: NodeId,
+        now_ms: i64,
+    ) -> Result<(&Session, &SelfReport), Unavailability> {
+        let delay_ms = self.chain.parameters().network_delay().as_millis() as i64;
+        let oldest_ms = now_ms - BASE_HEARTBEAT_TIMEOUT_MS - 10 * delay_ms;
+        self.peers.get(&peer).ok_or(Unavailability::Disconnected)?.get_live_session(oldest_ms)
+    }
+
+    fn iter_observers(&self) -> impl Iterator<Item = NodeId> + use<> {
+        self.chain.iter_node_ids(Role::Leader).chain(self.chain.iter_node_ids(Role::Producer))
+    }
+
+    /// Returns readings of the validators' clocks: an observer's own, or the observers' medians.
+    fn list_reference_clocks(&self, now_ms: i64) -> Vec<Offset> {
+        if is_observer(self.node) {
+            let validators = self.chain.iter_node_ids(Role::Validator);
+            return validators
+                .filter_map(|id| self.get_live_session(id, now_ms).ok()?.0.clock)
+                .collect();
+        }
+        let read_median = |observer| {
+            let (session, report) = self.get_live_session(observer, now_ms).ok()?;
+            let offset = Offset::from_exact(limit_milliseconds(report.clock_offset_ms?));
+            Some(session.clock?.subtract(offset))
+        };
+        self.iter_observers().filter_map(read_median).collect()
+    }
+
+    fn update_diagnosis(&mut self) {
+        self.chain = self.registry.get_chain();
+        let (now_ms, system_time) = (self.read_monotonic_ms(), Timestamp::now());
+        let own_clock = Offset::from_exact(convert_timestamp(system_time) - now_ms);
+        let clocks = self.list_reference_clocks(now_ms);
+        let median = Offset::find_median(&clocks, own_clock);
+        let own_offset = median.map(|median| own_clock.subtract(median));
+        let clock_offset_ms = own_offset.map(Offset::estimate_ms);
+        if is_observer(self.node) {
+            // Only a quorum has an honest majority. A validator never corrects its clock, because
+            // that clock is its check on the leaders and producers.
+            let trusted = own_offset.filter(|_| clocks.len() >= self.chain.quorum_threshold());
+            let skew_ms = trusted.and_then(|offset| offset.find_excess_ms(CORRECTION_TOLERANCE_MS));
+            self.handle.health.set_clock_correction(-skew_ms.unwrap_or(0));
+            self.report.clock_offset_ms = clock_offset_ms;
+        }
+        let status = self.handle.get_status();
+        let time = Timestamp(system_time.0.saturating_add_signed(-clock_offset_ms.unwrap_or(0)));
+        let is_before_genesis =
+            status.known_height == Height(0) && time < self.chain.genesis().genesis_time_ms;
+        if status.known_height != self.progress.0 || is_before_genesis {
+            self.progress = (status.known_height, now_ms);
+        }
+        if now_ms < STARTUP_DELAY_MS {
+            return;
+        }
+        if is_observer(self.node) {
+            let survey = self.create_survey(now_ms, own_clock, median);
+            if self.survey.as_ref().is_none_or(|(_, previous)| **previous != survey) {
+                self.survey = Some((now_ms as u64, Arc::new(survey)));
+            }
+        }
+        let (survey, knows_validators) = self.combine_surveys(now_ms);
+        let findings = Findings {
+            chain: &self.chain,
+            status: &status,
+            survey,
+            knows_validators,
+            connected_peer_count: self.sender.metrics.connected_peers.get(),
+            time,
+            is_before_genesis,
+            block_timestamp: self.api.get_block_timestamp(),
+            block_age: Duration::from_millis((now_ms - self.progress.1) as u64),
+        };
+        let diagnosis = findings.create_diagnosis(clock_offset_ms);
+        self.sender.metrics.health.record_diagnosis(&diagnosis, &self.chain);
+        self.handle.set_diagnosis(diagnosis);
+    }
+
+    fn create_survey(&self, now_ms: i64, own_clock: Offset, median: Option<Offset>) -> Survey {
+        let mut survey = Survey::default();
+        for (node, _) in self.chain.nodes().iter() {
+            if self.peers.get(&node).is_some_and(|peer| peer.is_duplicated(now_ms)) {
+                survey.warnings.insert((ProblemKind::DuplicateKey, node));
+            }
+            let (clock, report) = match self.get_live_session(node, now_ms) {
+                _ if node == self.node => (Some(own_clock), &self.report),
+                Ok((session, report)) => (session.clock, report),
+                Err(reason) => {
+                    survey.unavailable_nodes.insert(node, reason);
+                    continue;
+                }
+            };
+            survey.unavailable_nodes.extend(report.unavailability.map(|reason| (node, reason)));
+            survey.warnings.extend(report.warnings.iter().map(|&kind| (kind, node)));
+            let offset = clock.zip(median).map(|(clock, median)| clock.subtract(median));
+            if let Some(skew_ms) = offset.and_then(|o| o.find_excess_ms(SKEW_TOLERANCE_MS)) {
+                let step_count =
+                    (skew_ms + SURVEY_RESOLUTION_MS / 2).div_euclid(SURVEY_RESOLUTION_MS);
+                survey.clock_offsets_ms.insert(node, step_count * SURVEY_RESOLUTION_MS);
+            }
+        }
+        survey
+    }
+
+    /// Returns the combined survey, and whether any observer has contributed to it.
+    fn combine_surveys(&self, now_ms: i64) -> (Survey, bool) {
+        let sessions =
+            self.iter_observers().filter_map(|id| self.get_live_session(id, now_ms).ok());
+        let surveys =
+            sessions.filter_map(|(session, _)| session.survey.as_ref()).chain(&self.survey);
+        let surveys: Vec<&Survey> = surveys.map(|(_, survey)| &**survey).collect();
+        let mut combined = Survey::combine(&surveys, &self.chain);
+        if surveys.is_empty() {
+            let find_failure = |id| Some((id, self.get_live_session(id, now_ms).err()?));
+            combined.unavailable_nodes.extend(self.iter_observers().filter_map(find_failure));
+        }
+        combined.warnings.extend(self.report.warnings.iter().map(|&kind| (kind, self.node)));
+        (combined, !surveys.is_empty())
+    }
+}

@@ -1,0 +1,84 @@
+//! What the heartbeats of one peer have shown. Times are readings of the own monotonic clock.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use hinterland_types::api::Unavailability;
+
+use super::clock::{Offset, convert_timestamp, limit_milliseconds};
+use super::heartbeat::{Heartbeat, SelfReport};
+use super::survey::Survey;
+
+/// The number of a peer's latest processes that are recognised when they return.
+const MAX_PROCESS_COUNT: usize = 4;
+/// How long a key counts as duplicated after its processes last replaced each other.
+const DUPLICATE_LIFETIME_MS: i64 = 10_000;
+
+#[derive(Default)]
+pub(super) struct Peer {
+    pub session: Option<Session>,
+    /// The latest is last.
+    process_ids: VecDeque<u64>,
+    duplicated_at_ms: Option<i64>,
+}
+
+#[derive(Default)]
+pub(super) struct Session {
+    /// When the latest heartbeat arrived.
+    pub received_at_ms: i64,
+    pub replied_at_ms: Option<i64>,
+    pub report: Option<SelfReport>,
+    /// How far the peer's system clock is ahead of the own monotonic clock.
+    pub clock: Option<Offset>,
+    pub survey: Option<(u64, Arc<Survey>)>,
+    /// The version of the own survey that the peer holds.
+    pub held_survey_version: Option<u64>,
+    /// Added to the own monotonic clock, it gives `echo_ms` of the next heartbeat.
+    pub echo_offset_ms: Option<i64>,
+}
+
+impl Peer {
+    pub fn record_heartbeat(&mut self, heartbeat: Heartbeat, now_ms: i64) {
+        self.record_process(heartbeat.report.process_id, now_ms);
+        let Some(session) = &mut self.session else { return };
+        session.clock = heartbeat.echo_ms.map(|echo_ms| {
+            let round_trip_ms = (now_ms - limit_milliseconds(echo_ms)).max(0);
+            let min_ms = convert_timestamp(heartbeat.system_time) - now_ms;
+            Offset { min_ms, max_ms: min_ms + round_trip_ms }
+        });
+        session.received_at_ms = now_ms;
+        session.echo_offset_ms = Some(limit_milliseconds(heartbeat.sent_at_ms) - now_ms);
+        session.held_survey_version = heartbeat.held_survey_version;
+        session.survey = heartbeat.survey.or(session.survey.take());
+        session.report = Some(heartbeat.report);
+    }
+
+    /// A restart replaces a process for ever, so one that returns runs beside its replacement.
+    fn record_process(&mut self, process_id: u64, now_ms: i64) {
+        if self.process_ids.back() == Some(&process_id) {
+            return;
+        }
+        if self.process_ids.contains(&process_id) {
+            self.duplicated_at_ms = Some(now_ms);
+        }
+        self.process_ids.retain(|&known_id| known_id != process_id);
+        if self.process_ids.len() == MAX_PROCESS_COUNT {
+            self.process_ids.pop_front();
+        }
+        self.process_ids.push_back(process_id);
+    }
+
+    pub fn is_duplicated(&self, now_ms: i64) -> bool {
+        self.duplicated_at_ms.is_some_and(|at_ms| now_ms - at_ms < DUPLICATE_LIFETIME_MS)
+    }
+
+    /// Returns the session and its report, if a heartbeat has arrived since `oldest_ms`.
+    pub fn get_live_session(
+        &self,
+        oldest_ms: i64,
+    ) -> Result<(&Session, &SelfReport), Unavailability> {
+        let session = self.session.as_ref().ok_or(Unavailability::Disconnected)?;
+        let report = session.report.as_ref().filter(|_| session.received_at_ms >= oldest_ms);
+        Ok((session, report.ok_or(Unavailability::Unresponsive)?))
+    }
+}
