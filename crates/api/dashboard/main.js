@@ -1,19 +1,22 @@
 // Polls the node that served the page.
 
 import { SLOT_COUNT } from "./model.js";
-import { renderPage, renderState } from "./view.js";
+import { renderPanels, renderSummary } from "./view.js";
 
 /** @import {Block, Evidence, Overview} from "./model.js" */
 
 const POLL_INTERVAL_MS = 500;
 /** The node reads evidence from its disk. */
-const EVIDENCE_INTERVAL_MS = 5000;
+const EVIDENCE_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 3000;
 
 /** @type {Block[]} */
 let blocks = [];
 /** @type {Evidence[] | undefined} */
 let evidence;
+/** @type {Overview | undefined} */
+let latest;
+let updatedAt = performance.now();
 
 /** @param {string} path */
 async function fetchJson(path) {
@@ -27,17 +30,19 @@ async function pollOverview() {
   /** @type {Overview | undefined} */
   const overview = await fetchJson(`v1/overview?from_height=${nextHeight}`).catch(() => undefined);
   setTimeout(pollOverview, POLL_INTERVAL_MS);
-  if (!overview) {
-    blocks = [];
-    renderState("unreachable");
-    return;
-  }
+  if (!overview) return;
   // A gap in the heights would look like missed slots.
   const hasGap = (overview.blocks[0]?.height ?? nextHeight) !== nextHeight;
   blocks = [...(hasGap ? [] : blocks), ...overview.blocks].slice(-SLOT_COUNT);
   // An earlier epoch had another schedule and other validators.
   const epochBlocks = blocks.filter(({ epoch }) => epoch === overview.epoch);
-  renderPage({ ...overview, blocks: epochBlocks }, evidence);
+  [latest, updatedAt] = [{ ...overview, blocks: epochBlocks }, performance.now()];
+  renderPage();
+}
+
+function renderPage() {
+  renderSummary(latest, evidence, performance.now() - updatedAt);
+  if (latest) renderPanels(latest, evidence);
 }
 
 async function pollEvidence() {
@@ -45,4 +50,7 @@ async function pollEvidence() {
   setTimeout(pollEvidence, EVIDENCE_INTERVAL_MS);
 }
 
+// The age must advance while a request hangs.
+setInterval(() => renderSummary(latest, evidence, performance.now() - updatedAt), POLL_INTERVAL_MS);
+document.addEventListener("toggle", renderPage, { capture: true });
 await Promise.all([pollOverview(), pollEvidence()]);

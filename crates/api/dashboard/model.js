@@ -2,20 +2,40 @@
 
 /**
  * @typedef {{epoch: number, height: number, slot: number, timestamp_ms: number, published_ms: number,
- *   producer: number, producer_rank: number, trade_count: number, signers: string}} Block
- * @typedef {{name: string, state: string, term: number, leader: string, finalized_height: number,
+ *   was_syncing: boolean, producer: number, producer_rank: number, trade_count: number, signers: string}} Block
+ * @typedef {{name: string, state: string, term: number, leader: string, finalized_height: number | null,
  *   known_height: number}} Status
+ * @typedef {{kind: string, is_critical: boolean, message: string}} Problem
+ * @typedef {{problems: Problem[], available_validator_count: number | null,
+ *   unavailable_nodes: {node: string, reason: string}[], clock_offset_ms: number | null}} Diagnosis
  * @typedef {{chain_id: string, status: Status, current_slot: number, block_interval_ms: number,
  *   epoch: number, producers: number[], validators: number[], quorum_threshold: number,
- *   blocks: Block[]}} Overview
+ *   height: number | null, block_age_ms: number | null, missing_block_count: number,
+ *   diagnosis: Diagnosis, blocks: Block[]}} Overview
  * @typedef {{offender: string, kind: string}} Evidence
- * @typedef {{slot: number, block: Block | undefined}} Column
- * @typedef {{index: number, voteCount: number, lag: number}} Validator
+ * @typedef {{slot: number, block: Block | undefined, latency: number | undefined}} Column
+ * @typedef {{index: number, voteCount: number, lag: number, state: string}} Validator
  */
 
 export const SLOT_COUNT = 90;
 /** A slot counts as missed once this many later slots have started. */
 const GRACE_SLOTS = 3;
+/** No slot of a block this much higher starts before a block is final. */
+const MAX_PIPELINE_DEPTH = 4;
+
+/**
+ * Returns the finality latency of each block, or undefined for one that this node received while it
+ * caught up: that time is the node's lag, not the chain's latency.
+ * @param {Block[]} blocks
+ */
+export function listLatencies(blocks) {
+  let caughtUpAt = 0;
+  return blocks.map(({ timestamp_ms, published_ms, was_syncing }, index) => {
+    const laterSlotStart = blocks[index + MAX_PIPELINE_DEPTH]?.timestamp_ms ?? Infinity;
+    if (was_syncing || laterSlotStart < published_ms) caughtUpAt = published_ms;
+    return timestamp_ms < caughtUpAt ? undefined : Math.max(0, published_ms - timestamp_ms);
+  });
+}
 
 /**
  * Returns the latest decided slots, oldest first. A slot before the first known block is unknown,
@@ -23,46 +43,69 @@ const GRACE_SLOTS = 3;
  * @param {Overview} overview
  * @returns {Column[]}
  */
-export function listColumns({ blocks, current_slot }) {
-  const lastSlot = Math.max(blocks.at(-1)?.slot ?? 0, current_slot - GRACE_SLOTS);
+export function listColumns({ blocks, current_slot, status, diagnosis }) {
+  // A node that does not follow the chain cannot tell whether the later slots have blocks.
+  const isExcluded = diagnosis.problems.some(({ kind }) => kind === "not_member" || kind === "isolated");
+  const isFollowing = !isExcluded && (status.state === "active" || status.state === "stalled");
+  const lastSlot = Math.max(blocks.at(-1)?.slot ?? 0, isFollowing ? current_slot - GRACE_SLOTS : 0);
   const firstSlot = Math.max(blocks[0]?.slot ?? Infinity, lastSlot - SLOT_COUNT + 1);
-  const blocksBySlot = new Map(blocks.map((block) => [block.slot, block]));
-  return Array.from({ length: Math.max(0, lastSlot - firstSlot + 1) }, (_, index) => ({
-    slot: firstSlot + index,
-    block: blocksBySlot.get(firstSlot + index),
-  }));
+  const latencies = listLatencies(blocks);
+  const indexes = new Map(blocks.map(({ slot }, index) => [slot, index]));
+  return Array.from({ length: Math.max(0, lastSlot - firstSlot + 1) }, (_, offset) => {
+    const index = indexes.get(firstSlot + offset) ?? -1;
+    return { slot: firstSlot + offset, block: blocks[index], latency: latencies[index] };
+  });
 }
 
 /**
+ * A primary has missed a slot only if a backup has filled it. An empty slot is a stall of the chain.
  * @param {Column} column
  * @param {number} producer
  * @param {number[]} producers
  */
 export function classifySlot({ slot, block }, producer, producers) {
   if (block?.producer === producer) return block.producer_rank === 0 ? "primary" : "backup";
-  return producers[slot % producers.length] === producer ? "missed" : "idle";
+  if (producers[slot % producers.length] !== producer) return "idle";
+  return block ? "missed" : "empty";
 }
 
 /**
- * Counts each validator's votes in the certificates of `blocks`, and the blocks since its last.
- * @param {Block[]} blocks
- * @param {number[]} validators
+ * Returns why `node` is unavailable, or undefined.
+ * @param {Diagnosis} diagnosis
+ * @param {string} node
+ */
+export function findUnavailability(diagnosis, node) {
+  return diagnosis.unavailable_nodes.find((entry) => entry.node === node)?.reason.replace("_", " ");
+}
+
+/**
+ * Returns each validator's state, its votes in the certificates, and the blocks since its last.
+ * @param {Overview} overview
  * @returns {Validator[]}
  */
-export function countVotes(blocks, validators) {
+export function listValidators({ blocks, validators, diagnosis }) {
+  const defaultState = diagnosis.available_validator_count === null ? "unknown" : "available";
   return validators.map((index) => {
+    const state = findUnavailability(diagnosis, `validator-${index}`) ?? defaultState;
     const offset = 2 * (index >> 3);
     const votes = blocks.map(
       ({ signers }) => (parseInt(signers.slice(offset, offset + 2), 16) >> (index & 7)) & 1,
     );
     const voteCount = votes.reduce((sum, vote) => sum + vote, 0);
-    return { index, voteCount, lag: votes.length - 1 - votes.lastIndexOf(1) };
+    return { index, state, voteCount, lag: votes.length - 1 - votes.lastIndexOf(1) };
   });
 }
 
-/** @param {Block} block */
-export function getLatency(block) {
-  return Math.max(0, block.published_ms - block.timestamp_ms);
+/**
+ * Returns the kinds of proven misbehaviour of each offender.
+ * @param {Evidence[]} evidence
+ */
+export function listOffenders(evidence) {
+  return [...new Set(evidence.map(({ offender }) => offender))].map((name) => {
+    const records = evidence.filter(({ offender }) => offender === name);
+    const kinds = [...new Set(records.map(({ kind }) => kind.replace("_", " ")))].join(", ");
+    return { name, kinds, count: records.length };
+  });
 }
 
 /**

@@ -1,61 +1,23 @@
-// Updates the page in place. Data reaches it only as text nodes and attribute values.
+// Renders the panels.
 
+import { createLabel, formatAge, formatNumber, getElement, renderItems, renderTable } from "./elements.js";
 import * as model from "./model.js";
 
+/** @import {Item} from "./elements.js" */
 /** @import {Column, Evidence, Overview, Validator} from "./model.js" */
-/**
- * @typedef {{tag: string, text?: string, attributes?: Record<string, string | boolean>,
- *   fraction?: number, children?: Item[]}} Item
- */
 
 const MAX_LAGGING_COUNT = 7;
 const MAX_LABELLED_VALIDATORS = 200;
 const RATE_WINDOW_MS = 5000;
-
-/** @param {number | undefined} value */
-const formatNumber = (value) => (value === undefined ? "–" : Math.round(value).toLocaleString("en"));
-
-/** @param {string} id */
-function getElement(id) {
-  return /** @type {HTMLElement} */ (document.getElementById(id));
-}
-
-/**
- * Makes the children of `parent` match `items`. Reusing elements keeps a tooltip open.
- * @param {HTMLElement} parent
- * @param {Item[]} items
- */
-function renderItems(parent, items) {
-  while (parent.children.length > items.length) parent.lastElementChild?.remove();
-  items.forEach(({ tag, text, attributes = {}, fraction, children }, index) => {
-    const element = /** @type {HTMLElement} */ (
-      parent.children[index] ?? parent.appendChild(document.createElement(tag))
-    );
-    if (text !== undefined && element.textContent !== text) element.textContent = text;
-    for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, `${value}`);
-    if (fraction !== undefined) element.style.setProperty("--fraction", `${fraction}`);
-    if (children) renderItems(element, children);
-  });
-}
-
-/**
- * @param {string} tag
- * @param {string} name
- * @param {string} detail
- * @param {boolean} isAlert
- * @returns {Item}
- */
-function createLabel(tag, name, detail, isAlert) {
-  const children = [{ tag: "span", text: name }, { tag: "small", text: detail }];
-  return { tag, attributes: { class: "label", "data-alert": isAlert }, children };
-}
+const MAX_DATA_AGE_MS = 2500;
+/** The latest block is old after this many block intervals. */
+const OLD_BLOCK_INTERVALS = 4;
 
 /** @param {Column | undefined} column */
 function describeColumn(column) {
   if (!column?.block) return column ? `Slot ${column.slot}: no block` : "";
   const { slot, height, producer, trade_count } = column.block;
-  const latency = model.getLatency(column.block);
-  return `Slot ${slot}, height ${height}: producer-${producer}, ${trade_count} trades, ${latency} ms`;
+  return `Slot ${slot}, height ${height}: producer-${producer}, ${trade_count} trades, ${formatNumber(column.latency)} ms`;
 }
 
 /**
@@ -74,14 +36,15 @@ function createCells(columns, describe) {
 
 /**
  * @param {Column[]} columns
- * @param {number[]} producers
+ * @param {Overview} overview
  */
-function renderSlots(columns, producers) {
+function renderSlots(columns, { producers, diagnosis }) {
   const rows = producers.map((producer) => {
     const kinds = columns.map((column) => model.classifySlot(column, producer, producers));
     const builtCount = kinds.filter((kind) => kind === "primary" || kind === "backup").length;
-    const detail = `${builtCount} built, ${kinds.filter((kind) => kind === "missed").length} missed`;
-    const isFailing = kinds.findLast((kind) => kind !== "idle") === "missed";
+    const reason = model.findUnavailability(diagnosis, `producer-${producer}`);
+    const detail = reason ?? `${builtCount} built, ${kinds.filter((kind) => kind === "missed").length} missed`;
+    const isFailing = reason !== undefined || kinds.findLast((kind) => kind !== "idle") === "missed";
     const cells = createCells(columns, (column) => ({
       kind: model.classifySlot(column, producer, producers),
     }));
@@ -92,6 +55,15 @@ function renderSlots(columns, producers) {
     return { tag: "div", attributes: { class: "row" }, children };
   });
   renderItems(getElement("slots"), rows);
+  renderTable("slot-table", () =>
+    columns.toReversed().map(({ slot, block, latency }) => [
+      `${slot}`,
+      formatNumber(block?.height),
+      block ? `producer-${block.producer}${block.producer_rank ? " (backup)" : ""}` : "no block",
+      formatNumber(block?.trade_count),
+      formatNumber(latency),
+    ]),
+  );
 }
 
 /**
@@ -102,9 +74,9 @@ function renderSlots(columns, producers) {
 function renderLatency(columns, latencies, blockIntervalMs) {
   // One outlier, such as the first block of a chain, does not flatten the other bars.
   const scale = model.roundUpScale(Math.max(10, model.findQuantile(latencies, 0.97) ?? 0));
-  const cells = createCells(columns, ({ block }) => ({
+  const cells = createCells(columns, ({ block, latency }) => ({
     kind: block?.producer_rank ? "backup" : "primary",
-    fraction: block ? Math.min(1, model.getLatency(block) / scale) : 0,
+    fraction: Math.min(1, (latency ?? 0) / scale),
   }));
   renderItems(getElement("latency"), cells);
   const ticks = [scale, scale / 2, 0].map((tick) => `${formatNumber(tick)} ms`);
@@ -123,36 +95,39 @@ function renderValidators(validators, blockCount, quorum) {
   const grid = getElement("validators");
   const isDense = validators.length > MAX_LABELLED_VALIDATORS;
   grid.dataset.dense = `${isDense}`;
-  grid.style.setProperty("--columns", isDense ? "50" : "20");
   const formatLag = (/** @type {Validator} */ { lag, voteCount }) => `${voteCount ? "" : "≥ "}${lag}`;
   const cells = validators.map((validator) => {
-    const { index, voteCount } = validator;
+    const { index, state, voteCount } = validator;
     const fraction = voteCount / Math.max(1, blockCount);
-    const kind = voteCount === 0 ? "absent" : "present";
-    const title = `validator-${index}: in ${voteCount} of ${blockCount} certificates, lag ${formatLag(validator)}`;
+    const kind = state === "available" || state === "unknown" ? state : "unavailable";
+    const title = `validator-${index}: ${state}, in ${voteCount} of ${blockCount} certificates, lag ${formatLag(validator)}`;
     return { tag: "i", text: `${index}`, fraction, attributes: { "data-kind": kind, title } };
   });
   renderItems(grid, cells);
   getElement("validator-note").textContent =
-    `A certificate holds the first ${formatNumber(quorum)} votes that reach the leader, so a ` +
-    `validator that is in none of the last ${blockCount} is stopped, behind or slower than the rest.`;
+    `The leaders and producers report which validators answer. A certificate holds only the first ` +
+    `${formatNumber(quorum)} votes, so an available validator may be in none of the last ${blockCount}.`;
+  renderTable("validator-table", () =>
+    validators.map((v) => [`validator-${v.index}`, v.state, `${v.voteCount} / ${blockCount}`, formatLag(v)]),
+  );
 
-  const lagging = validators.toSorted((a, b) => b.lag - a.lag || a.voteCount - b.voteCount);
+  const isUnavailable = (/** @type {Validator} */ { state }) => state !== "available" && state !== "unknown";
+  const lagging = validators
+    .filter((validator) => isUnavailable(validator) || validator.lag > 0)
+    .toSorted((a, b) => +isUnavailable(b) - +isUnavailable(a) || b.lag - a.lag || a.voteCount - b.voteCount);
   const rows = lagging.slice(0, MAX_LAGGING_COUNT).map((validator) => {
-    const detail = `lag ${formatLag(validator)} · ${validator.voteCount}/${blockCount} votes`;
-    return createLabel("li", `validator-${validator.index}`, detail, validator.voteCount === 0);
+    const votes = `lag ${formatLag(validator)} · ${validator.voteCount}/${blockCount} votes`;
+    const detail = isUnavailable(validator) ? validator.state : votes;
+    return createLabel("li", `validator-${validator.index}`, detail, isUnavailable(validator));
   });
-  renderItems(getElement("lagging"), rows);
+  const note = blockCount ? "None" : "This node has no recent block";
+  renderItems(getElement("lagging"), rows.length ? rows : [createLabel("li", note, "", false)]);
 }
 
 /** @param {Evidence[] | undefined} evidence */
 function renderEvidence(evidence) {
-  const names = new Set(evidence?.map(({ offender }) => offender));
-  const rows = [...names].map((name) => {
-    const records = evidence?.filter(({ offender }) => offender === name) ?? [];
-    const kinds = new Set(records.map(({ kind }) => kind.replace("_", " ")));
-    return createLabel("li", name, `${[...kinds].join(", ")} (${records.length})`, true);
-  });
+  const offenders = model.listOffenders(evidence ?? []);
+  const rows = offenders.map(({ name, kinds, count }) => createLabel("li", name, `${kinds} (${count})`, true));
   const note = evidence ? "None on this node" : "Not available";
   renderItems(getElement("evidence"), rows.length ? rows : [createLabel("li", note, "", false)]);
 }
@@ -161,54 +136,86 @@ function renderEvidence(evidence) {
  * @param {Overview} overview
  * @param {Column[]} columns
  * @param {number[]} latencies
- * @param {Validator[]} validators
  */
-function renderFigures({ status, block_interval_ms, quorum_threshold }, columns, latencies, validators) {
+function renderFigures(overview, columns, latencies) {
+  const { status, height, block_age_ms, block_interval_ms, quorum_threshold, missing_block_count } = overview;
   const recent = columns.slice(-Math.ceil(RATE_WINDOW_MS / block_interval_ms));
   const tradeCount = recent.reduce((sum, { block }) => sum + (block?.trade_count ?? 0), 0);
   const recentS = (recent.length * block_interval_ms) / 1000;
   const [p50, p99] = [0.5, 0.99].map((q) => formatNumber(model.findQuantile(latencies, q)));
+  const filledCount = columns.filter(({ block }) => block).length;
   const backupCount = columns.filter(({ block }) => block?.producer_rank).length;
-  const lag = status.known_height - status.finalized_height;
-  const voterCount = validators.filter(({ voteCount }) => voteCount > 0).length;
-  /** @type {[string, string, string, boolean][]} */
+  const lag = status.known_height - (height ?? 0);
+  const age = block_age_ms === null ? "no block yet" : `${formatAge(block_age_ms)} old`;
+  const isOld = (block_age_ms ?? Infinity) > OLD_BLOCK_INTERVALS * Math.max(500, block_interval_ms);
+  const count = overview.diagnosis.available_validator_count ?? undefined;
+  const margin = count === undefined ? undefined : count - quorum_threshold;
+  const hasAll = count === overview.validators.length;
+  const marginLevel = margin === undefined || hasAll || margin > 0 ? "" : margin < 0 ? "critical" : "warning";
+  const marginText = margin === undefined ? "unknown here" : margin < 0 ? `${-margin} too few` : `margin ${margin}`;
+  /** @type {[string, string, string, string][]} */
   const figures = [
-    ["Final height", formatNumber(status.finalized_height), `this node lags by ${lag} blocks`, lag > 2],
-    ["Trades per second", formatNumber(tradeCount / (recentS || 1)), `over ${recentS} s`, false],
-    ["Finality, median", `${p50} ms`, `p99 ${p99} ms`, false],
-    ["Slots filled", `${latencies.length} / ${columns.length}`, `${backupCount} by a backup`, latencies.length < columns.length],
-    ["Validators in certificates", `${voterCount} / ${validators.length}`, `quorum ${quorum_threshold}`, voterCount <= quorum_threshold],
-    ["Leader", status.leader, `term ${status.term}`, false],
+    ["Final height", formatNumber(height ?? undefined), `${age}, lag ${lag}`, lag > 2 || isOld ? "warning" : ""],
+    ["Trades per second", formatNumber(recentS ? tradeCount / recentS : undefined), `over ${recentS} s`, ""],
+    ["Finality, median", `${p50} ms`, `p99 ${p99} ms`, ""],
+    ["Slots filled", `${filledCount} / ${columns.length}`, `${backupCount} by a backup`, filledCount < columns.length ? "warning" : ""],
+    ["Validators available", `${formatNumber(count)} / ${formatNumber(overview.validators.length)}`, `quorum ${quorum_threshold}, ${marginText}`, marginLevel],
+    ["Leader", status.leader, `term ${status.term}`, ""],
   ];
-  const items = figures.map(([name, value, detail, isAlert]) => ({
+  if (status.name.startsWith("archive-") || missing_block_count > 0) {
+    const level = missing_block_count > 0 ? "warning" : "";
+    figures.push(["Missing blocks", formatNumber(missing_block_count), "to fetch or repair", level]);
+  }
+  const items = figures.map(([name, value, detail, level]) => ({
     tag: "div",
-    attributes: { "data-alert": isAlert },
+    attributes: { "data-level": level },
     children: [{ tag: "dt", text: name }, { tag: "dd", text: value }, { tag: "dd", text: detail }],
   }));
   renderItems(getElement("figures"), items);
 }
 
-/** @param {string} state */
-export function renderState(state) {
+/**
+ * Renders the top of the page: the state, the age of the data, and the problems.
+ * @param {Overview | undefined} overview The latest response
+ * @param {Evidence[] | undefined} evidence
+ * @param {number} ageMs The time since that response
+ */
+export function renderSummary(overview, evidence, ageMs) {
+  const isStale = ageMs > MAX_DATA_AGE_MS;
+  const state = isStale ? "unreachable" : (overview?.status.state ?? "connecting");
   document.body.dataset.state = state;
-  getElement("node-state").textContent = state;
+  const stateElement = getElement("node-state");
+  // Writing the same text again would make a screen reader repeat it.
+  if (stateElement.textContent !== state) stateElement.textContent = state;
+  getElement("data-age").textContent = overview ? `updated ${formatAge(ageMs)} ago` : "";
+  const offences = model.listOffenders(evidence ?? []).map(({ name, kinds }) => `${name} (${kinds})`);
+  const staleNotice = `this node does not answer${overview ? ", so everything below is out of date" : ""}`;
+  const problems = [
+    ...(isStale ? [{ is_critical: true, message: staleNotice }] : []),
+    ...(offences.length ? [{ is_critical: true, message: `proven misbehaviour of ${offences.join(", ")}` }] : []),
+    ...(overview?.diagnosis.problems ?? []),
+  ];
+  const items = problems.map(({ is_critical, message }) => ({
+    tag: "li",
+    attributes: { "data-level": is_critical ? "critical" : "warning" },
+    children: [{ tag: "strong", text: is_critical ? "Critical" : "Warning" }, { tag: "span", text: message }],
+  }));
+  renderItems(getElement("problems"), items);
 }
 
 /**
  * @param {Overview} overview
  * @param {Evidence[] | undefined} evidence
  */
-export function renderPage(overview, evidence) {
+export function renderPanels(overview, evidence) {
   const columns = model.listColumns(overview);
-  const latencies = columns.flatMap(({ block }) => (block ? [model.getLatency(block)] : []));
-  const validators = model.countVotes(overview.blocks, overview.validators);
+  const latencies = columns.flatMap(({ latency }) => latency ?? []);
   document.title = `${overview.status.name} · Hinterland`;
   getElement("node-name").textContent = overview.status.name;
   getElement("chain-id").textContent = `chain ${overview.chain_id.slice(0, 16)}`;
-  renderState(overview.status.state);
-  renderFigures(overview, columns, latencies, validators);
-  renderSlots(columns, overview.producers);
+  renderFigures(overview, columns, latencies);
+  renderSlots(columns, overview);
   renderLatency(columns, latencies, overview.block_interval_ms);
-  renderValidators(validators, overview.blocks.length, overview.quorum_threshold);
+  renderValidators(model.listValidators(overview), overview.blocks.length, overview.quorum_threshold);
   renderEvidence(evidence);
 }

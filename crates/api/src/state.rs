@@ -137,9 +137,11 @@ impl ServerState {
     }
 
     /// Returns the time against which tokens expire. The latest final block bounds it from below,
-    /// so a slow system clock does not extend a token's lifetime.
+    /// so a slow system clock does not extend a token's lifetime. The genesis time does not,
+    /// because it may be in the future.
     pub fn get_token_time(&self) -> Timestamp {
-        Timestamp::now().max(self.get_block_timestamp())
+        let has_block = get_height(&self.view.borrow()) > Some(Height(0));
+        Timestamp::now().max(if has_block { self.get_block_timestamp() } else { Timestamp(0) })
     }
 
     /// Refuses to call a token expired at `expiry` if only a system clock that is far ahead of the

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use hinterland_client::ChainReader;
-use hinterland_types::api::Problem;
 use hinterland_types::NodeId;
+use hinterland_types::api::Problem;
 use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 

@@ -11,11 +11,12 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// The path, media type and content of each file.
-const FILES: [(&str, &str, &str); 6] = [
+const FILES: [(&str, &str, &str); 7] = [
     ("/dashboard", "text/html; charset=utf-8", include_str!("../../dashboard/index.html")),
     ("/dashboard/icon.svg", "image/svg+xml", include_str!("../../dashboard/icon.svg")),
     ("/dashboard/style.css", "text/css; charset=utf-8", include_str!("../../dashboard/style.css")),
     ("/dashboard/main.js", JAVASCRIPT, include_str!("../../dashboard/main.js")),
+    ("/dashboard/elements.js", JAVASCRIPT, include_str!("../../dashboard/elements.js")),
     ("/dashboard/model.js", JAVASCRIPT, include_str!("../../dashboard/model.js")),
     ("/dashboard/view.js", JAVASCRIPT, include_str!("../../dashboard/view.js")),
 ];
