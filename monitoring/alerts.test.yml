@@ -81,3 +81,86 @@ tests:
         exp_samples:
           - {labels: '{alertname="NoNodeScraped"}', value: 1}
           - {labels: '{alertname="NodeDown"}', value: 1}
+
+  - name: healthy resources, a short burst and one false report raise no alert
+    interval: 15s
+    input_series:
+      - {series: 'up{job="hinterland", node="producer-0", role="producer"}', values: 1x90}
+      - {series: 'hinterland_finalized_height{node="producer-0", role="producer"}', values: 0+30x90}
+      - {series: 'hinterland_disk_available_bytes{node="producer-0", role="producer"}', values: 500x90}
+      - {series: 'hinterland_disk_capacity_bytes{node="producer-0", role="producer"}', values: 1000x90}
+      - {series: 'hinterland_certificate_expiry_timestamp_seconds{node="producer-0", role="producer"}', values: 9000000x90}
+      - {series: 'hinterland_dropped_log_lines_total{node="producer-0", role="producer"}', values: 0x90}
+      - {series: 'hinterland_oldest_batch_age_seconds{node="producer-0", role="producer"}', values: 0.4x78 6 0.4x10}
+      - {series: 'hinterland_refused_batches_total{node="producer-0", role="producer"}', values: 0x75 50x14}
+      - {series: 'hinterland_stream_restrictions_total{node="producer-0", role="producer"}', values: 0x70 1x19}
+      - {series: 'hinterland_repair_requests_total{node="producer-0", role="producer", item="chunk"}', values: 0+10x90}
+      - {series: 'hinterland_chunks_total{node="producer-0", role="producer", event="received"}', values: 0+1000x90}
+      - {series: 'hinterland_chunks_total{node="producer-0", role="producer", event="evicted"}', values: 0x90}
+      - {series: 'hinterland_problem{node="producer-0", role="producer", kind="quorum_lost"}', values: 0x90}
+      - {series: 'hinterland_problem{node="producer-1", role="producer", kind="quorum_lost"}', values: 0x90}
+      - {series: 'hinterland_problem{node="leader-0", role="leader", kind="quorum_lost"}', values: 1x90}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: []
+
+  - name: each fault of a resource or of the data path raises its alert
+    interval: 15s
+    input_series:
+      - {series: 'up{job="hinterland", node="producer-0", role="producer"}', values: 1x90}
+      - {series: 'hinterland_finalized_height{node="producer-0", role="producer"}', values: 0+30x90}
+      - {series: 'hinterland_disk_available_bytes{node="producer-0", role="producer"}', values: 40x90}
+      - {series: 'hinterland_disk_capacity_bytes{node="producer-0", role="producer"}', values: 1000x90}
+      - {series: 'hinterland_certificate_expiry_timestamp_seconds{node="producer-0", role="producer"}', values: 90000x90}
+      - {series: 'hinterland_dropped_log_lines_total{node="producer-0", role="producer"}', values: 0+9x90}
+      - {series: 'hinterland_oldest_batch_age_seconds{node="producer-0", role="producer"}', values: 9x90}
+      - {series: 'hinterland_refused_batches_total{node="producer-0", role="producer"}', values: 0+9x90}
+      - {series: 'hinterland_stream_restrictions_total{node="producer-0", role="producer"}', values: 0+1x90}
+      - {series: 'hinterland_repair_requests_total{node="producer-0", role="producer", item="chunk"}', values: 0+100x90}
+      - {series: 'hinterland_chunks_total{node="producer-0", role="producer", event="received"}', values: 0+1000x90}
+      - {series: 'hinterland_chunks_total{node="producer-0", role="producer", event="evicted"}', values: 0+1x90}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="DiskNearlyFull"}', value: 1}
+          - {labels: '{alertname="CertificateExpiring"}', value: 1}
+          - {labels: '{alertname="LogLinesDropped"}', value: 1}
+          - {labels: '{alertname="TradesDelayed"}', value: 1}
+          - {labels: '{alertname="ProducerOverloaded"}', value: 1}
+          - {labels: '{alertname="StreamRestricted"}', value: 1}
+          - {labels: '{alertname="ChunkRepairFrequent"}', value: 1}
+          - {labels: '{alertname="ChunkStoreFull"}', value: 1}
+
+  - name: each diagnosed problem raises its alert
+    interval: 15s
+    input_series:
+      - {series: 'up{job="hinterland", node="producer-0", role="producer"}', values: 1x90}
+      - {series: 'hinterland_finalized_height{node="producer-0", role="producer"}', values: 0+30x90}
+      - {series: 'hinterland_problem{node="producer-0", role="producer", kind="quorum_lost"}', values: 1x90}
+      - {series: 'hinterland_problem{node="producer-0", role="producer", kind="no_producer"}', values: 1x90}
+      - {series: 'hinterland_problem{node="producer-0", role="producer", kind="genesis_in_future"}', values: 1x90}
+      - {series: 'hinterland_problem{node="producer-0", role="producer", kind="clock_behind_chain"}', values: 1x90}
+      - {series: 'hinterland_problem{node="producer-0", role="producer", kind="no_quorum_margin"}', values: 1x90}
+      - {series: 'hinterland_problem{node="producer-0", role="producer", kind="duplicate_key"}', values: 1x90}
+      - {series: 'hinterland_problem{node="producer-0", role="producer", kind="clock_skew"}', values: 1x90}
+      - {series: 'hinterland_problem{node="producer-0", role="producer", kind="storage_blocked"}', values: 1x90}
+      - {series: 'hinterland_problem{node="producer-0", role="producer", kind="certificate_expired"}', values: 1x90}
+      - {series: 'hinterland_problem_node{node="producer-0", role="producer", kind="duplicate_key", subject="validator-1"}', values: 1x90}
+      - {series: 'hinterland_problem_node{node="producer-0", role="producer", kind="clock_skew", subject="validator-1"}', values: 1x90}
+      - {series: 'hinterland_problem_node{node="producer-0", role="producer", kind="storage_blocked", subject="validator-1"}', values: 1x90}
+      - {series: 'hinterland_problem_node{node="producer-0", role="producer", kind="certificate_expired", subject="validator-1"}', values: 1x90}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="QuorumLost"}', value: 1}
+          - {labels: '{alertname="NoProducer"}', value: 1}
+          - {labels: '{alertname="GenesisInFuture"}', value: 1}
+          - {labels: '{alertname="ClockBehindChain"}', value: 1}
+          - {labels: '{alertname="NoQuorumMargin"}', value: 1}
+          - {labels: '{alertname="DuplicateKey"}', value: 1}
+          - {labels: '{alertname="ClockSkew"}', value: 1}
+          - {labels: '{alertname="StorageBlocked"}', value: 1}
+          - {labels: '{alertname="CertificateExpired"}', value: 1}

@@ -1,6 +1,91 @@
 # Prometheus alert rules. They expect the job "hinterland" to scrape the nodes of one chain, with the
 # labels "node" and "role". docs/monitoring.md has the scrape configuration and the runbook.
 groups:
+  - name: hinterland-diagnosis
+    interval: 1s
+    rules:
+      # A problem counts if half of the leaders and producers report it, or half of all nodes.
+      - record: hinterland:problem
+        expr: |
+          avg by (kind) (hinterland_problem{role=~"leader|producer"}) >= 0.5
+          or avg by (kind) (hinterland_problem) >= 0.5
+
+      - record: hinterland:problem_node
+        expr: |
+          sum by (kind, subject) (hinterland_problem_node)
+          / on (kind) group_left count by (kind) (hinterland_problem{role=~"leader|producer"}) >= 0.5
+
+      - alert: QuorumLost
+        expr: hinterland:problem{kind="quorum_lost"}
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            The chain is stalled, because these validators are unavailable:
+            {{ range query "hinterland:problem_node{kind='quorum_lost'}" | sortByLabel "subject" }}
+            {{- .Labels.subject }} {{ end }}
+          runbook: docs/monitoring.md#quorumlost
+
+      - alert: NoProducer
+        expr: hinterland:problem{kind="no_producer"}
+        labels: {severity: page}
+        annotations:
+          summary: "The chain is stalled, because no producer is available"
+          runbook: docs/monitoring.md#noproducer
+
+      - alert: GenesisInFuture
+        expr: hinterland:problem{kind="genesis_in_future"}
+        labels: {severity: ticket}
+        annotations:
+          summary: "The chain has not started, because its genesis time is in the future"
+          runbook: docs/monitoring.md#genesisinfuture
+
+      - alert: ClockBehindChain
+        expr: hinterland:problem{kind="clock_behind_chain"}
+        labels: {severity: page}
+        annotations:
+          summary: "The chain is stalled, because the clocks are behind its latest block"
+          runbook: docs/monitoring.md#clockbehindchain
+
+      - alert: NoQuorumMargin
+        expr: hinterland:problem{kind="no_quorum_margin"}
+        for: 1s
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            One more failed validator stalls the chain. These are unavailable:
+            {{ range query "hinterland:problem_node{kind='no_quorum_margin'}" | sortByLabel "subject" }}
+            {{- .Labels.subject }} {{ end }}
+          runbook: docs/monitoring.md#noquorummargin
+
+      - alert: DuplicateKey
+        expr: hinterland:problem_node{kind="duplicate_key"}
+        labels: {severity: page}
+        annotations:
+          summary: "Two processes run with the keys of {{ $labels.subject }}"
+          runbook: docs/monitoring.md#duplicatekey
+
+      - alert: ClockSkew
+        expr: hinterland:problem_node{kind="clock_skew"}
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.subject }} is over 100 ms from the validators' median"
+          runbook: docs/monitoring.md#clockskew
+
+      - alert: StorageBlocked
+        expr: hinterland:problem_node{kind="storage_blocked"}
+        labels: {severity: ticket}
+        annotations:
+          summary: "A write to the disk of {{ $labels.subject }} does not return"
+          runbook: docs/monitoring.md#storageblocked
+
+      - alert: CertificateExpired
+        # Prometheus cannot scrape such a node, so the others report it.
+        expr: hinterland:problem_node{kind="certificate_expired"}
+        labels: {severity: page}
+        annotations:
+          summary: "The API certificate of {{ $labels.subject }} has expired"
+          runbook: docs/monitoring.md#certificateexpired
+
   - name: hinterland
     rules:
       - alert: ChainStalled
@@ -94,3 +179,69 @@ groups:
         annotations:
           summary: "The 99th percentile of a sync on {{ $labels.node }} exceeds 100 ms"
           runbook: docs/monitoring.md#diskslow
+
+      - alert: DiskNearlyFull
+        expr: |
+          hinterland_disk_available_bytes / hinterland_disk_capacity_bytes < 0.05
+          or predict_linear(hinterland_disk_available_bytes[6h], 86400) < 0
+             and hinterland_disk_available_bytes / hinterland_disk_capacity_bytes < 0.3
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.node }} has under 5% free, or will be full within a day"
+          runbook: docs/monitoring.md#disknearlyfull
+
+      - alert: CertificateExpiring
+        expr: hinterland_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The API certificate of {{ $labels.node }} expires within 14 days"
+          runbook: docs/monitoring.md#certificateexpiring
+
+      - alert: LogLinesDropped
+        expr: increase(hinterland_dropped_log_lines_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Nothing reads the log of {{ $labels.node }}"
+          runbook: docs/monitoring.md#loglinesdropped
+
+      - alert: TradesDelayed
+        expr: |
+          min_over_time(hinterland_oldest_batch_age_seconds[1m]) > 5
+          and on () max(changes(hinterland_finalized_height[1m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Blocks become final, but {{ $labels.node }} has held batches for over 5 s for 1 min"
+          runbook: docs/monitoring.md#tradesdelayed
+
+      - alert: ProducerOverloaded
+        expr: rate(hinterland_refused_batches_total[1m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has refused batches for 5 min"
+          runbook: docs/monitoring.md#produceroverloaded
+
+      - alert: StreamRestricted
+        expr: increase(hinterland_stream_restrictions_total[10m]) > 3
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} repeatedly restricts its blocks to its own stream"
+          runbook: docs/monitoring.md#streamrestricted
+
+      - alert: ChunkRepairFrequent
+        expr: |
+          rate(hinterland_repair_requests_total{item="chunk"}[5m])
+          / ignoring (item, event) (rate(hinterland_chunks_total{event="received"}[5m]) > 1) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has to request {{ $value | humanizePercentage }} of its chunks"
+          runbook: docs/monitoring.md#chunkrepairfrequent
+
+      - alert: ChunkStoreFull
+        expr: increase(hinterland_chunks_total{event="evicted"}[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} evicts chunks for lack of memory"
+          runbook: docs/monitoring.md#chunkstorefull

@@ -1,42 +1,72 @@
-// Opens the dashboard of a devnet in headless Chromium. HINTERLAND names the binary.
+// Opens the dashboard of a devnet in headless Chromium.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { chromium } from "playwright-core";
 
-const binary = process.env.HINTERLAND ?? "../../../target/release/hinterland";
+import { Devnet } from "./devnet.js";
+
+/** @import {Page} from "playwright-core" */
+/** @import {TestContext} from "node:test" */
+
+/** The promised time from a fault to its diagnosis. */
+const WITHIN_5_S = { timeout: 5000 };
+
 const executablePath =
   process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-const directory = mkdtempSync(join(tmpdir(), "hinterland-dashboard-"));
 const browser = await chromium.launch({ executablePath });
+const sharedDevnet = new Devnet();
 
 /** @param {string} name */
-function findNode(name) {
-  /** @type {{nodes: {name: string, pid: number, api_url: string}[]}} */
-  const { nodes } = JSON.parse(readFileSync(join(directory, "devnet.json"), "utf8"));
-  return nodes.find((node) => node.name === name) ?? assert.fail(`${name} does not exist`);
-}
+const findNode = (name) => sharedDevnet.findNode(name);
 
-async function createPage() {
-  const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+async function createPage(width = 1440) {
+  const page = await browser.newPage({ viewport: { width, height: 900 } });
   page.setDefaultTimeout(60_000);
   return page;
 }
 
-before(() => {
-  const sizes = "--validators 4 --producers 3 --leaders 2 --participants 3".split(" ");
-  execFileSync(binary, ["devnet", "up", "--dir", directory, ...sizes, "--fault", "producer-2=invalid"]);
-});
+/**
+ * Starts a devnet for one test, and opens the dashboard of its validator-0 once all are available.
+ * @param {TestContext} context
+ * @param {number} validatorCount
+ * @param {number} producerCount
+ */
+async function openOwnDevnet(context, validatorCount, producerCount) {
+  const [devnet, page] = [new Devnet(), await createPage()];
+  context.after(() => page.close().finally(() => devnet.stop()));
+  devnet.start(`--validators ${validatorCount} --producers ${producerCount}`);
+  await page.goto(devnet.findNode("validator-0").api_url);
+  await findFigure(page, "Validators available", `${validatorCount} / ${validatorCount}`).waitFor();
+  return { devnet, page };
+}
+
+/**
+ * @param {Page} page
+ * @param {string} name
+ * @param {string | RegExp} value
+ */
+function findFigure(page, name, value) {
+  return page.locator("#figures > div", { hasText: name }).filter({ hasText: value });
+}
+
+/**
+ * @param {Page} page
+ * @param {string} level
+ * @param {string | RegExp} hasText
+ */
+function findProblem(page, level, hasText) {
+  return page.locator(`#problems [data-level=${level}]`, { hasText });
+}
+
+before(() => sharedDevnet.start("--validators 4 --producers 3 --fault producer-2=invalid"));
 
 after(async () => {
   await browser.close();
-  execFileSync(binary, ["devnet", "down", "--dir", directory]);
-  rmSync(directory, { recursive: true });
+  sharedDevnet.stop();
 });
 
 test("the page shows a killed producer, its backup and evidence, from its own node only", async () => {
@@ -53,6 +83,7 @@ test("the page shows a killed producer, its backup and evidence, from its own no
   await page.locator("#slots > :nth-child(2) [data-alert=true]").waitFor();
   await page.locator("#slots > :nth-child(1) [data-kind=backup]").first().waitFor();
   await page.locator("#evidence", { hasText: /producer-2.*invalid block/ }).waitFor();
+  await findProblem(page, "critical", "proven misbehaviour of producer-2 (invalid block)").waitFor();
   assert.equal(await page.locator("#validators i").count(), 4);
   assert.deepEqual(problems, []);
 });
@@ -66,13 +97,16 @@ test("1,000 validators fit the page, and text from the node stays text", async (
     const json = await response.json();
     json.validators = Array.from({ length: 1000 }, (_, index) => index);
     json.status.leader = markup;
+    json.diagnosis.available_validator_count = 999;
+    json.diagnosis.unavailable_nodes = [{ node: "validator-0", reason: "disconnected" }];
+    json.diagnosis.problems = [{ kind: "nodes_unavailable", is_critical: false, message: markup }];
     for (const block of json.blocks) block.signers = `fe${"ff".repeat(124)}`;
     await route.fulfill({ json });
   });
   await page.goto(findNode("validator-1").api_url);
-  await page.locator("#figures", { hasText: "999 / 1000" }).waitFor();
-  assert.match((await page.locator("#validators [data-kind=absent]").getAttribute("title")) ?? "", /^validator-0:/);
-  assert.equal(await page.getByText(markup).count(), 1);
+  await page.locator("#figures", { hasText: "999 / 1,000" }).waitFor();
+  assert.match((await page.locator("#validators [data-kind=unavailable]").getAttribute("title")) ?? "", /^validator-0:/);
+  assert.equal(await page.getByText(markup).count(), 2);
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 1440);
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
@@ -83,6 +117,8 @@ test("the page says when its node is unreachable", async () => {
   await page.locator("#node-name", { hasText: "validator-3" }).waitFor();
   process.kill(node.pid, "SIGKILL");
   await page.locator("#node-state", { hasText: "unreachable" }).waitFor();
+  await findProblem(page, "critical", "out of date").waitFor();
+  await page.locator("#data-age", { hasText: /updated [3-9] s ago/ }).waitFor();
 });
 
 test("a removed validator and a removed producer are not shown", async () => {
@@ -96,5 +132,89 @@ test("a removed validator and a removed producer are not shown", async () => {
   await page.locator("#slots", { hasText: "producer-8" }).waitFor();
   assert.deepEqual(await page.locator("#validators i").allTextContents(), ["1", "2", "3", "9"]);
   assert.equal(await page.locator("#slots .row").count(), 2);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+test("every figure is readable at 390 px with a keyboard alone", async () => {
+  const page = await createPage(390);
+  await page.goto(findNode("validator-1").api_url);
+  await page.locator("#slots [data-kind=primary]").first().waitFor();
+  for (const [table, hasText] of Object.entries({ slot: /producer-0/, validator: /validator-2available\d+ \/ \d+/ })) {
+    await page.keyboard.press("Tab");
+    await page.keyboard.press("Enter");
+    await page.locator(`#${table}-table tr`, { hasText }).first().waitFor();
+  }
+  const hiddenTexts = await page.locator("main :is(small, span, dd, td, #validators i)").evaluateAll((elements) =>
+    elements
+      .filter((element) => {
+        const isClipped = element.scrollWidth > element.clientWidth || element.getBoundingClientRect().right > 390;
+        return element.textContent && (!element.checkVisibility() || isClipped);
+      })
+      .map((element) => element.textContent),
+  );
+  assert.deepEqual(hiddenTexts, []);
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+});
+
+test("killed validators are named within 5 s, and no producer is blamed for the stall", async (context) => {
+  const { devnet, page } = await openOwnDevnet(context, 10, 7);
+  devnet.signalNodes("SIGKILL", "validator-7", "validator-8", "validator-9");
+  await findProblem(page, "warning", /no margin.*validator-7, validator-8, validator-9/).waitFor(WITHIN_5_S);
+  devnet.signalNodes("SIGKILL", "validator-6");
+  await findProblem(page, "critical", /no quorum.*validator-6, validator-7/).waitFor(WITHIN_5_S);
+  assert.equal(await findFigure(page, "Validators available", "6 / 10").getAttribute("data-level"), "critical");
+  assert.deepEqual(await page.locator("#validators [data-kind=unavailable]").allTextContents(), ["6", "7", "8", "9"]);
+  await page.locator("#slots [data-kind=empty]").nth(6).waitFor();
+  assert.equal(await page.locator("#slots [data-alert=true]").count(), 0);
+  assert.equal(await findFigure(page, "Final height", /[3-9] s old/).getAttribute("data-level"), "warning");
+
+  // A node that restarts during the stall has no recent block.
+  devnet.signalNodes("SIGKILL", "validator-0");
+  devnet.runCommand("start validator-0");
+  await page.reload();
+  await findProblem(page, "critical", "no quorum").waitFor();
+  await page.locator("#validators [data-kind=available]", { hasText: "1" }).waitFor();
+  assert.equal(await page.locator("#validators [data-kind=available]", { hasText: /[1-5]/ }).count(), 5);
+});
+
+test("killed producers are named within 5 s, and no validator is blamed", async (context) => {
+  const { devnet, page } = await openOwnDevnet(context, 4, 3);
+  devnet.signalNodes("SIGKILL", "producer-0", "producer-1", "producer-2");
+  await findProblem(page, "critical", "no producer is available").waitFor(WITHIN_5_S);
+  assert.equal(await page.locator("#slots [data-alert=true]", { hasText: "disconnected" }).count(), 3);
+  assert.equal(await page.locator("#validators [data-kind=available]").count(), 4);
+});
+
+test("catching up is not shown as finality, and a removed node blames nobody", async (context) => {
+  const { devnet, page } = await openOwnDevnet(context, 7, 2);
+  const absenceMs = 6000;
+  devnet.signalNodes("SIGSTOP", "validator-0");
+  devnet.signalNodes("SIGKILL", "validator-1");
+  await sleep(absenceMs);
+  devnet.signalNodes("SIGCONT", "validator-0");
+  devnet.runCommand("start validator-1");
+  for (const name of ["validator-0", "validator-1"]) {
+    await page.goto(devnet.findNode(name).api_url);
+    await findFigure(page, "Final height", "0 s old").waitFor();
+    const text = await findFigure(page, "Finality", /p99 \d/).locator("dd").last().innerText();
+    assert.ok(Number(text.replace(/p99|\D/g, "")) < absenceMs / 2, `${name}: ${text}`);
+  }
+
+  devnet.runCommand("change --remove validator-1");
+  await findProblem(page, "critical", "validator-1 is not a node of epoch 1").waitFor();
+  assert.equal(await page.locator("#validators [data-kind=unknown]").count(), 6);
+  assert.equal(await page.locator("main [data-alert=true]").count(), 0);
+});
+
+test("an archive shows how many blocks it lacks", async (context) => {
+  const [devnet, page] = [new Devnet(), await createPage()];
+  context.after(() => page.close().finally(() => devnet.stop()));
+  devnet.start("--validators 4 --producers 1 --archives 1");
+  await page.goto(devnet.findNode("archive-0").api_url);
+  await findFigure(page, "Missing blocks", /blocks0to fetch/).waitFor();
+  await page.route("**/v1/overview*", async (route) => {
+    await route.fulfill({ json: { ...(await (await route.fetch()).json()), missing_block_count: 1234 } });
+  });
+  assert.equal(await findFigure(page, "Missing blocks", "1,234").getAttribute("data-level"), "warning");
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });

@@ -137,16 +137,17 @@ impl ServerState {
     }
 
     /// Returns the time against which tokens expire. The latest final block bounds it from below,
-    /// so a slow system clock does not extend a token's lifetime. The genesis time does not,
-    /// because it may be in the future.
+    /// so a slow system clock does not extend a token's lifetime.
     pub fn get_token_time(&self) -> Timestamp {
-        let has_block = get_height(&self.view.borrow()) > Some(Height(0));
-        Timestamp::now().max(if has_block { self.get_block_timestamp() } else { Timestamp(0) })
+        Timestamp::now().max(self.get_block_timestamp())
     }
 
     /// Refuses to call a token expired at `expiry` if only a system clock that is far ahead of the
-    /// running chain says so. The client then turns to another node.
+    /// running chain says so, or only a future genesis time. The client then asks again.
     pub fn check_clock(&self, expiry: Timestamp) -> ApiResult<()> {
+        if get_height(&self.view.borrow()) == Some(Height(0)) && Timestamp::now() < expiry {
+            return Err(self.explain_refusal(ErrorCode::Syncing, "the chain has no block yet"));
+        }
         let block_timestamp = self.get_block_timestamp();
         let lead = Timestamp::now().duration_since(block_timestamp);
         let max_lead = MAX_CLOCK_LEAD + self.chain.parameters().block_interval();

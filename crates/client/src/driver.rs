@@ -116,7 +116,8 @@ pub(crate) async fn run_driver(
         tokio::select! {
             block = blocks.recv() => {
                 let Some(block) = block else {
-                    let stop_cause = feed_task.join_all().await.pop();
+                    // A runtime that shuts down may cancel the feed before this task.
+                    let stop_cause = feed_task.join_next().await.and_then(Result::ok);
                     *inbox.lock_state() = InboxState { stop_cause, ..InboxState::default() };
                     return;
                 };

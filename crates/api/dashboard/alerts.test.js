@@ -1,0 +1,63 @@
+// Runs Prometheus with the shipped rules and the documented scrape intervals against a devnet.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { writeFileSync } from "node:fs";
+import { createServer } from "node:net";
+import { join, resolve } from "node:path";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Devnet } from "./devnet.js";
+
+async function findFreePort() {
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
+  await once(server.close(), "close");
+  return port;
+}
+
+/**
+ * Waits until the response of `url` matches `pattern`.
+ * @param {string} url
+ * @param {RegExp} pattern
+ * @param {number} timeoutMs
+ */
+async function waitForResponse(url, pattern, timeoutMs) {
+  const deadline = performance.now() + timeoutMs;
+  const fetchText = () => fetch(url).then((response) => response.text(), String);
+  for (let text = await fetchText(); !pattern.test(text); text = await fetchText()) {
+    assert.ok(performance.now() < deadline, `${pattern} does not match ${text} within ${timeoutMs} ms`);
+    await sleep(100);
+  }
+}
+
+test("the alerts name the missing validators within 5 s", async (context) => {
+  const devnet = new Devnet();
+  devnet.start("--validators 4 --producers 2");
+  const static_configs = devnet.listNodes().map(({ name, role, api_url }) => ({
+    targets: [new URL(api_url).host],
+    labels: { node: name, role, ...(role === "validator" ? {} : { __scrape_interval__: "1s" }) },
+  }));
+  const job = { job_name: "hinterland", scrape_interval: "15s", scrape_timeout: "1s", static_configs };
+  const configFile = join(devnet.directory, "prometheus.yml");
+  const rule_files = [resolve("../../../monitoring/alerts.yml")];
+  writeFileSync(configFile, JSON.stringify({ rule_files, scrape_configs: [job] }));
+  const address = `127.0.0.1:${await findFreePort()}`;
+  const flags = [`--config.file=${configFile}`, `--web.listen-address=${address}`];
+  const prometheus = spawn("prometheus", flags.concat(`--storage.tsdb.path=${devnet.directory}/tsdb`), { stdio: "ignore" });
+  context.after(async () => {
+    if (prometheus.kill("SIGKILL")) await once(prometheus, "exit");
+    devnet.stop();
+  });
+  const query = encodeURIComponent(`count(hinterland_available_validators{role!="validator"} == 4)`);
+  await waitForResponse(`http://${address}/api/v1/query?query=${query}`, /,"4"\]/, 60_000);
+
+  const alertsUrl = `http://${address}/api/v1/alerts`;
+  devnet.signalNodes("SIGKILL", "validator-3");
+  await waitForResponse(alertsUrl, /These are unavailable: validator-3 ?"},"state":"firing"/, 5000);
+  devnet.signalNodes("SIGKILL", "validator-2");
+  await waitForResponse(alertsUrl, /validators are unavailable: validator-2 validator-3 ?"},"state":"firing"/, 5000);
+});
