@@ -173,10 +173,14 @@ async fn node_whose_clock_is_behind_the_chain_refuses_a_token_that_expired_by_bl
     let genesis_time = Timestamp(Timestamp::now().0 + 3_600_000);
     let config = testing::FixtureConfig { genesis_time, ..Default::default() };
     let fixture = testing::Fixture::new(&config);
-    let server = TestServer::start_on_fixture(fixture, create_config(|_| {})).await;
+    let mut server = TestServer::start_on_fixture(fixture, create_config(|_| {})).await;
     server.restore();
     server.set_state(NodeState::Active);
     let authorization = format!("Bearer {}", server.sign_token("utility-000", genesis_time));
+    let request =
+        server.create_request("GET", ACCOUNT_PATH, "").header("authorization", &authorization);
+    server.send(request, Body::empty()).await.assert_error(503, "syncing", "no block yet");
+    server.confirm_trade("exchange", "a");
     let request =
         server.create_request("GET", ACCOUNT_PATH, "").header("authorization", authorization);
     server.send(request, Body::empty()).await.assert_error(401, "unauthenticated", "expired");
