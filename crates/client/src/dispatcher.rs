@@ -7,7 +7,7 @@ mod resends;
 #[cfg(test)]
 pub(crate) mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,16 +18,15 @@ use hinterland_types::{
     MAX_BATCH_LIFETIME, Name, ProducerIndex, SigningKey, Slot, Timestamp, VerifiedResults, encode,
 };
 
+use self::resends::INITIAL_RESEND_DELAY;
 use crate::BatchTiming;
-use crate::clock::{Now, get_slot_time};
+use crate::clock::Now;
 use crate::delivery::{Delivery, QueuedTrade};
-use crate::router::{Reply, Router};
+use crate::router::{OpenRequest, Reply, Router, SMALL_BATCH_CONFIRMATIONS, Target};
 use crate::schedule::Schedule;
 use crate::session::Session;
 use crate::tracker::{Duplicate, EntryKey, Tracker};
 
-/// The time for which nothing is sent after status 429.
-const OVERLOAD_DELAY: Duration = Duration::from_millis(25);
 pub(crate) type RequestId = u64;
 
 #[derive(Debug)]
@@ -36,14 +35,6 @@ pub(crate) struct Request {
     pub producer: ProducerIndex,
     /// The encoded batch.
     pub body: Bytes,
-}
-
-struct OpenRequest {
-    producer: ProducerIndex,
-    batch_sequence: u64,
-    sent_at: Instant,
-    /// `None` once the request has timed out. A late reply still counts.
-    deadline: Option<Instant>,
 }
 
 struct SignedBatch {
@@ -58,9 +49,7 @@ struct SignedBatch {
     recipients: Vec<ProducerIndex>,
     /// The chain time of the first acknowledgement since the batch was last queued.
     acknowledged_at: Option<Duration>,
-    omission_count: u32,
-    /// Whether the batch was resent because only the primary of an overdue block had it.
-    was_overdue: bool,
+    resend_delay: Duration,
 }
 
 pub(crate) struct Dispatcher {
@@ -79,14 +68,12 @@ pub(crate) struct Dispatcher {
     awaited_slot: Option<Slot>,
     /// Whether the unsigned submissions are due although they do not fill a batch.
     is_flushing: bool,
-    overloaded_until: Option<Instant>,
     batches: BTreeMap<u64, SignedBatch>,
-    /// The number of further producers that each batch must be sent to, oldest batch first.
-    send_queue: BTreeMap<u64, usize>,
-    requests: BTreeMap<RequestId, OpenRequest>,
+    /// The batches that must be sent to one more producer.
+    send_queue: BTreeSet<u64>,
+    /// Each request with the sequence number of its batch.
+    requests: BTreeMap<RequestId, (u64, OpenRequest)>,
     next_sequence: u64,
-    /// The number of batches of [`MAX_BATCH_CONFIRMATIONS`] that have been signed.
-    full_batch_count: u64,
 }
 
 impl Dispatcher {
@@ -104,16 +91,14 @@ impl Dispatcher {
             max_batch_size,
             tracker: Tracker::new(signer),
             router: Router::new(epochs.clone()),
-            schedule: Schedule::new(epochs.clone()),
+            schedule: Schedule::new(epochs.get_chain()),
             has_feed: false,
             awaited_slot: None,
             is_flushing: false,
-            overloaded_until: None,
             batches: BTreeMap::new(),
-            send_queue: BTreeMap::new(),
+            send_queue: BTreeSet::new(),
             requests: BTreeMap::new(),
             next_sequence: 0,
-            full_batch_count: 0,
             chain: epochs.get_chain(),
         }
     }
@@ -127,18 +112,21 @@ impl Dispatcher {
     pub fn get_wake_threshold(&self) -> usize {
         match self.tracker.count_unsigned() {
             0 => 1,
+            count if count < SMALL_BATCH_CONFIRMATIONS.min(self.max_batch_size) => {
+                SMALL_BATCH_CONFIRMATIONS.min(self.max_batch_size) - count
+            }
             count => self.max_batch_size - count % self.max_batch_size,
         }
     }
 
     /// Returns when [`Self::poll_requests`] must next be called.
     pub fn get_deadline(&self, now: Now) -> Option<Instant> {
-        let timeouts = self.requests.values().map(|request| request.deadline);
+        let timeouts = self.requests.values().map(|(_, request)| request.deadline);
+        let flush_delay = self.schedule.get_delay(now, &self.router, self.tracker.count_unsigned());
         let others = [
-            self.schedule.get_deadline(now, &self.router),
+            flush_delay.map(|delay| now.instant + delay),
             self.router.get_next_retry(now.instant),
             self.get_overdue_delay(now).map(|delay| now.instant + delay),
-            self.overloaded_until.filter(|&until| until > now.instant),
         ];
         timeouts.chain(others).flatten().min()
     }
@@ -151,37 +139,42 @@ impl Dispatcher {
         }
         self.apply_timeouts(now.instant);
         self.queue_overdue_batches(now);
-        self.is_flushing |= self.schedule.take_due_step(now, &self.router);
-        let slot = self.schedule.get_target_slot(now);
-        if self.overloaded_until <= Some(now.instant) {
-            self.resend_batches(now, slot, &mut send);
-            self.send_new_batches(now, slot, &mut send);
+        let queued_count = self.tracker.count_unsigned();
+        if queued_count > 0 && !self.is_flushing {
+            self.is_flushing = self.schedule.take_due_flush(now, &self.router, queued_count);
+        }
+        let target = self.schedule.get_target(now, &self.router);
+        if self.resend_batches(now, target, &mut send) {
+            self.send_new_batches(now, target, &mut send);
         }
         self.is_flushing &= self.tracker.count_unsigned() > 0;
-        if self.tracker.count_unsigned() > 0 && !self.is_flushing {
-            self.schedule.select_next_step(now, &self.router);
+        if self.is_flushing || self.tracker.count_unsigned() == 0 {
+            self.schedule.cancel_flush();
         }
     }
 
     pub fn handle_reply(&mut self, now: Now, id: RequestId, reply: Reply, received_at: Instant) {
-        let request = self.requests.remove(&id).expect("each request has one reply");
-        let (producer, was_overdue) = (request.producer, request.deadline.is_none());
-        self.router.record_reply(producer, reply, request.sent_at, received_at, was_overdue);
-        if reply == Reply::Overloaded {
-            self.overloaded_until = Some(received_at + OVERLOAD_DELAY);
+        let (sequence, request) = self.requests.remove(&id).expect("each request has one reply");
+        let producer = request.producer;
+        self.router.record_reply(&request, reply, received_at);
+        if reply == Reply::Failed {
+            self.queue_sole_copies(producer);
         }
-        let sequence = request.batch_sequence;
         let Some(batch) = self.batches.get_mut(&sequence) else { return };
         if reply == Reply::Accepted {
             let age = now.instant.saturating_duration_since(received_at);
             batch.accepted_at.get_or_insert(received_at - self.router.get_one_way_delay(producer));
             let producer_time = now.estimate + self.router.get_clock_offset(producer);
             batch.acknowledged_at.get_or_insert(producer_time.saturating_sub(age));
+            if request.deadline.is_none() {
+                self.send_queue.remove(&sequence);
+            }
             return;
         }
         batch.recipients.retain(|&recipient| recipient != producer);
-        if batch.acknowledged_at.is_none() {
-            self.send_queue.entry(sequence).or_insert(1);
+        if batch.acknowledged_at.is_none() || batch.recipients.is_empty() {
+            batch.acknowledged_at = None;
+            self.send_queue.insert(sequence);
         }
     }
 
@@ -202,7 +195,7 @@ impl Dispatcher {
         let is_foreign = |id| self.session.find_batch(id).is_none();
         let follows_foreign_batch = !summary.batch_ids.iter().map(is_foreign).is_sorted();
         let (mut executed, mut expired) = (Vec::new(), Vec::new());
-        let (mut last_executed, mut is_primary_mute) = (None, false);
+        let (mut last_executed, mut suspects) = (None, Vec::new());
         let has_ended = |_: &u64, batch: &mut SignedBatch| {
             batch_ids.contains(&batch.id) || batch.expiry_slot <= header.slot
         };
@@ -221,47 +214,31 @@ impl Dispatcher {
             });
             executed.extend(batch.keys);
             last_executed = Some(sequence);
-            is_primary_mute |= header.producer != primary
-                && batch.was_overdue
-                && batch.recipients.contains(&primary);
-            if batch.recipients.contains(&header.producer) {
-                self.router.record_inclusion(header.producer);
+            match batch.recipients[..] {
+                [recipient] => self.router.record_inclusion(recipient),
+                // The primary's block was overdue, and a backup has built it.
+                [first, ..] if first == primary && header.producer != primary => {
+                    suspects.push(first)
+                }
+                _ => {}
             }
-        }
-        if is_primary_mute {
-            self.router.record_omission(primary, now.instant);
         }
         self.tracker.restore_unsigned(&expired);
         self.is_flushing |= !expired.is_empty();
-        self.queue_omitted_batches(now, header, last_executed);
+        self.queue_omitted_batches(now, header, last_executed, suspects);
         self.tracker.apply_block(block, &executed, follows_foreign_batch, delivery)
     }
 
     /// Signs a batch only when it can leave, so that a backlog neither expires nor fragments.
-    fn send_new_batches(&mut self, now: Now, slot: Slot, send: &mut impl FnMut(Request)) {
+    fn send_new_batches(&mut self, now: Now, target: Target, send: &mut impl FnMut(Request)) {
         let min_count = if self.is_flushing { 1 } else { self.max_batch_size };
-        let time_left =
-            get_slot_time(&self.chain, now.get_next_slot(&self.chain)).saturating_sub(now.estimate);
-        while self.send_queue.is_empty() && self.tracker.count_unsigned() >= min_count {
-            // A batch's first recipient sends it to every node. Full batches go to the producers in
-            // turn, or else one primary's bandwidth would limit the throughput of the chain.
+        while self.tracker.count_unsigned() >= min_count {
             let size = self.tracker.count_unsigned().min(self.max_batch_size);
-            let is_full = size == MAX_BATCH_CONFIRMATIONS;
-            let slot = match is_full {
-                true => Slot(slot.0 + self.full_batch_count),
-                false if self.schedule.is_sharing() => Slot(rand::random::<u32>().into()),
-                false => slot,
-            };
-            let may_forward_late =
-                |producer| is_full && self.router.may_forward_late(producer, time_left);
-            let producer = self.router.select_producer(now.instant, slot, may_forward_late);
-            let producer =
-                producer.or_else(|| self.router.select_producer(now.instant, slot, |_| false));
-            let Some(producer) = producer.filter(|&index| self.router.has_capacity(index)) else {
+            let candidates = self.router.list_candidates(now.instant, target.slot, &[]);
+            let Some(producer) = self.router.select_producer(candidates, target, size) else {
                 return;
             };
             let Some(sequence) = self.sign_batch(now) else { return };
-            self.full_batch_count += u64::from(is_full);
             send(self.open_request(now.instant, producer, sequence));
         }
     }
@@ -286,8 +263,7 @@ impl Dispatcher {
             accepted_at: None,
             recipients: Vec::new(),
             acknowledged_at: None,
-            omission_count: 0,
-            was_overdue: false,
+            resend_delay: INITIAL_RESEND_DELAY,
         };
         self.session.insert_batch(batch);
         let sequence = self.allocate_sequence();
@@ -302,11 +278,10 @@ impl Dispatcher {
         batch_sequence: u64,
     ) -> Request {
         let id = self.allocate_sequence();
-        let deadline = Some(now + self.router.get_request_timeout(producer));
-        self.router.record_request(producer);
-        self.requests.insert(id, OpenRequest { producer, batch_sequence, sent_at: now, deadline });
         let batch = self.batches.get_mut(&batch_sequence).expect("the batch exists");
         batch.recipients.push(producer);
+        let request = self.router.open_request(now, producer, batch.keys.len());
+        self.requests.insert(id, (batch_sequence, request));
         Request { id, producer, body: batch.body.clone() }
     }
 

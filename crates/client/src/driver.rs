@@ -16,7 +16,7 @@ use crate::dispatcher::{Dispatcher, Request, RequestId};
 use crate::feed::Feed;
 use crate::limits::MAX_SMALL_BODY_BYTES;
 use crate::originals::OriginalFetcher;
-use crate::probe::probe_producer;
+use crate::probe::probe_node;
 use crate::router::Reply;
 use crate::transport::{NodeError, Payload, read_body};
 use crate::{ChainReader, SubmitError};
@@ -24,7 +24,7 @@ use crate::{ChainReader, SubmitError};
 /// A node verifies a repeated token once per connection.
 const TOKEN_REUSE_DURATION: Duration = Duration::from_secs(60);
 /// The time after which a request is abandoned. Its batch is resent much earlier.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Passes submissions to the driver, and wakes it only when it has something to do.
 #[derive(Default)]
@@ -94,7 +94,7 @@ pub(crate) async fn run_driver(
         }
         for producer in probe_candidates.drain(..) {
             if dispatcher.router.take_due_probe(producer, Instant::now()) {
-                probes.spawn(probe_producer(reader.clone(), producer));
+                probes.spawn(probe_node(reader.clone(), producer.into()));
             }
         }
         if has_block && probes.is_empty() {
@@ -130,10 +130,13 @@ pub(crate) async fn run_driver(
                 // Its next slot is the furthest away, so the probe takes no flush's connection.
                 probe_candidates.push(block.results.header().producer);
             }
-            Some(Ok((producer, probe))) = probes.join_next() => {
-                let Some(probe) = probe else { continue };
+            Some(Ok((node, probe))) = probes.join_next() => {
+                let (Some(producer), Some(probe)) = (node.as_producer(), probe) else {
+                    round_trips.send_modify(|all| _ = all.remove(&node));
+                    continue;
+                };
                 dispatcher.router.record_probe(producer, probe);
-                round_trips.send_modify(|all| _ = all.insert(producer.into(), probe.round_trip));
+                round_trips.send_modify(|all| _ = all.insert(node, probe.round_trip));
             }
             Some(Ok((id, reply, received_at))) = requests.join_next() => {
                 dispatcher.handle_reply(reader.read_clock(), id, reply, received_at);

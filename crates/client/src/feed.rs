@@ -1,10 +1,10 @@
 //! Follows the participant's results height by height, and changes node when one fails or lags.
 
 mod frames;
+mod nearest;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -12,19 +12,25 @@ use hinterland_types::api::{ErrorCode, FeedCursor, StatusResponse};
 use hinterland_types::{
     CompactResults, Height, Name, NodeId, ProofError, Role, Timestamp, VerifiedResults,
 };
-use tokio::sync::{mpsc, watch};
+use rand::seq::IndexedRandom;
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use self::frames::{FrameStream, SILENCE_TIMEOUT};
+use self::nearest::{NearestNodes, RoundTrips};
 use crate::clock::get_slot_time;
 use crate::session::Session;
 use crate::transport::{NodeError, Payload};
 use crate::{ChainReader, SubmitError};
 
 const FEED_ROLES: [Role; 3] = [Role::Producer, Role::Validator, Role::Archive];
-/// The time after a slot's start from which other nodes are asked whether they have its block, and
-/// the interval between those requests.
+/// The time after a slot's start from which other nodes are asked whether they have its block, if
+/// all are at one site, and the first interval between those requests.
 const LAG_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_LAG_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// This many requests per block go to probed nodes, which need no new connection. The interval
+/// grows after every such number of requests.
+const PROBED_CHECK_COUNT: u32 = 4;
 /// How much later than another node the feed's node may deliver a block. It doubles after each
 /// change of node, so that blocks that take every node long to prove do arrive.
 const MIN_LAG_TOLERANCE: Duration = Duration::from_millis(50);
@@ -41,13 +47,6 @@ const MAX_START_TIMEOUT: Duration = Duration::from_secs(16);
 /// slow the failover.
 const TIMEOUTS_PER_INCREASE: u32 = 8;
 const MAX_TIMEOUT_FACTOR: u32 = 4;
-/// The feed moves to a producer whose round trip is shorter by this much.
-const MIN_ROUND_TRIP_GAIN: Duration = Duration::from_millis(10);
-/// The least time between such moves, since a near node may be one that the feed had to leave.
-const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(10);
-
-/// The round trips to the producers that have answered a probe since the feed last left them.
-type RoundTrips = watch::Sender<BTreeMap<NodeId, Duration>>;
 
 pub(crate) struct FeedBlock {
     pub results: Arc<VerifiedResults>,
@@ -60,8 +59,7 @@ pub(crate) struct Feed {
     session: Arc<Session>,
     /// Whether a confirmation has been pending. Its result is then among the participant's others.
     needs_other_results: bool,
-    round_trips: RoundTrips,
-    next_move_at: Instant,
+    nearest: NearestNodes,
     sender: mpsc::Sender<FeedBlock>,
     /// The producers, starting at one that depends on the participant, then the other nodes.
     nodes: Vec<NodeId>,
@@ -100,8 +98,7 @@ impl Feed {
             participant,
             session,
             needs_other_results: false,
-            round_trips,
-            next_move_at: Instant::now(),
+            nearest: NearestNodes::new(round_trips),
             sender,
             next_height: Height(0),
             cursor: FeedCursor::default(),
@@ -126,7 +123,7 @@ impl Feed {
         loop {
             let first_height = self.next_height;
             let (node, result) = (self.nodes[node_index], self.follow_node(node_index).await);
-            self.round_trips.send_modify(|round_trips| _ = round_trips.remove(&node));
+            self.nearest.remove_node(node);
             node_index = match result {
                 Ok(faster_index) => {
                     self.lag_tolerance = MAX_LAG_TOLERANCE.min(2 * self.lag_tolerance);
@@ -149,7 +146,9 @@ impl Feed {
                     self.failure_count = self.failure_count.saturating_add(1);
                     // After a fallback node has served the feed, the producers get another attempt.
                     let is_fallback = node.role != Role::Producer;
-                    if is_fallback && self.next_height > first_height {
+                    if let Some(&index) = self.nearest.list_nearest(&self.nodes).first() {
+                        index
+                    } else if is_fallback && self.next_height > first_height {
                         0
                     } else {
                         (node_index + 1) % self.nodes.len()
@@ -255,32 +254,33 @@ impl Feed {
                     return Ok(node_index);
                 }
             }
-            if let Some(nearer_index) = self.find_nearer_node(node) {
-                self.next_move_at = Instant::now() + MIN_MOVE_INTERVAL;
+            self.nearest.continue_search(&reader, &self.nodes);
+            if let Some(nearer_index) = self.nearest.take_move(&self.nodes, node_index) {
                 return Ok(nearer_index);
             }
         }
-    }
-
-    /// Returns the first of the nearest producers, if `node` is not as near and a move is allowed.
-    fn find_nearer_node(&self, node: NodeId) -> Option<usize> {
-        let round_trips = self.round_trips.borrow();
-        let minimum = *self.nodes.iter().filter_map(|node| round_trips.get(node)).min()?;
-        let is_near = |node: &NodeId| {
-            round_trips.get(node).is_some_and(|&time| time < minimum + MIN_ROUND_TRIP_GAIN)
-        };
-        let may_move = !is_near(&node) && self.next_move_at <= Instant::now();
-        self.nodes.iter().position(is_near).filter(|_| may_move)
     }
 
     /// Returns once another node claims to have the block at `next_height`. A false claim costs one
     /// reconnection.
     async fn find_faster_node(&self, node_index: usize) -> usize {
         let time_until_slot = self.next_slot_time.saturating_sub(self.reader.read_clock().estimate);
-        sleep(time_until_slot.min(self.reader.chain().parameters().block_interval())).await;
+        let (chain, mut probed) = (self.reader.chain(), self.nearest.list_probed(&self.nodes));
+        let parameters = chain.parameters();
+        // Finality takes about two round trips between the sites.
+        let round_trip = probed.iter().map(|&(_, time)| time).max().unwrap_or_default();
+        let voting_time = 2 * round_trip.min(2 * parameters.network_delay());
+        sleep(time_until_slot.min(parameters.block_interval()) + voting_time).await;
+        probed.retain(|&(index, _)| index != node_index);
+        let mut check_count = 0;
         loop {
-            sleep(LAG_CHECK_INTERVAL).await;
-            let index = rand::random_range(0..self.nodes.len());
+            let factor = 1 + check_count / PROBED_CHECK_COUNT;
+            sleep(MAX_LAG_CHECK_INTERVAL.min(LAG_CHECK_INTERVAL * factor)).await;
+            let known =
+                probed.choose(&mut rand::rng()).filter(|_| check_count < PROBED_CHECK_COUNT);
+            let index =
+                known.map_or_else(|| rand::random_range(0..self.nodes.len()), |node| node.0);
+            check_count += 1;
             let (reader, node) = (self.reader.clone(), self.nodes[index]);
             let request = async move { timeout(STATUS_TIMEOUT, reader.fetch_status(node)).await };
             // The task outlives this future, because cancelling a request closes its connection,

@@ -1,34 +1,33 @@
-//! What the client has observed of each producer, and the selection of one for a request.
+//! Selects the producer for a batch, and estimates how long the batch takes to reach a block.
+//!
+//! Every producer streams its batches to all nodes, so any of them can deliver a batch to the
+//! producer of a block. A near one is the fastest, and all together have the most bandwidth.
 
-use std::collections::{BTreeMap, VecDeque};
+mod producer_state;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hinterland_types::{Chain, EpochRegistry, ProducerIndex, Role, Slot};
+use hinterland_types::{Chain, EpochRegistry, MAX_BATCH_CONFIRMATIONS, ProducerIndex, Role, Slot};
+use rand::seq::IndexedRandom;
 
-use crate::probe::{CONNECTION_COUNT, Probe};
+use self::producer_state::ProducerState;
+use crate::probe::{NEAR_ROUND_TRIP, Probe};
 
-/// The limit on unanswered requests to one producer. Each occupies a connection.
-const MAX_WINDOW: usize = 64;
-const SAMPLE_COUNT: usize = 5;
-/// A producer that was slow may get no further request, so its samples must expire.
-const SAMPLE_LIFETIME: Duration = Duration::from_secs(10);
-/// Short enough to keep the connections open if a producer's slots are up to 10 s apart.
-const PROBE_INTERVAL: Duration = Duration::from_secs(8);
+/// About as many confirmations fill one chunk of a stream, and TCP's initial congestion window.
+pub(crate) const SMALL_BATCH_CONFIRMATIONS: usize = 200;
+/// Shorter than the idle timeout, so an active client keeps one connection to each producer.
+const PROBE_INTERVAL: Duration = Duration::from_secs(12);
 const MAX_IDLE_TIME: Duration = Duration::from_secs(60);
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(10);
 const ACKNOWLEDGEMENT_MARGIN: Duration = Duration::from_millis(50);
-/// About the time that a producer takes to pass a batch on.
+/// Added to the timeout of a full batch. It belongs to a backlog, which a resend only lengthens.
+const BACKLOG_MARGIN: Duration = Duration::from_secs(1);
+/// The time that a producer and a relay take to pass a batch on, without the network's delay.
 const FORWARDING_MARGIN: Duration = Duration::from_millis(10);
 /// Covers the timer's resolution of 1 ms, and the queue that forms when every client flushes at once.
 const FLUSH_MARGIN: Duration = Duration::from_millis(4);
-/// The time for which a producer gets no request after it failed or refused one.
-const RETRY_DELAY: Duration = Duration::from_millis(200);
-/// The time for which other producers are preferred after a failure or a timeout.
-const FAILURE_AVOIDANCE: Duration = Duration::from_secs(2);
-/// The same after a producer's block omitted a batch. It doubles with each repetition.
-const CENSORSHIP_AVOIDANCE: Duration = Duration::from_secs(10);
-const MAX_CENSORSHIP_DOUBLINGS: u32 = 5;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Reply {
@@ -39,33 +38,22 @@ pub(crate) enum Reply {
     Failed,
 }
 
-#[derive(Default)]
-struct ProducerState {
-    round_trips: VecDeque<Duration>,
-    sampled_at: Option<Instant>,
-    probe: Option<Probe>,
-    probed_at: Option<Instant>,
-    request_count: usize,
-    /// The unanswered requests that have timed out. The producer gets no other meanwhile.
-    overdue_count: usize,
-    window: usize,
-    retry_at: Option<Instant>,
-    avoided_until: Option<Instant>,
-    omission_count: u32,
+/// A request that has no reply yet.
+pub(crate) struct OpenRequest {
+    pub producer: ProducerIndex,
+    pub confirmation_count: usize,
+    pub sent_at: Instant,
+    /// `None` once the request has timed out. A late reply still counts.
+    pub deadline: Option<Instant>,
 }
 
-impl ProducerState {
-    fn with_initial_window() -> Self {
-        Self { window: MAX_WINDOW / 4, ..Default::default() }
-    }
-
-    fn is_available(&self, now: Instant) -> bool {
-        self.overdue_count == 0 && self.retry_at <= Some(now)
-    }
-
-    fn avoid_until(&mut self, deadline: Instant) {
-        self.avoided_until = self.avoided_until.max(Some(deadline));
-    }
+/// The block that a batch should reach.
+#[derive(Clone, Copy)]
+pub(crate) struct Target {
+    pub slot: Slot,
+    pub time_left: Duration,
+    /// Whether the traffic needs the bandwidth of all producers.
+    pub is_busy: bool,
 }
 
 pub(crate) struct Router {
@@ -73,21 +61,13 @@ pub(crate) struct Router {
     chain: Arc<Chain>,
     /// Includes those that have left, which may still answer a request.
     producers: BTreeMap<ProducerIndex, ProducerState>,
-    /// Stands in for the round trip of a producer that has not answered yet.
-    last_round_trip: Duration,
     last_request_at: Option<Instant>,
 }
 
 impl Router {
     pub fn new(epochs: EpochRegistry) -> Self {
         let (chain, producers) = (epochs.get_chain(), BTreeMap::new());
-        let mut router = Self {
-            epochs,
-            chain,
-            producers,
-            last_round_trip: INITIAL_ROUND_TRIP,
-            last_request_at: None,
-        };
+        let mut router = Self { epochs, chain, producers, last_request_at: None };
         router.follow_epoch();
         router
     }
@@ -109,39 +89,111 @@ impl Router {
         self.chain.get_producer(slot, 0)
     }
 
+    pub fn count_validators(&self) -> usize {
+        self.chain.count_nodes(Role::Validator)
+    }
+
     pub fn list_producers(&self) -> Vec<ProducerIndex> {
         self.chain.iter_node_ids(Role::Producer).filter_map(|node| node.as_producer()).collect()
     }
 
-    /// Returns the available producer with the lowest rank in `slot` that `is_excluded` does not
-    /// name. An avoided producer is selected only if there is no other.
-    pub fn select_producer(
+    /// Lists the available producers except `excluded`, by their rank in `slot`. It lists avoided
+    /// ones only if there is no other.
+    pub fn list_candidates(
         &self,
         now: Instant,
         slot: Slot,
-        is_excluded: impl Fn(ProducerIndex) -> bool,
-    ) -> Option<ProducerIndex> {
-        (0..self.chain.count_nodes(Role::Producer) as u16)
+        excluded: &[ProducerIndex],
+    ) -> Vec<ProducerIndex> {
+        let ranks = 0..self.chain.count_nodes(Role::Producer) as u16;
+        let (avoided, others): (Vec<_>, Vec<_>) = ranks
             .map(|rank| self.chain.get_producer(slot, rank))
-            .filter(|&producer| {
-                self.get_state(producer).is_available(now) && !is_excluded(producer)
-            })
-            .min_by_key(|&producer| self.get_state(producer).avoided_until > Some(now))
+            .filter(|producer| !excluded.contains(producer))
+            .filter(|&producer| self.get_state(producer).is_available(now))
+            .partition(|&producer| self.get_state(producer).is_avoided(now));
+        if others.is_empty() { avoided } else { others }
     }
 
-    /// Returns whether a batch that leaves `time_left` before a slot may reach the primary too late
-    /// through `producer`, when it would be sooner through the nearest one.
-    pub fn may_forward_late(&self, producer: ProducerIndex, time_left: Duration) -> bool {
-        let delays = self.list_producers().into_iter().map(|other| self.get_one_way_delay(other));
-        let (minimum, maximum) = delays.fold((Duration::MAX, Duration::ZERO), |range, delay| {
-            (range.0.min(delay), range.1.max(delay))
-        });
-        let delay = self.get_one_way_delay(producer);
-        delay > minimum + FORWARDING_MARGIN && time_left < delay + maximum + FORWARDING_MARGIN
+    /// Selects one of the `candidates` that has capacity. Bulk traffic goes to any that is near or
+    /// leaves time for a retransmission, and other traffic by the fastest route.
+    pub fn select_producer(
+        &self,
+        mut candidates: Vec<ProducerIndex>,
+        target: Target,
+        confirmation_count: usize,
+    ) -> Option<ProducerIndex> {
+        let is_near = self.create_near_filter(&candidates);
+        candidates.retain(|&producer| self.get_state(producer).has_capacity());
+        let is_in_time = |producer| {
+            let round_trip_count = 1 + get_further_round_trips(confirmation_count);
+            let margin = self.get_round_trip(producer) * round_trip_count;
+            self.get_route_time(producer, self.get_primary(target.slot)) + margin < target.time_left
+        };
+        let mut preferred = candidates.clone();
+        if target.is_busy || confirmation_count == MAX_BATCH_CONFIRMATIONS {
+            preferred.retain(|&producer| is_near(producer) || is_in_time(producer));
+        }
+        if preferred.is_empty() || !target.is_busy && confirmation_count < MAX_BATCH_CONFIRMATIONS {
+            preferred = self.list_fastest(&candidates);
+        }
+        preferred.choose(&mut rand::rng()).copied()
     }
 
-    pub fn has_capacity(&self, producer: ProducerIndex) -> bool {
-        self.get_state(producer).request_count < self.get_state(producer).window
+    /// Returns the first of `candidates` if it is near, since it is expected to build the block, and
+    /// otherwise all that are near.
+    fn list_fastest(&self, candidates: &[ProducerIndex]) -> Vec<ProducerIndex> {
+        let is_near = self.create_near_filter(candidates);
+        match candidates.first() {
+            Some(&first) if is_near(first) => vec![first],
+            _ => candidates.iter().copied().filter(|&producer| is_near(producer)).collect(),
+        }
+    }
+
+    /// Returns the predicate for the producers that are about as near as the nearest of `candidates`.
+    fn create_near_filter<'a>(
+        &'a self,
+        candidates: &[ProducerIndex],
+    ) -> impl Fn(ProducerIndex) -> bool + use<'a> {
+        let minimum = candidates.iter().map(|&producer| self.get_round_trip(producer)).min();
+        move |producer| {
+            self.get_round_trip(producer) < minimum.unwrap_or_default() + NEAR_ROUND_TRIP
+        }
+    }
+
+    /// Returns whether a batch or its stream has to travel to a producer at another site.
+    pub fn has_distant_producer(&self) -> bool {
+        let is_distant = |probe: Probe| probe.round_trip >= NEAR_ROUND_TRIP;
+        let has_distant_probe =
+            |producer| self.get_state(producer).get_probe().is_some_and(is_distant);
+        self.list_producers().into_iter().any(has_distant_probe)
+    }
+
+    /// Returns how long before `slot` a batch must leave by the fastest route, and its timeout there.
+    pub fn get_lead_and_timeout(&self, now: Instant, slot: Slot) -> (Duration, Duration) {
+        let (primary, mut candidates) =
+            (self.get_primary(slot), self.list_candidates(now, slot, &[]));
+        if candidates.is_empty() {
+            candidates.push(primary);
+        }
+        // A primary that does not answer this client may or may not build its block.
+        let get_times = |recipient| {
+            let [first, second] =
+                [primary, candidates[0]].map(|to| self.get_route_time(recipient, to));
+            (first.max(second), self.get_acknowledgement_timeout(recipient))
+        };
+        self.list_fastest(&candidates).into_iter().map(get_times).max().expect("one is the nearest")
+    }
+
+    /// Returns the time from a flush until `builder` has the batch through `recipient`, on the clock
+    /// of `builder`. The two are assumed to be as far apart as the further one is from the client.
+    fn get_route_time(&self, recipient: ProducerIndex, builder: ProducerIndex) -> Duration {
+        let delay = self.get_one_way_delay(recipient);
+        let forwarding_time = match recipient == builder {
+            true => Duration::ZERO,
+            false => delay.max(self.get_one_way_delay(builder)) + FORWARDING_MARGIN,
+        };
+        let admission_time = self.get_acknowledgement_time(recipient) - delay + FLUSH_MARGIN;
+        admission_time + forwarding_time + self.get_clock_offset(builder)
     }
 
     /// Returns the next time after `now` at which a producer becomes available.
@@ -149,32 +201,33 @@ impl Router {
         self.producers.values().filter_map(|state| state.retry_at).filter(|&at| at > now).min()
     }
 
-    /// Allows a second round trip, which a new TCP connection needs.
-    pub fn get_acknowledgement_timeout(&self, producer: ProducerIndex) -> Duration {
-        2 * self.get_round_trips(producer).1 + ACKNOWLEDGEMENT_MARGIN
+    /// Allows a second round trip, which a retransmission or a new TCP connection needs.
+    fn get_acknowledgement_timeout(&self, producer: ProducerIndex) -> Duration {
+        2 * self.get_acknowledgement_time(producer) + ACKNOWLEDGEMENT_MARGIN
     }
 
-    /// Returns the timeout of a request that leaves now. If the connections that a probe opens are
-    /// all busy, it allows a third round trip for a TLS handshake.
-    pub fn get_request_timeout(&self, producer: ProducerIndex) -> Duration {
-        let may_connect = self.get_state(producer).request_count >= CONNECTION_COUNT;
-        let handshake_time = self.get_round_trips(producer).0 * u32::from(may_connect);
-        self.get_acknowledgement_timeout(producer) + handshake_time
+    fn get_acknowledgement_time(&self, producer: ProducerIndex) -> Duration {
+        let median = self.get_state(producer).get_acknowledgement_time();
+        median.unwrap_or_else(|| self.get_round_trip(producer))
     }
 
-    /// Returns how long before its slot a batch must leave: the usual acknowledgement time, less
-    /// the time that the acknowledgement travels, on the producer's clock.
-    pub fn get_flush_lead(&self, producer: ProducerIndex) -> Duration {
-        let (minimum, median) = self.get_round_trips(producer);
-        median - minimum / 2 + FLUSH_MARGIN + self.get_clock_offset(producer)
+    /// A producer that has not answered yet counts as far as the furthest that has.
+    fn get_round_trip(&self, producer: ProducerIndex) -> Duration {
+        let get_longest =
+            || self.producers.values().filter_map(ProducerState::get_round_trip).max();
+        self.get_state(producer).get_round_trip().or_else(get_longest).unwrap_or(INITIAL_ROUND_TRIP)
     }
 
     pub fn get_one_way_delay(&self, producer: ProducerIndex) -> Duration {
-        self.get_round_trips(producer).0 / 2
+        self.get_round_trip(producer) / 2
     }
 
     pub fn get_clock_offset(&self, producer: ProducerIndex) -> Duration {
-        self.get_state(producer).probe.map_or(Duration::ZERO, |probe| probe.clock_offset)
+        self.get_state(producer).get_probe().map_or(Duration::ZERO, |probe| probe.clock_offset)
+    }
+
+    pub fn has_refused_since(&self, producer: ProducerIndex, time: Instant) -> bool {
+        self.get_state(producer).refused_at >= Some(time)
     }
 
     /// Returns whether `producer` is to be probed now. An idle client lets its connections close.
@@ -189,95 +242,56 @@ impl Router {
     }
 
     pub fn record_probe(&mut self, producer: ProducerIndex, probe: Probe) {
-        self.get_state_mut(producer).probe = Some(probe);
+        self.get_state_mut(producer).record_probe(probe);
     }
 
-    pub fn record_request(&mut self, producer: ProducerIndex) {
+    /// The timeout allows for a TLS handshake if another request occupies the open connection.
+    pub fn open_request(
+        &mut self,
+        now: Instant,
+        producer: ProducerIndex,
+        confirmation_count: usize,
+    ) -> OpenRequest {
+        let may_connect = self.get_state(producer).request_count > 0;
+        let round_trip_count = u32::from(may_connect) + get_further_round_trips(confirmation_count);
+        let timeout = self.get_acknowledgement_timeout(producer)
+            + self.get_round_trip(producer) * round_trip_count
+            + BACKLOG_MARGIN * u32::from(confirmation_count == MAX_BATCH_CONFIRMATIONS);
+        self.last_request_at = Some(now);
         self.get_state_mut(producer).request_count += 1;
+        OpenRequest { producer, confirmation_count, sent_at: now, deadline: Some(now + timeout) }
     }
 
     pub fn record_timeout(&mut self, producer: ProducerIndex, now: Instant) {
-        let state = self.get_state_mut(producer);
-        state.overdue_count += 1;
-        state.avoid_until(now + FAILURE_AVOIDANCE);
+        self.get_state_mut(producer).record_timeout(now);
     }
 
-    pub fn record_reply(
-        &mut self,
-        producer: ProducerIndex,
-        reply: Reply,
-        sent_at: Instant,
-        received_at: Instant,
-        was_overdue: bool,
-    ) {
-        if reply == Reply::Overloaded {
-            // Producers forward batches to each other, so their queues fill together.
-            self.producers.values_mut().for_each(|state| state.window = 1);
-        }
-        self.last_request_at = Some(sent_at);
-        let state = self.get_state_mut(producer);
-        state.request_count -= 1;
-        state.overdue_count -= usize::from(was_overdue);
-        if reply != Reply::Accepted {
-            state.window = 1;
-            state.retry_at = Some(received_at + RETRY_DELAY);
-            if reply == Reply::Failed {
-                state.avoid_until(received_at + FAILURE_AVOIDANCE);
-            }
-            return;
-        }
-        state.window = MAX_WINDOW.min(state.window + 1);
-        self.record_round_trip(
-            producer,
-            received_at.saturating_duration_since(sent_at),
-            received_at,
-        );
-    }
-
-    fn record_round_trip(&mut self, producer: ProducerIndex, round_trip: Duration, now: Instant) {
+    pub fn record_reply(&mut self, request: &OpenRequest, reply: Reply, received_at: Instant) {
         // The late reply of a producer that was paused must not move the flushes seconds ahead.
-        self.last_round_trip = round_trip.min(self.get_acknowledgement_timeout(producer));
-        for state in self.producers.values_mut() {
-            if state.sampled_at.take_if(|at| *at + SAMPLE_LIFETIME < now).is_some() {
-                state.round_trips.clear();
-            }
+        let timeout = self.get_acknowledgement_timeout(request.producer);
+        let sample = timeout.min(received_at.saturating_duration_since(request.sent_at));
+        self.producers.values_mut().for_each(|state| state.remove_expired_samples(received_at));
+        let state = self.get_state_mut(request.producer);
+        match reply {
+            Reply::Accepted => state.record_acceptance(),
+            Reply::Overloaded => state.record_refusal(request.sent_at, received_at),
+            Reply::Failed => state.record_failure(received_at),
         }
-        let sample = self.last_round_trip;
-        let state = self.get_state_mut(producer);
-        state.round_trips.truncate(SAMPLE_COUNT - 1);
-        state.round_trips.push_front(sample);
-        state.sampled_at = Some(now);
+        if reply == Reply::Accepted && request.confirmation_count < MAX_BATCH_CONFIRMATIONS {
+            state.record_sample(sample, received_at);
+        }
+        state.request_count -= 1;
+        state.overdue_count -= usize::from(request.deadline.is_none());
     }
 
-    /// Records that a block of `producer` omitted a batch that it had acknowledged in time.
+    /// Records that a block omitted a batch that only `producer` had acknowledged, and in time.
     pub fn record_omission(&mut self, producer: ProducerIndex, now: Instant) {
-        let state = self.get_state_mut(producer);
-        // The first omission is often a batch that arrived just after the block was sealed.
-        let avoidance = match state.omission_count.checked_sub(1) {
-            None => FAILURE_AVOIDANCE,
-            Some(count) => CENSORSHIP_AVOIDANCE * (1 << count.min(MAX_CENSORSHIP_DOUBLINGS)),
-        };
-        state.omission_count = state.omission_count.saturating_add(1);
-        state.avoid_until(now + avoidance);
+        self.get_state_mut(producer).record_omission(now);
     }
 
-    /// Records that a block of `producer` executed a batch that it had acknowledged.
+    /// Records that a block executed a batch that only `producer` had.
     pub fn record_inclusion(&mut self, producer: ProducerIndex) {
         self.get_state_mut(producer).omission_count = 0;
-    }
-
-    /// Returns the minimum and the median of the recent round trips.
-    fn get_round_trips(&self, producer: ProducerIndex) -> (Duration, Duration) {
-        let state = self.get_state(producer);
-        let mut samples = Vec::from(state.round_trips.clone());
-        // A probe is faster than a batch, so it only outweighs a single sample, which may be one
-        // of a new connection.
-        samples.extend(state.probe.map(|probe| probe.round_trip).filter(|_| samples.len() < 2));
-        samples.sort();
-        match samples.first() {
-            Some(&minimum) => (minimum, samples[(samples.len() - 1) / 2]),
-            None => (self.last_round_trip, self.last_round_trip),
-        }
     }
 
     fn get_state(&self, producer: ProducerIndex) -> &ProducerState {
@@ -285,8 +299,13 @@ impl Router {
     }
 
     fn get_state_mut(&mut self, producer: ProducerIndex) -> &mut ProducerState {
-        self.producers.entry(producer).or_insert_with(ProducerState::with_initial_window)
+        self.producers.entry(producer).or_default()
     }
+}
+
+/// Returns the round trips beyond the first that TCP's slow start needs for a batch.
+fn get_further_round_trips(confirmation_count: usize) -> u32 {
+    confirmation_count.div_ceil(SMALL_BATCH_CONFIRMATIONS).max(1).ilog2()
 }
 
 #[cfg(test)]
@@ -296,24 +315,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_late_reply_raises_the_flush_lead_by_little_and_not_for_long() {
+    fn late_replies_raise_the_flush_lead_by_little_and_not_for_long() {
         let (mut router, start) =
             (Router::new(EpochRegistry::new(Fixture::default().chain)), Instant::now());
         let exchange = |router: &mut Router, index, sent_ms, received_ms| {
-            let (producer, get_instant) =
-                (ProducerIndex(index), |ms| start + Duration::from_millis(ms));
-            router.record_request(producer);
-            router.record_reply(
-                producer,
-                Reply::Accepted,
-                get_instant(sent_ms),
-                get_instant(received_ms),
-                false,
-            );
+            let get_instant = |ms| start + Duration::from_millis(ms);
+            let request = router.open_request(get_instant(sent_ms), ProducerIndex(index), 1);
+            router.record_reply(&request, Reply::Accepted, get_instant(received_ms));
         };
         exchange(&mut router, 0, 0, 2_000);
-        assert_eq!(router.get_flush_lead(ProducerIndex(0)), Duration::from_millis(39));
+        assert_eq!(router.get_lead_and_timeout(start, Slot(0)).0, Duration::from_millis(39));
         exchange(&mut router, 1, 13_000, 13_002);
-        assert_eq!(router.get_flush_lead(ProducerIndex(0)), Duration::from_millis(5));
+        assert_eq!(router.get_lead_and_timeout(start, Slot(0)).0, Duration::from_millis(5));
     }
 }

@@ -1,58 +1,47 @@
-//! The instants before a slot at which the client flushes its queue.
+//! When the client flushes its queue.
+//!
+//! Every node verifies every batch's signature, so a trade waits for others while it has time to
+//! spare. Flushes become more frequent towards the slot, which limits the cost of one that is late.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hinterland_types::{Chain, EpochRegistry, Role, Slot};
+use hinterland_types::{Chain, Slot};
 
 use crate::clock::{Now, get_slot_time};
-use crate::router::Router;
+use crate::router::{Router, SMALL_BATCH_CONFIRMATIONS, Target};
 
 /// The time that a batch has to reach another producer after a timeout.
 const RESEND_MARGIN: Duration = Duration::from_millis(12);
 /// Long enough for the nodes to verify the middle batches before the block arrives.
 const MIDDLE_MARGIN: Duration = Duration::from_millis(20);
-/// Long enough for another producer to pass the shared batches on to the primary.
-const SHARED_MARGIN: Duration = Duration::from_millis(100);
 /// With a shorter block interval a missed slot costs less than the signatures of further batches.
 const MIN_SPLIT_INTERVAL: Duration = Duration::from_millis(200);
-/// Up to this number of validators, the primary alone streams a slot's trades in time.
-const MAX_UNSHARED_VALIDATORS: usize = 300;
-/// The same for the copies of a block's confirmations. The primary takes about 120 ms to send these.
-const MAX_UNSHARED_COPIES: usize = 600_000;
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Step {
-    /// In a large or busy network, lets all producers share the work of sending trades to every node.
-    Shared,
-    /// Sends most of the slot's trades, early enough to resend them if the producer is silent.
-    Early,
-    /// Limits the cost of a last flush that misses the slot to the trades of a short margin.
-    Middle,
-    /// As late as the acknowledgement time allows.
-    Last,
-}
-
-const STEPS: [Step; 4] = [Step::Shared, Step::Early, Step::Middle, Step::Last];
+/// Between sites, a flush leaves a random fraction of the spare time for queues and retransmissions.
+const SLACK_FRACTIONS: Range<f64> = 0.3..0.5;
+/// The longest wait of a trade in a busy network. It is random, so the clients' sum is steady.
+const BUSY_WAITS: Range<Duration> = Duration::from_millis(50)..Duration::from_millis(150);
+/// The network is busy while a block's confirmations times the validators exceed this.
+const BUSY_COPY_COUNT: usize = 1_000_000;
+/// Fewer validators do not make a validator's own link faster.
+const MIN_VALIDATOR_COUNT: usize = 100;
+/// The least time between flushes of a queue that holds a small batch. Faster traffic makes larger ones.
+const MIN_FLUSH_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Schedule {
     chain: Arc<Chain>,
-    epochs: EpochRegistry,
     slot: Slot,
-    next_step: Option<Step>,
+    /// How long before the last flush for `slot` the next one is due. `None` while nothing waits.
+    slack: Option<Duration>,
+    flushed_at: Option<Instant>,
     /// The confirmations that the next block is expected to hold.
     expected_block_size: u32,
 }
 
 impl Schedule {
-    pub fn new(epochs: EpochRegistry) -> Self {
-        Self {
-            chain: epochs.get_chain(),
-            epochs,
-            slot: Slot(0),
-            next_step: None,
-            expected_block_size: 0,
-        }
+    pub fn new(chain: Arc<Chain>) -> Self {
+        Self { chain, slot: Slot(0), slack: None, flushed_at: None, expected_block_size: 0 }
     }
 
     /// Lowers the expectation by at most half, because a backlog follows the empty block of a stall.
@@ -60,70 +49,79 @@ impl Schedule {
         self.expected_block_size = confirmation_count.max(self.expected_block_size / 2);
     }
 
-    /// Returns the slot whose primary should get a batch that leaves now.
-    pub fn get_target_slot(&self, now: Now) -> Slot {
-        self.slot.max(now.get_next_slot(&self.chain))
+    /// Returns the block that a batch that leaves now should reach.
+    pub fn get_target(&self, now: Now, router: &Router) -> Target {
+        let slot = self.slot.max(now.get_next_slot(&self.chain));
+        let time_left = get_slot_time(&self.chain, slot).saturating_sub(now.estimate);
+        Target { slot, time_left, is_busy: self.is_busy(router) }
     }
 
-    /// Returns whether a batch that leaves now should go to any producer, not to the primary.
-    pub fn is_sharing(&self) -> bool {
-        self.next_step == Some(Step::Early) && self.exceeds_primary_capacity()
+    fn is_busy(&self, router: &Router) -> bool {
+        let validator_count = router.count_validators();
+        self.expected_block_size as usize * validator_count.max(MIN_VALIDATOR_COUNT)
+            > BUSY_COPY_COUNT
     }
 
-    fn exceeds_primary_capacity(&self) -> bool {
-        let chain = self.epochs.get_chain();
-        chain.count_nodes(Role::Validator) > MAX_UNSHARED_VALIDATORS
-            || self.expected_block_size as usize * chain.count_nodes(Role::Validator)
-                > MAX_UNSHARED_COPIES
-    }
-
-    /// Schedules the earliest step that is still ahead, unless one is scheduled.
-    pub fn select_next_step(&mut self, now: Now, router: &Router) {
-        let mut slot = now.get_next_slot(&self.chain);
-        while self.next_step.is_none() {
-            self.slot = slot;
-            let is_ahead = |&step: &Step| !self.get_delay(step, now, router).is_zero();
-            self.next_step = STEPS.into_iter().find(is_ahead);
-            slot = slot.next();
-        }
-    }
-
-    pub fn get_deadline(&self, now: Now, router: &Router) -> Option<Instant> {
-        self.next_step.map(|step| now.instant + self.get_delay(step, now, router))
-    }
-
-    /// Returns whether a step is due, and if so schedules the first one that is not.
-    pub fn take_due_step(&mut self, now: Now, router: &Router) -> bool {
-        let Some(next_step) = self.next_step else { return false };
+    /// Returns the time until `queued_count` trades must be flushed, if a flush is scheduled.
+    pub fn get_delay(&self, now: Now, router: &Router, queued_count: usize) -> Option<Duration> {
+        let delay = self.get_spare_time(now, router).saturating_sub(self.slack?);
         // The estimate can move backward when the system clock is set.
-        if self.get_delay(next_step, now, router) > 2 * self.chain.parameters().block_interval() {
-            self.next_step = None;
-            return true;
+        if delay > 2 * self.chain.parameters().block_interval() {
+            return Some(Duration::ZERO);
         }
-        let is_due =
-            |&step: &Step| step >= next_step && self.get_delay(step, now, router).is_zero();
-        let Some(due_step) = STEPS.into_iter().rfind(is_due) else { return false };
-        self.next_step = STEPS.into_iter().find(|&step| step > due_step);
-        true
+        let allowed_at = self.flushed_at.map_or(now.instant, |at| at + MIN_FLUSH_INTERVAL);
+        Some(match queued_count >= SMALL_BATCH_CONFIRMATIONS {
+            true => delay.min(allowed_at.saturating_duration_since(now.instant)),
+            false => delay,
+        })
     }
 
-    fn get_delay(&self, step: Step, now: Now, router: &Router) -> Duration {
-        let primary = router.get_primary(self.slot);
-        let producer = router.select_producer(now.instant, self.slot, |_| false).unwrap_or(primary);
-        // Another recipient has to pass the batch on to the primary.
-        let last_lead = router.get_flush_lead(producer).max(router.get_flush_lead(primary));
-        let timeout = router.get_acknowledgement_timeout(producer);
-        let substitute = router.select_producer(now.instant, self.slot, |other| other == producer);
-        let resend_lead = last_lead.max(router.get_flush_lead(substitute.unwrap_or(producer)));
-        let early_lead = resend_lead + RESEND_MARGIN + timeout;
-        let lead = match step {
-            _ if self.chain.parameters().block_interval() < MIN_SPLIT_INTERVAL => last_lead,
-            Step::Shared if self.exceeds_primary_capacity() => early_lead + SHARED_MARGIN,
-            Step::Shared | Step::Early => early_lead,
-            // The longer the time since the early flush, the more a late middle flush costs.
-            Step::Middle => last_lead + MIDDLE_MARGIN.max(timeout / 4),
-            Step::Last => last_lead,
+    /// Schedules a flush unless one is scheduled, and returns whether it is due.
+    pub fn take_due_flush(&mut self, now: Now, router: &Router, queued_count: usize) -> bool {
+        if self.slack.is_none() {
+            self.slack = Some(self.select_slack(now, router));
+        }
+        let is_due = self.get_delay(now, router, queued_count) == Some(Duration::ZERO);
+        if is_due {
+            (self.slack, self.flushed_at) = (None, Some(now.instant));
+        }
+        is_due
+    }
+
+    /// Notes that the queue has become empty.
+    pub fn cancel_flush(&mut self) {
+        self.slack = None;
+    }
+
+    /// Selects the first slot that a batch can still reach, and returns the slack of the next flush.
+    fn select_slack(&mut self, now: Now, router: &Router) -> Duration {
+        self.slot = now.get_next_slot(&self.chain);
+        while self.get_spare_time(now, router).is_zero() {
+            self.slot = self.slot.next();
+        }
+        if self.chain.parameters().block_interval() < MIN_SPLIT_INTERVAL {
+            return Duration::ZERO;
+        }
+        let spare_time = self.get_spare_time(now, router);
+        let timeout = router.get_lead_and_timeout(now.instant, self.slot).1;
+        // The early flush can be resent if its recipient is silent. The longer the time since then,
+        // the more a late middle flush costs.
+        let (early, middle) = (timeout + RESEND_MARGIN, MIDDLE_MARGIN.max(timeout / 4));
+        let fixed =
+            [early, middle].into_iter().find(|&slack| slack < spare_time).unwrap_or_default();
+        let steady = if self.is_busy(router) {
+            spare_time.saturating_sub(rand::random_range(BUSY_WAITS))
+        } else if router.has_distant_producer() {
+            spare_time.mul_f64(rand::random_range(SLACK_FRACTIONS))
+        } else {
+            Duration::ZERO
         };
+        if steady > early + BUSY_WAITS.start { steady } else { fixed }
+    }
+
+    /// Returns the time until the last flush for `slot`.
+    fn get_spare_time(&self, now: Now, router: &Router) -> Duration {
+        let lead = router.get_lead_and_timeout(now.instant, self.slot).0;
         get_slot_time(&self.chain, self.slot).saturating_sub(now.estimate + lead)
     }
 }

@@ -1,68 +1,79 @@
-//! When a batch goes to a further producer: after a timeout, an overdue block or an omission.
+//! When a batch goes to one more producer: after a failure, a timeout, an overdue block or an omission.
 
 use std::time::{Duration, Instant};
 
-use hinterland_types::{BlockHeader, MAX_BATCH_CONFIRMATIONS, Slot};
+use hinterland_types::{BlockHeader, MAX_BATCH_CONFIRMATIONS, ProducerIndex};
 
 use super::{Dispatcher, Request};
 use crate::clock::{Now, get_slot_time};
+use crate::router::Target;
 
-/// A batch that waits for space in a block is sent once more at this interval, in case its
-/// producers lost it or the congestion is feigned.
-const CONGESTED_RESEND_INTERVAL: Duration = Duration::from_secs(2);
-
+/// A batch that may be waiting for space in a block is resent after this time, in case its producer
+/// lost it or the congestion is feigned. The time doubles with each such resend.
+pub(super) const INITIAL_RESEND_DELAY: Duration = Duration::from_secs(2);
 /// How long before the leader asks the backups a batch must leave to be in their blocks.
 const BACKUP_MARGIN: Duration = Duration::from_millis(100);
+/// The network delays within which a stream delivers a batch to every producer.
+const DELIVERY_DELAY_COUNT: u32 = 4;
 
 impl Dispatcher {
-    /// Queues the batches that were acknowledged before the block was sealed and are not in it:
-    /// for one more producer the first time, and for all the others the second time.
+    /// Queues the batches that a block with free space should have included, and those that have
+    /// waited for their `resend_delay`. Without blocks nothing is resent, so a stall adds no traffic.
+    /// The block counts as one omission for each of `suspects` and of the batches' latest recipients.
     pub(super) fn queue_omitted_batches(
         &mut self,
         now: Now,
         header: &BlockHeader,
         last_executed: Option<u64>,
+        mut suspects: Vec<ProducerIndex>,
     ) {
-        let sealed_at = get_slot_time(&self.chain, header.slot);
-        let producers = self.router.list_producers();
-        let producer_count = producers.len();
-        // The leader's size limit is not in the header, so a full block can only be inferred.
-        let may_be_full = last_executed.is_some()
-            || header.confirmation_count as usize + MAX_BATCH_CONFIRMATIONS
-                > self.chain.parameters().base_block_size as usize
-            || self.overloaded_until.is_some_and(|at| now.instant < at + CONGESTED_RESEND_INTERVAL);
-        let primary = self.router.get_primary(header.slot);
-        let mut faulty_producer = None;
+        let (sealed_at, parameters) =
+            (get_slot_time(&self.chain, header.slot), self.chain.parameters());
+        let (producers, primary) =
+            (self.router.list_producers(), self.router.get_primary(header.slot));
+        // The producer's size limit is not in the header, so a full block can only be inferred.
+        let is_large = header.confirmation_count as usize + MAX_BATCH_CONFIRMATIONS
+            > parameters.base_block_size as usize;
+        // The block that ends a stall is empty, whatever waits.
+        let may_end_stall = now.estimate > sealed_at + parameters.get_producer_timeout();
         for (&sequence, batch) in &mut self.batches {
-            // Producers execute a signer's batches in order, so a full block omits only the latest.
-            // A primary that has lost its slot may not have passed its batches on either.
-            let has_only_failed_primary =
-                header.producer != primary && batch.recipients == [primary];
-            let is_congested =
-                may_be_full && last_executed < Some(sequence) && !has_only_failed_primary;
+            let Some(acknowledged_at) = batch.acknowledged_at else { continue };
             batch.recipients.retain(|producer| producers.contains(producer));
-            let has_every_producer = batch.recipients.len() == producer_count;
-            let must_wait = is_congested || has_every_producer;
-            let delay = if must_wait { CONGESTED_RESEND_INTERVAL } else { Duration::ZERO };
-            if batch.acknowledged_at.take_if(|at| *at + delay < sealed_at).is_none() {
+            let has_every_producer = batch.recipients.len() == producers.len();
+            let is_refusing = |&producer: &ProducerIndex| {
+                self.router.has_refused_since(producer, batch.signed_at - INITIAL_RESEND_DELAY)
+            };
+            let is_overloaded = batch.recipients.iter().any(is_refusing);
+            let may_be_full = is_large || last_executed.is_some_and(|last| last < sequence);
+            let is_congested = may_be_full || may_end_stall || is_overloaded || has_every_producer;
+            // A primary that has lost its slot may not have passed its batches on either.
+            let needs_no_stream =
+                batch.recipients.contains(&header.producer) || batch.recipients == [primary];
+            let delay = match (is_congested, needs_no_stream) {
+                (true, _) => batch.resend_delay * (1 + u32::from(is_overloaded)),
+                (false, true) => Duration::ZERO,
+                (false, false) => parameters.network_delay() * DELIVERY_DELAY_COUNT,
+            };
+            if acknowledged_at + delay >= sealed_at {
                 continue;
             }
-            if !is_congested {
-                let suspect = if has_only_failed_primary { primary } else { header.producer };
-                faulty_producer =
-                    faulty_producer.or(batch.recipients.contains(&suspect).then_some(suspect));
-                batch.omission_count += 1;
+            if !is_overloaded && !may_end_stall && !has_every_producer {
+                suspects.extend(batch.recipients.last());
+            }
+            if is_congested {
+                batch.resend_delay *= 2;
             }
             if has_every_producer {
                 batch.recipients.clear();
             }
-            let remaining_count = producer_count - batch.recipients.len();
-            let needs_all = batch.omission_count > 1 && !is_congested;
-            self.send_queue.insert(sequence, if needs_all { remaining_count } else { 1 });
+            batch.acknowledged_at = None;
+            self.send_queue.insert(sequence);
         }
-        if let Some(producer) = faulty_producer {
-            self.router.record_omission(producer, now.instant);
-        }
+        suspects.sort();
+        suspects.dedup();
+        suspects
+            .into_iter()
+            .for_each(|producer| self.router.record_omission(producer, now.instant));
     }
 
     /// Returns the time until the awaited block is overdue, if a batch awaits a block.
@@ -73,56 +84,64 @@ impl Dispatcher {
     }
 
     /// Queues the batches that only the primary of an overdue block has acknowledged. If it is
-    /// merely slow, it has passed them on, and the second recipient drops them as known.
+    /// merely slow, it has passed them on, and the second recipient does not stream them again.
     pub(super) fn queue_overdue_batches(&mut self, now: Now) {
         let is_overdue = self.get_overdue_delay(now) == Some(Duration::ZERO);
-        let Some(slot) = self.awaited_slot.take_if(|_| is_overdue) else { return };
-        let primary = self.router.get_primary(slot);
-        for (&sequence, batch) in &mut self.batches {
-            if batch.recipients == [primary] && batch.acknowledged_at.is_some() {
-                batch.was_overdue = true;
-                self.send_queue.entry(sequence).or_insert(1);
+        if let Some(slot) = self.awaited_slot.take_if(|_| is_overdue) {
+            self.queue_sole_copies(self.router.get_primary(slot));
+        }
+    }
+
+    /// Queues the batches that only `producer` has acknowledged.
+    pub(super) fn queue_sole_copies(&mut self, producer: ProducerIndex) {
+        for (&sequence, batch) in &self.batches {
+            if batch.recipients == [producer] && batch.acknowledged_at.is_some() {
+                self.send_queue.insert(sequence);
             }
         }
     }
 
     pub(super) fn apply_timeouts(&mut self, now: Instant) {
-        for request in self.requests.values_mut() {
+        for (sequence, request) in self.requests.values_mut() {
             if request.deadline.take_if(|deadline| *deadline <= now).is_none() {
                 continue;
             }
             self.router.record_timeout(request.producer, now);
-            let sequence = request.batch_sequence;
-            if self.batches.get(&sequence).is_some_and(|batch| batch.acknowledged_at.is_none()) {
-                self.send_queue.entry(sequence).or_insert(1);
+            if self.batches.get(sequence).is_some_and(|batch| batch.acknowledged_at.is_none()) {
+                self.send_queue.insert(*sequence);
             }
         }
     }
 
-    pub(super) fn resend_batches(&mut self, now: Now, slot: Slot, send: &mut impl FnMut(Request)) {
-        while let Some(mut entry) = self.send_queue.first_entry() {
-            let sequence = *entry.key();
+    /// Sends the queued batches, oldest first. Returns false if one has to wait for capacity.
+    pub(super) fn resend_batches(
+        &mut self,
+        now: Now,
+        target: Target,
+        send: &mut impl FnMut(Request),
+    ) -> bool {
+        let mut next_sequence = 0;
+        while let Some(&sequence) = self.send_queue.range(next_sequence..).next() {
+            next_sequence = sequence + 1;
             let batch = self.batches.get_mut(&sequence).expect("a queued batch exists");
-            let is_recipient = |producer| batch.recipients.contains(&producer);
-            let Some(producer) = self.router.select_producer(now.instant, slot, is_recipient)
-            else {
-                if self.router.select_producer(now.instant, slot, |_| false).is_none() {
-                    return;
+            let candidates =
+                self.router.list_candidates(now.instant, target.slot, &batch.recipients);
+            if candidates.is_empty() && !batch.recipients.is_empty() {
+                if batch.accepted_at.is_none() {
+                    continue;
                 }
-                // Every available producer has the batch. A later omission queues it again.
+                // No other producer is available. A later omission queues the batch again.
                 batch.acknowledged_at.get_or_insert(now.estimate);
                 batch.recipients = self.router.list_producers();
-                entry.remove();
-                continue;
-            };
-            if !self.router.has_capacity(producer) {
-                return;
+            } else if let Some(producer) =
+                self.router.select_producer(candidates, target, batch.keys.len())
+            {
+                send(self.open_request(now.instant, producer, sequence));
+            } else {
+                return false;
             }
-            *entry.get_mut() -= 1;
-            if *entry.get() == 0 {
-                entry.remove();
-            }
-            send(self.open_request(now.instant, producer, sequence));
+            self.send_queue.remove(&sequence);
         }
+        true
     }
 }

@@ -2,6 +2,7 @@
 
 mod cost;
 pub mod epochs;
+mod flushes;
 pub mod harness;
 mod resolutions;
 mod retries;

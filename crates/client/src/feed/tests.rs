@@ -1,6 +1,9 @@
+use std::collections::BTreeMap;
+
 use hinterland_types::api::{EpochsResponse, FeedFrame};
 use hinterland_types::testing::{Fixture, FixtureConfig, get_utility_name};
 use hinterland_types::*;
+use tokio::sync::watch;
 
 use super::*;
 use crate::dispatcher::tests::epochs::replace_producers;
@@ -57,10 +60,10 @@ async fn moves_to_a_near_producer_at_most_once_per_interval() {
     let round_trips = (0..).map(get_producer).zip([80, 6, 2].map(Duration::from_millis));
     let config = FixtureConfig { producer_count: 4, ..Default::default() };
     let mut feed = create_feed(&Fixture::new(&config), round_trips.collect());
-    let moves = [0, 1, 2, 3].map(|index| feed.find_nearer_node(get_producer(index)));
-    assert_eq!(moves, [Some(1), None, None, Some(1)]);
-    feed.next_move_at = Instant::now() + Duration::from_secs(3_600);
-    assert_eq!(feed.find_nearer_node(get_producer(0)), None);
+    let mut take_move = |index| feed.nearest.take_move(&feed.nodes, index);
+    assert_eq!([1, 2, 3, 0].map(&mut take_move), [None, None, Some(1), None]);
+    feed.nearest.next_move_at = Instant::now();
+    assert_eq!(feed.nearest.take_move(&feed.nodes, 0), Some(1));
 }
 
 /// Returns the frame of block 1, in which another process of the participant has `trade_count`

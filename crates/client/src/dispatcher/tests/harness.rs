@@ -14,6 +14,7 @@ use tokio::sync::mpsc;
 use crate::clock::Now;
 use crate::delivery::{Delivery, QueuedTrade, Recipient, UpdateSender};
 use crate::dispatcher::Dispatcher;
+use crate::probe::Probe;
 use crate::router::Reply;
 use crate::tracker::Duplicate;
 use crate::{Resolution, Updates};
@@ -61,6 +62,8 @@ pub struct Harness {
     pub duplicates: Vec<Duplicate>,
     pub dispatcher: Dispatcher,
     pub epochs: EpochRegistry,
+    /// The acknowledgement times that the dispatcher sees. The clock does not advance by them.
+    round_trips: [Duration; 7],
     ledger: Ledger,
     origin: Instant,
     sender: UpdateSender,
@@ -94,6 +97,7 @@ impl Harness {
             duplicates: Vec::new(),
             dispatcher: Dispatcher::new(epochs.clone(), name, key, max_batch_size),
             epochs,
+            round_trips: Default::default(),
             ledger: create_ledger(&fixture),
             origin: Instant::now(),
             sender: Arc::new(sender),
@@ -123,17 +127,30 @@ impl Harness {
         self.exchange_requests();
     }
 
-    /// Submits one distinct trade per tag.
+    /// Submits one distinct trade per tag, all at once.
     pub fn submit_trades(&mut self, tags: std::ops::Range<u64>) {
         for tag in tags {
-            self.submit_trade(self.create_trade(&tag.to_string(), 100), tag);
+            let recipient = Recipient::Bulk { sender: self.sender.clone(), tag };
+            let (trade, intent) = (self.create_trade(&tag.to_string(), 100), Intent::Confirm);
+            self.dispatcher.insert_trade(QueuedTrade { trade, intent, recipient });
+        }
+        self.exchange_requests();
+    }
+
+    /// Records probes of 2 ms for the `near` producers, and of 80 ms for the others.
+    pub fn set_near_producers(&mut self, near: &[u16]) {
+        for index in 0..7 {
+            let round_trip = Duration::from_millis(if near.contains(&index) { 2 } else { 80 });
+            let probe = Probe { round_trip, clock_offset: Duration::ZERO };
+            self.dispatcher.router.record_probe(ProducerIndex(index), probe);
+            self.round_trips[usize::from(index)] = round_trip;
         }
     }
 
     /// Advances the clock, and polls the dispatcher only at the deadlines that it names.
     pub fn run_until(&mut self, end_ms: u64) {
         while let Some(deadline) = self.dispatcher.get_deadline(self.read_clock()) {
-            let deadline_ms = (deadline - self.origin).as_micros().div_ceil(1_000) as u64;
+            let deadline_ms = (deadline - self.origin).as_nanos().div_ceil(1_000_000) as u64;
             if deadline_ms > end_ms {
                 break;
             }
@@ -207,7 +224,8 @@ impl Harness {
                 batch,
             });
             if let Some(&Some(reply)) = self.replies.get(usize::from(request.producer.0)) {
-                self.dispatcher.handle_reply(now, request.id, reply, now.instant);
+                let received_at = now.instant + self.round_trips[usize::from(request.producer.0)];
+                self.dispatcher.handle_reply(now, request.id, reply, received_at);
             }
         }
         if !requests.is_empty() {

@@ -1,0 +1,94 @@
+//! Finds the nearest node for the feed. One TCP connection between regions carries only a few Mbit/s.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use hinterland_types::{NodeId, Role};
+use rand::seq::IteratorRandom;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use crate::ChainReader;
+use crate::probe::{NEAR_ROUND_TRIP, probe_node};
+
+/// The least time between moves to a nearer node, since that may be one that the feed had to leave.
+const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(10);
+const CONCURRENT_PROBE_COUNT: usize = 8;
+/// A search misses a region with a tenth of the nodes with a probability of 3%.
+const MAX_SEARCH_LENGTH: usize = 32;
+const SEARCH_INTERVAL: Duration = Duration::from_secs(300);
+
+/// The round trips to the nodes that have answered a probe since the feed last left them.
+pub(crate) type RoundTrips = watch::Sender<BTreeMap<NodeId, Duration>>;
+
+pub(super) struct NearestNodes {
+    round_trips: RoundTrips,
+    pub next_move_at: Instant,
+    /// The nodes that the current search has probed. The driver probes the producers.
+    searched: BTreeSet<NodeId>,
+    next_search_at: Instant,
+    probes: JoinSet<()>,
+}
+
+impl NearestNodes {
+    pub fn new(round_trips: RoundTrips) -> Self {
+        let (now, searched, probes) = (Instant::now(), BTreeSet::new(), JoinSet::new());
+        Self { round_trips, next_move_at: now, searched, next_search_at: now, probes }
+    }
+
+    pub fn remove_node(&self, node: NodeId) {
+        self.round_trips.send_modify(|round_trips| _ = round_trips.remove(&node));
+    }
+
+    /// Lists the indexes of the `nodes` that have answered a probe, with their round trips.
+    pub fn list_probed(&self, nodes: &[NodeId]) -> Vec<(usize, Duration)> {
+        let round_trips = self.round_trips.borrow();
+        let probed = nodes.iter().enumerate();
+        probed.filter_map(|(index, node)| Some((index, *round_trips.get(node)?))).collect()
+    }
+
+    /// Lists the indexes of the `nodes` that are about as near as the nearest.
+    pub fn list_nearest(&self, nodes: &[NodeId]) -> Vec<usize> {
+        let mut probed = self.list_probed(nodes);
+        let minimum = probed.iter().map(|&(_, round_trip)| round_trip).min().unwrap_or_default();
+        probed.retain(|&(_, round_trip)| round_trip < minimum + NEAR_ROUND_TRIP);
+        probed.into_iter().map(|(index, _)| index).collect()
+    }
+
+    /// Returns the first of the nearest `nodes`, if that at `index` is not as near and a move is allowed.
+    pub fn take_move(&mut self, nodes: &[NodeId], index: usize) -> Option<usize> {
+        let (nearest, now) = (self.list_nearest(nodes), Instant::now());
+        let &first =
+            nearest.first().filter(|_| !nearest.contains(&index) && self.next_move_at <= now)?;
+        self.next_move_at = now + MIN_MOVE_INTERVAL;
+        Some(first)
+    }
+
+    /// Probes further `nodes` at random, if the known ones are all at other sites.
+    pub fn continue_search(&mut self, reader: &ChainReader, nodes: &[NodeId]) {
+        while self.probes.try_join_next().is_some() {}
+        if self.next_search_at <= Instant::now() {
+            self.next_search_at = Instant::now() + SEARCH_INTERVAL;
+            self.searched.clear();
+        }
+        let minimum = self.list_probed(nodes).into_iter().map(|(_, round_trip)| round_trip).min();
+        if minimum < Some(NEAR_ROUND_TRIP) {
+            return;
+        }
+        let probe_count = (CONCURRENT_PROBE_COUNT - self.probes.len())
+            .min(MAX_SEARCH_LENGTH - self.searched.len());
+        let others = nodes
+            .iter()
+            .filter(|node| node.role != Role::Producer && !self.searched.contains(node));
+        for &node in others.sample(&mut rand::rng(), probe_count) {
+            self.searched.insert(node);
+            let (probing, round_trips) =
+                (probe_node(reader.clone(), node), self.round_trips.clone());
+            self.probes.spawn(async move {
+                if let (_, Some(probe)) = probing.await {
+                    round_trips.send_modify(|all| _ = all.insert(node, probe.round_trip));
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! What the client has observed of one producer: its distance, its refusals and its faults.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use crate::probe::Probe;
+
+/// The limits on unanswered requests. Each occupies a connection.
+const INITIAL_WINDOW: usize = 4;
+const MAX_WINDOW: usize = 64;
+const SAMPLE_COUNT: usize = 5;
+/// A producer that was slow may get no further request, so its samples must expire.
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(10);
+/// The bounds on the backoff after status 429. The delay is random between half of it and all of it.
+const MIN_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// The time for which a producer gets no request after it failed one.
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// The time for which other producers are preferred after a failure or a timeout.
+const FAILURE_AVOIDANCE: Duration = Duration::from_secs(2);
+/// The same after a second batch in a row was omitted. It doubles with each repetition.
+const CENSORSHIP_AVOIDANCE: Duration = Duration::from_secs(10);
+const MAX_CENSORSHIP_DOUBLINGS: u32 = 5;
+
+#[derive(Default)]
+pub(super) struct ProducerState {
+    /// The acknowledgement times of the latest small batches, newest first.
+    samples: VecDeque<Duration>,
+    sampled_at: Option<Instant>,
+    /// The latest two probes, because one may have met a busy producer or opened a connection.
+    probes: [Option<Probe>; 2],
+    pub probed_at: Option<Instant>,
+    pub request_count: usize,
+    /// The unanswered requests that have timed out. The producer gets no other meanwhile.
+    pub overdue_count: usize,
+    /// The limit on `request_count`, if it differs from `INITIAL_WINDOW`.
+    window: Option<usize>,
+    backoff: Duration,
+    pub refused_at: Option<Instant>,
+    pub retry_at: Option<Instant>,
+    avoided_until: Option<Instant>,
+    pub omission_count: u32,
+}
+
+impl ProducerState {
+    pub fn is_available(&self, now: Instant) -> bool {
+        self.overdue_count == 0 && self.retry_at <= Some(now)
+    }
+
+    pub fn is_avoided(&self, now: Instant) -> bool {
+        self.avoided_until > Some(now)
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.request_count < self.get_window()
+    }
+
+    fn get_window(&self) -> usize {
+        self.window.unwrap_or(INITIAL_WINDOW)
+    }
+
+    pub fn get_probe(&self) -> Option<Probe> {
+        self.probes.into_iter().flatten().min()
+    }
+
+    /// Returns the shortest recent round trip.
+    pub fn get_round_trip(&self) -> Option<Duration> {
+        self.samples.iter().copied().chain(self.get_probe().map(|probe| probe.round_trip)).min()
+    }
+
+    /// Returns the median acknowledgement time. A single sample may be one of a new connection.
+    pub fn get_acknowledgement_time(&self) -> Option<Duration> {
+        let mut samples = Vec::from(self.samples.clone());
+        samples.sort();
+        (samples.len() > 1).then(|| samples[(samples.len() - 1) / 2])
+    }
+
+    pub fn record_probe(&mut self, probe: Probe) {
+        self.probes = [Some(probe), self.probes[0]];
+    }
+
+    pub fn record_sample(&mut self, sample: Duration, now: Instant) {
+        self.samples.truncate(SAMPLE_COUNT - 1);
+        self.samples.push_front(sample);
+        self.sampled_at = Some(now);
+    }
+
+    pub fn remove_expired_samples(&mut self, now: Instant) {
+        if self.sampled_at.take_if(|at| *at + SAMPLE_LIFETIME < now).is_some() {
+            self.samples.clear();
+        }
+    }
+
+    /// The window grows only while it is full, so a client opens no more connections than it needs.
+    pub fn record_acceptance(&mut self) {
+        self.backoff /= 2;
+        if !self.has_capacity() && self.backoff < MIN_BACKOFF {
+            self.window = Some(MAX_WINDOW.min(self.get_window() + 1));
+        }
+    }
+
+    /// The refusals of concurrent requests count as one.
+    pub fn record_refusal(&mut self, sent_at: Instant, now: Instant) {
+        if self.refused_at <= Some(sent_at) {
+            self.backoff = (2 * self.backoff).clamp(MIN_BACKOFF, MAX_BACKOFF);
+            self.window = Some(self.get_window().div_ceil(2));
+            self.retry_at = Some(now + rand::random_range(self.backoff / 2..=self.backoff));
+            self.refused_at = Some(now);
+        }
+    }
+
+    pub fn record_failure(&mut self, now: Instant) {
+        self.window = Some(1);
+        self.retry_at = Some(now + RETRY_DELAY);
+        self.avoid_until(now + FAILURE_AVOIDANCE);
+    }
+
+    pub fn record_timeout(&mut self, now: Instant) {
+        self.overdue_count += 1;
+        self.avoid_until(now + FAILURE_AVOIDANCE);
+    }
+
+    /// One omission proves nothing: the batch may have been late, or another producer at fault.
+    pub fn record_omission(&mut self, now: Instant) {
+        if let Some(count) = self.omission_count.checked_sub(1) {
+            let factor = 1 << count.min(MAX_CENSORSHIP_DOUBLINGS);
+            self.avoid_until(now + CENSORSHIP_AVOIDANCE * factor);
+        }
+        self.omission_count = self.omission_count.saturating_add(1);
+    }
+
+    fn avoid_until(&mut self, deadline: Instant) {
+        self.avoided_until = self.avoided_until.max(Some(deadline));
+    }
+}
