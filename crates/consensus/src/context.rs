@@ -1,6 +1,7 @@
 //! What a component needs while it handles one event: the time, the peers and the output.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::fmt;
 use std::time::Duration;
 
 use hinterland_dissemination::{DataError, Dissemination};
@@ -9,7 +10,7 @@ use hinterland_types::{
     CertificateError, Chain, NodeId, ProofError, Role, Slot, Timestamp, Topology,
 };
 
-use crate::{Action, Instant, Message, Output, Time, Timing};
+use crate::{Action, Decision, Instant, Message, Output, Time, Timing};
 
 /// A message that no honest peer sends.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -41,7 +42,7 @@ pub(crate) struct Context<'a> {
     pub next_chain: Option<Chain>,
 }
 
-impl Context<'_> {
+impl<'a> Context<'a> {
     pub fn emit(&mut self, action: Action) {
         self.output.actions.push(action);
     }
@@ -77,18 +78,41 @@ impl Context<'_> {
         self.multicast(self.chain.iter_node_ids(role), message);
     }
 
-    /// Sends `message` to the dedicated and the standby leaders.
-    pub fn send_to_leaders(&mut self, message: Message) {
-        let standbys = self.chain.iter_node_ids(Role::Producer);
-        self.multicast(self.chain.iter_node_ids(Role::Leader).chain(standbys), message);
+    /// Iterates over the dedicated leaders, and then the standbys.
+    pub fn iter_leaders(&self) -> impl Iterator<Item = NodeId> + use<'a> {
+        self.chain.iter_node_ids(Role::Leader).chain(self.chain.iter_node_ids(Role::Producer))
     }
 
-    /// Returns whether `deadline` has passed. If not, the node wakes up when it does.
-    pub fn has_passed(&mut self, deadline: Instant) -> bool {
-        if deadline > self.now.monotonic {
+    pub fn send_to_leaders(&mut self, message: Message) {
+        self.multicast(self.iter_leaders(), message);
+    }
+
+    pub fn share_region(&self, first: NodeId, second: NodeId) -> bool {
+        self.topology.find_region(first) == self.topology.find_region(second)
+    }
+
+    /// Logs `decision`, and has the driver count it.
+    pub fn record_decision(&mut self, decision: Decision, detail: fmt::Arguments) {
+        tracing::info!(reason = %decision.format_reason(), %detail, "{}", decision.get_kind());
+        self.emit(Action::CountDecision(decision));
+    }
+
+    pub fn is_due(&self, deadline: Instant) -> bool {
+        deadline <= self.now.monotonic
+    }
+
+    /// Makes the components advance again at `deadline`, if that is in the future. Each `advance`
+    /// starts without timers.
+    pub fn set_timer(&mut self, deadline: Instant) {
+        if !self.is_due(deadline) {
             self.output.wake_at = Some(self.output.wake_at.map_or(deadline, |at| at.min(deadline)));
         }
-        deadline <= self.now.monotonic
+    }
+
+    /// Sets a timer for `deadline`, and returns whether it is due.
+    pub fn poll_deadline(&mut self, deadline: Instant) -> bool {
+        self.set_timer(deadline);
+        self.is_due(deadline)
     }
 
     /// Charges `cost` to `key` and returns true, unless it is `max_block_age` ahead of the clock. Then
@@ -100,7 +124,7 @@ impl Context<'_> {
         cost: Duration,
     ) -> bool {
         let result = limiter.try_acquire(self.now.monotonic, key, cost, self.timing.max_block_age);
-        result.map_err(|allowed_at| self.has_passed(allowed_at)).is_ok()
+        result.map_err(|allowed_at| self.set_timer(allowed_at)).is_ok()
     }
 
     /// Returns the instant at which the wall clock reaches `timestamp`, or now if it has.
@@ -108,10 +132,10 @@ impl Context<'_> {
         self.now.monotonic + timestamp.duration_since(self.now.wall)
     }
 
-    /// Returns whether `slot` starts within `lead_time`. If not, the node wakes up when it does.
-    pub fn starts_within(&mut self, slot: Slot, lead_time: Duration) -> bool {
-        let remaining = self.chain.get_slot_start(slot).duration_since(self.now.wall + lead_time);
-        self.has_passed(self.now.monotonic + remaining)
+    /// Returns the instant `lead_time` before the start of `slot`, or now if that has passed.
+    pub fn get_slot_deadline(&self, slot: Slot, lead_time: Duration) -> Instant {
+        self.now.monotonic
+            + self.chain.get_slot_start(slot).duration_since(self.now.wall + lead_time)
     }
 
     /// Returns the time since the start of `slot`, or zero if it has not started.
@@ -133,10 +157,10 @@ impl Ticker {
     }
 
     pub fn poll_tick(&mut self, context: &mut Context, interval: Duration) -> bool {
-        let is_due = context.has_passed(self.next_at);
+        let is_due = context.poll_deadline(self.next_at);
         if is_due {
             self.next_at = context.now.monotonic + interval;
-            context.has_passed(self.next_at);
+            context.set_timer(self.next_at);
         }
         is_due
     }

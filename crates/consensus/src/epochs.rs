@@ -23,7 +23,24 @@ fn find_message_epoch(message: &Message) -> Option<Epoch> {
         Message::Status(status) => status.progress.high_qc.data.epoch,
         Message::RecoveryCertificate(certificate) => certificate.progress.high_qc.data.epoch,
         Message::Evidence(evidence) => evidence.get_epoch(),
-        _ => return None,
+        Message::FallbackBlock(signed) => signed.header.epoch,
+        Message::Lock(qc) => qc.data.epoch,
+        Message::LeaderHeartbeat { .. }
+        | Message::Heartbeat
+        | Message::Data(_)
+        | Message::BuildRequest(_)
+        | Message::ProposedBlock { .. }
+        | Message::ProgressRequest { .. }
+        | Message::Complaint { .. }
+        | Message::RecoveryRequest(_)
+        | Message::StatusRequest { .. }
+        | Message::SyncRequest { .. }
+        | Message::FinalizedBlocks(_)
+        | Message::SnapshotRequest(_)
+        | Message::Snapshot { .. }
+        | Message::ArchiveStatus(..)
+        | Message::EpochProof(_)
+        | Message::EpochRequest(_) => return None,
     })
 }
 

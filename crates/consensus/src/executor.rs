@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use hinterland_ledger::{BlockTemplate, ExecutionError, Ledger, LedgerView};
 use hinterland_types::{
-    Batch, Block, BlockId, BlockResults, Chain, FinalityProof, FinalizedBlock, IndexEntry,
-    ResultTree, SigningKey,
+    Batch, Block, BlockHeader, BlockId, BlockResults, Chain, FinalityProof, FinalizedBlock,
+    IndexEntry, ResultTree, SigningKey,
 };
 
 use crate::snapshot::Import;
@@ -38,6 +38,12 @@ pub enum ExecutionReport {
     Replayed { block: Arc<Block>, result: Result<(), ExecutionError> },
     Applied { block: Arc<Block>, result: Result<(), ExecutionError> },
     Built { template: BlockTemplate, result: Result<Arc<Block>, ExecutionError> },
+}
+
+impl ExecutionReport {
+    pub fn is_fallback_build(&self) -> bool {
+        matches!(self, Self::Built { template, .. } if template.attempt == BlockHeader::FALLBACK_ATTEMPT)
+    }
 }
 
 /// A final block with what readers need.

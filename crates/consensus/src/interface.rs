@@ -11,7 +11,8 @@ use hinterland_types::{
 };
 
 use crate::{
-    ExecutionReport, ImportResult, ImportTask, Instant, Message, SnapshotRequest, Task, Time,
+    Decision, ExecutionReport, ImportResult, ImportTask, Instant, Message, SnapshotRequest, Task,
+    Time,
 };
 
 /// What a node starts from.
@@ -133,6 +134,8 @@ pub enum Action {
     /// nodes of its epoch.
     EnterEpoch(Arc<Chain>),
     StoreEvidence(Evidence),
+    /// Counts a decision that the node has logged.
+    CountDecision(Decision),
     AnswerSubmission {
         request_id: u64,
         result: Result<(), SubmissionError>,

@@ -30,7 +30,9 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod components;
 mod context;
+mod decision;
 mod epochs;
 mod executor;
 mod fault;
@@ -41,13 +43,14 @@ mod message;
 mod node;
 mod producer;
 mod replica;
-mod safety_rules;
 mod snapshot;
 #[cfg(test)]
 mod tests;
 mod timing;
 mod validator;
+mod voter;
 
+pub use decision::*;
 pub use executor::*;
 pub use fault::{Fault, FaultError, create_node};
 pub use hinterland_types::clock::{Instant, Time};

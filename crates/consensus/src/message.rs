@@ -5,15 +5,16 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_dissemination::{DataMessage, TrafficClass};
 use hinterland_types::{
-    AggregateSignature, Block, BlockHeader, BlockRef, Epoch, EpochProof, Evidence, FinalizedBlock,
-    Hash, Height, MAX_BLOCK_BYTES, NodeId, Nonce, QuorumCertificate, Signable, Signature,
-    SignatureShare, SignedProposal, Slot, Term, TimeoutCertificate, Timestamp, View, Vote,
+    AggregateSignature, Block, BlockHeader, BlockId, BlockRef, Epoch, EpochProof, Evidence,
+    FinalizedBlock, Hash, Height, MAX_BLOCK_BYTES, NodeId, Nonce, ProducerIndex, QuorumCertificate,
+    Signable, Signature, SignatureShare, SignedHeader, SignedProposal, Slot, Term,
+    TimeoutCertificate, Timestamp, View, Vote,
 };
 
 use crate::{SnapshotPart, SnapshotRequest};
 
 /// Changes whenever nodes of the previous version could not decode a [`Message`].
-pub const PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION: u32 = 5;
 /// The size at which a [`Message::FinalizedBlocks`] takes no further block.
 pub const SYNC_RESPONSE_BYTES: usize = 4 * 1024 * 1024;
 pub const MAX_CONTROL_MESSAGE_BYTES: usize = 256 * 1024;
@@ -33,13 +34,22 @@ pub enum Message {
     Data(DataMessage),
     /// From the leader to a producer.
     BuildRequest(BuildRequest),
-    /// A whole block. The data path delivers the blocks that it has assembled in this form, and only
-    /// small ones cross the network so.
+    /// A whole block. The data path delivers the blocks that it has assembled in this form. No honest
+    /// node sends one to a peer.
     Block(Arc<Block>),
+    /// From its producer to every node, and from a leader that proposes it.
+    FallbackBlock(Arc<SignedHeader>),
     /// From the leader to every node.
     Proposal(Arc<Proposal>),
-    /// From a validator to the leader.
+    /// From the leader to the nodes that may lack the block of a proposal that it has sent ahead.
+    ProposedBlock {
+        view: View,
+        block: BlockRef,
+    },
+    /// From a validator to the collectors.
     Vote(Arc<Vote>),
+    /// From a validator to a leader whose proposal has a lower justification.
+    Lock(Arc<QuorumCertificate>),
     /// The sender's highest certificates.
     Progress(Arc<Progress>),
     /// Asks for the recipient's `Progress` if it has finalized more than `finalized_height`.
@@ -92,11 +102,32 @@ impl Message {
             | Self::FinalizedBlocks(_)
             | Self::Evidence(_)
             | Self::Snapshot { .. } => TrafficClass::Bulk,
-            _ => TrafficClass::Control,
+            Self::LeaderHeartbeat { .. }
+            | Self::Heartbeat
+            | Self::BuildRequest(_)
+            | Self::FallbackBlock(_)
+            | Self::Proposal(_)
+            | Self::ProposedBlock { .. }
+            | Self::Vote(_)
+            | Self::Lock(_)
+            | Self::Progress(_)
+            | Self::ProgressRequest { .. }
+            | Self::Timeout(_)
+            | Self::TimeoutJoin(_)
+            | Self::Complaint { .. }
+            | Self::RecoveryRequest(_)
+            | Self::StatusRequest { .. }
+            | Self::Status(_)
+            | Self::RecoveryCertificate(_)
+            | Self::SyncRequest { .. }
+            | Self::SnapshotRequest(_)
+            | Self::ArchiveStatus(..)
+            | Self::EpochProof(_)
+            | Self::EpochRequest(_) => TrafficClass::Control,
         }
     }
 
-    /// Returns the header of the block that the message delivers, in any form.
+    /// Returns the header of the regular block that the message delivers, in any form.
     pub fn find_block_header(&self) -> Option<&BlockHeader> {
         match self {
             Self::Block(block) => Some(block.header()),
@@ -113,21 +144,30 @@ pub struct BuildRequest {
     pub term: Term,
     pub slot: Slot,
     pub parent: BlockRef,
-    /// Asks for a block without batches. The size of any other is the producer's decision.
-    pub is_empty: bool,
-}
-
-impl BuildRequest {
-    /// Returns whether an honest answer to this request can have the size of `header`.
-    pub(crate) fn admits_size(&self, header: &BlockHeader) -> bool {
-        !self.is_empty || header.confirmation_count == 0
-    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {
+    /// Its `block` is a block, or the result of [`Proposal::create_assignment`].
     pub signed: SignedProposal,
     pub justify: QuorumCertificate,
+}
+
+impl Proposal {
+    /// Returns what stands for the child of `parent` that `producer` will build in `slot`. Its `id`
+    /// is the index of `producer` followed by zeros, which no hash yields. So two conflicting
+    /// proposals are evidence, whether or not they are sent ahead.
+    pub fn create_assignment(parent: BlockRef, producer: ProducerIndex, slot: Slot) -> BlockRef {
+        let mut id = BlockId::ZERO;
+        id.0[..2].copy_from_slice(&producer.0.to_le_bytes());
+        BlockRef { height: parent.height.next(), slot, id }
+    }
+
+    /// Returns `None` if the proposal names its block.
+    pub fn find_assigned_producer(&self) -> Option<ProducerIndex> {
+        let [low, high, rest @ ..] = self.signed.data.block.id.0;
+        (rest == [0; _]).then(|| ProducerIndex(u16::from_le_bytes([low, high])))
+    }
 }
 
 /// The certificates that prove how far the chain has advanced.
@@ -145,8 +185,6 @@ pub struct Timeout {
     /// The term to enter.
     pub term: Term,
     pub share: SignatureShare,
-    /// Whether the sender has seen no new final block for the stall timeout.
-    pub is_stalled: bool,
     pub progress: Progress,
 }
 

@@ -25,16 +25,16 @@ pub struct Timing {
     pub resend_interval: Duration,
     /// 650 ms for a live producer to deliver: a 450 ms block time and a margin for the network.
     pub producer_timeout: Duration,
-    /// From at most 250 ms before a stall, a leader proposes only what can be final at once.
-    pub max_urgency_lead_time: Duration,
-    /// 600 ms from a request for an empty block to the answer of a producer that takes 450 ms.
-    pub empty_block_lead_time: Duration,
+    /// 600 ms without a new final block make every producer build its fallback block.
+    pub fallback_build_delay: Duration,
+    /// 1.1 s without a new final block make the leader propose a fallback block.
+    pub fallback_proposal_delay: Duration,
     /// 1.5 s without a new final block make validators turn to the standby leaders.
     pub stall_timeout: Duration,
     /// 500 ms for a started node to connect and recover, which count towards `stall_timeout`.
     pub recovery_time: Duration,
-    /// 2δ + 50 ms for a leader that starts during a stall to send a proposal.
-    pub first_proposal_timeout: Duration,
+    /// 2δ + 50 ms for the answer to a message.
+    pub reply_timeout: Duration,
     /// 6δ + 80 ms for a leader that starts during a stall to finalize a block.
     pub first_finality_timeout: Duration,
     /// A certificate is late 250 ms after the validator's own vote.
@@ -55,10 +55,13 @@ pub struct Timing {
     pub build_interval: Duration,
     /// On average a validator votes 8 times per block interval, of which an honest leader needs 2.
     pub vote_interval: Duration,
-    /// The size up to which a block is sent whole to every validator during a stall.
-    pub stall_block_size: u32,
     /// Validators get a finalizing certificate 10 ms after the producers.
     pub announcement_delay: Duration,
+    /// A validator gets one in this many finalizing certificates, which is one per 200 ms at most.
+    pub announcement_turn_count: u64,
+    /// Validators vote for no new block more than 2 above their final height, plus the heights
+    /// between their turns. That bounds the replay which can delay the end of a stall.
+    pub max_unfinalized_heights: u64,
 }
 
 impl Timing {
@@ -71,17 +74,18 @@ impl Timing {
         let interval = parameters.block_interval().max(ms(500));
         // The failure timeouts allow for at least the default delay.
         let margin = delay.max(ms(50));
+        let turn_count = (200 / parameters.block_interval_ms).max(1);
         Self {
             network_delay: delay,
             heartbeat_interval: ms(50),
             heartbeat_timeout: 2 * margin + ms(150),
             resend_interval: 2 * margin + ms(150),
             producer_timeout: parameters.get_producer_timeout(),
-            max_urgency_lead_time: 5 * margin,
-            empty_block_lead_time: parameters.get_producer_timeout() - margin,
+            fallback_build_delay: interval + 2 * margin,
+            fallback_proposal_delay: 2 * interval + 2 * margin,
             stall_timeout: 2 * interval + 10 * margin,
             recovery_time: 10 * margin,
-            first_proposal_timeout: 2 * margin + ms(50),
+            reply_timeout: 2 * margin + ms(50),
             first_finality_timeout: 6 * margin + ms(80),
             late_certificate_delay: 2 * margin + ms(150),
             late_block_gap: 2 * interval + 5 * margin,
@@ -92,8 +96,9 @@ impl Timing {
             progress_poll_age: interval + 10 * margin,
             build_interval: parameters.block_interval() / 2,
             vote_interval: parameters.block_interval() / 8,
-            stall_block_size: parameters.base_block_size,
             announcement_delay: (parameters.block_interval() / 50).min(ms(10)),
+            announcement_turn_count: turn_count,
+            max_unfinalized_heights: turn_count + 1,
         }
     }
 

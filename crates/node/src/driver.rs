@@ -171,6 +171,7 @@ impl Dispatcher {
                 self.metrics.evidence.inc();
                 self.writes.push_write(Write::Evidence(evidence));
             }
+            Action::CountDecision(decision) => self.metrics.count_decision(decision),
             Action::AnswerSubmission { request_id, result } => {
                 let reply = self.replies.remove(&request_id).expect("a request has one answer");
                 // The client may have disconnected.

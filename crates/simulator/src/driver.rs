@@ -220,7 +220,9 @@ impl Cluster {
                 self.sync_disk(index, None);
             }
             Action::EnterEpoch(chain) => self.enter_epoch(index, &chain),
-            Action::StoreEvidence(_) | Action::RecordArchivedHeight { .. } => {}
+            Action::StoreEvidence(_)
+            | Action::CountDecision(_)
+            | Action::RecordArchivedHeight { .. } => {}
             Action::StoreBlock(block) => {
                 disk.append_record(Record::Block(block));
                 self.sync_disk(index, None);

@@ -110,13 +110,15 @@ fn describe_message(message: &Message) -> Option<String> {
             )
         }
         Message::BuildRequest(request) => format!(
-            "BuildRequest term {} slot {} parent {} is_empty {}",
+            "BuildRequest term {} slot {} parent {}",
             request.term,
             request.slot,
-            describe_ref(request.parent),
-            request.is_empty
+            describe_ref(request.parent)
         ),
         Message::Block(block) => format!("Block {}", describe_block(block)),
+        Message::FallbackBlock(signed) => {
+            format!("FallbackBlock h{} of {}", signed.header.height, signed.header.producer)
+        }
         Message::Proposal(proposal) => format!("Proposal {}", describe_vote(&proposal.signed.data)),
         Message::Vote(vote) => format!("Vote {}", describe_vote(&vote.data)),
         Message::Progress(progress) => format!("Progress {}", describe_progress(progress)),

@@ -25,10 +25,10 @@ type Frames = Rc<RefCell<BTreeMap<[u8; 2], Vec<u8>>>>;
 
 /// Returns a cluster that has recovered, synced and equivocated, so that most kinds have a frame.
 fn start_cluster(seed: u64, faulty_peer: NodeId) -> Result<(Cluster, Frames), Violation> {
-    let liar = NodeId::new(Role::Producer, 2);
+    let equivocator = NodeId::new(Role::Producer, 2);
     let scripted_nodes = vec![faulty_peer];
     let config = ClusterConfig { seed, archive_count: 1, scripted_nodes, ..Default::default() };
-    let mut cluster = Cluster::new(config.with_fault([liar], Fault::Equivocate));
+    let mut cluster = Cluster::new(config.with_fault([equivocator], Fault::Equivocate));
     let frames = Frames::default();
     let shared_frames = frames.clone();
     cluster.set_interceptor(move |envelope| {
@@ -114,7 +114,7 @@ impl FaultyPeer {
                 mutate_number(&mut self.random, &mut term.0);
                 let share = chain.sign_share(key, &TimeoutData { epoch: chain.epoch(), term });
                 let progress = Arc::unwrap_or_clone(progress);
-                Message::Timeout(Timeout { term, share, is_stalled: true, progress }.into())
+                Message::Timeout(Timeout { term, share, progress }.into())
             }
             (Message::Proposal(proposal), _, Some(key)) => {
                 let data = self.mutate_vote_data(proposal.signed.data);

@@ -207,8 +207,8 @@ fn proposal_below_the_lock_is_not_certified() -> TestResult {
 
 /// The offsets cover the time before, during and after the fsync of the first vote.
 #[test]
-fn validator_that_loses_power_during_a_vote_sends_no_rival_vote() -> TestResult {
-    let mut rival_qc_counts = [0, 0];
+fn validator_that_loses_power_during_a_vote_sends_no_conflicting_vote() -> TestResult {
+    let mut conflicting_qc_counts = [0, 0];
     for offset in (0..30).map(|step| Duration::from_micros(500 * step)) {
         let (mut adversary, x, y, genesis_qc) = Adversary::start(Some(validator(0)))?;
         adversary.send_proposal(create_vote_data(1, &x, &genesis_qc), &x, &genesis_qc, &[2]);
@@ -217,9 +217,9 @@ fn validator_that_loses_power_during_a_vote_sends_no_rival_vote() -> TestResult 
         adversary.cluster.restore_process(validator(2));
         adversary.cluster.run_for_ms(1_000)?;
         let y_qc = adversary.propose_block(1, &y, &genesis_qc, &[2, 3])?;
-        rival_qc_counts[usize::from(y_qc.is_some())] += 1;
+        conflicting_qc_counts[usize::from(y_qc.is_some())] += 1;
     }
-    assert!(!rival_qc_counts.contains(&0), "the offsets must be on both sides of the fsync");
+    assert!(!conflicting_qc_counts.contains(&0), "the offsets must be on both sides of the fsync");
     Ok(())
 }
 

@@ -72,6 +72,13 @@ impl Signable for BlockHeader {
 }
 
 impl BlockHeader {
+    /// The `attempt` of a fallback block: the empty child that a producer offers when finality is late.
+    pub const FALLBACK_ATTEMPT: u32 = u32::MAX;
+
+    pub fn is_fallback(&self) -> bool {
+        self.attempt == Self::FALLBACK_ATTEMPT
+    }
+
     pub fn compute_id(&self) -> BlockId {
         BlockId(Hash::of_value("hinterland/block-id", self).0)
     }

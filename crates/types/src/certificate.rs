@@ -37,6 +37,17 @@ pub struct VoteData {
     pub justify_block: BlockRef,
 }
 
+impl VoteData {
+    /// The finality rule: a certificate of view `(t, r + 1)` that is justified by view `(t, r)`
+    /// finalizes the block of that justification, with its ancestors.
+    pub fn get_finalized_block(&self) -> Option<BlockRef> {
+        let Self { view, justify_view, justify_block, .. } = *self;
+        let is_consecutive = view.term == justify_view.term
+            && justify_view.round.0.checked_add(1) == Some(view.round.0);
+        is_consecutive.then_some(justify_block)
+    }
+}
+
 impl Signable for VoteData {
     const DOMAIN: &'static str = "hinterland/vote";
 }
@@ -128,13 +139,14 @@ impl QuorumCertificate {
         self.votes.verify(chain, &self.data, chain.quorum_threshold())
     }
 
-    /// The finality rule: a certificate of view `(t, r + 1)` that is justified by view `(t, r)`
-    /// finalizes the block of that justification, with its ancestors.
     pub fn get_finalized_block(&self) -> Option<BlockRef> {
-        let VoteData { view, justify_view, justify_block, .. } = self.data;
-        let is_consecutive = view.term == justify_view.term
-            && justify_view.round.0.checked_add(1) == Some(view.round.0);
-        is_consecutive.then_some(justify_block)
+        self.data.get_finalized_block()
+    }
+
+    /// Returns the content of a vote for `block` in `view` that this certificate justifies.
+    pub fn create_vote_data(&self, view: View, block: BlockRef) -> VoteData {
+        let VoteData { epoch, view: justify_view, block: justify_block, .. } = self.data;
+        VoteData { epoch, view, block, justify_view, justify_block }
     }
 }
 

@@ -65,10 +65,11 @@ impl Evidence {
 }
 
 impl BlockHeader {
-    /// Returns whether a producer that signs both headers equivocates.
+    /// Returns whether a producer that signs both headers equivocates. Its fallback block can differ
+    /// after a software upgrade.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         let get_key = |h: &Self| (h.epoch, h.producer, h.slot, h.parent_id, h.attempt);
-        self != other && get_key(self) == get_key(other)
+        self != other && get_key(self) == get_key(other) && !self.is_fallback()
     }
 }
 

@@ -4,19 +4,29 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use hinterland_types::{
-    Block, BlockHeader, BlockId, Hash, NodeId, QuorumCertificate, Vote, VoteData,
+    Block, BlockHeader, BlockId, BlockRef, Hash, NodeId, QuorumCertificate, Vote, VoteData,
 };
 
-use super::wrapper::{Behaviour, Context, push_recent};
+use super::wrapper::{Behaviour, Context, create_fallback_message, push_recent};
 use crate::{Action, Event, ExecutionReport, Message, Proposal, Task};
 
 #[derive(Default)]
 pub struct Equivocate {
-    /// Each build runs twice, first for the rival. This is its result, until the second one ends.
-    rival_build: Option<Option<Arc<Block>>>,
-    /// The rivals of the latest blocks that the honest node has built.
-    rivals: VecDeque<(BlockId, Arc<Block>)>,
+    /// Each build runs twice, first for the conflicting block. This is its result, until the second one ends.
+    conflicting_build: Option<Option<Arc<Block>>>,
+    /// The conflicting versions of the latest blocks that the honest node has built.
+    conflicting_blocks: VecDeque<(BlockId, Arc<Block>)>,
     previous_justify: Option<QuorumCertificate>,
+    /// The latest proposal that was sent ahead. Every child of its parent gets a vote.
+    ahead_data: Option<VoteData>,
+}
+
+fn send_vote(context: &mut Context, data: VoteData) {
+    if let Some(key) = &context.keys.voting_key {
+        let vote = Arc::new(Vote { data, share: context.chain.sign_share(key, &data) });
+        let leader = context.chain.get_leader(data.view.term);
+        context.send_message(vec![leader], Message::Vote(vote));
+    }
 }
 
 /// Sends each version to a third of the recipients, and both to the rest. `rotation` varies the
@@ -30,29 +40,41 @@ fn send_both(context: &mut Context, recipients: &[NodeId], rotation: u64, versio
 }
 
 impl Equivocate {
-    fn record_rival(&mut self, context: &mut Context, block: &Block, built: Option<Arc<Block>>) {
-        let rival = match built.filter(|rival| rival.id() != block.id()) {
-            Some(rival) => {
-                if context.find_block(rival.id()).is_none() {
-                    context.actions.push(Action::Execute(Task::Discard(rival.id())));
+    fn record_conflicting(
+        &mut self,
+        context: &mut Context,
+        block: &Block,
+        built: Option<Arc<Block>>,
+    ) {
+        let conflicting = match built.filter(|conflicting| conflicting.id() != block.id()) {
+            Some(conflicting) => {
+                if context.find_block(conflicting.id()).is_none() {
+                    context.actions.push(Action::Execute(Task::Discard(conflicting.id())));
                 }
-                rival
+                conflicting
             }
-            // An empty block has no valid rival.
+            // An empty block has no valid conflicting version.
             None => {
                 let header = BlockHeader { state_root: Hash::ZERO, ..block.header().clone() };
                 context.sign_block(header, block.batches().to_vec())
             }
         };
-        push_recent(&mut self.rivals, (block.id(), rival));
+        push_recent(&mut self.conflicting_blocks, (block.id(), conflicting));
     }
 
     /// Proposes a sibling of the proposed block, the confirmation of its parent, or else a
     /// confirmation on the previous justification.
-    fn create_rival_proposal(&mut self, context: &Context, proposal: &Proposal) -> Option<Message> {
+    fn create_conflicting_proposal(
+        &mut self,
+        context: &Context,
+        proposal: &Proposal,
+    ) -> Option<Message> {
         let data = proposal.signed.data;
         let previous_justify = self.previous_justify.replace(proposal.justify.clone());
-        let blocks = context.recent_blocks.iter().chain(self.rivals.iter().map(|(_, rival)| rival));
+        let blocks = context
+            .recent_blocks
+            .iter()
+            .chain(self.conflicting_blocks.iter().map(|(_, conflicting)| conflicting));
         let children = blocks.filter(|block| block.header().parent_id == data.justify_block.id);
         let mut candidates = children.map(|block| block.to_ref()).chain([data.justify_block]);
         if let Some(block) = candidates.find(|&block| block != data.block) {
@@ -69,20 +91,26 @@ impl Behaviour for Equivocate {
     fn filter_event(&mut self, context: &mut Context, event: Event) -> Option<Event> {
         match &event {
             Event::Executed(ExecutionReport::Built { result, .. }) => {
-                let Some(rival) = self.rival_build.take() else {
-                    self.rival_build = Some(result.clone().ok());
+                let Some(conflicting) = self.conflicting_build.take() else {
+                    self.conflicting_build = Some(result.clone().ok());
                     return None;
                 };
                 if let Ok(block) = result {
-                    self.record_rival(context, block, rival);
+                    self.record_conflicting(context, block, conflicting);
                 }
             }
             Event::MessageReceived { message: Message::Proposal(proposal), .. } => {
-                if let Some(key) = &context.keys.voting_key {
-                    let data = proposal.signed.data;
-                    let vote = Arc::new(Vote { data, share: context.chain.sign_share(key, &data) });
-                    let leader = context.chain.get_leader(data.view.term);
-                    context.send_message(vec![leader], Message::Vote(vote));
+                match proposal.find_assigned_producer() {
+                    Some(_) => self.ahead_data = Some(proposal.signed.data),
+                    None => send_vote(context, proposal.signed.data),
+                }
+            }
+            Event::MessageReceived { message, .. } => {
+                if let (Some(header), Some(data)) = (message.find_block_header(), self.ahead_data)
+                    && header.parent_id == data.justify_block.id
+                {
+                    let (height, slot, id) = (header.height, header.slot, header.compute_id());
+                    send_vote(context, VoteData { block: BlockRef { height, slot, id }, ..data });
                 }
             }
             _ => {}
@@ -99,19 +127,31 @@ impl Behaviour for Equivocate {
         if context.is_relaying(&message) {
             recipients = recipients.into_iter().step_by(2).collect();
         }
-        let rival = match &message {
+        let conflicting = match &message {
             Message::Block(block) => {
-                let entry = self.rivals.iter().find(|(block_id, _)| *block_id == block.id());
-                entry.map(|(_, rival)| (block.header().slot.0 / 2, Message::Block(rival.clone())))
+                let entry =
+                    self.conflicting_blocks.iter().find(|(block_id, _)| *block_id == block.id());
+                entry.map(|(_, conflicting)| {
+                    (block.header().slot.0 / 2, Message::Block(conflicting.clone()))
+                })
+            }
+            Message::FallbackBlock(signed) => {
+                let id = signed.header.compute_id();
+                let entry = self.conflicting_blocks.iter().find(|(block_id, _)| *block_id == id);
+                entry.map(|(_, conflicting)| {
+                    (signed.header.slot.0, create_fallback_message(conflicting))
+                })
             }
             Message::Proposal(proposal) => {
-                let rival = self.create_rival_proposal(context, proposal);
-                rival.map(|rival| (proposal.signed.data.view.round.0, rival))
+                let conflicting = self.create_conflicting_proposal(context, proposal);
+                conflicting.map(|conflicting| (proposal.signed.data.view.round.0, conflicting))
             }
             _ => None,
         };
-        match rival {
-            Some((rotation, rival)) => send_both(context, &recipients, rotation, [message, rival]),
+        match conflicting {
+            Some((rotation, conflicting)) => {
+                send_both(context, &recipients, rotation, [message, conflicting])
+            }
             None => context.send_message(recipients, message),
         }
     }

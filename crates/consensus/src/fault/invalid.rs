@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use hinterland_dissemination::{Chunk, DataMessage};
 use hinterland_types::{
-    Batch, BatchContent, Block, Hash, NodeId, Nonce, Price, Quantity, QuarterHour, Role,
-    SignatureShare, Slot, Trade, Vote, VoteData,
+    Batch, BatchContent, Block, BlockHeader, Hash, NodeId, Nonce, Price, Quantity, QuarterHour,
+    Role, SignatureShare, Slot, Trade, Vote, VoteData,
 };
 
-use super::wrapper::{Behaviour, Context};
+use super::wrapper::{Behaviour, Context, create_fallback_message};
 use crate::{Event, ExecutionReport, Message, Proposal};
 
 #[derive(Default)]
@@ -78,7 +78,13 @@ impl Invalid {
         match rejected.filter(|rejected| rejected.header().parent_id == justify_block.id) {
             _ if block == justify_block => None,
             Some(rejected) => Some(rejected.clone()),
-            None => Some(corrupt_block(context, context.find_block(block.id)?)),
+            // A proposal that is sent ahead has no block yet, so the parent is the model.
+            None => {
+                let model = context.find_block(block.id).or(context.find_block(justify_block.id))?;
+                let (height, slot, parent_id) = (block.height, block.slot, justify_block.id);
+                let header = BlockHeader { height, slot, parent_id, ..model.header().clone() };
+                Some(corrupt_block(context, &context.sign_block(header, model.batches().to_vec())))
+            }
         }
     }
 }
@@ -97,6 +103,10 @@ impl Behaviour for Invalid {
         let messages = match &message {
             Message::Block(block) if context.is_own_block(block) => {
                 vec![Message::Block(corrupt_block(context, block))]
+            }
+            Message::FallbackBlock(signed) if context.node == signed.header.producer.into() => {
+                let header = BlockHeader { state_root: Hash::ZERO, ..signed.header.clone() };
+                vec![create_fallback_message(&context.sign_block(header, Vec::new()))]
             }
             Message::Proposal(proposal) => match self.find_substitute(context, proposal) {
                 Some(block) => {

@@ -25,6 +25,10 @@ impl Behaviour for Slow {
     fn filter_event(&mut self, context: &mut Context, event: Event) -> Option<Event> {
         let due_at = context.now + self.delay;
         match &event {
+            Event::Executed(report) if report.is_fallback_build() => {
+                context.defer_until(due_at, Deferred::Event(event));
+                return None;
+            }
             Event::Executed(ExecutionReport::Built { result: Ok(block), .. }) => {
                 self.has_seen_trade |= !block.batches().is_empty();
                 push_recent(&mut self.release_times, (block.id(), due_at));

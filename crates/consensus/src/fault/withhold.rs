@@ -31,7 +31,8 @@ impl Behaviour for Withhold {
             Message::Data(
                 DataMessage::Chunk(..) | DataMessage::PayloadIndex(_) | DataMessage::Batches(..),
             )
-            | Message::Block(_) => recipients.retain(|&peer| receives_data(peer)),
+            | Message::Block(_)
+            | Message::FallbackBlock(_) => recipients.retain(|&peer| receives_data(peer)),
             _ => {}
         }
         context.send_message(recipients, message);

@@ -16,11 +16,11 @@ pub(super) type Suspects = BTreeSet<ValidatorIndex>;
 pub(super) struct SignatureCollector {
     digest: Hash,
     /// The shares to aggregate. They are keyed by authenticated sender, so that an invalid share
-    /// cannot displace another validator's.
-    shares: BTreeMap<ValidatorIndex, SignatureShare>,
+    /// cannot displace another validator's. A box keeps the map small while it has one entry.
+    shares: BTreeMap<ValidatorIndex, Box<SignatureShare>>,
     /// The members of `shares` that are known to be valid.
     verified_signers: BTreeSet<ValidatorIndex>,
-    suspect_shares: BTreeMap<ValidatorIndex, SignatureShare>,
+    suspect_shares: BTreeMap<ValidatorIndex, Box<SignatureShare>>,
 }
 
 impl SignatureCollector {
@@ -44,7 +44,19 @@ impl SignatureCollector {
         }
         let shares =
             if suspects.contains(&signer) { &mut self.suspect_shares } else { &mut self.shares };
-        shares.insert(signer, share);
+        shares.insert(signer, Box::new(share));
+    }
+
+    /// Returns whether other shares remain.
+    pub fn remove_share(&mut self, signer: ValidatorIndex) -> bool {
+        self.shares.remove(&signer);
+        self.verified_signers.remove(&signer);
+        self.suspect_shares.remove(&signer);
+        !self.shares.is_empty() || self.has_suspect_shares()
+    }
+
+    pub fn has_suspect_shares(&self) -> bool {
+        !self.suspect_shares.is_empty()
     }
 
     pub fn has_signer(&self, signer: ValidatorIndex) -> bool {
@@ -62,7 +74,7 @@ impl SignatureCollector {
             return;
         }
         for (signer, share) in std::mem::take(&mut self.suspect_shares) {
-            if self.aggregate_shares(chain, &[(signer, share)]).is_some() {
+            if self.aggregate_shares(chain, &[(signer, *share)]).is_some() {
                 suspects.remove(&signer);
                 self.verified_signers.insert(signer);
                 self.shares.insert(signer, share);
@@ -82,7 +94,7 @@ impl SignatureCollector {
                 return None;
             }
             let shares: Vec<_> =
-                self.shares.iter().map(|(&signer, &share)| (signer, share)).collect();
+                self.shares.iter().map(|(&signer, share)| (signer, **share)).collect();
             let aggregate = self.aggregate_shares(chain, &shares);
             if aggregate.is_some() || is_filtered {
                 return aggregate;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hinterland_types::{Role, Slot, Term};
 
-use super::liveness::Liveness;
+use super::failure_detector::FailureDetector;
 use crate::Instant;
 use crate::context::Context;
 
@@ -43,7 +43,7 @@ impl Handover {
 
     /// Returns the term of a live dedicated leader in the next rotation, once the delay has passed.
     /// Each rotation tries another leader first, because the one that failed may still be alive.
-    pub fn choose_term(&self, context: &mut Context, liveness: &Liveness) -> Option<Term> {
+    pub fn choose_term(&self, context: &Context, detector: &FailureDetector) -> Option<Term> {
         let chain = context.chain;
         let due_at = self.term_started_at + INITIAL_DELAY * (1 << self.backoff_exponent);
         if context.node.role != Role::Producer || context.now.monotonic < due_at {
@@ -53,6 +53,6 @@ impl Handover {
         let leader_count = chain.count_nodes(Role::Leader) as u64;
         (rotation..rotation + leader_count)
             .map(|index| Term(rotation * chain.rotation_length() + index % leader_count))
-            .find(|&term| liveness.is_alive(context, chain.get_leader(term)))
+            .find(|&term| detector.is_alive(context, chain.get_leader(term)))
     }
 }

@@ -1,51 +1,46 @@
-//! A dedicated or standby leader. In every term it aggregates timeouts and recovery statuses. In
-//! its own term it also assigns slots, proposes and aggregates votes.
+//! A dedicated or standby leader. In every term it aggregates votes, timeouts and recovery statuses.
+//! In its own term it also assigns slots and proposes.
 
 mod announcer;
 mod collector;
+mod failure_detector;
 mod handover;
-mod liveness;
 mod proposer;
 mod scheduler;
-mod selection;
-mod stall;
 mod statuses;
 mod timeouts;
+mod votes;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hinterland_types::{
-    BlockHeader, BlockRef, Evidence, NodeId, Role, SigningKey, ValidatorIndex, Vote,
+    BlockHeader, BlockRef, NodeId, Nonce, QuorumCertificate, Role, SigningKey, ValidatorIndex, Vote,
 };
 
 use self::announcer::Announcer;
 use self::collector::Suspects;
+use self::failure_detector::FailureDetector;
 use self::handover::Handover;
-use self::liveness::Liveness;
 use self::proposer::Proposer;
-use self::scheduler::Scheduler;
-use self::stall::StallBlockSource;
 use self::statuses::StatusAggregator;
 use self::timeouts::TimeoutAggregator;
-use crate::Message;
+use self::votes::VoteAggregator;
 use crate::context::{Context, PeerError, Ticker};
 use crate::replica::{Replica, VerifiedQc};
+use crate::{Message, Status, Timeout};
 
 pub(crate) struct Leader {
     leader_key: SigningKey,
     /// Present while this node leads the current term.
     proposer: Option<Proposer>,
-    /// The highest certificate whose block this node has executed.
-    executed_qc: Option<VerifiedQc>,
-    stall_blocks: StallBlockSource,
-    scheduler: Scheduler,
-    liveness: Liveness,
+    detector: FailureDetector,
     handover: Handover,
+    votes: VoteAggregator,
     timeouts: TimeoutAggregator,
     statuses: StatusAggregator,
     suspects: Suspects,
-    last_votes: BTreeMap<ValidatorIndex, Arc<Vote>>,
+    /// The certificates that this node has formed and not yet sent.
+    new_qcs: Vec<VerifiedQc>,
     announcer: Announcer,
     leader_heartbeat: Ticker,
     node_heartbeat: Ticker,
@@ -56,15 +51,13 @@ impl Leader {
         Self {
             leader_key,
             proposer: None,
-            executed_qc: None,
-            stall_blocks: StallBlockSource::default(),
-            scheduler: Scheduler::default(),
-            liveness: Liveness::default(),
+            detector: FailureDetector::default(),
             handover: Handover::default(),
+            votes: VoteAggregator::default(),
             timeouts: TimeoutAggregator::default(),
             statuses: StatusAggregator::default(),
             suspects: Suspects::new(),
-            last_votes: BTreeMap::new(),
+            new_qcs: Vec::new(),
             announcer: Announcer::default(),
             leader_heartbeat: Ticker::default(),
             node_heartbeat: Ticker::default(),
@@ -72,115 +65,99 @@ impl Leader {
     }
 
     pub fn handle_connection(&mut self, context: &mut Context, replica: &Replica, peer: NodeId) {
-        let Some(proposer) = &self.proposer else { return };
-        replica.send_progress(context, peer);
-        proposer.resend_proposal(context, peer);
-        if let Some(producer) = peer.as_producer() {
-            self.scheduler.handle_reconnection(producer);
+        if let Some(proposer) = &mut self.proposer {
+            replica.send_progress(context, peer);
+            proposer.handle_connection(context, peer);
         }
     }
 
-    /// Notes a block that will not be assembled, because another is final at its height. It still shows
-    /// when its producer delivered.
-    pub fn handle_obsolete_header(&mut self, header: &BlockHeader) {
-        self.scheduler.handle_block(header);
+    /// Notes that a producer has delivered the block of `header`.
+    pub fn handle_header(&mut self, header: &BlockHeader) {
+        if let Some(proposer) = &mut self.proposer {
+            proposer.scheduler.handle_block(header);
+        }
     }
 
-    pub fn handle_message(
+    pub fn handle_heartbeat(&mut self, context: &Context, sender: NodeId) {
+        self.detector.handle_heartbeat(context, sender);
+    }
+
+    pub fn handle_recovery_request(&mut self, sender: NodeId, nonce: Nonce) {
+        self.statuses.handle_request(sender, nonce);
+    }
+
+    pub fn handle_status(
+        &mut self,
+        context: &Context,
+        replica: &mut Replica,
+        signer: ValidatorIndex,
+        status: &Status,
+    ) -> Result<(), PeerError> {
+        self.statuses.handle_status(context, replica, &self.suspects, signer, status)
+    }
+
+    pub fn handle_timeout(
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
-        sender: NodeId,
-        message: &Message,
+        signer: ValidatorIndex,
+        timeout: &Timeout,
     ) -> Result<(), PeerError> {
-        match (message, sender.as_validator()) {
-            (Message::Heartbeat, None) => self.liveness.handle_heartbeat(context, sender),
-            (Message::Block(block), None) if sender == block.header().producer.into() => {
-                self.scheduler.handle_block(block.header());
-            }
-            (Message::RecoveryRequest(nonce), _) => self.statuses.handle_request(sender, *nonce),
-            (Message::Status(status), Some(signer)) => {
-                self.statuses.handle_status(context, replica, &self.suspects, signer, status)?;
-            }
-            (Message::Timeout(timeout), Some(signer)) => {
-                self.timeouts.handle_timeout(context, replica, &self.suspects, signer, timeout)?;
-            }
-            (Message::Vote(vote), Some(voter)) => {
-                self.handle_vote(context, replica, voter, vote)?
-            }
-            _ => {}
-        }
-        Ok(())
+        self.timeouts.handle_timeout(context, replica, &self.suspects, signer, timeout)
     }
 
-    fn handle_vote(
+    pub fn handle_vote(
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
         voter: ValidatorIndex,
-        vote: &Arc<Vote>,
+        vote: Arc<Vote>,
     ) -> Result<(), PeerError> {
-        if let Some(proposer) = &mut self.proposer {
-            proposer.handle_vote(voter, vote, &self.suspects);
-        }
-        match self.last_votes.insert(voter, vote.clone()) {
-            Some(previous)
-                if previous.data.view == vote.data.view && previous.data != vote.data =>
-            {
-                let votes = Box::new([Vote::clone(&previous), Vote::clone(vote)]);
-                replica.evidence.report(context, Evidence::ConflictingVotes { voter, votes })
-            }
-            _ => Ok(()),
+        self.votes.handle_vote(context, replica, &self.suspects, voter, vote)
+    }
+
+    pub fn handle_lock(
+        &mut self,
+        context: &Context,
+        replica: &mut Replica,
+        lock: &QuorumCertificate,
+    ) -> Result<(), PeerError> {
+        let proposer = self.proposer.as_mut();
+        proposer.map_or(Ok(()), |proposer| proposer.handle_lock(context, replica, lock))
+    }
+
+    /// Forms the certificates for which enough signatures have arrived.
+    pub fn aggregate_signatures(&mut self, context: &mut Context, replica: &mut Replica) {
+        self.statuses.advance(context, replica, &mut self.suspects);
+        self.timeouts.advance(context, replica, &mut self.suspects);
+        while let Some(qc) = self.votes.advance(context, replica, &mut self.suspects) {
+            self.new_qcs.push(qc);
         }
     }
 
-    /// Forms the certificates for which enough signatures have arrived. Returns whether one of them
-    /// is a quorum certificate, which the peers have yet to learn of.
-    pub fn aggregate_signatures(&mut self, context: &mut Context, replica: &mut Replica) -> bool {
-        self.statuses.advance(context, replica, &mut self.suspects);
-        self.timeouts.advance(context, replica, &mut self.suspects);
+    /// Proposes, and sends certificates and heartbeats. Returns the block that it needs executed next.
+    pub fn advance(&mut self, context: &mut Context, replica: &mut Replica) -> Option<BlockRef> {
         self.follow_term(context, replica);
-        let Some(proposer) = &mut self.proposer else { return false };
-        let Some(justify) = proposer.collect_votes(context, replica, &mut self.suspects) else {
-            return false;
-        };
-        self.announcer.select_recipients(context, replica, justify);
-        true
+        let proposer = self.proposer.as_mut().filter(|_| replica.has_statuses());
+        let required_block = proposer
+            .and_then(|proposer| proposer.advance(context, replica, &self.detector, &self.votes));
+        for qc in self.new_qcs.drain(..) {
+            self.announcer.announce_qc(context, replica, &qc);
+        }
+        self.announcer.advance(context, replica);
+        self.send_heartbeats(context, replica);
+        required_block
     }
 
     fn follow_term(&mut self, context: &mut Context, replica: &Replica) {
-        let term = replica.certificates.term();
-        self.handover.observe_term(context, term, replica.certificates.final_block().slot);
-        if self.proposer.take_if(|proposer| proposer.term != term).is_some() {
-            self.scheduler = Scheduler::default();
-            self.announcer.end_term();
-        }
+        let term = replica.certificates().term();
+        self.handover.observe_term(context, term, replica.certificates().final_block().slot);
+        self.proposer.take_if(|proposer| proposer.term != term);
         if self.proposer.is_none() && context.chain.get_leader(term) == context.node {
-            self.proposer = Some(Proposer::new(term));
+            self.proposer = Some(Proposer::new(term, self.leader_key.clone()));
             self.leader_heartbeat = Ticker::default();
             context.broadcast(replica.create_progress_message());
         }
-    }
-
-    /// Proposes, assigns the next slot and sends heartbeats. Returns the block that it needs
-    /// executed next.
-    pub fn advance(
-        &mut self,
-        context: &mut Context,
-        replica: &mut Replica,
-        has_new_qc: bool,
-    ) -> Option<BlockRef> {
-        let high_qc = replica.certificates.high_qc();
-        if replica.tree.is_executed(high_qc.block()) {
-            self.executed_qc = Some(high_qc.clone());
-        }
-        let required_block = self.lead_term(context, replica);
-        self.forward_proposed_block(context, replica);
-        let justify_view = self.proposer.as_ref().and_then(Proposer::get_open_justify_view);
-        let is_carried = justify_view == Some(replica.certificates.high_qc().view());
-        self.announcer.advance(context, replica, has_new_qc, is_carried);
-        self.send_heartbeats(context, replica);
-        required_block
     }
 
     fn send_heartbeats(&mut self, context: &mut Context, replica: &Replica) {
@@ -188,7 +165,7 @@ impl Leader {
         if let Some(Proposer { term, .. }) = self.proposer
             && self.leader_heartbeat.poll_tick(context, interval)
         {
-            let handover_term = self.handover.choose_term(context, &self.liveness);
+            let handover_term = self.handover.choose_term(context, &self.detector);
             context.send_to_role(Role::Validator, Message::LeaderHeartbeat { term, handover_term });
         }
         if replica.is_caught_up(context.chain, context.timing)

@@ -4,20 +4,32 @@
 //! slow leader or slow validators cause no backup block.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use hinterland_types::{BlockHeader, BlockId, BlockRef, ProducerIndex, Role, Slot, Term};
+use hinterland_types::{BlockHeader, BlockRef, ProducerIndex, Role, Slot, Term};
 
-use super::liveness::Liveness;
+use super::failure_detector::FailureDetector;
 use crate::context::Context;
-use crate::replica::{BlockState, Entry, Replica};
-use crate::{BuildRequest, Instant, Message};
+use crate::replica::{BlockState, Replica};
+use crate::{BackupReason, BuildRequest, Decision, Instant, Message};
 
 /// A slot that is further behind the current one is skipped.
 const MAX_SLOT_LAG: u64 = 2;
 
+/// Whom the leader asks first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum SlotPolicy {
+    /// The primary, and then the backups in order.
+    Ranked,
+    /// The producer of the leading standby.
+    Own(ProducerIndex),
+    All,
+}
+
 /// The search for one child of one parent.
 struct Assignment {
     request: BuildRequest,
+    policy: SlotPolicy,
     /// When every producer is asked.
     deadline: Instant,
     asked_producers: BTreeSet<ProducerIndex>,
@@ -28,7 +40,7 @@ struct Assignment {
 pub(super) struct Scheduler {
     assignment: Option<Assignment>,
     /// The deadline of each unanswered request.
-    deadlines: BTreeMap<(ProducerIndex, Slot, BlockId), Instant>,
+    deadlines: BTreeMap<(ProducerIndex, Slot), Instant>,
     /// The producers whose last block was late. They get a backup early in the slot.
     unreliable_producers: BTreeSet<ProducerIndex>,
 }
@@ -36,7 +48,7 @@ pub(super) struct Scheduler {
 impl Scheduler {
     /// A block counts as on time even if a backup's block for its slot is already final.
     pub fn handle_block(&mut self, header: &BlockHeader) {
-        if self.deadlines.remove(&(header.producer, header.slot, header.parent_id)).is_some() {
+        if self.deadlines.remove(&(header.producer, header.slot)).is_some() {
             self.unreliable_producers.remove(&header.producer);
         }
     }
@@ -48,100 +60,127 @@ impl Scheduler {
         }
     }
 
-    /// Asks producers for a child of `parent`. Their time for it starts no earlier than `busy_until`.
+    /// Asks producers for a child of `parent`. Returns the producer that is expected to deliver it,
+    /// and the slot. `policy` applies if the search starts with this call.
     pub fn request_block(
         &mut self,
         context: &mut Context,
         replica: &Replica,
-        liveness: &Liveness,
+        detector: &FailureDetector,
         (term, parent): (Term, BlockRef),
-        busy_until: Instant,
-    ) {
+        policy: SlotPolicy,
+    ) -> (ProducerIndex, Slot) {
         let (chain, timing) = (context.chain, context.timing);
-        for ((producer, ..), _) in self.deadlines.extract_if(.., |_, at| context.has_passed(*at)) {
-            self.unreliable_producers.insert(producer);
-        }
-        self.assignment.take_if(|assignment| {
-            assignment.request.parent != parent || is_too_old(context, assignment.request.slot)
+        let overdue = self.deadlines.extract_if(.., |_, deadline| context.poll_deadline(*deadline));
+        self.unreliable_producers.extend(overdue.map(|((producer, _), _)| producer));
+        // Without finality no slot is replaced, so a stall of any length creates no further blocks.
+        let is_late = context.is_due(replica.progress_at() + timing.fallback_proposal_delay);
+        self.assignment.take_if(|Assignment { request, .. }| {
+            request.parent != parent || (!is_late && is_too_old(context, request.slot))
         });
         let assignment = self.assignment.get_or_insert_with(|| {
-            let slot = choose_slot(context, parent);
-            let deadline = get_deadline(context, slot, busy_until);
-            let request = BuildRequest { term, slot, parent, is_empty: false };
-            Assignment { request, deadline, asked_producers: BTreeSet::new() }
+            let request = BuildRequest { term, slot: choose_slot(context, parent), parent };
+            let deadline = get_deadline(context, request.slot);
+            Assignment { request, policy, deadline, asked_producers: BTreeSet::new() }
         });
-        let request = assignment.request;
+        let (request, slot) = (assignment.request, assignment.request.slot);
+        let ranks = 0..chain.count_nodes(Role::Producer) as u16;
+        let mut producers = Vec::from_iter(ranks.map(|rank| chain.get_producer(slot, rank)));
+        let mut reason = None;
+        if let SlotPolicy::Own(own) = assignment.policy {
+            producers.sort_by_key(|&producer| producer != own);
+            reason = Some(BackupReason::OwnBatchWaiting);
+        }
+        let is_faulty = |producer: ProducerIndex| replica.is_offender(producer.into());
+        let mut eligible = producers.iter().copied().filter(|&producer| !is_faulty(producer));
+        let expected = eligible.find(|&producer| detector.is_alive(context, producer.into()));
+        let result = (expected.unwrap_or(producers[0]), slot);
+        if replica.tree().ends_epoch(parent, chain.epoch()) {
+            return result;
+        }
 
-        let started_by = context
-            .convert_to_instant(chain.get_slot_start(request.slot) + timing.clock_skew_allowance);
-        let asks_all = context.has_passed(assignment.deadline);
-        for rank in 0..chain.count_nodes(Role::Producer) as u16 {
-            let producer = chain.get_producer(request.slot, rank);
-            let is_alive = liveness.is_alive(context, producer.into());
-            if (is_alive || asks_all) && assignment.asked_producers.insert(producer) {
+        let reason_for_all = match assignment.policy {
+            SlotPolicy::All => Some(BackupReason::RepeatedFallback),
+            _ => {
+                context.poll_deadline(assignment.deadline).then_some(BackupReason::ProducerTimeout)
+            }
+        };
+        for producer in producers {
+            let is_alive = detector.is_alive(context, producer.into());
+            if (is_alive || reason_for_all.is_some()) && assignment.asked_producers.insert(producer)
+            {
                 context.send(producer.into(), Message::BuildRequest(request));
+                if let Some(reason) = reason {
+                    let detail = format_args!("producer {producer}, slot {slot}");
+                    context.record_decision(Decision::BackupRequest(reason), detail);
+                }
                 // A producer that is still starting must not lose its first slot for that.
                 if is_alive {
-                    let deadline = get_deadline(context, request.slot, busy_until);
-                    self.deadlines.insert((producer, request.slot, parent.id), deadline);
+                    self.deadlines.insert((producer, slot), get_deadline(context, slot));
                 }
             }
-            let needs_backup = if is_alive {
-                // The producer must get to start its block, or it could never show that it is
-                // reliable again: a faster backup's block would be final before then.
-                (self.unreliable_producers.contains(&producer)
-                    || replica.evidence.is_offender(producer.into()))
-                    && context.has_passed(started_by)
-            } else {
+            let started_at = context.get_slot_deadline(slot, Duration::ZERO);
+            // A live producer must get to start its block, or it could never show that it is
+            // reliable again: a faster backup's block would be final before then.
+            let early_backup_at = context
+                .convert_to_instant(chain.get_slot_start(slot) + timing.clock_skew_allowance);
+            let backup = if !is_alive {
                 // Just early enough to seal at the start of the slot, so that a primary whose
                 // heartbeats pause earlier keeps it.
-                context.starts_within(request.slot, timing.network_delay * 2)
+                Some((BackupReason::ProducerDead, started_at - timing.network_delay * 2))
+            } else if is_faulty(producer) {
+                Some((BackupReason::ProducerFaulty, early_backup_at))
+            } else if self.unreliable_producers.contains(&producer) {
+                Some((BackupReason::ProducerUnreliable, early_backup_at))
+            } else {
+                context.set_timer(detector.get_expiry(context, producer.into()));
+                None
             };
-            if !asks_all && !needs_backup {
+            let backup = backup.filter(|&(_, due_at)| context.poll_deadline(due_at));
+            reason = backup.map(|(reason, _)| reason).or(reason_for_all);
+            if reason.is_none() {
                 break;
             }
         }
+        result
     }
 
     /// Returns the child of `parent` to propose, or else one to execute first.
-    pub fn find_candidate<'a>(
+    pub fn find_candidate(
         &self,
         context: &Context,
-        replica: &'a Replica,
+        replica: &Replica,
         parent: BlockRef,
-    ) -> Option<&'a Entry> {
+    ) -> Option<BlockRef> {
         let Assignment { request, asked_producers, .. } = self.assignment.as_ref()?;
-        let get_rank =
-            |header: &BlockHeader| context.chain.get_producer_rank(header.slot, header.producer);
-        let candidates = replica.tree.iter_children(parent).filter(|entry| {
+        let candidates = replica.tree().iter_children(parent).filter(|entry| {
             let header = entry.block.header();
             entry.state != BlockState::Invalid
                 && (header.slot, header.parent_id) == (request.slot, request.parent.id)
-                && (get_rank(header) == 0 || asked_producers.contains(&header.producer))
+                && asked_producers.contains(&header.producer)
+                && !header.is_fallback()
         });
-        // Validators replay the primary's block as it arrives, so it goes before an executed one.
-        candidates.min_by_key(|entry| {
-            let (header, is_executed) = (entry.block.header(), entry.state == BlockState::Executed);
-            let is_doubtful = !is_executed && replica.evidence.is_offender(header.producer.into());
-            (is_doubtful, get_rank(header) != 0, !is_executed, get_rank(header))
-        })
+        let best = candidates.min_by_key(|entry| {
+            let header = entry.block.header();
+            let rank = context.chain.get_producer_rank(header.slot, header.producer);
+            (entry.state != BlockState::Executed, replica.is_offender(header.producer.into()), rank)
+        });
+        best.map(|entry| entry.block.to_ref())
     }
 }
 
 /// Returns whether validators might refuse a block of `slot` by the time it is proposed.
-pub(super) fn is_too_old(context: &Context, slot: Slot) -> bool {
-    let timing = context.timing;
-    context.get_slot_age(slot) + timing.first_finality_timeout > timing.max_block_age
+fn is_too_old(context: &Context, slot: Slot) -> bool {
+    context.get_slot_age(slot) + context.timing.reply_timeout * 2 > context.timing.max_block_age
 }
 
 /// Fills slots in order, and skips to the current slot from further behind.
-pub(super) fn choose_slot(context: &Context, parent: BlockRef) -> Slot {
-    let (next_slot, current_slot) =
-        (parent.slot.next(), context.chain.get_slot_at(context.now.wall));
+fn choose_slot(context: &Context, parent: BlockRef) -> Slot {
+    let next_slot = parent.slot.next();
+    let current_slot = context.chain.get_slot_at(context.now.wall);
     if current_slot.0.saturating_sub(next_slot.0) > MAX_SLOT_LAG { current_slot } else { next_slot }
 }
 
-fn get_deadline(context: &Context, slot: Slot, busy_until: Instant) -> Instant {
-    let started_at = context.convert_to_instant(context.chain.get_slot_start(slot));
-    started_at.max(busy_until) + context.timing.producer_timeout
+fn get_deadline(context: &Context, slot: Slot) -> Instant {
+    context.get_slot_deadline(slot, Duration::ZERO) + context.timing.producer_timeout
 }

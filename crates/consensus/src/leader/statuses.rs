@@ -60,12 +60,12 @@ impl StatusAggregator {
             return Ok(());
         }
         let chain = context.chain;
-        replica.certificates.merge(chain, &status.progress)?;
+        replica.merge_progress(chain, &status.progress)?;
         let high_view = collection.requested_view.max(status.progress.high_qc.view());
         if !collection.collectors.contains_key(&high_view) && high_view > collection.requested_view
         {
             // Each view takes a collector, so it must be the view of a real certificate.
-            replica.certificates.insert_qc(chain, &status.progress.high_qc)?;
+            replica.resolve_qc(chain, &status.progress.high_qc)?;
         }
         let data = StatusData { epoch: chain.epoch(), nonce_root: status.nonce_root, high_view };
         let collector = collection.collectors.entry(high_view);
@@ -87,9 +87,9 @@ impl StatusAggregator {
             && self.collection.as_ref().is_none_or(|current| {
                 current.signers.len() >= min_signer_count
                     && !current.has_changed
-                    && context.has_passed(current.overdue_at)
+                    && context.poll_deadline(current.overdue_at)
             })
-            && context.has_passed(self.next_collection_at)
+            && context.poll_deadline(self.next_collection_at)
         {
             self.start_collection(context, replica);
         }
@@ -118,7 +118,7 @@ impl StatusAggregator {
                 .zip(0..)
                 .map(|((node, nonce), i)| (node, (nonce, i)))
                 .collect(),
-            requested_view: replica.certificates.high_qc().view(),
+            requested_view: replica.certificates().high_qc().view(),
             collectors: BTreeMap::new(),
             signers: BTreeSet::new(),
             resend: Ticker::default(),
@@ -130,7 +130,7 @@ impl StatusAggregator {
 
 impl Collection {
     fn request_statuses(&mut self, context: &mut Context, suspects: &mut Suspects) {
-        if !self.resend.poll_tick(context, context.timing.first_proposal_timeout) {
+        if !self.resend.poll_tick(context, context.timing.reply_timeout) {
             return;
         }
         for collector in self.collectors.values_mut() {
@@ -180,7 +180,7 @@ impl Collection {
                 nonce_index,
                 nonce_path: self.nonces.prove_leaves(&[nonce_index]),
                 statuses: statuses.clone(),
-                progress: replica.certificates.create_progress(),
+                progress: replica.certificates().create_progress(),
             };
             context.send(node, Message::RecoveryCertificate(Arc::new(certificate)));
             false

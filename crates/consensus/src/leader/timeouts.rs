@@ -1,9 +1,9 @@
 //! Aggregates timeouts. Every leader does so in every term, so one honest leader suffices.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hinterland_types::{Height, Role, Term, TimeoutCertificate, TimeoutData, ValidatorIndex};
+use hinterland_types::{Role, Term, TimeoutCertificate, TimeoutData, ValidatorIndex};
 
 use super::collector::{SignatureCollector, Suspects};
 use crate::context::{Context, PeerError, Ticker};
@@ -22,18 +22,9 @@ struct TimeoutSet {
 #[derive(Default)]
 pub(super) struct TimeoutAggregator {
     sets: BTreeMap<Term, TimeoutSet>,
-    /// The validators that have reported a stall at `stalled_height`.
-    stalled_validators: BTreeSet<ValidatorIndex>,
-    stalled_height: Height,
 }
 
 impl TimeoutAggregator {
-    /// Returns whether an honest validator has reported a stall at the latest final block.
-    pub fn is_stall_reported(&self, context: &Context, replica: &Replica) -> bool {
-        self.stalled_height == replica.certificates.final_block().height
-            && self.stalled_validators.len() > context.chain.fault_threshold()
-    }
-
     pub fn handle_timeout(
         &mut self,
         context: &mut Context,
@@ -43,18 +34,12 @@ impl TimeoutAggregator {
         timeout: &Timeout,
     ) -> Result<(), PeerError> {
         let chain = context.chain;
-        replica.certificates.merge(chain, &timeout.progress)?;
-        if replica.certificates.is_ahead_of(&timeout.progress) {
+        replica.merge_progress(chain, &timeout.progress)?;
+        if replica.certificates().is_ahead_of(&timeout.progress) {
             replica.send_progress(context, sender.into());
-        } else if timeout.is_stalled {
-            let final_height = replica.certificates.final_block().height;
-            if std::mem::replace(&mut self.stalled_height, final_height) != final_height {
-                self.stalled_validators.clear();
-            }
-            self.stalled_validators.insert(sender);
         }
 
-        let current_term = replica.certificates.term();
+        let current_term = replica.certificates().term();
         let last_term = Term(current_term.0 + 2 * chain.rotation_length());
         if timeout.term > current_term && timeout.term <= last_term {
             let now = context.now.monotonic;
@@ -80,7 +65,7 @@ impl TimeoutAggregator {
     ) {
         let (chain, interval) = (context.chain, context.timing.resend_interval);
         // Validators repeat a timeout while its cause lasts, so an idle set is obsolete.
-        let (current_term, now) = (replica.certificates.term(), context.now.monotonic);
+        let (current_term, now) = (replica.certificates().term(), context.now.monotonic);
         self.sets.retain(|&term, set| term > current_term && now < set.updated_at + interval * 4);
 
         for (&term, set) in self.sets.iter_mut().rev() {
@@ -93,7 +78,7 @@ impl TimeoutAggregator {
                 Some(TimeoutCertificate { data, timeouts })
             };
             if let Some(certificate) = aggregate(chain.quorum_threshold()) {
-                let result = replica.certificates.insert_timeout_certificate(chain, &certificate);
+                let result = replica.insert_timeout_certificate(chain, &certificate);
                 result.expect("the collector has verified the certificate");
                 return context.broadcast(replica.create_progress_message());
             }

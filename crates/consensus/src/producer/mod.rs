@@ -1,31 +1,32 @@
 //! A producer: it accepts batches from clients, and builds a block when the leader asks for one.
 
 mod admission;
+mod fallback;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_dissemination::DataMessage;
 use hinterland_ledger::BlockTemplate;
 use hinterland_types::clock::RateLimiter;
-use hinterland_types::{Block, BlockRef, NodeId, Nonce, ProducerIndex, Role, Term};
+use hinterland_types::{Block, BlockHeader, BlockRef, NodeId, Nonce, ProducerIndex, Role, Term};
 
 pub(crate) use self::admission::handle_submission;
+use self::fallback::FallbackBuilder;
 use crate::context::{Context, Ticker};
 use crate::replica::{BlockState, Replica, get_key};
-use crate::{BuildRequest, Instant, Message};
+use crate::{BuildRequest, ExecutionReport, Instant, Message};
 
 pub(crate) struct Producer {
     index: ProducerIndex,
-    /// The latest unanswered request for a block with batches, and then the latest for an empty one.
-    requests: Vec<BuildRequest>,
-    /// The request that the executor is answering, and since when.
-    current_build: Option<(BuildRequest, Instant)>,
+    /// The latest unanswered request.
+    request: Option<BuildRequest>,
+    is_building: bool,
+    fallback: FallbackBuilder,
     request_limiter: RateLimiter<Term>,
     /// The `attempt` of the latest build. It starts at a random value, so that a producer that
     /// restarts does not repeat one, whatever its clock and its disk hold.
     attempt: u32,
-    /// The current term, and when it started or last finalized batches in a block of this producer.
+    /// The current term, and when it started or last finalized a regular block of this producer.
     inclusion: (Term, Instant),
     complaint: Ticker,
 }
@@ -34,8 +35,9 @@ impl Producer {
     pub fn new(index: ProducerIndex, nonce: Nonce, now: Instant) -> Self {
         Self {
             index,
-            requests: Vec::new(),
-            current_build: None,
+            request: None,
+            is_building: false,
+            fallback: FallbackBuilder::default(),
             request_limiter: RateLimiter::default(),
             attempt: u32::from_le_bytes(nonce.0.as_chunks().0[0]),
             inclusion: (Term::default(), now),
@@ -50,41 +52,39 @@ impl Producer {
         sender: NodeId,
         request: BuildRequest,
     ) {
-        if request.term == replica.certificates.term()
+        if request.term == replica.certificates().term()
             && sender == context.chain.get_leader(request.term)
             && request.slot > request.parent.slot
         {
-            self.requests
-                .retain(|held| held.term == request.term && held.is_empty != request.is_empty);
-            self.requests.push(request);
-            self.requests.sort_by_key(|held| held.is_empty);
+            self.request = Some(request);
         }
     }
 
-    pub fn handle_built_block(&mut self, context: &mut Context, block: Option<&Arc<Block>>) {
-        let (Some((request, started_at)), Some(block)) = (self.current_build.take(), block) else {
-            return;
-        };
-        let leader = context.chain.get_leader(request.term);
-        if request.is_empty {
-            // Most such blocks are never proposed, and the leader forwards those that are.
-            context.send(leader, Message::Block(block.clone()));
-        } else {
-            // A slow producer has no time for a second block. Only a standby depends on that one.
-            let is_slow = context.now.monotonic > started_at + context.timing.build_interval;
-            if is_slow && leader != context.node {
-                self.requests.retain(|held| {
-                    !held.is_empty || (held.term, held.parent) != (request.term, request.parent)
-                });
+    pub fn handle_report(&mut self, context: &mut Context, report: &ExecutionReport) {
+        let ExecutionReport::Built { result, .. } = report else { return };
+        self.is_building &= report.is_fallback_build();
+        match result {
+            Ok(block) if report.is_fallback_build() => {
+                self.fallback.handle_built_block(context, block)
             }
-            context.data.record_built_block(block);
-            context.broadcast(create_block_message(context, block));
-            context.send(context.node, Message::Block(block.clone()));
+            Ok(block) => {
+                context.data.record_built_block(block);
+                if let Some(manifest) = context.data.find_manifest(block) {
+                    context.broadcast(Message::Data(DataMessage::Manifest(manifest)));
+                }
+                context.send(context.node, Message::Block(block.clone()));
+            }
+            Err(error) => tracing::debug!(%error, "a block could not be built"),
         }
+    }
+
+    pub fn repeat_fallback_block(&self, context: &mut Context, replica: &Replica, peer: NodeId) {
+        self.fallback.repeat_block(context, replica, peer);
     }
 
     pub fn end_epoch(&mut self, context: &Context) {
-        (self.requests, self.inclusion.1) = (Vec::new(), context.now.monotonic);
+        self.request = None;
+        self.inclusion.1 = context.now.monotonic;
     }
 
     pub fn handle_final_block(&mut self, context: &Context, block: &Block) {
@@ -97,66 +97,55 @@ impl Producer {
     /// executed first.
     pub fn advance(&mut self, context: &mut Context, replica: &mut Replica) -> Option<BlockRef> {
         self.complain_if_omitted(context, replica);
-        let finalized = replica.tree.finalized();
-        self.requests.retain(|request| {
-            request.parent.height >= finalized.height
-                && !replica.tree.ends_epoch(request.parent, context.chain.epoch())
-                && context.get_slot_age(request.slot) <= context.timing.max_block_age
+        self.fallback.advance(context, replica, self.index);
+        let tree = replica.tree();
+        self.request.take_if(|request| {
+            request.parent.height < tree.finalized().height
+                || tree.ends_epoch(request.parent, context.chain.epoch())
+                || context.get_slot_age(request.slot) > context.timing.max_block_age
         });
-        let build_interval = context.timing.build_interval;
-        if self.current_build.is_none()
-            && let Some(index) = self.requests.iter().position(|r| is_due(context, replica, r))
-            && context.try_acquire(
-                &mut self.request_limiter,
-                self.requests[index].term,
-                build_interval,
-            )
+        let request @ BuildRequest { term, slot, parent } = self.request?;
+        if !self.is_building
+            && tree.find_executed(parent).is_some_and(|found| found.block() == parent)
+            && context.poll_deadline(context.get_slot_deadline(slot, Duration::ZERO))
+            && context.try_acquire(&mut self.request_limiter, term, context.timing.build_interval)
         {
-            let request = self.requests.remove(index);
+            self.request = None;
             self.answer_request(context, replica, request);
         }
-        self.requests.first().map(|request| request.parent)
+        Some(parent)
     }
 
     fn answer_request(
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
-        request: BuildRequest,
+        BuildRequest { slot, parent, .. }: BuildRequest,
     ) {
-        let BuildRequest { term, slot, parent, is_empty } = request;
         // A new leader may ask for a block that the previous one has already received.
-        let existing = replica.tree.iter_children(parent).find(|entry| {
+        let mut existing = replica.tree().iter_children(parent).filter(|entry| {
             let header = entry.block.header();
             (header.producer, header.slot, entry.state) == (self.index, slot, BlockState::Executed)
-                && request.admits_size(header)
+                && !header.is_fallback()
         });
-        if let Some(entry) = existing {
-            let leader = context.chain.get_leader(term);
-            let is_whole = leader == context.node || is_empty;
-            let message = if is_whole {
-                Message::Block(entry.block.clone())
-            } else {
-                create_block_message(context, &entry.block)
-            };
-            return context.send(leader, message);
+        if let Some(manifest) = existing.find_map(|e| context.data.find_manifest(&e.block)) {
+            return context.broadcast(Message::Data(DataMessage::Manifest(manifest)));
         }
-
-        let attempt = self.attempt.wrapping_add(1);
-        (self.attempt, self.current_build) = (attempt, Some((request, context.now.monotonic)));
+        drop(existing);
+        self.attempt = self.attempt.wrapping_add(1) % BlockHeader::FALLBACK_ATTEMPT;
+        self.is_building = true;
         let ancestors: Vec<_> =
-            replica.tree.iter_ancestors(get_key(parent)).map(|entry| &*entry.block).collect();
-        let candidates =
-            if is_empty { Vec::new() } else { context.data.select_batches(slot, &ancestors) };
-        let template =
-            BlockTemplate { parent, slot, producer: self.index, attempt, size_limit: u32::MAX };
+            replica.tree().iter_ancestors(get_key(parent)).map(|entry| &*entry.block).collect();
+        let candidates = context.data.select_batches(slot, &ancestors);
+        let (producer, attempt) = (self.index, self.attempt);
+        let template = BlockTemplate { parent, slot, producer, attempt, size_limit: u32::MAX };
         replica.start_build(context, template, candidates);
     }
 
     /// Asks the validators for another leader if a batch has waited for the omission timeout while
     /// no block of this producer became final.
     fn complain_if_omitted(&mut self, context: &mut Context, replica: &Replica) {
-        let (term, now) = (replica.certificates.term(), context.now.monotonic);
+        let (term, now) = (replica.certificates().term(), context.now.monotonic);
         if term != self.inclusion.0 {
             self.inclusion = (term, now);
         }
@@ -170,24 +159,5 @@ impl Producer {
         {
             context.send_to_role(Role::Validator, Message::Complaint { term });
         }
-    }
-}
-
-/// Returns whether the parent is executed and the slot has started. An empty block may be early,
-/// because it misses no batch by that.
-fn is_due(context: &mut Context, replica: &Replica, request: &BuildRequest) -> bool {
-    let lead_time = match request.is_empty {
-        true => context.timing.producer_timeout,
-        false => Duration::ZERO,
-    };
-    replica.tree.find_executed(request.parent).is_some_and(|found| found.block() == request.parent)
-        && context.starts_within(request.slot, lead_time)
-}
-
-/// Returns the manifest of this producer's `block`, or the whole block if a restart has lost that.
-fn create_block_message(context: &Context, block: &Arc<Block>) -> Message {
-    match context.data.find_manifest(block) {
-        Some(manifest) => Message::Data(DataMessage::Manifest(manifest)),
-        None => Message::Block(block.clone()),
     }
 }

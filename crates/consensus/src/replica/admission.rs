@@ -28,10 +28,7 @@ impl Replica {
         if !self.tree.is_new(&block) {
             return Ok(());
         }
-        // A standby in a stall sends a block ahead of its proposal, and has no time for a fetch.
-        let is_pushed = sender == context.chain.get_leader(self.certificates.term())
-            && get_slot_distance(context, &block) <= context.timing.max_block_age;
-        let is_needed = is_pushed || self.is_missing(&block);
+        let is_needed = self.is_missing(&block);
         self.evict_blocks(context, is_needed.then_some(&block));
         if !is_needed && !self.admits_unrequested(context, sender, &block) {
             return Ok(());

@@ -91,6 +91,17 @@ impl Certificates {
         Ok(self.insert_verified_qc(qc.clone()))
     }
 
+    /// Returns a valid certificate with the content of `qc`. Each collector aggregates other signers,
+    /// so `qc` itself is verified only if no such certificate is known.
+    pub fn resolve_qc(
+        &mut self,
+        chain: &Chain,
+        qc: &QuorumCertificate,
+    ) -> Result<VerifiedQc, CertificateError> {
+        let known = self.cache.iter().chain([&self.high_qc]).find(|k| k.data == qc.data).cloned();
+        known.map_or_else(|| self.insert_qc(chain, qc), Ok)
+    }
+
     /// Inserts a certificate that this node has aggregated and verified itself.
     pub fn insert_verified_qc(&mut self, qc: QuorumCertificate) -> VerifiedQc {
         let qc = VerifiedQc(Arc::new(qc));

@@ -90,6 +90,10 @@ impl Replica {
     }
 
     pub fn handle_report(&mut self, context: &mut Context, report: &ExecutionReport) {
+        // The build of a fallback block is no task of the replica.
+        if report.is_fallback_build() {
+            return;
+        }
         self.running_task_count = self.running_task_count.saturating_sub(1);
         match report {
             ExecutionReport::Replayed { block, result: Ok(()) } => {
@@ -145,7 +149,8 @@ impl Replica {
             // The node probably holds most batches of a block that has just become final.
             Branch::Missing(_) => {
                 final_block.height.0 > self.tree.finalized().height.0 + MAX_FETCHED_LAG
-                    || context.has_passed(self.progress_at() + context.timing.resend_interval * 2)
+                    || context
+                        .poll_deadline(self.progress_at() + context.timing.resend_interval * 2)
             }
             Branch::Abandoned => true,
         };
@@ -153,8 +158,12 @@ impl Replica {
         self.request_final_blocks(context, needs_sync);
 
         self.uncertified_blocks.clear();
-        self.uncertified_blocks.extend(self.get_proposal().map(|proposal| proposal.data().block));
+        self.uncertified_blocks.extend(self.find_proposed_block());
         self.uncertified_blocks.extend(required_by_roles);
+        if !self.fallback_blocks.is_empty() {
+            let required = self.iter_certified_blocks().chain(self.uncertified_blocks.clone());
+            self.insert_required_fallback_blocks(&Vec::from_iter(required));
+        }
         let certified_tips = self.iter_certified_blocks().map(|tip| (tip, true));
         let uncertified_tips = self.uncertified_blocks.iter().map(|&tip| (tip, false));
         let (mut missing_blocks, mut next_block) = (Vec::new(), None);
@@ -192,7 +201,7 @@ impl Replica {
     /// the replay off the path between the proposal and the vote.
     fn find_speculative_block(&self, context: &Context) -> Option<&Entry> {
         let certified_block = self.certificates.high_qc().block();
-        let parent = self.get_proposal().map_or(certified_block, |proposal| proposal.data().block);
+        let parent = self.find_proposed_block().unwrap_or(certified_block);
         let iter_primary_blocks = || {
             self.tree.iter_children(parent).filter(|entry| {
                 let header = entry.block.header();

@@ -7,7 +7,9 @@ mod block_tree;
 mod certificates;
 mod evidence;
 mod execution;
+mod fallback_blocks;
 mod penalties;
+mod proposals;
 mod recovery;
 mod request;
 mod snapshot;
@@ -16,52 +18,46 @@ mod sync;
 use std::sync::Arc;
 
 pub(crate) use archives::Archives;
-pub(crate) use block_tree::{BlockState, BlockTree, Entry, ExecutedBlock, get_key};
+pub(crate) use block_tree::{BlockState, BlockTree, ExecutedBlock, get_key};
 pub(crate) use certificates::{Certificates, VerifiedQc};
 use hinterland_dissemination::BlockKey;
 use hinterland_types::api::NodeState;
-use hinterland_types::clock::RateLimiter;
 use hinterland_types::{
-    Block, BlockRef, Chain, Directory, Evidence, FinalityProof, Height, NodeId, Nonce, VoteData,
+    Block, BlockRef, Chain, Directory, Evidence, FinalityProof, Height, NodeId, Nonce,
+    QuorumCertificate, TimeoutCertificate, View,
 };
 pub(crate) use recovery::{check_status_quorum, hash_nonce};
 
 use self::evidence::EvidenceLog;
 use self::penalties::Penalties;
+use self::proposals::VerifiedProposal;
 use self::recovery::Recovery;
 use self::snapshot::SnapshotSync;
 use self::sync::Synchronizer;
 use crate::context::{Context, PeerError, Ticker};
-use crate::{Action, Instant, Message, NodeSetup, Proposal, RecoveryCertificate, Time, Timing};
+use crate::{
+    Instant, Message, NodeSetup, Progress, RecoveryCertificate, SnapshotPart, SnapshotRequest,
+    Time, Timing,
+};
 
 /// A node that lags by more blocks than this, and by more than a block's maximum age, is syncing.
 const MAX_ACTIVE_HEIGHT_LAG: u64 = 2;
 
-/// A proposal whose leader signature and justification are valid.
-pub(crate) struct VerifiedProposal {
-    pub proposal: Arc<Proposal>,
-    pub justify: VerifiedQc,
-}
-
-impl VerifiedProposal {
-    pub fn data(&self) -> VoteData {
-        self.proposal.signed.data
-    }
-}
-
 pub(crate) struct Replica {
-    pub certificates: Certificates,
-    pub tree: BlockTree,
-    pub evidence: EvidenceLog,
-    pub penalties: Penalties,
-    pub archives: Archives,
+    certificates: Certificates,
+    tree: BlockTree,
+    evidence: EvidenceLog,
+    penalties: Penalties,
     /// The directory at the published height.
-    pub directory: Arc<Directory>,
+    directory: Arc<Directory>,
     proposal: Option<VerifiedProposal>,
+    fallback_blocks: Vec<Arc<Block>>,
     recovery: Recovery,
+    /// The node answers reads once it has published this height, which covers any height that it has
+    /// reported before its start. `None` until its first recovery. A new epoch does not reset it.
+    read_height: Option<Height>,
     /// The blocks that the data path is asked to fetch.
     missing_blocks: Vec<BlockKey>,
-    block_request_limiter: RateLimiter<NodeId>,
     sync: Synchronizer,
     snapshot: SnapshotSync,
     /// The blocks that the node is working towards on a leader's word, in order of priority.
@@ -111,15 +107,15 @@ impl Replica {
             penalties: Penalties::default(),
             directory: setup.directory.clone(),
             proposal: None,
+            fallback_blocks: Vec::new(),
+            read_height: None,
             recovery: Recovery::Collecting {
                 nonce: setup.recovery_nonce,
                 resend: Ticker::default(),
             },
             missing_blocks: Vec::new(),
-            block_request_limiter: RateLimiter::default(),
             sync: Synchronizer::default(),
             snapshot: SnapshotSync::new(setup.snapshot_threshold),
-            archives: Archives::new(setup.keys.network_key.clone()),
             uncertified_blocks: Vec::new(),
             running_task_count: 0,
             task_started_at: now.monotonic,
@@ -142,12 +138,20 @@ impl Replica {
         self.progress = (chain.start_block().height, now.monotonic);
     }
 
-    /// Returns the latest proposal of the current term, unless a later view is certified.
-    pub fn get_proposal(&self) -> Option<&VerifiedProposal> {
-        self.proposal.as_ref().filter(|proposal| {
-            let view = proposal.data().view;
-            view.term == self.certificates.term() && view >= self.certificates.high_qc().view()
-        })
+    pub fn certificates(&self) -> &Certificates {
+        &self.certificates
+    }
+
+    pub fn tree(&self) -> &BlockTree {
+        &self.tree
+    }
+
+    pub fn directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    pub fn is_offender(&self, node: NodeId) -> bool {
+        self.evidence.is_offender(node)
     }
 
     /// Iterates over the certified blocks that the node is working towards, in order of priority.
@@ -183,23 +187,25 @@ impl Replica {
 
     /// Returns whether the node has also finalized every block that the statuses proved final.
     pub fn is_recovered(&self) -> bool {
-        matches!(self.recovery, Recovery::Complete { final_height, .. }
+        matches!(self.recovery, Recovery::Complete { final_height }
             if self.tree.finalized().height >= final_height)
     }
 
     pub fn is_caught_up(&self, chain: &Chain, timing: &Timing) -> bool {
+        self.is_recovered() && !self.is_lagging(chain, timing)
+    }
+
+    fn is_lagging(&self, chain: &Chain, timing: &Timing) -> bool {
         let (finalized, target) = (self.tree.finalized(), self.certificates.final_block());
         let lag =
             chain.get_slot_start(target.slot).duration_since(chain.get_slot_start(finalized.slot));
         let height_lag = target.height.0.saturating_sub(finalized.height.0);
-        self.is_recovered() && (height_lag <= MAX_ACTIVE_HEIGHT_LAG || lag <= timing.max_block_age)
+        height_lag > MAX_ACTIVE_HEIGHT_LAG && lag > timing.max_block_age
     }
 
     pub fn get_state(&self, chain: &Chain, timing: &Timing, now: Time) -> NodeState {
-        let Recovery::Complete { read_height, .. } = self.recovery else {
-            return NodeState::Recovering;
-        };
-        if self.published_height < read_height || !self.is_caught_up(chain, timing) {
+        let Some(read_height) = self.read_height else { return NodeState::Recovering };
+        if self.published_height < read_height || self.is_lagging(chain, timing) {
             NodeState::Syncing
         } else if now.monotonic >= self.progress_at() + timing.write_refusal_timeout {
             NodeState::Stalled
@@ -218,56 +224,77 @@ impl Replica {
         }
     }
 
-    pub fn handle_published(&mut self, height: Height) {
+    pub fn handle_published(&mut self, height: Height, directory: Arc<Directory>) {
         self.published_height = self.published_height.max(height);
+        self.directory = directory;
     }
 
-    pub fn handle_message(
+    pub fn merge_progress(&mut self, chain: &Chain, progress: &Progress) -> Result<(), PeerError> {
+        Ok(self.certificates.merge(chain, progress)?)
+    }
+
+    /// See [`Certificates::resolve_qc`].
+    pub fn resolve_qc(
+        &mut self,
+        chain: &Chain,
+        qc: &QuorumCertificate,
+    ) -> Result<VerifiedQc, PeerError> {
+        Ok(self.certificates.resolve_qc(chain, qc)?)
+    }
+
+    /// Inserts a certificate that this node has aggregated and verified itself.
+    pub fn insert_own_qc(&mut self, qc: QuorumCertificate) -> VerifiedQc {
+        self.certificates.insert_verified_qc(qc)
+    }
+
+    pub fn insert_timeout_certificate(
+        &mut self,
+        chain: &Chain,
+        certificate: &TimeoutCertificate,
+    ) -> Result<(), PeerError> {
+        Ok(self.certificates.insert_timeout_certificate(chain, certificate)?)
+    }
+
+    /// See [`BlockTree::record_vote`].
+    pub fn record_vote(&mut self, tip: BlockRef, view: View) -> Vec<Arc<Block>> {
+        self.tree.record_vote(tip, view)
+    }
+
+    pub fn report_evidence(
+        &mut self,
+        context: &mut Context,
+        evidence: Evidence,
+    ) -> Result<(), PeerError> {
+        self.evidence.report(context, evidence)
+    }
+
+    pub fn handle_evidence(
+        &mut self,
+        context: &mut Context,
+        evidence: &Evidence,
+    ) -> Result<(), PeerError> {
+        self.evidence.handle_evidence(context, evidence)
+    }
+
+    pub fn is_penalized(&self, context: &Context, peer: NodeId) -> bool {
+        self.penalties.is_penalized(context, peer)
+    }
+
+    pub fn penalize_peer(&mut self, context: &Context, peer: NodeId, error: &PeerError) {
+        self.penalties.penalize(context, peer, error);
+    }
+
+    pub fn handle_snapshot_response(
         &mut self,
         context: &mut Context,
         sender: NodeId,
-        message: Message,
-    ) -> Result<(), PeerError> {
-        match message {
-            Message::Block(block) => self.handle_block(context, sender, block)?,
-            // The leader's signature does not cover `justify`.
-            Message::Proposal(proposal)
-                if sender == context.chain.get_leader(proposal.signed.data.view.term) =>
-            {
-                self.handle_proposal(context, &proposal)?;
-            }
-            Message::Progress(progress) => self.certificates.merge(context.chain, &progress)?,
-            Message::ProgressRequest { finalized_height }
-                if self.certificates.final_block().height > finalized_height =>
-            {
-                self.send_progress(context, sender);
-            }
-            Message::RecoveryCertificate(certificate) => {
-                self.handle_recovery_certificate(context, &certificate)?;
-            }
-            Message::SyncRequest { first_height, max_count } => {
-                self.handle_sync_request(context, sender, first_height, max_count);
-            }
-            Message::FinalizedBlocks(blocks) => {
-                self.handle_finalized_blocks(context, sender, blocks);
-            }
-            Message::SnapshotRequest(request) => {
-                context.emit(Action::ServeSnapshot { peer: sender, request });
-            }
-            Message::Snapshot { request, part } => {
-                let final_height = self.certificates.final_block().height;
-                self.snapshot.handle_response(context, sender, (request, part), final_height);
-            }
-            Message::ArchiveStatus(status, signature) => {
-                self.archives.handle_status(context, status, signature)?;
-            }
-            Message::Evidence(evidence) => self.evidence.handle_evidence(context, &evidence)?,
-            _ => {}
-        }
-        Ok(())
+        response: (SnapshotRequest, Option<Arc<SnapshotPart>>),
+    ) {
+        let final_height = self.certificates.final_block().height;
+        self.snapshot.handle_response(context, sender, response, final_height);
     }
 
-    fn handle_recovery_certificate(
+    pub fn handle_recovery_certificate(
         &mut self,
         context: &Context,
         certificate: &RecoveryCertificate,
@@ -275,55 +302,12 @@ impl Replica {
         let had_statuses = self.has_statuses();
         self.recovery.handle_certificate(context, &mut self.certificates, certificate)?;
         if self.has_statuses() != had_statuses {
+            self.read_height.get_or_insert(self.certificates.high_qc().block().height);
             // The time that connecting and recovering took is part of the gap that clients see.
             let recovery_start = context.now.monotonic - context.timing.recovery_time;
             self.progress.1 = self.progress.1.max(recovery_start);
         }
         Ok(())
-    }
-
-    fn handle_proposal(
-        &mut self,
-        context: &mut Context,
-        proposal: &Arc<Proposal>,
-    ) -> Result<(), PeerError> {
-        let signed = &proposal.signed;
-        let latest = self.proposal.as_ref().map(|latest| &latest.proposal.signed);
-        // A proposal of a later term counts only if its justification proves that term.
-        if signed.data.view.term != self.certificates.term().max(proposal.justify.view().term)
-            || latest.is_some_and(|l| signed.data.view < l.data.view || signed.data == l.data)
-        {
-            return Ok(());
-        }
-        if !signed.verify(context.chain) {
-            return Err(PeerError::Unverifiable { message: "proposal" });
-        }
-        if let Some(latest) = latest.filter(|latest| latest.data.view == signed.data.view) {
-            let proposals = Box::new([latest.clone(), signed.clone()]);
-            return self.evidence.report(context, Evidence::ConflictingProposals(proposals));
-        }
-        let justify = self.certificates.insert_qc(context.chain, &proposal.justify)?;
-        self.set_proposal(VerifiedProposal { proposal: proposal.clone(), justify });
-        Ok(())
-    }
-
-    pub fn set_proposal(&mut self, proposal: VerifiedProposal) {
-        self.proposal = Some(proposal);
-    }
-
-    /// Sends `block` to a leader that may lack it, since a standby in a stall has no time to fetch it.
-    pub fn send_small_block(&mut self, context: &mut Context, leader: NodeId, block: BlockRef) {
-        if let Some(Entry { block, .. }) = self.tree.get_entry(get_key(block))
-            && let size = block.header().confirmation_count
-            && size <= context.timing.stall_block_size
-            && context.try_acquire(
-                &mut self.block_request_limiter,
-                leader,
-                context.timing.get_fetch_delay(size),
-            )
-        {
-            context.send(leader, Message::Block(block.clone()));
-        }
     }
 
     pub fn create_progress_message(&self) -> Message {

@@ -41,9 +41,6 @@ pub(super) enum Recovery {
     Complete {
         /// The node votes only once it has finalized this height.
         final_height: Height,
-        /// The height of the highest certified block, which is at least any height that this node
-        /// reported before it stopped. The node answers reads only from there.
-        read_height: Height,
     },
 }
 
@@ -86,10 +83,7 @@ impl Recovery {
             signers.extend(aggregate.signers.iter());
         }
         check_status_quorum(chain, context.node, &signers)?;
-        *self = Self::Complete {
-            final_height: certificates.final_block().height,
-            read_height: certificates.high_qc().block().height,
-        };
+        *self = Self::Complete { final_height: certificates.final_block().height };
         Ok(())
     }
 }

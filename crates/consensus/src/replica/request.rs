@@ -43,7 +43,7 @@ impl Request {
         preferred: Option<NodeId>,
         message: impl FnOnce() -> Message,
     ) {
-        if !context.has_passed(self.next_at) {
+        if !context.poll_deadline(self.next_at) {
             return;
         }
         let preferred = preferred.filter(|peer| context.connected_peers.contains(peer));
@@ -62,10 +62,10 @@ impl Request {
         context.multicast(self.recipients.iter().copied(), message());
         self.pending_peers.extend(&self.recipients);
         self.attempt_count = self.attempt_count.saturating_add(1);
-        let timeout = (context.timing.first_proposal_timeout + self.transfer_time)
-            * self.attempt_count.min(4);
+        let timeout =
+            (context.timing.reply_timeout + self.transfer_time) * self.attempt_count.min(4);
         self.next_at = context.now.monotonic + timeout;
-        context.has_passed(self.next_at);
+        context.poll_deadline(self.next_at);
     }
 
     /// Returns whether an answer of `peer` is expected. One attempt admits one answer per recipient.

@@ -138,7 +138,7 @@ impl Attempt {
         let mut index = 0;
         while let Some(fetch) = self.fetches.get(index) {
             if let Step::Waiting { peer, sent_at, .. } = fetch.step
-                && (context.has_passed(sent_at + self.get_timeout(context, fetch))
+                && (context.poll_deadline(sent_at + self.get_timeout(context, fetch))
                     || !context.is_reachable(peer))
             {
                 self.record_failure(context, index, peer);
@@ -182,7 +182,7 @@ impl Attempt {
         self.expire_requests(context);
         for index in 0..self.fetches.len() {
             let Fetch { chunk_id, step, .. } = self.fetches[index];
-            if !matches!(step, Step::Idle { until } if context.has_passed(until)) {
+            if !matches!(step, Step::Idle { until } if context.poll_deadline(until)) {
                 continue;
             }
             let Some(peer) = self.select_peer(context, chunk_id) else { return };
@@ -195,7 +195,7 @@ impl Attempt {
             let sent_at = context.now.monotonic;
             context.send(peer, Message::SnapshotRequest(request));
             self.fetches[index].step = Step::Waiting { peer, request, sent_at };
-            context.has_passed(sent_at + RESPONSE_TIMEOUT);
+            context.poll_deadline(sent_at + RESPONSE_TIMEOUT);
         }
     }
 
@@ -283,7 +283,7 @@ impl Replica {
             }
             _ => {
                 attempt.send_due_requests(context, Height(height.0 + threshold.div_ceil(2)));
-                is_verifying || !context.has_passed(attempt.progress_at + PROGRESS_TIMEOUT)
+                is_verifying || !context.poll_deadline(attempt.progress_at + PROGRESS_TIMEOUT)
             }
         }
     }

@@ -35,7 +35,7 @@ pub(super) struct Synchronizer {
 impl Synchronizer {
     /// Returns whether peers have had time to serve the requested blocks, and none has.
     pub fn is_request_overdue(&self, context: &mut Context) -> bool {
-        self.request.is_some() && context.has_passed(self.request_deadline)
+        self.request.is_some() && context.poll_deadline(self.request_deadline)
     }
 
     /// Forgets the rest of a response that has proven false.
@@ -178,7 +178,7 @@ impl Replica {
         }
 
         let stale_at = context.chain.get_slot_start(target.slot) + context.timing.progress_poll_age;
-        if context.has_passed(context.convert_to_instant(stale_at))
+        if context.poll_deadline(context.convert_to_instant(stale_at))
             && self.sync.progress_poll.poll_tick(context, context.timing.resend_interval)
         {
             let message = Message::ProgressRequest { finalized_height: target.height };

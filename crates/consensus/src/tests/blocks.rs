@@ -3,11 +3,11 @@
 use super::harness::*;
 
 #[test]
-fn rival_block_of_another_epoch_does_not_block_the_proposed_one() {
+fn conflicting_block_of_another_epoch_does_not_block_the_proposed_one() {
     let (mut validator, block) = (TestNode::start_recovered(VALIDATOR), build_block(0));
-    let rival =
+    let conflicting =
         FIXTURE.sign_block(BlockHeader { epoch: Epoch(1), ..block.header().clone() }, vec![]);
-    validator.deliver_message(PRODUCER, Message::Block(rival));
+    validator.deliver_message(PRODUCER, Message::Block(conflicting));
     validator.deliver_message(LEADER, create_proposal(1, block.to_ref(), &create_genesis_qc()));
     validator.deliver_message(LEADER, Message::Block(block));
     assert_eq!(validator.count_sent(|message| matches!(message, Message::Vote(_))), 1);
@@ -76,45 +76,53 @@ fn copy_of_a_proposal_from_another_peer_does_not_displace_the_leaders() {
     assert_eq!(validator.count_sent(|message| matches!(message, Message::Vote(_))), 1);
 }
 
-/// A standby in a stall sends a block ahead of its proposal, since there is no time to fetch it.
-#[test]
-fn block_from_the_leader_is_admitted_before_its_proposal_despite_the_quota() {
-    let (mut validator, block) = (TestNode::start_recovered(VALIDATOR), build_block(0));
-    for attempt in 1..10 {
-        validator.deliver_message(PRODUCER, Message::Block(build_block(attempt)));
-    }
-    validator.deliver_message(LEADER, Message::Block(block.clone()));
-    validator.deliver_message(LEADER, create_proposal(1, block.to_ref(), &create_genesis_qc()));
-    assert_eq!(validator.count_sent(|message| matches!(message, Message::Vote(_))), 1);
+/// Returns the rounds and blocks of the votes that `validator` has sent.
+fn list_votes(validator: &TestNode) -> Vec<(u64, BlockRef)> {
+    let find_vote = |(_, message): &(_, Message)| match message {
+        Message::Vote(vote) => Some((vote.data.view.round.0, vote.data.block)),
+        _ => None,
+    };
+    validator.sent_messages.iter().filter_map(find_vote).collect()
 }
 
-/// The leader's size limit relies on `confirmation_count`, which only the replay checks.
 #[test]
-fn block_that_is_far_larger_than_its_header_states_is_not_proposed_before_its_replay() {
-    let trades = Vec::from_iter((0..1_000).map(|i| FIXTURE.create_trade(&format!("t{i}"), 0, 1)));
-    let batches = vec![FIXTURE.sign_batch(trades[0].buyer, Slot(9), trades)];
-    for (confirmation_count, expected) in [(1_000, true), (1, false)] {
-        let mut leader = TestNode::start_recovered(LEADER);
-        let find_proposal = |(_, message): &(_, Message)| match message {
-            Message::Proposal(proposal) => Some(proposal.signed.data),
-            _ => None,
-        };
-        let data = leader.sent_messages.iter().find_map(find_proposal).unwrap();
-        for index in 0..3 {
-            let vote = Vote { data, share: FIXTURE.chain.sign_share(get_voting_key(index), &data) };
-            leader.deliver_message(ValidatorIndex(index).into(), Message::Vote(vote.into()));
-        }
-        let header = BlockHeader {
-            confirmation_count,
-            payload_root: compute_payload_root(&batches),
-            producer: FIXTURE.chain.get_producer(Slot(1), 0),
-            ..build_block(0).header().clone()
-        };
-        let sender = header.producer.into();
-        let message = Message::Block(FIXTURE.sign_block(header, batches.clone()));
-        let actions = leader.list_actions(Event::MessageReceived { sender, message });
-        let is_proposed =
-            actions.iter().any(|a| matches!(a, Action::Send { message: Message::Proposal(_), .. }));
-        assert_eq!(is_proposed, expected, "confirmation_count is {confirmation_count}");
+fn only_a_proposal_that_is_sent_ahead_has_an_implicit_commit_round() {
+    let (block, justify) = (build_block(0), create_genesis_qc());
+    let assignment = Proposal::create_assignment(justify.block(), ProducerIndex(0), Slot(1));
+    let qc = FIXTURE.certify(create_vote_data(1, block.to_ref(), &justify));
+    for (proposed, expected_rounds) in [(assignment, &[1, 2][..]), (block.to_ref(), &[1])] {
+        let mut validator = TestNode::start_recovered(VALIDATOR);
+        validator.deliver_message(LEADER, create_proposal(1, proposed, &justify));
+        validator.deliver_message(PRODUCER, Message::Block(block.clone()));
+        validator.deliver_message(PRODUCER, Message::Progress(create_progress(qc.clone()).into()));
+        let expected = expected_rounds.iter().map(|&round| (round, block.to_ref()));
+        assert_eq!(list_votes(&validator), Vec::from_iter(expected));
     }
+}
+
+#[test]
+fn assignment_gets_a_vote_only_for_a_block_of_its_producer_and_slot() {
+    let justify = create_genesis_qc();
+    for (producer, slot, expected) in [(0, 1, 1), (1, 1, 0), (0, 2, 0)] {
+        let mut validator = TestNode::start_recovered(VALIDATOR);
+        let block =
+            Proposal::create_assignment(justify.block(), ProducerIndex(producer), Slot(slot));
+        validator.deliver_message(LEADER, create_proposal(1, block, &justify));
+        for attempt in 0..2 {
+            validator.deliver_message(PRODUCER, Message::Block(build_block(attempt)));
+        }
+        assert_eq!(list_votes(&validator).len(), expected, "producer {producer}, slot {slot}");
+    }
+}
+
+#[test]
+fn validator_votes_for_no_block_more_than_two_above_its_final_height() {
+    let (mut validator, mut justify) = (TestNode::start_recovered(VALIDATOR), create_genesis_qc());
+    for (round, FinalizedBlock { block, .. }) in (2..).step_by(2).zip(build_chain(3, 0)) {
+        validator.deliver_message(PRODUCER, Message::Block(block.clone()));
+        validator.deliver_message(LEADER, create_proposal(round, block.to_ref(), &justify));
+        justify = FIXTURE.certify(create_vote_data(round, block.to_ref(), &justify));
+    }
+    let heights = list_votes(&validator).into_iter().map(|(_, block)| block.height.0);
+    assert_eq!(Vec::from_iter(heights), [1, 2]);
 }

@@ -71,11 +71,11 @@ fn uncertified_chain_that_a_leader_makes_a_producer_build_is_evicted() {
     assert_bounded_memory(&mut TestNode::start_recovered(PRODUCER), |producer, _| {
         producer.advance_time_ms(500);
         let slot = producer.get_current_slot();
-        let request = BuildRequest { term: Term(0), slot, parent, is_empty: true };
+        let request = BuildRequest { term: Term(0), slot, parent };
         producer.deliver_message(LEADER, Message::BuildRequest(request));
         for (_, message) in &producer.sent_messages {
-            if let Message::Block(block) = message {
-                parent = block.to_ref();
+            if let Some(header) = message.find_block_header() {
+                parent = BlockRef { height: header.height, slot, id: header.compute_id() };
             }
         }
     });

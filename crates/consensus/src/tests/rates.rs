@@ -14,14 +14,14 @@ fn flood_node(node: &mut TestNode, create_message: impl Fn(u64) -> Message) {
 }
 
 fn count_blocks(node: &TestNode) -> usize {
-    node.count_sent(|message| matches!(message, Message::Block(_)))
+    node.count_sent(|message| message.find_block_header().is_some())
 }
 
 #[test]
 fn flood_of_build_requests_is_limited_and_the_last_one_is_answered() {
     let (mut producer, parent) =
         (TestNode::start_recovered(PRODUCER), FIXTURE.chain.genesis_block());
-    let request = BuildRequest { term: Term(0), slot: Slot(3), parent, is_empty: true };
+    let request = BuildRequest { term: Term(0), slot: Slot(3), parent };
     flood_node(&mut producer, |_| Message::BuildRequest(request));
     producer.deliver_message(LEADER, Message::BuildRequest(request));
     let block_count = count_blocks(&producer);
@@ -71,29 +71,4 @@ fn flood_of_conflicting_votes_is_stored_once_per_offender() {
         actions.iter().filter(|action| matches!(action, Action::StoreEvidence(_))).count()
     };
     assert_eq!([count_records(1, 1), count_records(1, 2), count_records(2, 2)], [1, 0, 1]);
-}
-
-/// The empty block would delay its next regular one, and so on in every slot.
-#[test]
-fn only_a_slow_producer_omits_the_empty_sibling_of_its_block() {
-    for (build_time_ms, expected) in [(10, 1), (450, 0)] {
-        let mut producer = TestNode::start_recovered(PRODUCER);
-        let parent = FIXTURE.chain.genesis_block();
-        let create_request = |slot, is_empty| {
-            let request = BuildRequest { term: Term(0), slot: Slot(slot), parent, is_empty };
-            Event::MessageReceived { sender: LEADER, message: Message::BuildRequest(request) }
-        };
-        let find_template = |action| match action {
-            Action::Execute(Task::Build { template, .. }) => Some(template),
-            _ => None,
-        };
-        let actions = producer.list_actions(create_request(3, false));
-        let template = actions.into_iter().find_map(find_template).unwrap();
-        producer.deliver_event(create_request(4, true));
-        producer.advance_time_ms(build_time_ms);
-        let report = ExecutionReport::Built { template, result: Ok(build_block(0)) };
-        let actions = producer.list_actions(Event::Executed(report));
-        let build_count = actions.into_iter().filter_map(find_template).count();
-        assert_eq!(build_count, expected, "build_time_ms is {build_time_ms}");
-    }
 }

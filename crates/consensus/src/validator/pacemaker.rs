@@ -5,15 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_types::{
-    Height, NodeId, Role, SignatureShare, Slot, Term, TimeoutCertificate, TimeoutData,
-};
+use hinterland_types::{Height, NodeId, Role, SignatureShare, Slot, Term, TimeoutCertificate};
 
 use super::suspicion::Suspicion;
 use super::terms::{get_next_leader_term, get_next_retry_term, get_next_standby_term};
 use crate::context::{Context, PeerError, Ticker};
 use crate::replica::Replica;
-use crate::safety_rules::SafetyRules;
+use crate::voter::Voter;
 use crate::{Instant, Message, Timeout};
 
 /// A new leader's timeouts double after each rotation without a final block, up to this factor.
@@ -90,12 +88,7 @@ impl Pacemaker {
         Ok(())
     }
 
-    pub fn advance(
-        &mut self,
-        context: &mut Context,
-        replica: &Replica,
-        safety_rules: &SafetyRules,
-    ) {
+    pub fn advance(&mut self, context: &mut Context, replica: &Replica, voter: &Voter) {
         self.observe_chain(context, replica);
         // A faulty leader may show a join request to only some validators, so none of these terms
         // replaces another: the honest validators could then split between two of them for good.
@@ -103,26 +96,25 @@ impl Pacemaker {
         terms.extend(self.choose_timeout_term(context, replica));
         self.timeouts.retain(|term, _| terms.contains(term));
         for term in terms {
-            let (share, resend) = self.timeouts.entry(term).or_insert_with(|| {
-                let data = TimeoutData { epoch: context.chain.epoch(), term };
-                (safety_rules.sign_timeout(context.chain, data), Ticker::default())
-            });
+            let (share, resend) = self
+                .timeouts
+                .entry(term)
+                .or_insert_with(|| (voter.sign_timeout(context.chain, term), Ticker::default()));
             if resend.poll_tick(context, context.timing.resend_interval) {
-                let is_stalled = replica.is_stalled(context);
-                let progress = replica.certificates.create_progress();
-                let timeout = Timeout { term, share: *share, is_stalled, progress };
+                let progress = replica.certificates().create_progress();
+                let timeout = Timeout { term, share: *share, progress };
                 context.send_to_leaders(Message::Timeout(Arc::new(timeout)));
             }
         }
     }
 
     fn observe_chain(&mut self, context: &mut Context, replica: &Replica) {
-        let (now, term) = (context.now.monotonic, replica.certificates.term());
+        let (now, term) = (context.now.monotonic, replica.certificates().term());
         if self.started_at.is_none() || term != self.current.term {
             self.started_at.get_or_insert(now);
             // A shorter term was no turn: validators that had counted fewer standbys ended it.
             if context.chain.get_leader(self.current.term).role == Role::Leader
-                && now >= self.current.started_at + context.timing.first_proposal_timeout
+                && now >= self.current.started_at + context.timing.reply_timeout
             {
                 self.failed_standby_count = 0;
             }
@@ -138,12 +130,12 @@ impl Pacemaker {
         }
         if let Some(proposal) = replica.get_proposal() {
             self.current.has_proposal = true;
-            let is_invalid = replica.tree.is_invalid(proposal.data().block);
+            let is_invalid = replica.tree().is_invalid(proposal.data().block);
             self.current.invalid_since =
                 is_invalid.then(|| self.current.invalid_since.unwrap_or(now));
         }
-        self.suspicion.record_certificate(context, replica.certificates.high_qc().view());
-        let final_height = replica.certificates.final_block().height;
+        self.suspicion.record_certificate(context, replica.certificates().high_qc().view());
+        let final_height = replica.certificates().final_block().height;
         if final_height > self.progress.0 {
             let previous_at = self.progress.1.max(self.current.started_at);
             self.suspicion.record_block_gap(context, now.duration_since(previous_at));
@@ -156,12 +148,12 @@ impl Pacemaker {
         let (chain, timing, current) = (context.chain, context.timing, &self.current);
         // Until genesis and after this node's start, the leader gets time to connect.
         let connected_by = self.started_at.unwrap_or_default() + timing.heartbeat_timeout * 2;
-        let is_leader_dead = context.has_passed(connected_by)
-            && context.starts_within(Slot(0), Duration::ZERO)
+        let is_leader_dead = context.poll_deadline(connected_by)
+            && context.poll_deadline(context.get_slot_deadline(Slot(0), Duration::ZERO))
             && (!context.is_reachable(chain.get_leader(current.term))
-                || context.has_passed(current.heartbeat_at + timing.heartbeat_timeout));
+                || context.poll_deadline(current.heartbeat_at + timing.heartbeat_timeout));
 
-        if context.has_passed(replica.get_stall_start(timing)) {
+        if context.poll_deadline(replica.get_stall_start(timing)) {
             let rotation_count = self.failed_term_count / (chain.rotation_length() as u32 + 1);
             let factor = 2u32.saturating_pow(rotation_count).min(MAX_TIMEOUT_FACTOR);
             let is_retry = self.failed_standby_count >= chain.count_nodes(Role::Producer);
@@ -169,19 +161,19 @@ impl Pacemaker {
                 // The 5 s allow for seven standbys only.
                 (Role::Leader, _) if !is_retry => Duration::ZERO,
                 (Role::Leader, _) => timing.first_finality_timeout + timing.producer_timeout,
-                (_, false) => timing.first_proposal_timeout * factor,
+                (_, false) => timing.reply_timeout * factor,
                 (_, true) => timing.first_finality_timeout * factor,
             };
             let has_failed = is_leader_dead
                 || current.invalid_since.is_some()
-                || context.has_passed(current.started_at + timeout);
+                || context.poll_deadline(current.started_at + timeout);
             let retry_term = Some(get_next_retry_term(chain, current.term))
                 .filter(|&term| is_retry && context.is_reachable(chain.get_leader(term)));
             has_failed.then(|| retry_term.unwrap_or(get_next_standby_term(chain, current.term)))
         } else if is_leader_dead
             || current
                 .invalid_since
-                .is_some_and(|at| context.has_passed(at + timing.heartbeat_timeout))
+                .is_some_and(|at| context.poll_deadline(at + timing.heartbeat_timeout))
             || self.suspicion.is_leader_suspect(context)
         {
             Some(get_next_leader_term(chain, current.term))

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hinterland_types::{ProducerIndex, View};
+use hinterland_types::{ProducerIndex, View, VoteData};
 
 use crate::Instant;
 use crate::context::Context;
@@ -77,9 +77,10 @@ impl Suspicion {
         }
     }
 
-    pub fn record_vote(&mut self, context: &Context, view: View) {
-        if self.awaited_vote.is_none_or(|(awaited_view, _)| awaited_view < view) {
-            self.awaited_vote = Some((view, context.now.monotonic));
+    /// Only commit rounds count, because a first round also waits for data and for replay.
+    pub fn record_vote(&mut self, context: &Context, vote: &VoteData) {
+        if vote.get_finalized_block().is_some() {
+            self.awaited_vote.get_or_insert((vote.view, context.now.monotonic));
         }
     }
 

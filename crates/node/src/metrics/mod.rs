@@ -6,6 +6,7 @@ mod health;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Mutex, PoisonError};
 
+use hinterland_consensus::Decision;
 use hinterland_network::{Lane, Lanes, Network};
 use hinterland_types::api::{Diagnosis, NodeState, NodeStatus};
 use prometheus_client::encoding::text::encode;
@@ -43,6 +44,7 @@ pub(crate) struct Metrics {
     pub archived_height: Gauge,
     pub finalized_trades: Counter,
     pub evidence: Counter,
+    decisions: Family<[(&'static str, String); 2], Counter>,
     pub event_seconds: Histogram,
     pub aggregation_seconds: Histogram,
     pub replay_seconds: Histogram,
@@ -80,6 +82,7 @@ impl Metrics {
                 .add("archived_height", "Height that an archive states it holds"),
             finalized_trades: builder.add("finalized_trades", "Trades with a final result"),
             evidence: builder.add("evidence", "Stored proofs of misbehaviour"),
+            decisions: builder.add("decisions", "Timeouts, backup requests and replaced proposals"),
             event_seconds: builder.add_histogram("event_seconds", "Handling of a protocol event"),
             aggregation_seconds: builder.add_histogram(
                 "aggregation_seconds",
@@ -94,6 +97,11 @@ impl Metrics {
             health: HealthMetrics::new(&mut builder),
             registry: builder.0.into(),
         }
+    }
+
+    pub fn count_decision(&self, decision: Decision) {
+        let labels = [("kind", decision.get_kind().into()), ("reason", decision.format_reason())];
+        self.decisions.get_or_create(&labels).inc();
     }
 
     /// Returns the OpenMetrics text. `network` is `None` until the store is restored.

@@ -4,8 +4,6 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use hinterland_consensus::BuildRequest;
-
 use crate::support::*;
 
 #[test]
@@ -197,21 +195,12 @@ fn leader_cannot_keep_the_blocks_of_honest_producers_empty() -> TestResult {
     let load = Load { trade_count: 2, ..FULL_LOAD };
     let config = ClusterConfig { scripted_nodes: vec![leader(0)], load, ..create_config(4) };
     let mut cluster = start_cluster(config)?;
-    let requests = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
-    let intercepted = requests.clone();
-    cluster.set_interceptor(move |Envelope { sender, recipient, message, .. }| match message {
-        Message::BuildRequest(request) if sender == leader(0) => {
-            intercepted.borrow_mut().push((recipient, BuildRequest { is_empty: true, ..*request }));
-            None
-        }
-        _ => Some(Duration::ZERO),
+    // The leader asks for no regular block, so it proposes only fallback blocks.
+    cluster.set_interceptor(|Envelope { sender, message, .. }| {
+        let is_request = sender == leader(0) && matches!(message, Message::BuildRequest(_));
+        (!is_request).then_some(Duration::ZERO)
     });
-    for _ in 0..2_000 {
-        cluster.run_for_ms(10)?;
-        for (recipient, request) in requests.take() {
-            cluster.inject_message(leader(0), recipient, Message::BuildRequest(request));
-        }
-    }
+    cluster.run_for_ms(20_000)?;
     let statistics = cluster.client_statistics();
     let unsettled_count = statistics.trade_count - statistics.latencies.len();
     assert!(unsettled_count < 200, "{unsettled_count} trades wait");

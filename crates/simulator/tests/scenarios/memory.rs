@@ -65,7 +65,7 @@ fn inject_flood(cluster: &mut Cluster, proposal: &hinterland_consensus::Proposal
     let share = chain.sign_share(voting_key, &TimeoutData { epoch: chain.epoch(), term });
     let high_qc = proposal.justify.clone();
     let progress = Progress { high_qc, finalizing_qc: None, timeout_certificate: None };
-    let timeout = Message::Timeout(Timeout { term, share, is_stalled: true, progress }.into());
+    let timeout = Message::Timeout(Timeout { term, share, progress }.into());
     let parent = &cluster.final_blocks().last().expect("a block is final").block;
     let header = BlockHeader {
         height: parent.header().height.next(),

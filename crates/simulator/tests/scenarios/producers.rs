@@ -134,11 +134,18 @@ fn producer_of_invalid_blocks_wastes_one_round_and_no_term() -> TestResult {
     cluster.run_for_ms(15_000)?;
     let is_final =
         |block: &BlockRef| cluster.final_blocks().iter().any(|b| b.block.id() == block.id);
-    let blocks = log.take().proposals.into_iter().map(|proposal| proposal.signed.data.block);
-    let mut wasted_slots: Vec<_> =
-        (blocks.filter(|block| !is_final(block)).map(|block| block.slot.0))
-            .filter(|slot| (1..28).contains(slot))
-            .collect();
+    // A proposal that is sent ahead is wasted if its producer does not get the slot.
+    let is_wasted = |proposal: &hinterland_consensus::Proposal| {
+        let block = proposal.signed.data.block;
+        let Some(producer) = proposal.find_assigned_producer() else { return !is_final(&block) };
+        let mut headers = cluster.final_blocks().iter().map(|b| b.block.header());
+        !headers.any(|header| (header.slot, header.producer) == (block.slot, producer))
+    };
+    let proposals = log.take().proposals.into_iter().filter(is_wasted);
+    let mut wasted_slots: Vec<_> = proposals
+        .map(|proposal| proposal.signed.data.block.slot.0)
+        .filter(|slot| (1..28).contains(slot))
+        .collect();
     wasted_slots.dedup();
     assert_eq!((wasted_slots, get_status(&cluster, validator(0)).term), (vec![3], Term(0)));
     Ok(())

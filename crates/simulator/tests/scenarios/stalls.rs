@@ -80,14 +80,15 @@ fn leader_keeps_its_term_when_a_large_proposed_block_gets_no_votes() -> TestResu
         (header.slot != Slot(8) || recipient.role != Role::Validator).then_some(Duration::ZERO)
     });
     cluster.run_for_ms(5_000)?;
-    assert!(list_irregular_slots(&cluster).contains(&(Slot(8), None)));
+    let mut headers = cluster.final_blocks().iter().map(|entry| entry.block.header());
+    assert!(headers.any(|header| header.slot == Slot(8) && header.is_fallback()));
     assert_eq!(get_status(&cluster, validator(0)).term, Term(0));
     cluster.run_until_converged()
 }
 
 /// Their standbys need 450 ms per certificate too, so none of them ends a stall in its first term.
 #[test]
-fn dedicated_leader_ends_a_stall_in_which_every_standby_is_slow() -> TestResult {
+fn stall_ends_although_every_standby_is_slow() -> TestResult {
     for (has_earlier_terms, timeout_ms) in [(false, 4_000), (true, 6_000)] {
         let config = create_config(4).with_fault((0..7).map(producer), SLOW_BLOCKS);
         let mut cluster = start_cluster(config)?;
@@ -105,7 +106,6 @@ fn dedicated_leader_ends_a_stall_in_which_every_standby_is_slow() -> TestResult 
         cluster.heal_cluster();
         cluster.run_for_ms(timeout_ms)?;
         assert!(cluster.get_final_height() > height, "has_earlier_terms is {has_earlier_terms}");
-        assert_eq!(get_status(&cluster, validator(3)).leader.role, Role::Leader);
         cluster.run_until_converged()?;
     }
     Ok(())

@@ -1,4 +1,4 @@
-//! The voting rules. This module alone holds the voting key, and it reads no clock.
+//! The voting rules. They read no clock.
 //!
 //! A validator votes for a proposal only if:
 //!

@@ -8,20 +8,22 @@ use crate::Instant;
 use crate::context::Context;
 
 #[derive(Default)]
-pub(super) struct Liveness {
+pub(super) struct FailureDetector {
     heartbeat_times: BTreeMap<NodeId, Instant>,
 }
 
-impl Liveness {
+impl FailureDetector {
     pub fn handle_heartbeat(&mut self, context: &Context, sender: NodeId) {
         self.heartbeat_times.insert(sender, context.now.monotonic);
     }
 
-    /// Returns whether `node` is alive. If so, this node wakes up when its heartbeat is overdue.
-    pub fn is_alive(&self, context: &mut Context, node: NodeId) -> bool {
+    /// Returns when `node` counts as dead, unless it sends another heartbeat.
+    pub fn get_expiry(&self, context: &Context, node: NodeId) -> Instant {
         let heartbeat_at = self.heartbeat_times.get(&node);
-        context.is_reachable(node)
-            && heartbeat_at
-                .is_some_and(|&at| !context.has_passed(at + context.timing.heartbeat_timeout))
+        heartbeat_at.map(|&at| at + context.timing.heartbeat_timeout).unwrap_or_default()
+    }
+
+    pub fn is_alive(&self, context: &Context, node: NodeId) -> bool {
+        context.is_reachable(node) && !context.is_due(self.get_expiry(context, node))
     }
 }

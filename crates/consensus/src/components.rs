@@ -1,0 +1,297 @@
+//! Routes each event and message to the replica and the roles of one node.
+
+use std::sync::Arc;
+
+use hinterland_dissemination::{self as data, DataMessage};
+use hinterland_types::{Block, EpochProof, NodeId, Role, SubmissionError};
+
+use crate::context::{Context, PeerError};
+use crate::leader::Leader;
+use crate::producer::{Producer, handle_submission};
+use crate::replica::{Archives, Replica};
+use crate::validator::Validator;
+use crate::{Action, Event, Message, epochs};
+
+/// A producer process has a producer and a standby leader. An archive has no role.
+pub(crate) struct Components {
+    pub replica: Replica,
+    pub archives: Archives,
+    pub validator: Option<Validator>,
+    pub leader: Option<Leader>,
+    pub producer: Option<Producer>,
+}
+
+impl Components {
+    pub fn handle_event(&mut self, context: &mut Context, event: Event) {
+        let replica = &mut self.replica;
+        match event {
+            Event::Tick | Event::KeysLoaded(_) => {}
+            Event::PeerDisconnected(peer) => context.data.handle_disconnection(peer),
+            Event::BatchesVerified(report) => context.data.handle_verification(&report),
+            Event::EpochProofFetched(proof) => {
+                if let Err(error) = epochs::accept_proof(context, &proof) {
+                    tracing::debug!(%error, "a fetched epoch proof does not verify");
+                }
+            }
+            Event::PeerConnected(peer) => {
+                epochs::send_start_proof(context, context.chain, peer);
+                context.data.handle_connection(peer);
+                if let Some(leader) = &mut self.leader {
+                    leader.handle_connection(context, replica, peer);
+                }
+                if let Some(producer) = &self.producer {
+                    producer.repeat_fallback_block(context, replica, peer);
+                }
+                if let Some(validator) = &mut self.validator {
+                    validator.handle_connection(peer);
+                }
+            }
+            Event::MessageReceived { sender, message } => {
+                if !replica.is_penalized(context, sender)
+                    && let Err(error) = self.handle_message(context, sender, message)
+                {
+                    self.replica.penalize_peer(context, sender, &error);
+                }
+            }
+            Event::BatchSubmitted { request_id, batch } => {
+                let result = match self.producer {
+                    Some(_) => handle_submission(context, replica, batch),
+                    None => Err(SubmissionError::NotProducer),
+                };
+                context.emit(Action::AnswerSubmission { request_id, result });
+            }
+            Event::Executed(report) => {
+                replica.handle_report(context, &report);
+                if let Some(producer) = &mut self.producer {
+                    producer.handle_report(context, &report);
+                }
+            }
+            Event::Persisted { sequence } => {
+                if let Some(validator) = &mut self.validator {
+                    validator.handle_persisted(sequence);
+                }
+            }
+            Event::Published { height, directory } => {
+                context.data.set_directory(directory.clone());
+                replica.handle_published(height, directory);
+            }
+            Event::BlocksMissing { heights } => replica.handle_missing_blocks(context, heights),
+            Event::Imported(request, result) => replica.handle_imported(context, request, result),
+            Event::HistoryStored { height } => self.archives.announce_height(context, height),
+        }
+    }
+
+    /// Ignores a message that the role of `sender` does not send, or that no role here receives.
+    fn handle_message(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        message: Message,
+    ) -> Result<(), PeerError> {
+        if !epochs::filter_message(context, sender, &message)? {
+            return Ok(());
+        }
+        let Self { replica, archives, validator, leader, producer } = self;
+        let is_from_leader = matches!(sender.role, Role::Leader | Role::Producer);
+        let validator = validator.as_mut().filter(|_| is_from_leader);
+        let signer = sender.as_validator();
+        match message {
+            Message::Data(message) => self.handle_data_message(context, sender, message)?,
+            Message::Block(block) => {
+                if let Some(leader) = leader.as_mut().filter(|_| is_own_block(sender, &block)) {
+                    leader.handle_header(block.header());
+                }
+                replica.handle_block(context, sender, block)?;
+            }
+            Message::FallbackBlock(signed) => {
+                if is_from_leader {
+                    replica.handle_fallback_block(context, &signed)?;
+                }
+            }
+            Message::BuildRequest(request) => {
+                if let Some(producer) = producer {
+                    producer.handle_build_request(context, replica, sender, request);
+                }
+            }
+            Message::Proposal(proposal) => {
+                // The leader's signature does not cover `justify`.
+                if sender == context.chain.get_leader(proposal.signed.data.view.term) {
+                    if let Some(validator) = validator {
+                        validator.handle_proposal(context, replica, &proposal);
+                    }
+                    replica.handle_proposal(context, &proposal)?;
+                }
+            }
+            Message::ProposedBlock { view, block } => {
+                replica.handle_proposed_block(context, sender, view, block);
+            }
+            Message::Vote(vote) => {
+                if let (Some(leader), Some(signer)) = (leader, signer) {
+                    leader.handle_vote(context, replica, signer, vote)?;
+                }
+            }
+            Message::Lock(lock) => {
+                if let (Some(leader), Some(_)) = (leader, signer) {
+                    leader.handle_lock(context, replica, &lock)?;
+                }
+            }
+            Message::Progress(progress) => replica.merge_progress(context.chain, &progress)?,
+            Message::ProgressRequest { finalized_height } => {
+                if replica.certificates().final_block().height > finalized_height {
+                    replica.send_progress(context, sender);
+                }
+                if let Some(producer) = producer {
+                    producer.repeat_fallback_block(context, replica, sender);
+                }
+            }
+            Message::Heartbeat => {
+                if let Some(leader) = leader.as_mut().filter(|_| is_from_leader) {
+                    leader.handle_heartbeat(context, sender);
+                }
+            }
+            Message::LeaderHeartbeat { term, handover_term } => {
+                if let Some(validator) = validator {
+                    validator.handle_heartbeat(context, sender, term, handover_term);
+                }
+            }
+            Message::Timeout(timeout) => {
+                if let (Some(leader), Some(signer)) = (leader, signer) {
+                    leader.handle_timeout(context, replica, signer, &timeout)?;
+                }
+            }
+            Message::TimeoutJoin(certificate) => {
+                if let Some(validator) = validator {
+                    validator.handle_join(context, &certificate)?;
+                }
+            }
+            Message::Complaint { term } => {
+                if let Some(validator) = validator.filter(|_| term == replica.certificates().term())
+                {
+                    validator.handle_complaint(context, sender);
+                }
+            }
+            Message::RecoveryRequest(nonce) => {
+                if let Some(leader) = leader {
+                    leader.handle_recovery_request(sender, nonce);
+                }
+            }
+            Message::StatusRequest { nonce_root, high_view } => {
+                if let Some(validator) = validator {
+                    validator
+                        .handle_status_request(context, replica, sender, nonce_root, high_view);
+                }
+            }
+            Message::Status(status) => {
+                if let (Some(leader), Some(signer)) = (leader, signer) {
+                    leader.handle_status(context, replica, signer, &status)?;
+                }
+            }
+            Message::RecoveryCertificate(certificate) => {
+                replica.handle_recovery_certificate(context, &certificate)?;
+            }
+            Message::SyncRequest { first_height, max_count } => {
+                replica.handle_sync_request(context, sender, first_height, max_count);
+            }
+            Message::FinalizedBlocks(blocks) => {
+                replica.handle_finalized_blocks(context, sender, blocks);
+            }
+            Message::SnapshotRequest(request) => {
+                context.emit(Action::ServeSnapshot { peer: sender, request });
+            }
+            Message::Snapshot { request, part } => {
+                replica.handle_snapshot_response(context, sender, (request, part));
+            }
+            Message::ArchiveStatus(status, signature) => {
+                archives.handle_status(context, status, signature)?;
+            }
+            Message::Evidence(evidence) => replica.handle_evidence(context, &evidence)?,
+            // `epochs::filter_message` has handled them.
+            Message::EpochProof(_) | Message::EpochRequest(_) => {}
+        }
+        Ok(())
+    }
+
+    fn handle_data_message(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        message: DataMessage,
+    ) -> Result<(), PeerError> {
+        let tree = self.replica.tree();
+        // A block at a final height is not assembled, but it shows when its producer delivered.
+        if let (DataMessage::Manifest(manifest), Some(leader)) = (&message, &mut self.leader)
+            && let header = &manifest.header.header
+            && sender == header.producer.into()
+            && header.height <= tree.finalized().height
+        {
+            leader.handle_header(header);
+        }
+        let find_block = |key| Some(tree.get_entry(key)?.block.clone());
+        Ok(context.data.handle_message(sender, message, find_block)?)
+    }
+
+    /// Returns whether the data path has delivered a block.
+    pub fn handle_data_outputs(&mut self, context: &mut Context) -> bool {
+        let mut has_block = false;
+        while let Some(output) = context.data.poll_output() {
+            match output {
+                data::Output::Send { recipients, message } => {
+                    context.emit(Action::Send { recipients, message: Message::Data(message) });
+                }
+                data::Output::Verify(task) => context.emit(Action::VerifyBatches(task)),
+                data::Output::Block { sender, block } => {
+                    self.handle_assembled_block(context, sender, block);
+                    has_block = true;
+                }
+            }
+        }
+        has_block
+    }
+
+    /// A block that the node needs is taken from any sender and of any earlier epoch.
+    fn handle_assembled_block(&mut self, context: &mut Context, sender: NodeId, block: Arc<Block>) {
+        if self.replica.is_missing(&block)
+            && let Err(error) = self.replica.handle_block(context, sender, block.clone())
+        {
+            self.replica.penalize_peer(context, sender, &error);
+        }
+        self.handle_event(
+            context,
+            Event::MessageReceived { sender, message: Message::Block(block) },
+        );
+    }
+
+    /// Lets every component act on the current state, in the order in which a block passes them.
+    pub fn advance(&mut self, context: &mut Context) {
+        let Self { replica, validator, leader, producer, .. } = self;
+        if let Some(leader) = leader {
+            leader.aggregate_signatures(context, replica);
+        }
+        replica.track_progress(context);
+        for block in replica.finalize_blocks(context) {
+            let certificate = replica.certificates().finalizing_qc();
+            if let Some(proof) = certificate.and_then(|qc| EpochProof::for_block(&block, qc)) {
+                let result = epochs::accept_proof(context, &Arc::new(proof));
+                result.expect("no certificate of an epoch finalizes a child of its last block");
+            }
+            if let Some(producer) = producer {
+                producer.handle_final_block(context, &block);
+            }
+            if let Some(validator) = validator {
+                validator.handle_final_block(context, &block);
+            }
+        }
+        if context.next_chain.is_some() {
+            return;
+        }
+        let mut required_blocks = Vec::new();
+        required_blocks.extend(leader.as_mut().and_then(|l| l.advance(context, replica)));
+        required_blocks.extend(producer.as_mut().and_then(|p| p.advance(context, replica)));
+        required_blocks.extend(validator.as_mut().and_then(|v| v.advance(context, replica)));
+        replica.execute_blocks(context, &required_blocks);
+    }
+}
+
+fn is_own_block(sender: NodeId, block: &Block) -> bool {
+    sender == block.header().producer.into()
+}

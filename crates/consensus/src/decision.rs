@@ -1,0 +1,80 @@
+//! Why a node has left the path of a healthy slot. The driver counts each reason.
+
+use derive_more::Display;
+
+/// Why a validator signs a timeout.
+#[derive(Debug, Display, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[display(rename_all = "snake_case")]
+pub enum TimeoutReason {
+    LeaderDisconnected,
+    HeartbeatMissing,
+    InvalidProposal,
+    LateCertificates,
+    ProducerComplaint,
+    /// A standby has asked to hand back to a dedicated leader.
+    Handback,
+    /// f + 1 validators have timed out.
+    Joined,
+    Stall,
+    /// A fallback attempt has closed without a block to vote for.
+    AttemptWithoutChoice,
+    AttemptExpired,
+    /// A fallback attempt has finalized a block, so a regular term can start.
+    Handover,
+}
+
+/// Why a leader asks a producer other than the primary for a block.
+#[derive(Debug, Display, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[display(rename_all = "snake_case")]
+pub enum BackupReason {
+    ProducerDead,
+    /// The previous block of the producer was late.
+    ProducerUnreliable,
+    /// The leader holds evidence against the producer.
+    ProducerFaulty,
+    ProducerTimeout,
+    RepeatedFallback,
+    /// The producer of the leading standby has a batch that other producers have omitted.
+    OwnBatchWaiting,
+}
+
+/// Why a leader replaces a proposal that has no certificate.
+#[derive(Debug, Display, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[display(rename_all = "snake_case")]
+pub enum ReplacementReason {
+    /// Another producer than the assigned one has delivered.
+    BackupBlock,
+    /// The assigned producer has sent different blocks to different validators.
+    SplitVotes,
+    FallbackBlock,
+    SlotExpired,
+    /// A validator is locked above the justification, or may be.
+    HigherLock,
+    /// A block beyond the justification is final.
+    ParentSuperseded,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Decision {
+    Timeout(TimeoutReason),
+    BackupRequest(BackupReason),
+    Replacement(ReplacementReason),
+}
+
+impl Decision {
+    pub fn get_kind(self) -> &'static str {
+        match self {
+            Self::Timeout(_) => "timeout",
+            Self::BackupRequest(_) => "backup_request",
+            Self::Replacement(_) => "replacement",
+        }
+    }
+
+    pub fn format_reason(self) -> String {
+        match self {
+            Self::Timeout(reason) => reason.to_string(),
+            Self::BackupRequest(reason) => reason.to_string(),
+            Self::Replacement(reason) => reason.to_string(),
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Aggregates votes. Any leader does so for the votes that it receives, whoever leads their term.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use hinterland_types::{Evidence, QuorumCertificate, ValidatorIndex, View, Vote, VoteData};
+
+use super::collector::{SignatureCollector, Suspects};
+use crate::Instant;
+use crate::context::{Context, PeerError};
+use crate::replica::{Replica, VerifiedQc};
+
+/// The rounds of a fallback attempt, or of two blocks.
+const MAX_VOTES_PER_VALIDATOR: usize = 4;
+
+struct VoteSet {
+    data: VoteData,
+    collector: SignatureCollector,
+    /// From then on, the shares of suspects are verified too.
+    overdue_at: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct VoteAggregator {
+    sets: Vec<VoteSet>,
+    /// Each validator's latest votes, oldest first. `sets` holds the shares of no others.
+    recent_votes: BTreeMap<ValidatorIndex, VecDeque<Arc<Vote>>>,
+}
+
+/// Returns whether a certificate of `data` would be the highest, or finalize a new block.
+fn is_needed(replica: &Replica, data: &VoteData) -> bool {
+    let certificates = replica.certificates();
+    data.view > certificates.high_qc().view()
+        || data.get_finalized_block().is_some_and(|b| b.height > certificates.final_block().height)
+}
+
+impl VoteAggregator {
+    pub fn handle_vote(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        suspects: &Suspects,
+        voter: ValidatorIndex,
+        vote: Arc<Vote>,
+    ) -> Result<(), PeerError> {
+        let recent = self.recent_votes.entry(voter).or_default();
+        match recent.iter().find(|previous| previous.data.view == vote.data.view) {
+            Some(previous) if previous.data != vote.data => {
+                let votes = Box::new([Vote::clone(previous), Vote::clone(&vote)]);
+                return replica
+                    .report_evidence(context, Evidence::ConflictingVotes { voter, votes });
+            }
+            Some(_) => {}
+            None => recent.push_back(vote.clone()),
+        }
+        if recent.len() > MAX_VOTES_PER_VALIDATOR
+            && let Some(oldest) = recent.pop_front()
+        {
+            self.sets
+                .retain_mut(|set| set.data != oldest.data || set.collector.remove_share(voter));
+        }
+        if !is_needed(replica, &vote.data) {
+            return Ok(());
+        }
+        let index = self.sets.iter().position(|set| set.data == vote.data).unwrap_or_else(|| {
+            self.sets.push(VoteSet {
+                data: vote.data,
+                collector: SignatureCollector::new(context.chain, &vote.data),
+                overdue_at: context.now.monotonic + context.timing.reply_timeout,
+            });
+            self.sets.len() - 1
+        });
+        self.sets[index].collector.insert_share(voter, vote.share, suspects);
+        Ok(())
+    }
+
+    pub fn has_voted(&self, voter: ValidatorIndex, view: View) -> bool {
+        self.sets.iter().any(|set| set.data.view == view && set.collector.has_signer(voter))
+    }
+
+    /// Returns the number of votes in `view` for other blocks than the one with most votes.
+    pub fn count_split_votes(&self, view: View) -> usize {
+        let sets = self.sets.iter().filter(|set| set.data.view == view);
+        let counts = sets.map(|set| set.collector.iter_signers().count());
+        counts.clone().sum::<usize>() - counts.max().unwrap_or(0)
+    }
+
+    /// Returns a certificate that has just formed.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        suspects: &mut Suspects,
+    ) -> Option<VerifiedQc> {
+        let (chain, threshold) = (context.chain, context.chain.quorum_threshold());
+        self.sets.retain(|set| is_needed(replica, &set.data));
+        self.sets.iter_mut().find_map(|VoteSet { data, collector, overdue_at }| {
+            if collector.has_suspect_shares() && context.poll_deadline(*overdue_at) {
+                collector.verify_suspects(chain, threshold, suspects);
+            }
+            let votes = collector.try_aggregate(chain, threshold, suspects)?;
+            Some(replica.insert_own_qc(QuorumCertificate { data: *data, votes }))
+        })
+    }
+}

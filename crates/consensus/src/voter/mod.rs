@@ -1,0 +1,151 @@
+//! The owner of the voting key and the lock. No other module can sign for the validator.
+//!
+//! It adds two conditions to the [`safety_rules`]. After a start it raises the lock to the result of
+//! recovery before it votes. And it releases a vote only once the record and the block are durable.
+
+mod safety_rules;
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use hinterland_types::{
+    Block, Chain, QuorumCertificate, SafetyRecord, SignatureShare, Term, TimeoutData, View, Vote,
+    VoteData, VotingKey,
+};
+
+use self::safety_rules::SafetyRules;
+use crate::context::Context;
+use crate::replica::{ExecutedBlock, Replica, VerifiedQc};
+use crate::{Action, StatusData};
+
+/// What outlives an epoch.
+#[derive(Clone)]
+pub(crate) struct VotingState {
+    pub record: Option<SafetyRecord>,
+    /// The sequence number of the last `Action::Persist`.
+    pub sequence: u64,
+}
+
+pub(crate) struct Voter {
+    safety_rules: SafetyRules,
+    /// Whether recovery has raised the lock since the node started.
+    is_lock_recovered: bool,
+    /// The sequence number of the last `Action::Persist`.
+    requested_sequence: u64,
+    /// The sequence number of the last completed `Action::Persist`.
+    durable_sequence: u64,
+    /// The sequence number from which a safety record is durable.
+    record_sequence: u64,
+    /// The vote that waits for `requested_sequence`.
+    pending_vote: Option<Vote>,
+    /// The highest view that the safety rules have decided on since the node started.
+    decided_view: View,
+}
+
+impl Voter {
+    /// Returns `None` if the record is from a later epoch: a validator never signs for an earlier
+    /// one. A record from an earlier epoch states that it has not voted in this one.
+    pub fn new(chain: &Chain, voting_key: VotingKey, state: VotingState) -> Option<Self> {
+        let VotingState { record, sequence } = state;
+        let record = match record.as_ref().map(|record| record.get_epoch().cmp(&chain.epoch())) {
+            Some(Ordering::Greater) => return None,
+            Some(Ordering::Less) => Some(SafetyRecord::for_genesis(chain)),
+            Some(Ordering::Equal) | None => record,
+        };
+        Some(Self {
+            record_sequence: sequence + u64::from(record.is_none()),
+            safety_rules: SafetyRules::new(voting_key, record),
+            is_lock_recovered: false,
+            requested_sequence: sequence,
+            durable_sequence: sequence,
+            pending_vote: None,
+            decided_view: View::default(),
+        })
+    }
+
+    pub fn into_voting_state(self) -> VotingState {
+        VotingState {
+            record: self.safety_rules.record().cloned(),
+            sequence: self.requested_sequence,
+        }
+    }
+
+    pub fn handle_persisted(&mut self, sequence: u64) {
+        self.durable_sequence = self.durable_sequence.max(sequence);
+    }
+
+    pub fn locked_qc(&self) -> Option<&QuorumCertificate> {
+        self.safety_rules.record().map(|record| &record.locked_qc)
+    }
+
+    pub fn decided_view(&self) -> View {
+        self.decided_view
+    }
+
+    /// Raises the lock once `replica` has the statuses of a quorum. Returns whether it has them.
+    pub fn recover_lock(&mut self, context: &mut Context, replica: &Replica) -> bool {
+        if !self.is_lock_recovered && replica.has_statuses() {
+            self.safety_rules.raise_lock(context.chain, replica.certificates().high_qc());
+            self.persist_record(context, replica, Vec::new());
+            self.is_lock_recovered = true;
+        }
+        self.is_lock_recovered
+    }
+
+    /// One write is pending at a time, however many proposals a leader sends.
+    pub fn can_vote(&self, replica: &Replica) -> bool {
+        self.is_lock_recovered
+            && replica.is_recovered()
+            && self.pending_vote.is_none()
+            && self.durable_sequence == self.requested_sequence
+    }
+
+    /// Votes if the safety rules allow it. [`Self::take_durable_vote`] returns the vote later.
+    pub fn cast_vote(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        data: VoteData,
+        justify: &VerifiedQc,
+        block: ExecutedBlock,
+    ) {
+        assert!(self.can_vote(replica), "a vote requires recovery and no pending write");
+        self.decided_view = self.decided_view.max(data.view);
+        match self.safety_rules.sign_vote(context.chain, data, justify, block) {
+            Ok(vote) => {
+                let blocks = replica.record_vote(data.block, data.view);
+                self.persist_record(context, replica, blocks);
+                self.pending_vote = Some(vote);
+            }
+            Err(error) => tracing::debug!(%error, "refusing to vote"),
+        }
+    }
+
+    /// Rule 4: a vote leaves only once the record that forbids a conflicting one is durable.
+    pub fn take_durable_vote(&mut self) -> Option<Vote> {
+        self.pending_vote.take_if(|_| self.durable_sequence >= self.requested_sequence)
+    }
+
+    /// Returns `None` until a safety record is durable, and if `data` understates the lock.
+    pub fn sign_status(&self, chain: &Chain, data: StatusData) -> Option<SignatureShare> {
+        let is_durable = self.durable_sequence >= self.record_sequence;
+        is_durable.then(|| self.safety_rules.sign_status(chain, data)).flatten()
+    }
+
+    pub fn sign_timeout(&self, chain: &Chain, term: Term) -> SignatureShare {
+        self.safety_rules.sign_timeout(chain, TimeoutData { epoch: chain.epoch(), term })
+    }
+
+    fn persist_record(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        blocks: Vec<Arc<Block>>,
+    ) {
+        self.safety_rules
+            .set_timeout_certificate(replica.certificates().timeout_certificate().cloned());
+        let record = self.safety_rules.record().expect("recovery has created the record").clone();
+        self.requested_sequence += 1;
+        context.emit(Action::Persist { sequence: self.requested_sequence, blocks, record });
+    }
+}
