@@ -6,7 +6,9 @@
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_types::{Batch, Chain, Hash, ProducerIndex, PublicKey, Signable, Signature};
+use hinterland_types::{
+    Batch, Chain, Hash, ProducerIndex, PublicKey, Signable, Signature, SigningKey, append_encoding,
+};
 
 /// A relay takes about 25 ms to send this to its group at 100 Mbit/s, and TCP's initial congestion
 /// window holds it.
@@ -100,6 +102,45 @@ impl PartialEq for Chunk {
 }
 
 impl Eq for Chunk {}
+
+/// Cuts runs into the signed chunks of one stream.
+#[derive(Clone)]
+pub(crate) struct ChunkWriter {
+    pub id: StreamId,
+    key: SigningKey,
+    pub chunk_count: u64,
+    last_digest: Hash,
+    pub first_needed: u64,
+}
+
+impl ChunkWriter {
+    pub fn new(producer: ProducerIndex, key: SigningKey) -> Self {
+        let id = StreamId { producer, key: key.public_key() };
+        Self { id, key, chunk_count: 0, last_digest: Hash::ZERO, first_needed: 0 }
+    }
+
+    /// Returns the chunks of the run of `batches`, which are of about equal length.
+    pub fn write_run(&mut self, chain: &Chain, batches: &[Arc<Batch>]) -> Vec<Chunk> {
+        let mut payload = Vec::new();
+        batches.iter().for_each(|batch| append_encoding(&mut payload, batch));
+        let count = payload.len().div_ceil(MAX_CHUNK_BYTES);
+        let write_chunk = |(preceding_count, payload): (u8, &[u8])| {
+            let header = ChunkHeader {
+                id: ChunkId { stream: self.id, index: self.chunk_count },
+                previous_digest: self.last_digest,
+                first_needed: self.first_needed,
+                preceding_count,
+                following_count: count as u8 - 1 - preceding_count,
+                payload_digest: compute_payload_digest(payload),
+            };
+            self.chunk_count += 1;
+            self.last_digest = chain.compute_digest(&header);
+            let signature = chain.sign(&self.key, &header);
+            Chunk::new(SignedChunkHeader { header, signature }, payload.to_vec())
+        };
+        (0..).zip(payload.chunks(payload.len().div_ceil(count))).map(write_chunk).collect()
+    }
+}
 
 pub fn compute_payload_digest(payload: &[u8]) -> Hash {
     Hash(blake3::hash(payload).into())

@@ -33,6 +33,7 @@ mod relay;
 mod server;
 mod statistics;
 mod store;
+pub mod testing;
 #[cfg(test)]
 mod tests;
 mod verification;

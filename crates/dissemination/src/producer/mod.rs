@@ -229,8 +229,7 @@ impl Producer {
         self.outcomes.handle_final_block(context, block);
 
         let oldest = self.pool.iter_stream(self.stream.id, 0).next();
-        self.stream.first_needed =
-            oldest.map_or(self.stream.chunk_count, |(_, oldest)| oldest.run_indexes.start);
+        self.stream.set_first_needed(oldest.map(|(_, oldest)| oldest.run_indexes.start));
         store.handle_status(context.now(), self.stream.create_status());
         self.quorum.record_change();
     }

@@ -1,20 +1,18 @@
-//! Cuts runs into signed chunks, and sends each chunk to two relays per group.
+//! Sends each chunk of the producer's stream to two relays per group.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_types::clock::Instant;
-use hinterland_types::{Batch, Hash, NodeId, ProducerIndex, SigningKey, append_encoding};
+use hinterland_types::{Batch, NodeId, ProducerIndex, SigningKey};
 
 use super::quorum::QuorumTracker;
 use crate::acknowledgement::MAX_ACKNOWLEDGEMENT_DELAY;
+use crate::chunk::ChunkWriter;
 use crate::context::Context;
 use crate::store::{ChunkStore, Run};
-use crate::{
-    Chunk, ChunkHeader, ChunkId, DataMessage, MAX_CHUNK_BYTES, RelayDuty, SignedChunkHeader,
-    StreamId, StreamStatus, compute_payload_digest,
-};
+use crate::{Chunk, DataMessage, RelayDuty, StreamId, StreamStatus};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// A group with fewer responsive validators gains little from relays, so each member gets a copy.
@@ -22,10 +20,7 @@ const MIN_RELAY_COUNT: usize = 4;
 
 pub(super) struct OwnStream {
     pub id: StreamId,
-    key: SigningKey,
-    pub chunk_count: u64,
-    last_digest: Hash,
-    pub first_needed: u64,
+    writer: ChunkWriter,
     /// When each chunk was sent whose acknowledgement is not yet due.
     send_times: VecDeque<Instant>,
     /// The `chunk_count` at the latest periodic status, and at the one before.
@@ -35,22 +30,25 @@ pub(super) struct OwnStream {
 
 impl OwnStream {
     pub fn new(producer: ProducerIndex, key: SigningKey) -> Self {
+        let writer = ChunkWriter::new(producer, key);
         Self {
-            id: StreamId { producer, key: key.public_key() },
-            key,
-            chunk_count: 0,
-            last_digest: Hash::ZERO,
-            first_needed: 0,
+            id: writer.id,
+            writer,
             send_times: VecDeque::new(),
             status_counts: [0; 2],
             next_status_at: Instant::default(),
         }
     }
 
+    /// With `None`, no chunk so far is needed.
+    pub fn set_first_needed(&mut self, index: Option<u64>) {
+        self.writer.first_needed = index.unwrap_or(self.writer.chunk_count);
+    }
+
     pub fn create_status(&self) -> StreamStatus {
         StreamStatus {
             stream: self.id,
-            first_needed: self.first_needed,
+            first_needed: self.writer.first_needed,
             sent_count: self.status_counts[1],
         }
     }
@@ -58,7 +56,7 @@ impl OwnStream {
     pub fn send_status_if_due(&mut self, context: &mut Context, store: &mut ChunkStore) {
         if context.now() >= self.next_status_at {
             self.next_status_at = context.now() + STATUS_INTERVAL;
-            self.status_counts = [self.chunk_count, self.status_counts[0]];
+            self.status_counts = [self.writer.chunk_count, self.status_counts[0]];
             store.handle_status(context.now(), self.create_status());
             let peers = context.peers().to_vec();
             context.send_message(peers, DataMessage::StreamStatus(self.create_status()));
@@ -73,28 +71,10 @@ impl OwnStream {
         quorum: &QuorumTracker,
         batches: Vec<Arc<Batch>>,
     ) -> Run {
-        let mut payload = Vec::new();
-        batches.iter().for_each(|batch| append_encoding(&mut payload, batch));
-        let count = payload.len().div_ceil(MAX_CHUNK_BYTES);
-        let (mut batches, mut run) = (Some(batches), None);
-        for (preceding_count, payload) in (0..).zip(payload.chunks(payload.len().div_ceil(count))) {
-            let header = ChunkHeader {
-                id: ChunkId { stream: self.id, index: self.chunk_count },
-                previous_digest: self.last_digest,
-                first_needed: self.first_needed,
-                preceding_count,
-                following_count: count as u8 - 1 - preceding_count,
-                payload_digest: compute_payload_digest(payload),
-            };
-            self.last_digest = context.chain.compute_digest(&header);
-            let signature = context.chain.sign(&self.key, &header);
-            let mut chunk = Chunk::new(SignedChunkHeader { header, signature }, payload.to_vec());
-            if let Some(batches) = batches.take_if(|_| chunk.header().following_count == 0) {
-                chunk.batches = batches.into();
-            }
-            let chunk = Arc::new(chunk);
+        let (mut chunks, mut run) = (self.writer.write_run(&context.chain, &batches), None);
+        chunks.last_mut().expect("a run has a chunk").batches = batches.into();
+        for chunk in chunks.into_iter().map(Arc::new) {
             self.send_chunk(context, quorum, &chunk);
-            self.chunk_count += 1;
             self.send_times.push_back(context.now());
             run = store.insert_chunk(context, chunk);
         }
@@ -109,7 +89,7 @@ impl OwnStream {
         let due_by = context.now() - acknowledgement_delay - context.get_network_delay() * 4;
         while self.send_times.pop_front_if(|sent_at| *sent_at < due_by).is_some() {}
         let due_count =
-            (self.chunk_count - self.send_times.len() as u64).min(quorum.get_position(self.id));
+            (chunk.id().index - self.send_times.len() as u64).min(quorum.get_position(self.id));
 
         let [mut first_relays, mut second_relays, mut others]: [Vec<NodeId>; 3] =
             Default::default();
@@ -127,7 +107,7 @@ impl OwnStream {
                 continue;
             }
             // Each stream starts at another member, and the two relays are far apart in the group.
-            let turn = self.chunk_count as usize + usize::from(self.id.producer.0) * 7;
+            let turn = chunk.id().index as usize + usize::from(self.id.producer.0) * 7;
             first_relays.push(relays[turn % relays.len()]);
             second_relays.push(relays[(turn + relays.len() / 2) % relays.len()]);
         }

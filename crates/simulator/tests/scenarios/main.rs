@@ -2,6 +2,7 @@
 //! asserts only what its scenario adds. `SIMULATOR_TRACE=1` with `--nocapture` prints the events.
 
 mod checker;
+mod data_path;
 mod epochs;
 mod leaders;
 mod memory;

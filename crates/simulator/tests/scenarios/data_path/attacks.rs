@@ -1,0 +1,139 @@
+//! Six Byzantine producers, and f Byzantine validators, against the honest `producer-6`.
+
+use super::support::*;
+
+const HONEST_PRODUCER: NodeId = producer(6);
+
+/// Returns a cluster whose clients send to the honest producer, and which scripts the six others and
+/// the first `faulty_validator_count` validators.
+fn start_attacked_cluster(size: Size, faulty_validator_count: u16) -> Result<Cluster, Violation> {
+    let scripted_nodes = list_nodes(0..0, 0..6, 0..faulty_validator_count);
+    let mut cluster =
+        size.start_cluster(ClusterConfig { scripted_nodes, ..size.create_config() }, 100)?;
+    pin_clients(&mut cluster, 0..16, 6..7);
+    Ok(cluster)
+}
+
+fn is_faulty_producer(node: NodeId) -> bool {
+    node.role == Role::Producer && node != HONEST_PRODUCER
+}
+
+fn create_streams() -> Vec<ScriptedStream> {
+    (0..6).map(|index| ScriptedStream::new(ProducerIndex(index), 0)).collect()
+}
+
+test_at_both_sizes!(two_versions_of_each_stream_cost_at_most_every_second_block, TWO_REGIONS);
+
+/// One version goes to the honest producer, f + 1 honest validators and the f Byzantine ones, which
+/// acknowledge it and never vote. Every quorum therefore needs the holders of the other version.
+fn two_versions_of_each_stream_cost_at_most_every_second_block(size: Size) -> TestResult {
+    let fault_threshold = size.get_fault_threshold();
+    let mut cluster = start_attacked_cluster(size, fault_threshold)?;
+    let built_blocks = Rc::new(RefCell::new(BTreeSet::new()));
+    let shared_blocks = built_blocks.clone();
+    cluster.set_interceptor(move |Envelope { sender, message, .. }| match message {
+        _ if is_faulty_producer(sender) => None,
+        Message::Data(DataMessage::Acknowledgement(_)) => DELIVER,
+        _ if sender.role == Role::Validator && sender.index < fault_threshold => None,
+        _ => {
+            let header = message.find_block_header().filter(|_| sender == HONEST_PRODUCER);
+            shared_blocks.borrow_mut().extend(header.map(BlockHeader::compute_id));
+            DELIVER
+        }
+    });
+    let boundary = 2 * fault_threshold + 1;
+    let sides = [
+        list_nodes(0..0, 6..7, 0..boundary),
+        list_nodes(0..3, 0..0, boundary..size.validator_count),
+    ];
+    let (start, mut versions) = (cluster.now(), [create_streams(), create_streams()]);
+    cluster.add_market(Market::new(0..16, 1_000));
+    for step in 0..200 {
+        for (version, (streams, recipients)) in versions.iter_mut().zip(&sides).enumerate() {
+            for (index, stream) in (0..).zip(streams) {
+                inject_status(&mut cluster, stream, recipients);
+                let batch = create_batch(&cluster, 20 + index, &format!("{version}-{step}"), 20);
+                inject_run(&mut cluster, stream, batch, (recipients, RelayDuty::None));
+            }
+        }
+        cluster.run_for_ms(100)?;
+    }
+    cluster.run_for_ms(400)?;
+    let built_blocks = built_blocks.take();
+    let final_count = cluster
+        .final_blocks()
+        .iter()
+        .filter(|entry| built_blocks.contains(&entry.block.id()))
+        .count();
+    let gap = cluster.get_longest_gap(start);
+    let summary = format!("{final_count} of {} blocks are final, gap {gap:?}", built_blocks.len());
+    println!("{summary}");
+    assert!(sum_counters(&cluster, &sides[1], |c| c.batch_request_count) > 0);
+    assert!(2 * final_count >= built_blocks.len() && gap < MAX_FINALITY_GAP, "{summary}");
+    converge_in_first_term(&mut cluster)
+}
+
+test_at_both_sizes!(withheld_streams_and_false_repairs_cost_no_slot_and_no_relay, TWO_REGIONS);
+
+/// The honest producer learns of no other stream, so it has to fetch every other block. The Byzantine
+/// validators request each chunk that an honest relay has brought them, from it and from its producer.
+fn withheld_streams_and_false_repairs_cost_no_slot_and_no_relay(size: Size) -> TestResult {
+    let fault_threshold = size.get_fault_threshold();
+    let scripted_nodes = list_nodes(0..0, 0..6, 0..fault_threshold);
+    let mut cluster = Cluster::new(ClusterConfig { scripted_nodes, ..size.create_config() });
+    size.set_bandwidth(&mut cluster, 100);
+    let (requests, relays) =
+        (Rc::new(RefCell::new(Vec::new())), Rc::new(RefCell::new(BTreeSet::new())));
+    let (shared_requests, shared_relays, mut requested) =
+        (requests.clone(), relays.clone(), BTreeSet::new());
+    let is_faulty =
+        move |node: NodeId| node.role == Role::Validator && node.index < fault_threshold;
+    cluster.set_interceptor(move |Envelope { sender, recipient, message, .. }| {
+        match message {
+            Message::Data(DataMessage::StreamStatus(_)) if recipient == HONEST_PRODUCER => {
+                return None;
+            }
+            Message::Data(DataMessage::Chunk(_, RelayDuty::Forward))
+                if sender == HONEST_PRODUCER =>
+            {
+                shared_relays.borrow_mut().insert(recipient);
+            }
+            Message::Data(DataMessage::Chunk(chunk, _))
+                if is_faulty(recipient)
+                    && sender.role == Role::Validator
+                    && !is_faulty(sender)
+                    && requested.insert((recipient, chunk.id())) =>
+            {
+                shared_requests.borrow_mut().push((recipient, sender, chunk.id()));
+            }
+            _ => {}
+        }
+        DELIVER
+    });
+    cluster.run_for_ms(3_000)?;
+    cluster.add_market(Market::new(0..16, 3_000));
+    for step in 0..1_200 {
+        for (requester, relay, id) in requests.take() {
+            let recipients = [relay, id.stream.producer.into()];
+            inject_data(
+                &mut cluster,
+                requester,
+                &recipients,
+                DataMessage::Request(Item::Chunk(id)),
+            );
+        }
+        if step == 600 {
+            relays.borrow_mut().clear();
+        }
+        cluster.run_for_ms(10)?;
+    }
+    assert!(sum_counters(&cluster, &[HONEST_PRODUCER], |c| c.batch_request_count) > 0);
+    let counters = get_statistics(&cluster, validator(0)).counters;
+    assert!(counters.duplicate_chunk_count > counters.received_chunk_count, "{counters:?}");
+    assert_slots_filled(&cluster, &list_nodes(0..0, 0..6, 0..0));
+    let unused: Vec<_> = (fault_threshold..size.validator_count)
+        .filter(|&i| !relays.borrow().contains(&validator(i)))
+        .collect();
+    assert_eq!(unused, [0u16; 0], "the honest validators that relay nothing");
+    converge_in_first_term(&mut cluster)
+}

@@ -1,0 +1,94 @@
+//! Messages that describe far more work than they may cause.
+
+use hinterland_dissemination::{ChunkRange, Manifest, PayloadIndex};
+
+use super::support::*;
+
+const COPY_COUNT: usize = 10_000;
+
+/// Returns a cluster in the middle of a slot. The next primary, which it also returns, sends only
+/// what the test injects.
+fn start_with_scripted_primary() -> Result<(Cluster, NodeId), Violation> {
+    let faulty = producer(0);
+    let config = ClusterConfig { scripted_nodes: vec![faulty], load: NO_LOAD, ..create_config(4) };
+    let mut cluster = Cluster::new(config);
+    cluster.set_interceptor(move |envelope| DELIVER.filter(|_| envelope.sender != faulty));
+    cluster.run_for_ms(3_250)?;
+    while faulty != cluster.chain().get_producer(cluster.get_current_slot().next(), 0).into() {
+        cluster.run_for_ms(500)?;
+    }
+    Ok((cluster, faulty))
+}
+
+/// Returns a signed child of the final block for the next slot.
+fn sign_block(cluster: &Cluster, batches: Vec<Arc<Batch>>) -> Arc<Block> {
+    let parent = &cluster.final_blocks().last().unwrap().block;
+    let header = BlockHeader {
+        height: parent.header().height.next(),
+        slot: cluster.get_current_slot().next(),
+        parent_id: parent.id(),
+        producer: ProducerIndex(0),
+        confirmation_count: 1,
+        payload_root: compute_payload_root(&batches),
+        ..parent.header().clone()
+    };
+    cluster.fixture().sign_block(header, batches)
+}
+
+#[test]
+fn unrequested_copies_with_an_invalid_batch_cost_no_verification_and_no_gap() -> TestResult {
+    let count_verifications = |has_flood: bool| {
+        let (mut cluster, faulty) = start_with_scripted_primary()?;
+        // Each copy is a value of its own, as after decoding.
+        let mut batches: Vec<_> =
+            (0..COPY_COUNT).map(|_| create_batch(&cluster, 0, "a", 1)).collect();
+        batches.push(forge_batch(&cluster, 1, "a"));
+        let block = sign_block(&cluster, batches.clone());
+        let item =
+            Item::Batches((block.header().height, block.id()), (0..COPY_COUNT as u32).collect());
+        let (start, initial_count) = (cluster.now(), get_verification_count());
+        let recipients = if has_flood { list_nodes(0..3, 1..7, 0..4) } else { Vec::new() };
+        inject_data(&mut cluster, faulty, &recipients, DataMessage::Batches(item, batches));
+        cluster.run_for_ms(2_000)?;
+        assert!(cluster.get_longest_gap(start) < milliseconds(600));
+        assert_slots_filled(&cluster, &[faulty]);
+        Ok(get_verification_count() - initial_count)
+    };
+    let expected_count = count_verifications(false)?;
+    assert!((1..COPY_COUNT).contains(&expected_count));
+    assert_eq!(count_verifications(true)?, expected_count);
+    Ok(())
+}
+
+/// Returns how many blocks a validator has stored after a manifest that names one batch `copy_count`
+/// times, and then the matching payload index.
+fn count_stored_blocks(copy_count: usize) -> Result<usize, Violation> {
+    let (mut cluster, faulty) = start_with_scripted_primary()?;
+    let (recipients, mut stream) =
+        (list_nodes(0..3, 1..7, 0..4), ScriptedStream::new(ProducerIndex(0), 0));
+    let batch = create_batch(&cluster, 0, "a", 1);
+    inject_status(&mut cluster, &stream, &recipients);
+    cluster.run_for_ms(10)?;
+    inject_run(&mut cluster, &mut stream, batch.clone(), (&recipients, RelayDuty::None));
+    let header = sign_block(&cluster, vec![batch.clone(); copy_count]).signed_header().clone();
+    let range = ChunkRange { stream: stream.id(), indexes: 0..1, inclusions: vec![1] };
+    let manifest = Manifest { header: header.clone(), ranges: vec![range; copy_count] };
+    cluster.run_for_ms(230)?;
+    inject_data(&mut cluster, faulty, &recipients, DataMessage::Manifest(manifest.into()));
+    cluster.run_for_ms(6)?;
+    let request_count = get_statistics(&cluster, validator(0)).counters.payload_index_request_count;
+    assert_eq!(request_count > 0, copy_count > 1);
+    let batch_keys = vec![(batch.id(), batch.signature()); copy_count];
+    let index = PayloadIndex { header, batch_keys, batches: vec![batch] };
+    inject_data(&mut cluster, faulty, &recipients, DataMessage::PayloadIndex(index.into()));
+    cluster.run_for_ms(2_000)?;
+    assert_slots_filled(&cluster, &[faulty]);
+    Ok((0..4).map(|index| cluster.count_stored_blocks(validator(index), faulty)).sum())
+}
+
+#[test]
+fn manifest_that_names_one_batch_many_times_assembles_and_stores_nothing() -> TestResult {
+    assert_eq!(count_stored_blocks(1)?, 4);
+    assert_eq!(count_stored_blocks(2_000)?, 0);
+    Ok(())
+}

@@ -1,0 +1,29 @@
+//! The data path under faults, attacks and overload. Each test asserts its outcome, and that the run
+//! has reached its fault.
+
+/// Runs the function `$name` as the test `$name::reduced`, and as `$name::full_size` with 100
+/// validators in four regions.
+macro_rules! test_at_both_sizes {
+    ($name:ident, $reduced_size:expr) => {
+        mod $name {
+            use super::*;
+
+            #[test]
+            fn reduced() -> TestResult {
+                $name($reduced_size)
+            }
+
+            #[test]
+            #[ignore = "100 validators take minutes"]
+            fn full_size() -> TestResult {
+                $name(Size { validator_count: 100, region_count: 4 })
+            }
+        }
+    };
+}
+
+mod attacks;
+mod clients;
+mod floods;
+mod restarts;
+mod support;
