@@ -3,3 +3,4 @@
 mod authentication;
 mod delivery;
 mod harness;
+mod stream_lane;
