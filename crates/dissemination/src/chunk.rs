@@ -3,6 +3,7 @@
 //! A *run* is a sequence of whole batches. It fills one chunk, or several consecutive ones if it is
 //! a single large batch, so it decodes without any earlier part of the stream.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -43,6 +44,14 @@ pub struct ChunkHeader {
     pub preceding_count: u8,
     pub following_count: u8,
     pub payload_digest: Hash,
+}
+
+impl ChunkHeader {
+    /// Returns the indexes of the chunks of its run. The header must have been verified.
+    pub(crate) fn get_run_indexes(&self) -> Range<u64> {
+        let index = self.id.index;
+        index - u64::from(self.preceding_count)..index + u64::from(self.following_count) + 1
+    }
 }
 
 impl Signable for ChunkHeader {
@@ -107,7 +116,7 @@ impl Eq for Chunk {}
 #[derive(Clone)]
 pub(crate) struct ChunkWriter {
     pub id: StreamId,
-    key: SigningKey,
+    pub key: SigningKey,
     pub chunk_count: u64,
     last_digest: Hash,
     pub first_needed: u64,

@@ -42,6 +42,8 @@ struct Request {
     due_at: Instant,
     /// The peers that have announced the item and have not been asked.
     announcers: Vec<NodeId>,
+    /// Every peer that has announced it. A faulty one must not get each further attempt.
+    past_announcers: Vec<NodeId>,
 }
 
 /// How to obtain the items of one stream or block.
@@ -100,9 +102,11 @@ impl Fetcher {
         let request = self.requests.entry(item);
         let request =
             request.or_insert_with(|| Request { missing_since: now, ..Request::default() });
-        if !request.announcers.contains(&sender) {
-            request.announcers.push(sender);
+        if request.past_announcers.contains(&sender) {
+            return;
         }
+        request.past_announcers.push(sender);
+        request.announcers.push(sender);
         if request.pending_peers.is_empty() {
             request.due_at = now;
         }

@@ -79,10 +79,14 @@ impl Stream {
         chunks.map(|(_, stored)| stored.chunk.payload.len()).sum()
     }
 
-    /// Returns whether the chunks at `indexes` are held, and each names the digest of the previous.
-    fn has_chain(&self, indexes: Range<u64>) -> bool {
+    /// Returns whether the chunks at `indexes` are held, and each names the digest of the previous
+    /// and its own offset in them. A chunk therefore belongs to one run only.
+    fn has_run(&self, indexes: Range<u64>) -> bool {
         let chunks = || self.chunks.range(indexes.clone()).map(|(_, stored)| stored);
         chunks().count() as u64 == indexes.end - indexes.start
+            && chunks()
+                .map(|stored| stored.chunk.header())
+                .all(|header| header.get_run_indexes() == indexes)
             && (chunks().zip(chunks().skip(1)))
                 .all(|(previous, next)| next.chunk.header().previous_digest == previous.digest)
     }
@@ -106,11 +110,10 @@ impl Stream {
     /// Decodes the run of the chunk at `index`, if that has completed it.
     fn decode_run(&mut self, index: u64) -> Option<Run> {
         let header = self.chunks[&index].chunk.header();
-        let last_index = index + u64::from(header.following_count);
+        let indexes = header.get_run_indexes();
+        let last_index = indexes.end - 1;
         let last = self.chunks.get(&last_index).filter(|last| !last.has_batches)?;
-        let header = last.chunk.header();
-        let indexes = last_index - u64::from(header.preceding_count)..last_index + 1;
-        if header.following_count > 0 || !self.has_chain(indexes.clone()) {
+        if !self.has_run(indexes.clone()) {
             return None;
         }
         let batches = last.chunk.batches.get_or_init(|| {

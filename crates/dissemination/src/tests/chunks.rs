@@ -1,0 +1,105 @@
+use super::*;
+
+#[test]
+fn chunk_with_any_altered_byte_is_not_stored_and_does_not_displace_the_original() {
+    let (mut node, mut stream) = start_validator();
+    let chunk = write_run(&mut stream, &create_batch(0, 1)).remove(0);
+    let original = encode(&chunk);
+    for offset in 0..original.len() {
+        let mut frame = original.clone();
+        frame[offset] ^= 1;
+        let Ok(altered) = borsh::from_slice::<Arc<Chunk>>(&frame) else { continue };
+        // An honest relay may know a stream before this node does.
+        let is_known = altered.id().stream == stream.id();
+        assert_eq!(node.deliver_chunk(&altered).is_err(), is_known, "offset {offset}");
+        assert_eq!(node.get_store_bytes(), 0, "offset {offset}");
+    }
+    node.deliver_chunk(&chunk).unwrap();
+    assert!(node.has_chunk(stream.id(), 0));
+}
+
+#[test]
+fn signed_chunk_beyond_a_limit_is_an_error() {
+    let (mut node, mut stream) = start_validator();
+    let template = write_run(&mut stream, &create_batch(0, 1))[0].header().clone();
+    for (index, first_needed, preceding_count, following_count, length, is_valid) in [
+        (40, 0, 0, 0, MAX_CHUNK_BYTES + 1, false),
+        (40, 41, 0, 0, 1, false),
+        (40, 0, 16, 16, 1, false),
+        (400, 0, 255, 255, 1, false),
+        (3, 0, 4, 0, 1, false),
+        (u64::MAX, 0, 0, 1, 1, false),
+        (40, 40, 16, 15, MAX_CHUNK_BYTES, true),
+    ] {
+        let id = ChunkId { index, ..template.id };
+        let header =
+            ChunkHeader { id, first_needed, preceding_count, following_count, ..template.clone() };
+        let chunk = stream.sign_chunk(&FIXTURE.chain, header, vec![0; length]);
+        let expected = if is_valid { Ok(()) } else { Err(DataError::for_chunk(id)) };
+        assert_eq!(node.deliver_chunk(&chunk), expected, "header is {:?}", chunk.header());
+        assert_eq!(node.get_store_bytes() > 0, is_valid);
+    }
+}
+
+#[test]
+fn only_its_producer_can_begin_a_stream() {
+    let (mut node, _) = start_validator();
+    let mut forged = ScriptedStream::new(ProducerIndex(1), 0);
+    for sender in [PEER, PRODUCER] {
+        node.deliver_message(sender, forged.create_status()).unwrap();
+    }
+    node.deliver_run(&mut forged, &create_batch(0, 1));
+    assert_eq!(node.get_store_bytes(), 0);
+}
+
+#[test]
+fn relay_forwards_a_chunk_once_and_only_for_its_producer() {
+    let (mut node, mut stream) = start_validator();
+    let rival = write_run(&mut stream.clone(), &create_batch(1, 1)).remove(0);
+    let chunk = write_run(&mut stream, &create_batch(0, 1)).remove(0);
+    let other_producer = NodeId::new(Role::Producer, 1);
+    for (sender, chunk, expected_count) in [
+        (other_producer, &chunk, 0),
+        (PRODUCER, &rival, 0),
+        (PRODUCER, &chunk, 1),
+        (PRODUCER, &chunk, 1),
+    ] {
+        node.deliver_message(sender, DataMessage::Chunk(chunk.clone(), RelayDuty::Forward))
+            .unwrap();
+        assert_eq!(node.get_counters().forwarded_chunk_count, expected_count);
+    }
+}
+
+#[test]
+fn run_ends_at_its_first_malformed_batch() {
+    let (mut node, mut stream) = start_validator();
+    let batch = create_batch(0, 1);
+    let header = write_run(&mut stream, &batch)[0].header().clone();
+    let payload = [encode(&batch), vec![u8::MAX; 100], encode(&create_batch(1, 1))].concat();
+    node.deliver_chunk(&stream.sign_chunk(&FIXTURE.chain, header, payload)).unwrap();
+    let block = sign_block(1, vec![batch]);
+    node.deliver_manifest(&block, stream.id(), &[(0, 1)]);
+    assert_eq!(node.blocks, [block]);
+}
+
+/// Each empty chunk claims to end a run that begins with the first chunk.
+#[test]
+fn overlapping_runs_do_not_decode_a_payload_again() {
+    let (mut node, mut stream) = start_validator();
+    let mut chunk = write_run(&mut stream, &create_batch(0, 100)).remove(0);
+    node.deliver_chunk(&chunk).unwrap();
+    let first_bytes = node.get_store_bytes();
+    for _ in 1..MAX_RUN_CHUNKS {
+        let mut header = chunk.header().clone();
+        header.previous_digest = FIXTURE.chain.compute_digest(&header);
+        header.id.index += 1;
+        header.preceding_count += 1;
+        chunk = stream.sign_chunk(&FIXTURE.chain, header, Vec::new());
+        node.deliver_chunk(&chunk).unwrap();
+    }
+    let store_bytes = node.get_store_bytes();
+    assert!(
+        store_bytes < 3 * first_bytes,
+        "the store grew from {first_bytes} to {store_bytes} bytes"
+    );
+}
