@@ -117,7 +117,7 @@ pub(crate) fn execute_block(
         })
     })?;
     iter_transactions(batches).for_each(|transaction| transition.execute_transaction(transaction));
-    transition.cancel_rotated_confirmations(batches);
+    transition.complete_rotations(batches);
 
     let node_change = transition.node_change;
     let (state, tree, entries) = transition.commit(batches, parallelism);

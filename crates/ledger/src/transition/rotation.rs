@@ -1,4 +1,4 @@
-//! What the rotation of a key does to the confirmations that the old key has signed.
+//! What the rotation of a key does to the confirmations and authorisations of the old key.
 
 use std::sync::Arc;
 
@@ -7,9 +7,10 @@ use hinterland_types::{AdminAction, Batch, RulesVersion, TransactionOutcome, ite
 use super::Transition;
 
 impl Transition<'_> {
-    /// Cancels the pending confirmations, this block's included, of each participant whose key the
-    /// transactions of `batches` have rotated. Their identities stay free. It follows all execution.
-    pub fn cancel_rotated_confirmations(&mut self, batches: &[Arc<Batch>]) {
+    /// Cancels the pending confirmations and revokes the agents, this block's included, of each
+    /// participant whose key the transactions of `batches` have rotated. The identities stay free. It
+    /// follows all execution.
+    pub fn complete_rotations(&mut self, batches: &[Arc<Batch>]) {
         let transactions = iter_transactions(batches).zip(&self.transaction_outcomes);
         let rotated = transactions.filter_map(|(transaction, outcome)| {
             match (&transaction.action, outcome) {
@@ -27,6 +28,8 @@ impl Transition<'_> {
         for index in rotated {
             is_rotated[index] = true;
             self.edit_account(index).pending_count = 0;
+            let entry = &mut self.directory.to_mut().participants[index];
+            entry.revoked_agents.append(&mut entry.agents);
         }
         self.mismatches.remove_submitters(|index| is_rotated[index]);
         for identity in self.pending.remove_submitters(|index| is_rotated[index]) {

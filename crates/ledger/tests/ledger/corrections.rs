@@ -169,6 +169,29 @@ fn rotation_cancels_the_confirmations_of_the_old_key_up_to_its_own_block() {
 }
 
 #[test]
+fn rotation_revokes_the_agents_up_to_its_own_block_from_version_2() {
+    for (version, expected) in [(RulesVersion::V1, Settled), (RulesVersion::V2, Unauthorised)] {
+        let mut harness = Harness::default();
+        harness.producer.set_build_version(version);
+        let authorise = |utility, agent| AdminAction::AuthoriseAgent {
+            participant: get_utility_name(utility),
+            agent: get_utility_name(agent),
+        };
+        harness.submit_actions(1, &[authorise(0, 2), authorise(1, 2)]);
+        let late_batches = harness.wrap_actions(2, &[authorise(0, 3), authorise(1, 3)]);
+        let batches = [harness.rotate_key(2, 0), late_batches].concat();
+        let outcomes =
+            harness.append_block(2, &batches).tree.results().transaction_outcomes.clone();
+        assert_eq!(outcomes, [TransactionOutcome::Applied; 3]);
+        let [a, b, c] = &harness.create_trades("t", 3)[..] else { unreachable!() };
+        assert_eq!(harness.submit_confirmations(3, &[(2, a), (3, b)]), [expected; 2]);
+
+        harness.submit_actions(4, &[authorise(0, 2)]);
+        assert_eq!(harness.submit_confirmations(5, &[(2, c)]), [Settled]);
+    }
+}
+
+#[test]
 fn refused_rotation_cancels_nothing() {
     let mut harness = Harness::default();
     let trade = harness.fixture.create_trade("a", 0, 1);
