@@ -38,7 +38,7 @@ enum Command {
     ///
     /// Each line has the terms, the other party's terms that got a mismatch, the fields that differ,
     /// and the parties that have to act. The lines have no proof.
-    OpenItems(commands::lookup::AccountArgs),
+    OpenItems(commands::lookup::OpenItemsArgs),
     Transaction(commands::transaction::Args),
     Verify(commands::verify::Args),
     Feed(commands::feed::Args),

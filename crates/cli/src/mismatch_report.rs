@@ -3,14 +3,13 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use hinterland_client::ChainReader;
+use hinterland_client::{ChainReader, OpenItemChange};
 use hinterland_types::api::OpenItem;
 use hinterland_types::{Name, TermDifference, Trade};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
-const MIN_POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// The pause after a poll is this many times its duration, which bounds the load of a long list.
-const POLL_PAUSE_FACTOR: u32 = 10;
+/// Most files are resolved within this time, and then need no read of the open items.
+const FIRST_POLL_DELAY: Duration = Duration::from_secs(2);
 const LAST_READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Prints each explanation once, on standard error.
@@ -31,17 +30,18 @@ impl<'a> MismatchReporter<'a> {
         if own_trades.is_empty() {
             return std::future::pending().await;
         }
-        let mut pause = MIN_POLL_INTERVAL;
+        sleep(FIRST_POLL_DELAY).await;
+        let mut watcher = self.reader.watch_open_items(self.name);
         loop {
-            sleep(pause).await;
-            let start = Instant::now();
             // `report_unsettled` reads again, and reports a failure.
-            for item in self.reader.list_open_items(self.name).await.unwrap_or_default() {
-                if item.submitter == self.name && own_trades.contains(&&item.trade) {
+            for change in watcher.wait_for_changes().await.unwrap_or_default() {
+                if let OpenItemChange::Pending(item) | OpenItemChange::Mismatch(item) = change
+                    && item.submitter == self.name
+                    && own_trades.contains(&&item.trade)
+                {
                     self.print_explanation(&item.trade, &item);
                 }
             }
-            pause = MIN_POLL_INTERVAL.max(start.elapsed() * POLL_PAUSE_FACTOR);
         }
     }
 

@@ -33,6 +33,11 @@ mod transport;
 pub use client::*;
 pub use error::*;
 pub use limits::get_max_statement_frame_bytes;
+pub use open_items::{OpenItemChange, OpenItemWatcher};
 pub use options::*;
 pub use reader::*;
 pub use resolution::*;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/client.md")]
+struct ManualExamples;

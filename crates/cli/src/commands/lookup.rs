@@ -20,6 +20,15 @@ pub struct AccountArgs {
     participant: Option<Name>,
 }
 
+#[derive(clap::Args)]
+pub struct OpenItemsArgs {
+    #[command(flatten)]
+    account: AccountArgs,
+    /// Also prints each later change, with the status pending, mismatch or closed
+    #[arg(long)]
+    follow: bool,
+}
+
 /// Prints the status of a trade as JSON, with its verified terms once it is final.
 ///
 /// Exits 1 if the trade is unknown.
@@ -70,11 +79,22 @@ pub fn print_positions(args: AccountArgs) -> Result<()> {
     print_json(&json!({"height": height, "participant": participant, "positions": positions}))
 }
 
-pub fn print_open_items(args: AccountArgs) -> Result<()> {
-    let session = args.session.open()?;
-    let participant = session.select_participant(args.participant)?;
+pub fn print_open_items(OpenItemsArgs { account, follow }: OpenItemsArgs) -> Result<()> {
+    let session = account.session.open()?;
+    let participant = session.select_participant(account.participant)?;
     let items = session.runtime.block_on(session.reader.list_open_items(participant))?;
-    items.iter().try_for_each(|item| print_line(serde_json::to_string(item)?))
+    if !follow {
+        return items.iter().try_for_each(|item| print_line(serde_json::to_string(item)?));
+    }
+    let mut watcher = session.reader.watch_open_items(participant);
+    loop {
+        match session.runtime.block_on(watcher.wait_for_changes()) {
+            Ok(changes) => {
+                changes.iter().try_for_each(|c| print_line(serde_json::to_string(c)?))?
+            }
+            Err(error) => eprintln!("warning: {error}"),
+        }
+    }
 }
 
 pub fn print_trade(args: TradeArgs) -> Result<()> {

@@ -1,5 +1,10 @@
 //! Open items, mismatches, replacement, withdrawal and the rotation of a stolen key.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+use std::sync::mpsc;
+use std::time::Duration;
+
 use serde_json::{Value, json};
 
 use crate::harness::{Output, Workspace};
@@ -47,6 +52,48 @@ fn both_parties_learn_of_a_mismatch_and_an_old_file_does_not_undo_the_correction
 }
 
 #[test]
+fn following_the_open_items_shows_each_party_the_mismatch_the_correction_and_the_withdrawal() {
+    let workspace = Workspace::with_devnet("");
+    workspace.write_trades("85.csv", &[("a", "85")]);
+    workspace.write_trades("84.csv", &[("a", "84")]);
+    let mut followers = ["utility-000", "utility-001"].map(|party| {
+        let mut command =
+            workspace.create_command(&format!("open-items --dir net --follow --as {party}"));
+        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+        let (stdout, (sender, lines)) = (child.stdout.take().unwrap(), mpsc::channel());
+        std::thread::spawn(move || BufReader::new(stdout).lines().try_for_each(|l| sender.send(l)));
+        (child, lines, Vec::new())
+    });
+    for arguments in [
+        "submit --as utility-000 85.csv",
+        "submit --as utility-001 84.csv",
+        "submit --as utility-000 --replace 84.csv",
+        &format!("withdraw --as utility-000 {PARTIES} a"),
+    ] {
+        let command = format!("{arguments} --dir net --receipts out --timeout-s 3");
+        workspace.create_command(&command).output().unwrap();
+        for (_, lines, changes) in &mut followers {
+            changes.extend(lines.recv_timeout(Duration::from_secs(30)));
+        }
+    }
+    followers.iter_mut().for_each(|(child, ..)| child.kill().unwrap());
+    for (mut child, _, changes) in followers {
+        child.wait().unwrap();
+        let changes = changes.into_iter().map(|line| {
+            let change: Value = serde_json::from_str(&line.unwrap()).unwrap();
+            json!([change["status"], change["differing_fields"], change["action_required_by"]])
+        });
+        let expected = json!([
+            ["pending", [], ["utility-001"]],
+            ["mismatch", ["price_per_mwh"], ["utility-001", "utility-000"]],
+            ["pending", [], ["utility-001"]],
+            ["closed", [], []],
+        ]);
+        assert_eq!(Value::from_iter(changes), expected);
+    }
+}
+
+#[test]
 fn withdrawal_is_permanent_and_reports_a_result_that_came_first() {
     let workspace = Workspace::with_devnet("");
     workspace.write_trades("all.csv", &[("a", "50"), ("b", "50")]);
@@ -84,5 +131,6 @@ fn confirmation_of_a_stolen_key_does_not_settle_after_the_rotation() {
     workspace.apply_action("rotate-key utility-000 --public-key rotated.public.json");
     workspace.apply_action("reinstate utility-000");
     assert!(workspace.list_open_items("utility-000 --key rotated.secret.json").is_empty());
+    assert_eq!(workspace.submit_file("exchange stolen.csv", 1).list_results(), ["unauthorised"]);
     assert_eq!(workspace.submit_file("utility-001 stolen.csv", 1).list_results(), ["pending"]);
 }
