@@ -1,12 +1,14 @@
 //! Final blocks with their result trees: from a cache, or rebuilt from the store.
 
 mod cache;
+mod indexer;
+mod member_reader;
 mod pool;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use hinterland_storage::StoreReader;
+use hinterland_storage::{MemberIndex, StoreReader};
 use hinterland_types::api::ErrorCode;
 use hinterland_types::{
     Block, Chain, Directory, EpochRegistry, FinalityProof, FinalizedBlock, Height, ProvenResult,
@@ -15,6 +17,8 @@ use hinterland_types::{
 use parking_lot::Mutex;
 
 use self::cache::BlockCache;
+pub use self::indexer::MemberIndexer;
+pub use self::member_reader::MemberReader;
 use self::pool::BlockingPool;
 use crate::Limits;
 use crate::budget::Connection;
@@ -25,6 +29,7 @@ use crate::error::{ApiError, ApiResult};
 pub const MAX_INLINE_LEAF_COUNT: u32 = 20_000;
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
 const MAX_CONCURRENT_REBUILDS: usize = 2;
+const REBUILD_LOCK_COUNT: usize = 16;
 /// A node that publishes this many blocks without a read or an open feed caches no further block.
 const MAX_UNREAD_BLOCK_COUNT: u64 = 8;
 /// Blocks can become final in a burst. While a feed is open the cache holds this many whatever their
@@ -86,10 +91,17 @@ pub struct BlockSource {
     /// The number of blocks published since the last read.
     unread_block_count: AtomicU64,
     /// Separate from `published`, so that a scan of old blocks evicts none that a live feed needs.
-    rebuilt: Arc<BlockCache>,
+    rebuilt: BlockCache,
+    /// Selected by height, so that concurrent reads of one block rebuild it once.
+    rebuild_locks: [Mutex<()>; REBUILD_LOCK_COUNT],
+    member_index: OnceLock<Arc<MemberIndex>>,
+    /// The last published block, if it is small, until the indexer takes it.
+    latest_block: Mutex<Option<Arc<ProvableBlock>>>,
+    /// The least unindexed height that a read has needed.
+    requested_height: Mutex<Option<Height>>,
     /// For reads of one proof or index entry, which do not queue behind reads of whole blocks.
     pub lookups: BlockingPool,
-    rebuilds: BlockingPool,
+    pub rebuilds: BlockingPool,
     /// Anyone may ask for evidence, so those reads delay no other.
     pub evidence_reads: BlockingPool,
 }
@@ -108,17 +120,9 @@ fn require_stored<T>(record: Option<T>, height: Height, store: &StoreReader) -> 
     record.ok_or_else(|| create_missing_error(height, store))
 }
 
-/// Reads a block, and charges its length to the disk budget of the current client.
-fn read_charged_block(store: &StoreReader, height: Height) -> ApiResult<FinalizedBlock> {
-    let finalized = require_stored(store.read_finalized(height)?, height, store)?;
-    let byte_count = finalized.block.count_payload_bytes() + BYTES_PER_HEADER;
+/// Charges the disk budget of the current client.
+fn charge_disk_read(byte_count: usize) {
     Connection::get_current().get_account().disk_read_bytes.charge_amount(byte_count as u64);
-    Ok(finalized)
-}
-
-fn rebuild_block(directory: &Directory, finalized: FinalizedBlock) -> ProvableBlock {
-    let tree = ResultTree::new(directory, finalized.block.batches(), finalized.results.clone());
-    ProvableBlock::new(finalized, Arc::new(tree))
 }
 
 impl BlockSource {
@@ -129,7 +133,11 @@ impl BlockSource {
             store: OnceLock::new(),
             published: BlockCache::new(limits.max_cache_bytes / 2),
             unread_block_count: AtomicU64::new(0),
-            rebuilt: Arc::new(BlockCache::new(limits.max_cache_bytes / 2)),
+            rebuilt: BlockCache::new(limits.max_cache_bytes / 2),
+            rebuild_locks: Default::default(),
+            member_index: OnceLock::new(),
+            latest_block: Mutex::default(),
+            requested_height: Mutex::default(),
             lookups: BlockingPool::new(MAX_CONCURRENT_LOOKUPS, limits.read_timeout),
             rebuilds: BlockingPool::new(MAX_CONCURRENT_REBUILDS, limits.read_timeout),
             evidence_reads: BlockingPool::new(1, limits.read_timeout),
@@ -157,7 +165,10 @@ impl BlockSource {
     }
 
     pub fn insert_published(&self, block: ProvableBlock) {
-        self.published.insert_block(Arc::new(block));
+        let block = Arc::new(block);
+        let is_small = block.tree.leaf_count() <= MAX_INLINE_LEAF_COUNT;
+        *self.latest_block.lock() = is_small.then(|| block.clone());
+        self.published.insert_block(block);
     }
 
     /// Follows each `insert_published`.
@@ -172,8 +183,13 @@ impl BlockSource {
         }
     }
 
-    fn find_cached(&self, height: Height) -> Option<Arc<ProvableBlock>> {
+    pub fn find_cached(&self, height: Height) -> Option<Arc<ProvableBlock>> {
         self.unread_block_count.store(0, Ordering::Relaxed);
+        self.peek_cached(height)
+    }
+
+    /// Does not count as a read.
+    fn peek_cached(&self, height: Height) -> Option<Arc<ProvableBlock>> {
         self.published.find_block(height).or_else(|| self.rebuilt.find_block(height))
     }
 
@@ -189,39 +205,53 @@ impl BlockSource {
     }
 
     /// Returns the block at a published `height`.
-    pub async fn load_block(&self, height: Height) -> ApiResult<Arc<ProvableBlock>> {
+    pub async fn load_block(self: &Arc<Self>, height: Height) -> ApiResult<Arc<ProvableBlock>> {
         if let Some(block) = self.find_cached(height) {
             return Ok(block);
         }
-        let (directory, store, cache) =
-            (self.get_directory(), self.get_store(), self.rebuilt.clone());
-        let rebuild_block = move || {
-            // Another request may have rebuilt the block while this one was queued.
-            if let Some(block) = cache.find_block(height) {
-                return Ok(block);
-            }
-            let finalized = read_charged_block(&store, height)?;
-            let block = Arc::new(rebuild_block(&directory, finalized));
-            cache.insert_block(block.clone());
-            cache.evict_blocks(1);
-            Ok(block)
-        };
-        self.rebuilds.run_task(rebuild_block).await
+        let blocks = self.clone();
+        self.rebuilds.run_task(move || blocks.rebuild_block(height)).await
     }
 
-    /// Reads a published `height` on the calling thread, for a scan.
+    fn rebuild_block(&self, height: Height) -> ApiResult<Arc<ProvableBlock>> {
+        let _lock = self.rebuild_locks[height.0 as usize % REBUILD_LOCK_COUNT].lock();
+        if let Some(block) = self.find_cached(height) {
+            return Ok(block);
+        }
+        let finalized = self.read_finalized(height)?;
+        let (batches, results) = (finalized.block.batches(), finalized.results.clone());
+        let tree = Arc::new(ResultTree::new(&self.get_directory(), batches, results));
+        let block = Arc::new(ProvableBlock::new(finalized, tree));
+        self.rebuilt.insert_block(block.clone());
+        self.rebuilt.evict_blocks(MAX_CONCURRENT_REBUILDS);
+        Ok(block)
+    }
+
+    /// Reads a published `height` on the calling thread, and charges its length to the client.
     pub fn read_finalized(&self, height: Height) -> ApiResult<FinalizedBlock> {
-        read_charged_block(&self.get_store(), height)
+        let store = self.get_store();
+        let finalized = require_stored(store.read_finalized(height)?, height, &store)?;
+        charge_disk_read(finalized.block.count_payload_bytes() + BYTES_PER_HEADER);
+        Ok(finalized)
     }
 
-    /// Returns the tree of a block that a scan has read. It leaves the caches unchanged.
-    pub fn get_provable(&self, finalized: FinalizedBlock) -> Arc<ProvableBlock> {
-        let cached = self.find_cached(finalized.block.header().height);
-        cached.unwrap_or_else(|| Arc::new(rebuild_block(&self.get_directory(), finalized)))
+    /// Returns a published `height` that the member index lacks, on the calling thread.
+    fn read_provable(&self, height: Height) -> ApiResult<Arc<ProvableBlock>> {
+        if let Some(block) = self.find_cached(height) {
+            charge_disk_read(BYTES_PER_HEADER);
+            return Ok(block);
+        }
+        self.request_indexing(height);
+        self.rebuild_block(height)
+    }
+
+    fn request_indexing(&self, height: Height) {
+        let mut requested_height = self.requested_height.lock();
+        *requested_height = Some(requested_height.map_or(height, |other| other.min(height)));
     }
 
     /// Returns the receipt of the result at a published `location`.
-    pub async fn load_receipt(&self, location: ResultLocation) -> ApiResult<Receipt> {
+    pub async fn load_receipt(self: &Arc<Self>, location: ResultLocation) -> ApiResult<Receipt> {
         let block = self.load_block(location.height).await?;
         let receipt = block.create_receipt(&self.epochs.get_chain(), location.leaf_index);
         require_stored(receipt, location.height, &self.get_store())

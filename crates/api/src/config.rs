@@ -56,6 +56,8 @@ pub struct Limits {
     pub body_timeout: Duration,
     /// How long a read waits for `min_height`, for its budget, or in the queue of storage reads.
     pub read_timeout: Duration,
+    /// How long a scan waits for `max_scans` and `max_scans_per_member`.
+    pub scan_timeout: Duration,
     /// How long `POST /v1/batches?wait=true` waits. It exceeds the 5 s within which a chain with a
     /// quorum finalizes a block.
     pub batch_timeout: Duration,
@@ -79,6 +81,7 @@ impl Default for Limits {
             header_timeout: Duration::from_secs(30),
             body_timeout: Duration::from_secs(10),
             read_timeout: Duration::from_secs(2),
+            scan_timeout: Duration::from_secs(60),
             batch_timeout: Duration::from_secs(15),
         }
     }

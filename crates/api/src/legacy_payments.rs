@@ -4,6 +4,7 @@
 //! of them. A node therefore reads them from its blocks, and refuses every other equivalent one.
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 
 use hinterland_ledger::{LedgerView, canonicalize_reference};
 use hinterland_types::api::ErrorCode;
@@ -31,7 +32,7 @@ impl LegacyPayments {
     /// has deleted a block that may hold such a payment, the error is `Pruned`.
     pub async fn check_reference(
         &self,
-        blocks: &BlockSource,
+        blocks: &Arc<BlockSource>,
         view: &LedgerView,
         reference: &PaymentReference,
     ) -> ApiResult<()> {
@@ -58,7 +59,7 @@ impl LegacyPayments {
 
 impl References {
     /// Reads the latest block first, because a node deletes the oldest.
-    async fn read_blocks(&mut self, blocks: &BlockSource) -> ApiResult<()> {
+    async fn read_blocks(&mut self, blocks: &Arc<BlockSource>) -> ApiResult<()> {
         while let Some(&height) = self.unread_heights.last() {
             let block = blocks.load_block(height).await?;
             let outcomes = &block.tree.results().transaction_outcomes;

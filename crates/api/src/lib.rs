@@ -7,7 +7,6 @@
 mod blocks;
 mod budget;
 mod config;
-mod delivery_index;
 mod error;
 mod extract;
 mod fault;
@@ -20,18 +19,21 @@ mod server;
 mod state;
 mod tls;
 
+use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::thread;
 
 use hinterland_ledger::LedgerView;
-use hinterland_storage::StoreReader;
+use hinterland_storage::{StorageError, StoreReader};
 use hinterland_types::api::{BlockTiming, Diagnosis, NodeStatus};
 use hinterland_types::{
     Batch, Directory, EpochRegistry, FinalizedBlock, ResultTree, SubmissionError, Timestamp,
 };
 use tokio::net::TcpListener;
 
+pub use crate::blocks::MemberIndexer;
+pub use crate::budget::read_thread_cpu_time;
 pub use crate::config::{ApiConfig, Limits, Rate, TlsFiles};
 pub use crate::panics::{ContainedPanic, contain_panic, install_panic_policy};
 use crate::state::ServerState;
@@ -105,6 +107,12 @@ impl Api {
     /// Provides the restored state, once. `store` holds the block of `view`, unless it is genesis.
     pub fn restore(&self, store: StoreReader, view: LedgerView) {
         self.state.restore(store, view);
+    }
+
+    /// Opens the member index in `directory`, once, after [`Api::restore`]. Without it, statements
+    /// and feeds read whole blocks.
+    pub fn open_indexer(&self, directory: &Path) -> Result<MemberIndexer, StorageError> {
+        MemberIndexer::open(self.state.clone(), directory)
     }
 
     /// Starts to prepare the proofs of an executed block, so that the feeds need not once it is

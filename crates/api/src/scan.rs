@@ -5,6 +5,7 @@
 use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use axum::body::{Body, Bytes};
 use axum::http::header;
@@ -14,6 +15,7 @@ use hinterland_types::api::ErrorCode;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::time::timeout;
 
 use crate::Limits;
 use crate::budget::Connection;
@@ -21,11 +23,13 @@ use crate::error::{ApiError, ApiResult};
 use crate::extract::Caller;
 use crate::state::ServerState;
 
-pub const CHUNK_BYTES: usize = 64 * 1024;
+pub const CHUNK_BYTES: usize = 32 * 1024;
 /// A scan continues only while at most this much of its output is queued.
-const MAX_QUEUED_BYTES: usize = 4 * CHUNK_BYTES;
+const MAX_QUEUED_BYTES: usize = CHUNK_BYTES;
 /// An estimate of the memory of a scan's stack and buffers.
-const THREAD_BYTES: usize = 256 * 1024;
+const THREAD_BYTES: usize = 80 * 1024;
+/// A scan keeps its node permit for this long while its client reads.
+const TIME_SLICE: Duration = Duration::from_millis(5);
 
 #[derive(Clone)]
 pub struct ChunkSender(Arc<Scan>);
@@ -35,7 +39,8 @@ struct Scan {
     queued_bytes: watch::Sender<usize>,
     connection: Arc<Connection>,
     node_permits: Arc<Semaphore>,
-    node_permit: Mutex<Option<OwnedSemaphorePermit>>,
+    /// With the end of its time slice.
+    node_permit: Mutex<Option<(OwnedSemaphorePermit, Instant)>>,
     runtime: Handle,
 }
 
@@ -46,7 +51,7 @@ impl Scan {
         let _ = self.queued_bytes.subscribe().wait_for(|&bytes| bytes <= MAX_QUEUED_BYTES).await;
         self.connection.get_account().disk_read_bytes.wait_for_balance().await;
         let permit = self.node_permits.clone().acquire_owned().await;
-        *self.node_permit.lock() = permit.ok();
+        *self.node_permit.lock() = permit.ok().map(|permit| (permit, Instant::now() + TIME_SLICE));
     }
 }
 
@@ -55,6 +60,11 @@ impl ChunkSender {
     /// Fails once the client has disconnected.
     pub fn wait_for_capacity(&self) -> io::Result<()> {
         let Self(scan) = self;
+        let has_time =
+            scan.node_permit.lock().as_ref().is_some_and(|(_, end)| Instant::now() < *end);
+        if has_time && *scan.queued_bytes.borrow() <= MAX_QUEUED_BYTES {
+            return Ok(());
+        }
         *scan.node_permit.lock() = None;
         scan.runtime.block_on(async {
             tokio::select! {
@@ -97,14 +107,17 @@ pub async fn stream_scan(
         node_permit: Mutex::default(),
         runtime: Handle::current(),
     });
+    let Limits { max_scans, max_scans_per_member, read_timeout, scan_timeout, .. } = state.limits;
+    let (member, account) = (caller.subject(), connection.get_account());
+    timeout(read_timeout, account.disk_read_bytes.wait_for_balance()).await.map_err(|_| {
+        ApiError::new(ErrorCode::Overloaded, format_args!("{member} has used up its disk reads"))
+    })?;
     let acquisition = async {
-        let member_permit = connection.get_account().scan_permits.clone().acquire_owned().await;
+        let member_permit = account.scan_permits.clone().acquire_owned().await;
         scan.acquire_node_permit().await;
         member_permit
     };
-    let Limits { max_scans, max_scans_per_member, read_timeout, .. } = state.limits;
-    let member_permit = tokio::time::timeout(read_timeout, acquisition).await.map_err(|_| {
-        let member = caller.subject();
+    let member_permit = timeout(scan_timeout, acquisition).await.map_err(|_| {
         let message = format_args!(
             "the node runs at most {max_scans} scans, and {max_scans_per_member} for {member}"
         );

@@ -17,7 +17,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::blocks::{BlockSource, ProvableBlock};
 use crate::budget::Budgets;
-use crate::delivery_index::DeliveryIndex;
 use crate::error::{ApiError, ApiResult};
 use crate::fault::Falsify;
 use crate::legacy_payments::LegacyPayments;
@@ -34,13 +33,12 @@ pub struct ServerState {
     pub epochs: EpochRegistry,
     pub node: Arc<dyn NodeHandle>,
     pub limits: Limits,
-    pub blocks: BlockSource,
+    pub blocks: Arc<BlockSource>,
     /// Bounds the open feeds of each participant.
     feed_permits: Mutex<BTreeMap<Name, Arc<Semaphore>>>,
     pub budgets: Arc<Budgets>,
     /// Bounds the scans that read a block at a time.
     pub scan_permits: Arc<Semaphore>,
-    pub delivery_index: DeliveryIndex,
     pub legacy_payments: LegacyPayments,
     pub recent_blocks: RecentBlocks,
     /// The only source of reported heights, which therefore never decrease.
@@ -57,11 +55,10 @@ impl ServerState {
     pub fn new(epochs: EpochRegistry, node: Arc<dyn NodeHandle>, config: ApiConfig) -> Self {
         let ApiConfig { limits, falsify_reads, .. } = config;
         Self {
-            blocks: BlockSource::new(epochs.clone(), &limits),
+            blocks: Arc::new(BlockSource::new(epochs.clone(), &limits)),
             feed_permits: Mutex::default(),
             budgets: Arc::new(Budgets::new(limits.clone())),
             scan_permits: Arc::new(Semaphore::new(limits.max_scans)),
-            delivery_index: DeliveryIndex::default(),
             legacy_payments: LegacyPayments::default(),
             recent_blocks: RecentBlocks::default(),
             view: watch::Sender::new(None),
@@ -109,6 +106,11 @@ impl ServerState {
         self.view.send_replace(Some(view));
         // Freeing a large block takes milliseconds, so it follows the notification.
         self.blocks.evict_published(self.has_open_feed());
+    }
+
+    /// Returns `None` before [`Self::restore`].
+    pub fn get_published_height(&self) -> Option<Height> {
+        get_height(&self.view.borrow())
     }
 
     pub fn has_open_feed(&self) -> bool {

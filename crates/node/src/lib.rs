@@ -23,6 +23,7 @@ mod handle;
 mod health;
 mod history;
 mod inbox;
+mod indexing;
 mod init;
 mod key_rotation;
 mod logging;

@@ -26,6 +26,7 @@ use crate::execution::{ExecutorThread, StopSignal, run_verifications};
 use crate::handle::SharedHandle;
 use crate::health::Monitor;
 use crate::inbox::{Inbox, PeerHandler};
+use crate::indexing::IndexThread;
 use crate::logging::schedule_exit;
 use crate::metrics::Metrics;
 use crate::outbound::{LANE_LIMITS, MessageSender};
@@ -174,6 +175,15 @@ impl<'a> Startup<'a> {
                 ScrubThread { scrubber, inbox: inbox.clone(), metrics: metrics.clone(), stop };
             spawn_thread(scope, "scrub", move || scrubbing.run_passes())?;
         }
+
+        let (_stop_indexing_on_drop, stop) = StopSignal::new();
+        let indexing = IndexThread {
+            api: api.clone(),
+            directory: config.data_directory.join("members"),
+            is_archive: config.is_archive(),
+            stop,
+        };
+        spawn_thread(scope, "member-index", move || indexing.run_indexer())?;
 
         let storage = StorageThread {
             store,

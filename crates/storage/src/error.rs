@@ -18,6 +18,8 @@ pub enum StorageError {
     UnsupportedCheckpoint { directory: PathBuf },
     #[error("{directory} has an intact checkpoint whose proof does not verify: {cause}")]
     UnverifiableCheckpoint { directory: PathBuf, cause: Box<ProofError> },
+    #[error("stored results do not match their header: {0}")]
+    WrongResults(#[from] ProofError),
     #[error("cannot {operation} {path}: {cause}")]
     Io { operation: &'static str, path: PathBuf, cause: io::Error },
     #[error("another process is using {directory}")]

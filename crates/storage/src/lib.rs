@@ -1,4 +1,4 @@
-//! Durable storage: the log of blocks and voting state, the trade index, and checkpoints.
+//! Durable storage: the log of blocks and voting state, the trade and member indexes, and checkpoints.
 //! `docs/storage.md` specifies the formats.
 
 mod envelope;
@@ -7,6 +7,7 @@ mod error;
 mod files;
 mod index;
 mod log;
+mod member_index;
 mod parallel;
 mod priority;
 mod state;
@@ -19,5 +20,6 @@ pub use log::{
     DEFAULT_SEGMENT_LENGTH, EvidenceSummary, Scrubber, Store, StoreContents, StoreReader,
     StoredInvalidBlock,
 };
+pub use member_index::{MemberIndex, MemberPart};
 pub use priority::lower_thread_priority;
 pub use state::{CheckpointWriter, RestoredState, SnapshotReader, SnapshotWriter, StateDirectory};

@@ -37,10 +37,17 @@ impl<K: BorshSerialize> TableWriter<K> {
     }
 
     pub fn append_value(&mut self, key: K, value: &impl BorshSerialize) -> Result<()> {
+        let extent = self.append_unlisted_value(value)?;
+        self.directory.push((key, extent));
+        Ok(())
+    }
+
+    /// Appends a value that has no key. The caller stores its extent in another value.
+    pub fn append_unlisted_value(&mut self, value: &impl BorshSerialize) -> Result<Extent> {
         let start = self.buffer.len();
         append_envelope(&mut self.buffer, value);
         let length = (self.buffer.len() - start) as u32;
-        self.directory.push((key, Extent { offset: self.length, length }));
+        let extent = Extent { offset: self.length, length };
         self.length += u64::from(length);
         if self.buffer.len() >= MIN_WRITE_LENGTH {
             self.file.write_all(&self.buffer).context("write", &self.path)?;
@@ -50,7 +57,7 @@ impl<K: BorshSerialize> TableWriter<K> {
                 self.synced_length = self.length;
             }
         }
-        Ok(())
+        Ok(extent)
     }
 
     /// Repeats `key` under the checksum of `value`, for content that no later hash verifies. After a
@@ -102,6 +109,11 @@ impl<K: BorshDeserialize> Table<K> {
 
     pub fn read_value<V: BorshDeserialize>(&self, extent: Extent) -> Result<V> {
         read_value(&self.file, &self.path, extent)
+    }
+
+    /// Reports `None` as damage to this table.
+    pub fn require_value<V>(&self, value: Option<V>) -> Result<V> {
+        require_intact(Ok(value), &self.path)
     }
 
     pub fn find_value<V: BorshDeserialize>(&self, key: K) -> Result<V>

@@ -98,18 +98,29 @@ impl MerkleTree {
     /// Returns the siblings that prove the leaves at `indexes`, which are strictly increasing,
     /// level by level from left to right. For one index that is its Merkle path.
     pub fn prove_leaves(&self, indexes: &[u32]) -> Vec<Hash> {
-        let mut indexes = indexes.to_vec();
         let mut siblings = Vec::new();
-        for level in &self.levels {
+        self.visit_siblings(indexes.to_vec(), |_, sibling| siblings.push(sibling));
+        siblings
+    }
+
+    /// Calls `visit` with each sibling of [`Self::prove_leaves`], after the index of its level.
+    pub(crate) fn visit_siblings(&self, mut indexes: Vec<u32>, mut visit: impl FnMut(usize, Hash)) {
+        for (level_index, level) in self.levels.iter().enumerate() {
             for children in indexes.chunk_by(|left, right| left / 2 == right / 2) {
-                if let [only_child] = children {
-                    siblings.extend(level.get(*only_child as usize ^ 1).copied().map(Hash));
+                if let [only_child] = children
+                    && let Some(&sibling) = level.get(*only_child as usize ^ 1)
+                {
+                    visit(level_index, Hash(sibling));
                 }
             }
             indexes.iter_mut().for_each(|index| *index /= 2);
             indexes.dedup();
         }
-        siblings
+    }
+
+    /// Iterates over the nodes at `level_index`. The leaves have 0, and the root every index from its own.
+    pub(crate) fn iter_level(&self, level_index: usize) -> impl Iterator<Item = Hash> {
+        self.levels[level_index.min(self.levels.len() - 1)].iter().copied().map(Hash)
     }
 }
 

@@ -238,6 +238,14 @@ pub struct ParticipantSummary {
 }
 
 impl ParticipantSummary {
+    pub fn create_empty(participant: Name) -> Self {
+        Self { participant, result_count: 0, batch_ids: Vec::new(), transactions: Vec::new() }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.result_count == 0 && self.batch_ids.is_empty() && self.transactions.is_empty()
+    }
+
     pub(crate) fn hash_leaf(&self, hasher: &mut LeafHasher, salt: Salt) -> Hash {
         hasher.hash_leaf(LeafKind::ParticipantSummary, &(salt, self))
     }

@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
 use parking_lot::Mutex;
@@ -36,9 +36,13 @@ struct Usage {
     active_at: Instant,
 }
 
-fn read_cpu_clock_us() -> u64 {
+pub fn read_thread_cpu_time() -> Duration {
     let time = clock_gettime(ClockId::ThreadCPUTime);
-    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+fn read_cpu_clock_us() -> u64 {
+    read_thread_cpu_time().as_micros() as u64
 }
 
 impl Connection {

@@ -15,7 +15,7 @@ use hinterland_types::{DirectoryEntry, Height, PublicKey, SessionId, Timestamp};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{SharedState, create_binary_response};
-use crate::blocks::{MAX_INLINE_LEAF_COUNT, ProvableBlock};
+use crate::blocks::{MAX_INLINE_LEAF_COUNT, MemberReader, ProvableBlock};
 use crate::budget::Connection;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Caller, QueryParameters, create_parameter_error};
@@ -58,6 +58,7 @@ pub async fn open_feed(
     let prover = Prover {
         state: state.clone(),
         participant_index,
+        reader: MemberReader::new(participant_index),
         next_height: first_height,
         session: query.session,
         is_complete: query.complete,
@@ -111,6 +112,7 @@ pub fn find_feed_index(caller: &Caller) -> ApiResult<usize> {
 struct Prover {
     state: Arc<ServerState>,
     participant_index: usize,
+    reader: MemberReader,
     next_height: Height,
     session: Option<SessionId>,
     /// Whether the session needs the participant's other results too, as it does from its first
@@ -122,8 +124,18 @@ impl Prover {
     /// Returns the encoded frame of the next block, or `None` if the node cannot read the block.
     async fn wait_for_results(mut self) -> Option<(Vec<u8>, Self)> {
         self.state.wait_for_height(self.next_height).await;
-        let block = self.state.blocks.load_block(self.next_height).await.ok()?;
-        self.next_height = self.next_height.next();
+        let (blocks, height) = (self.state.blocks.clone(), self.next_height);
+        self.next_height = height.next();
+        if self.session.is_none() && blocks.find_cached(height).is_none() {
+            let read_frame = move || {
+                let (results, _) = self.reader.prove_block(&self.state.blocks, height)?;
+                let frame = FeedFrame::Results(Box::new(self.state.apply_fault(results)));
+                Ok((frame.encode_prefixed(), self))
+            };
+            return blocks.rebuilds.run_task(read_frame).await.ok();
+        }
+        self.reader = MemberReader::new(self.participant_index);
+        let block = blocks.load_block(height).await.ok()?;
         let is_small = block.tree.leaf_count() <= MAX_INLINE_LEAF_COUNT;
         let prove = move || (self.create_frame(&block).encode_prefixed(), self);
         if is_small {

@@ -1,20 +1,20 @@
 //! A member's feed in pages, with the confirmations that await it.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::time::{Duration, Instant};
 
 use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::Response;
+use hinterland_types::Height;
 use hinterland_types::api::{
     BINARY_MEDIA_TYPE, FeedCursor, FeedPage, FeedPageBlock, FeedPageResponse, MAX_PAGE_BLOCKS,
     MAX_PAGE_ENTRIES,
 };
-use hinterland_types::{Confirmation, FinalizedBlock, Height, Name, Outcome, iter_confirmations};
 
 use super::feed::{find_feed_index, resolve_from_height};
 use super::{JSON_MEDIA_TYPE, SharedState};
+use crate::blocks::MemberReader;
 use crate::error::ApiResult;
 use crate::extract::{Caller, QueryParameters, has_binary_media_type};
 use crate::scan::stream_scan;
@@ -37,7 +37,6 @@ pub async fn get_feed_page(
     headers: HeaderMap,
 ) -> ApiResult<Response> {
     let participant_index = find_feed_index(&caller)?;
-    let participant = (caller.subject(), participant_index);
     let admission_height = caller.directory.participants()[participant_index].admission_height;
     let from_height = resolve_from_height(&state, &query).await?;
     let height = state.get_readable_view(query.min_height).await?.block().height;
@@ -45,7 +44,7 @@ pub async fn get_feed_page(
     let is_binary = has_binary_media_type(&headers, header::ACCEPT);
     let media_type = if is_binary { BINARY_MEDIA_TYPE } else { JSON_MEDIA_TYPE };
     let response = stream_scan(state, &caller, media_type, move |state, output| {
-        let page = read_page(state, participant, first_height, height)?;
+        let page = read_page(state, MemberReader::new(participant_index), first_height, height)?;
         if is_binary {
             Ok(borsh::to_writer(output, &page)?)
         } else {
@@ -62,17 +61,14 @@ pub async fn get_feed_page(
 
 fn read_page(
     state: &ServerState,
-    (participant, participant_index): (Name, usize),
+    mut reader: MemberReader,
     first_height: Height,
     last_height: Height,
 ) -> ApiResult<FeedPage> {
     let mut page = FeedPage { height: last_height, next_height: first_height, blocks: Vec::new() };
     let (start, mut entry_count) = (Instant::now(), 0);
     for height in (first_height.0..=last_height.0).map(Height).take(MAX_PAGE_BLOCKS) {
-        let finalized = state.blocks.read_finalized(height)?;
-        let awaiting = list_awaiting(&finalized, participant);
-        let block = state.blocks.get_provable(finalized);
-        let proven = block.tree.prove_participant(participant_index, block.proof.clone());
+        let (proven, awaiting) = reader.prove_block(&state.blocks, height)?;
         let page_block =
             FeedPageBlock { height, proven_results: state.apply_fault(proven), awaiting };
         entry_count += page_block.count_entries();
@@ -83,22 +79,4 @@ fn read_page(
         }
     }
     Ok(page)
-}
-
-/// Lists, by identity, the block's confirmations that await `participant` at the block's end.
-fn list_awaiting(finalized: &FinalizedBlock, participant: Name) -> Vec<Confirmation> {
-    let mut awaiting = BTreeMap::new();
-    let confirmations = iter_confirmations(finalized.block.batches());
-    for ((submitter, trade), &outcome) in confirmations.zip(&finalized.results.outcomes) {
-        let identity = (trade.buyer, trade.seller, trade.trade_id_bytes());
-        if outcome == Outcome::Pending && submitter != participant && trade.has_party(participant) {
-            awaiting.insert(identity, (submitter, trade));
-        } else if outcome.is_final() {
-            awaiting.remove(&identity);
-        }
-    }
-    let confirmations = awaiting.into_values();
-    confirmations
-        .map(|(submitter, trade)| Confirmation { submitter, trade: trade.to_trade() })
-        .collect()
 }

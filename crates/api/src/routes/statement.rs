@@ -10,10 +10,10 @@ use hinterland_reports::{
     DeliveryDay, JsonStatement, StatementFormat, StatementScope, StatementWriter,
 };
 use hinterland_types::api::{BINARY_MEDIA_TYPE, ErrorCode, FeedFrame};
-use hinterland_types::{FinalizedBlock, Height, MAX_GATE_EXTENSION, Name, QuarterHour, Slot};
+use hinterland_types::{Height, MAX_GATE_EXTENSION, Name, QuarterHour, ResultRef, Slot};
 
 use super::{JSON_MEDIA_TYPE, SharedState};
-use crate::blocks::create_missing_error;
+use crate::blocks::{MemberReader, create_missing_error};
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Caller, PathParameters, TypedQuery, create_parameter_error};
 use crate::scan::{ChunkSender, ScanOutput, stream_scan};
@@ -69,10 +69,10 @@ pub async fn get_statement(
     }
     let min_height = query.height.max(query.min_height).unwrap_or_default().max(Height(1));
     let view = state.get_readable_view(min_height).await?;
-    if view.directory().find_participant(participant).is_none() {
+    let Some(participant_index) = view.directory().find_participant_index(participant) else {
         let message = format_args!("participant {participant} does not exist");
         return Err(ApiError::new(ErrorCode::UnknownParticipant, message));
-    }
+    };
     let proof = state.blocks.load_proof(query.height.unwrap_or(view.block().height)).await?;
     let scope = StatementScope { participant, day, header: proof.header().clone() };
     let (media_type, format) = match query.format {
@@ -80,9 +80,10 @@ pub async fn get_statement(
         ResponseFormat::Csv => ("text/csv; charset=utf-8", Some(StatementFormat::Csv)),
         ResponseFormat::Proven => (BINARY_MEDIA_TYPE, None),
     };
+    let reader = MemberReader::new(participant_index);
     let scan = move |state: &ServerState, output: &mut ScanOutput| match format {
-        Some(format) => write_statement(state, &scope, format, output),
-        None => write_proofs(state, &scope, output),
+        Some(format) => write_statement(state, &scope, reader, format, output),
+        None => write_proofs(state, &scope, reader, output),
     };
     stream_scan(state, &caller, media_type, scan).await
 }
@@ -90,61 +91,54 @@ pub async fn get_statement(
 fn write_statement(
     state: &ServerState,
     scope: &StatementScope,
+    reader: MemberReader,
     format: StatementFormat,
     output: &mut ScanOutput,
 ) -> ApiResult<()> {
-    let blocks = iter_blocks(state, scope, output.get_ref().clone())?;
+    let (heights, sender) = (find_trading_heights(state, scope)?, output.get_ref().clone());
     let mut writer = StatementWriter::new(&state.chain, scope.clone(), format, output)?;
-    for finalized in blocks {
-        let FinalizedBlock { block, results, .. } = finalized?;
-        for result in results.iter_results(block.batches()) {
-            writer.add_result(block.header().height, result)?;
-        }
-    }
+    visit_blocks(state, reader, heights, &sender, |reader, height| {
+        reader.visit_results(&state.blocks, height, |result| writer.add_result(height, result))
+    })?;
     Ok(writer.finish().map(drop)?)
 }
 
 fn write_proofs(
     state: &ServerState,
     scope: &StatementScope,
+    reader: MemberReader,
     output: &mut ScanOutput,
 ) -> ApiResult<()> {
-    for finalized in iter_blocks(state, scope, output.get_ref().clone())? {
-        let finalized = finalized?;
-        let results = finalized.results.iter_results(finalized.block.batches());
-        // The tree ends with the leaves of the results.
-        let is_included: Vec<_> = results.map(|result| scope.includes_result(result)).collect();
-        let first_leaf = finalized.block.header().leaf_count - is_included.len() as u32;
-        let leaves = (first_leaf..).zip(is_included).filter(|(_, is_included)| *is_included);
-        let leaf_indexes: Vec<_> = leaves.map(|(leaf_index, _)| leaf_index).collect();
-        if leaf_indexes.is_empty() {
-            // A client sees progress while the node reads blocks without a trade of the day.
-            output.write_all(&FeedFrame::KeepAlive.encode_prefixed())?;
-            output.flush()?;
-            continue;
+    let (heights, sender) = (find_trading_heights(state, scope)?, output.get_ref().clone());
+    visit_blocks(state, reader, heights, &sender, |reader, height| {
+        let is_included = |result: ResultRef| scope.includes_result(result);
+        if let Some(proven) = reader.prove_selection(&state.blocks, height, is_included)? {
+            let frame = FeedFrame::Results(Box::new(state.apply_fault(proven)));
+            return Ok(output.write_all(&frame.encode_prefixed())?);
         }
-        let block = state.blocks.get_provable(finalized);
-        let proven =
-            state.apply_fault(block.tree.prove_results(&leaf_indexes, block.proof.clone()));
-        output.write_all(&FeedFrame::Results(Box::new(proven)).encode_prefixed())?;
-    }
-    Ok(())
+        // A client sees progress while the node reads blocks without a trade of the day.
+        output.write_all(&FeedFrame::KeepAlive.encode_prefixed())?;
+        Ok(output.flush()?)
+    })
 }
 
-/// Reads, in order, the blocks that may have settled a trade of the statement.
-fn iter_blocks<'a>(
-    state: &'a ServerState,
-    scope: &StatementScope,
-    sender: ChunkSender,
-) -> ApiResult<impl Iterator<Item = ApiResult<FinalizedBlock>> + use<'a>> {
-    let (starts, heights) = (scope.day.get_possible_starts(), find_trading_heights(state, scope)?);
-    let heights = state.delivery_index.select_heights(scope.participant, starts, heights);
-    Ok(heights.into_iter().map(move |height| {
+/// Calls `visit`, in order, with those of `heights` that may hold a result for `reader`.
+fn visit_blocks(
+    state: &ServerState,
+    mut reader: MemberReader,
+    heights: Range<u64>,
+    sender: &ChunkSender,
+    mut visit: impl FnMut(&mut MemberReader, Height) -> ApiResult<()>,
+) -> ApiResult<()> {
+    let mut height = Height(heights.start);
+    while height.0 < heights.end {
         sender.wait_for_capacity()?;
-        let finalized = state.blocks.read_finalized(Height(height))?;
-        state.delivery_index.record_block(&finalized);
-        Ok(finalized)
-    }))
+        height = match reader.skip_empty_blocks(&state.blocks, height) {
+            next_height if next_height > height => next_height,
+            _ => visit(&mut reader, height).map(|()| height.next())?,
+        };
+    }
+    Ok(())
 }
 
 /// Returns the heights from the day's entry into the delivery horizon until no extension can keep a

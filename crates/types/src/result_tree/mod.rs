@@ -3,11 +3,16 @@
 //! The tree has one [`ParticipantSummary`] per participant, one leaf per transaction, and then one
 //! leaf per result. A summary counts its participant's results, so a node cannot hide one of them.
 
+mod leaf_pages;
+mod member_results;
 mod proofs;
 
 use std::iter;
 use std::sync::{Arc, OnceLock};
 
+pub use self::leaf_pages::{LeafPage, PagedTree};
+use self::member_results::ConfirmationIndex;
+pub use self::member_results::{LeafResult, MemberResults};
 use self::proofs::ProofData;
 use crate::merkle::{LeafHasher, compute_root};
 use crate::results::{flag_recipients, hash_result_leaves};
@@ -28,6 +33,7 @@ pub struct ResultTree {
     summaries: Vec<ParticipantSummary>,
     /// For each participant, the leaf indexes of the results that it receives.
     leaves_by_participant: OnceLock<Vec<Vec<u32>>>,
+    awaiting_by_participant: OnceLock<Vec<Vec<ConfirmationIndex>>>,
     leaf_count: u32,
     root: Hash,
     proof_data: OnceLock<ProofData>,
@@ -49,8 +55,16 @@ impl ResultTree {
         );
         let summaries = create_summaries(directory, batches, &results, &result_counts);
         let root = consume_leaves(batches, &results, &summaries, |leaves| compute_root(leaves));
-        let (batches, (leaves_by_participant, proof_data)) = (batches.to_vec(), Default::default());
-        Self { batches, results, summaries, leaves_by_participant, leaf_count, root, proof_data }
+        Self {
+            batches: batches.to_vec(),
+            results,
+            summaries,
+            leaves_by_participant: OnceLock::new(),
+            awaiting_by_participant: OnceLock::new(),
+            leaf_count,
+            root,
+            proof_data: OnceLock::new(),
+        }
     }
 
     /// Builds the tree of a final block, and checks its write set against `results_root`.
@@ -89,9 +103,24 @@ impl ResultTree {
 
 /// The salts absorb the outcomes, so that the root also commits to the indexes of the `Pending`
 /// ones, which have no leaf.
+struct SaltStream(blake3::OutputReader);
+
+impl SaltStream {
+    fn new(salt_seed: Hash, encoded_outcomes: &[u8]) -> Self {
+        Self(blake3::Hasher::new_keyed(&salt_seed.0).update(encoded_outcomes).finalize_xof())
+    }
+
+    fn get_salt(&mut self, leaf_index: u32) -> Salt {
+        let mut salt = Salt([0; 16]);
+        self.0.set_position(u64::from(leaf_index) * salt.0.len() as u64);
+        self.0.fill(&mut salt.0);
+        salt
+    }
+}
+
 fn iter_salts(results: &BlockResults) -> impl Iterator<Item = Salt> {
-    let mut hasher = blake3::Hasher::new_keyed(&results.salt_seed.0);
-    let mut stream = hasher.update(&crate::encode(&results.outcomes)).finalize_xof();
+    let SaltStream(mut stream) =
+        SaltStream::new(results.salt_seed, &crate::encode(&results.outcomes));
     let derive_group = move || {
         let mut salts = [[0; 16]; SALT_GROUP_SIZE];
         stream.fill(salts.as_flattened_mut());
@@ -182,10 +211,8 @@ fn create_summaries(
     let participants = directory.participants().iter().zip(result_counts);
     let mut summaries: Vec<_> = participants
         .map(|(participant, &result_count)| ParticipantSummary {
-            participant: participant.name,
             result_count,
-            batch_ids: Vec::new(),
-            transactions: Vec::new(),
+            ..ParticipantSummary::create_empty(participant.name)
         })
         .collect();
     let summary_count = summaries.len();

@@ -7,8 +7,9 @@ use foldhash::HashMap;
 use super::{ResultTree, consume_leaves, iter_batch_outcomes, iter_salts, visit_recipients};
 use crate::merkle::MerkleTree;
 use crate::{
-    Batch, BatchResults, BlockResults, CompactResults, FinalityProof, Outcome, ParticipantSummary,
-    ProvenResult, ProvenResults, ProvenSummary, ResultRef, Salt, SessionId, TransactionResult,
+    Batch, BatchResults, BlockResults, CompactResults, FinalityProof, Name, Outcome,
+    ParticipantSummary, ProvenResult, ProvenResults, ProvenSummary, ResultRef, Salt, SessionId,
+    TransactionResult,
 };
 
 /// Where the trade of a result leaf is in its block.
@@ -27,10 +28,14 @@ pub(super) struct ProofData {
 }
 
 impl ResultTree {
-    fn get_participant_leaves(&self, participant_index: usize) -> &[u32] {
+    pub(super) fn index_participants(&self) -> HashMap<Name, usize> {
+        self.summaries.iter().map(|summary| summary.participant).zip(0..).collect()
+    }
+
+    /// Returns the leaf indexes of the results that the participant at `participant_index` receives.
+    pub fn get_participant_leaves(&self, participant_index: usize) -> &[u32] {
         let list_leaves = || {
-            let indexes: HashMap<_, _> =
-                self.summaries.iter().map(|s| s.participant).zip(0..).collect();
+            let indexes = self.index_participants();
             let create_list = |s: &ParticipantSummary| Vec::with_capacity(s.result_count as usize);
             let mut lists: Vec<_> = self.summaries.iter().map(create_list).collect();
             let find_index = |name| indexes.get(&name).copied();
@@ -56,6 +61,10 @@ impl ResultTree {
                 MerkleTree::new(leaves.collect())
             }),
         })
+    }
+
+    pub(super) fn get_merkle_tree(&self) -> &MerkleTree {
+        &self.get_proof_data().tree
     }
 
     /// Does the hashing that the first proof would otherwise do.

@@ -1,0 +1,139 @@
+//! Reads give the same bytes whatever the member index holds.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use futures_util::future::join_all;
+use hinterland_api::MemberIndexer;
+use hinterland_types::api::*;
+use hinterland_types::*;
+
+use crate::feed::FeedReader;
+use crate::harness::*;
+
+/// Its cache holds one block, so that reads use the index or the log.
+async fn start_server() -> TestServer {
+    TestServer::start_with(create_config(|limits| limits.max_cache_bytes = 0)).await
+}
+
+/// Adds four blocks: empty, with several pages of leaves, with pending confirmations, and with their
+/// matches, a mismatch and duplicates.
+fn add_blocks(server: &mut TestServer, prefix: &str) {
+    let create_trades = |count: usize, label: &str| -> Vec<_> {
+        let create_trade = |index| {
+            let seller_index = if index % 37 == 5 { 2 } else { 1 };
+            server.fixture.create_trade(&format!("{prefix}-{label}-{index}"), 0, seller_index)
+        };
+        (0..count).map(create_trade).collect()
+    };
+    let (agreed, pending) = (create_trades(203, "agreed"), create_trades(12, "pending"));
+    let mismatch = Trade { price_per_mwh: Price(1), ..pending[3].clone() };
+    server.finalize_block(&[]);
+    server.finalize_block(&[server.sign_batch("exchange", agreed.clone())]);
+    server.finalize_block(&[
+        server.sign_batch("utility-000", pending.clone()),
+        server.sign_batch("utility-001", pending[..1].to_vec()),
+    ]);
+    let trades = vec![pending[1].clone(), mismatch, agreed[0].clone()];
+    server.finalize_block(&[server.sign_batch("utility-001", trades)]);
+}
+
+async fn read_all(server: &TestServer) -> Vec<Vec<u8>> {
+    let mut answers = Vec::new();
+    for member in ["utility-000", "utility-001", "utility-002", "utility-003", "exchange"] {
+        let path = format!("/v1/accounts/{member}/statements/2030-01-02?time_zone=UTC");
+        let json = server.get(&path, member).await;
+        let proven = server.get(&format!("{path}&format=proven"), member).await;
+        assert_eq!((json.status, proven.status), (200, 200));
+        let mut frames = &proven.body[..];
+        while let Some((frame, length)) = FeedFrame::decode_prefixed(frames).unwrap() {
+            answers.extend((frame != FeedFrame::KeepAlive).then(|| encode(&frame)));
+            frames = &frames[length..];
+        }
+        answers.push(json.body.to_vec());
+        let mut feed = FeedReader::open(server, "?from_height=1", member).await;
+        let mut next_height = Height(1);
+        while next_height <= server.store.create_reader().get_greatest_height() {
+            let path = format!("/v1/feed/page?from_height={next_height}");
+            let page: FeedPage = server.get(&path, member).await.parse();
+            next_height = page.next_height;
+            for block in page.blocks {
+                assert_eq!(feed.read_results().await, block.proven_results);
+                answers.push(encode(&block));
+                block.proven_results.verify(&server.fixture.chain).unwrap();
+            }
+        }
+    }
+    answers
+}
+
+fn index_blocks(indexer: &mut MemberIndexer) -> usize {
+    std::iter::from_fn(|| indexer.index_next_block().unwrap().then_some(())).count()
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    directory.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+#[tokio::test]
+async fn reads_are_the_same_from_blocks_memory_files_and_damaged_files() {
+    let (mut server, directory) = (start_server().await, tempfile::tempdir().unwrap());
+    add_blocks(&mut server, "a");
+    add_blocks(&mut server, "b");
+    let expected = read_all(&server).await;
+    let mut indexer = server.api.open_indexer(directory.path()).unwrap();
+    assert!(indexer.is_requested());
+    for _ in 0..3 {
+        assert!(indexer.index_next_block().unwrap());
+    }
+    indexer.flush_index().unwrap();
+    assert!(read_all(&server).await == expected, "a part of the blocks is indexed");
+    assert_eq!(index_blocks(&mut indexer), 5);
+    assert!(read_all(&server).await == expected, "a part is in memory");
+    indexer.flush_index().unwrap();
+    assert!(read_all(&server).await == expected, "all parts are in files");
+    assert!(!indexer.is_requested(), "a read has used a block of the log");
+
+    for percent in [5, 50, 90, 99] {
+        for path in list_files(directory.path()) {
+            let mut bytes = fs::read(&path).unwrap();
+            let offset = bytes.len() * percent / 100;
+            bytes[offset] ^= 1;
+            fs::write(path, bytes).unwrap();
+        }
+        assert!(read_all(&server).await == expected, "the byte at {percent}% is damaged");
+        assert_eq!(index_blocks(&mut indexer), 8, "the byte at {percent}% is damaged");
+        indexer.flush_index().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn index_is_kept_only_for_the_blocks_that_it_was_built_from() {
+    let directory = tempfile::tempdir().unwrap();
+    for (prefix, expected_count) in [("a", 4), ("a", 0), ("b", 4)] {
+        let mut server = start_server().await;
+        add_blocks(&mut server, prefix);
+        let expected = read_all(&server).await;
+        let mut indexer = server.api.open_indexer(directory.path()).unwrap();
+        assert!(read_all(&server).await == expected);
+        assert_eq!(index_blocks(&mut indexer), expected_count);
+        indexer.flush_index().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn queued_statements_outlast_the_read_timeout() {
+    let mut server = TestServer::start_with(create_config(|limits| {
+        limits.max_scans = 1;
+        limits.read_timeout = std::time::Duration::from_millis(1);
+        limits.disk_read_bytes.burst = 1 << 40;
+        limits.cpu_time_us.burst = 1 << 40;
+    }))
+    .await;
+    add_blocks(&mut server, "a");
+    let path = "/v1/accounts/utility-000/statements/2030-01-02?time_zone=UTC";
+    let expected = server.get(path, "auditor").await.body;
+    for answer in join_all((0..200).map(|_| server.get(path, "auditor"))).await {
+        assert_eq!((answer.status, &answer.body), (200, &expected));
+    }
+}

@@ -1,0 +1,122 @@
+//! Reads what one part of the member index holds for one participant.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+
+use borsh::BorshDeserialize;
+use hinterland_types::{
+    Directory, FinalityProof, Height, LeafResult, MemberResults, PagedTree, ParticipantSummary,
+    ProvenResults,
+};
+
+use super::part::{IndexedBlock, OpenPart, PartKey, PartRange, find_value};
+use crate::error::{Result, StorageError};
+use crate::table::{self, Extent, Table};
+
+/// It is read in ascending order of height. A slow reader holds neither a file descriptor nor
+/// another participant's data.
+pub struct MemberPart {
+    pub(super) range: PartRange,
+    source: Source,
+    entries: Vec<u8>,
+    /// Where the entries begin that have not been skipped.
+    offset: usize,
+}
+
+/// Each list has one item per height.
+enum Source {
+    Memory(Vec<Weak<IndexedBlock>>),
+    File { path: PathBuf, block_extents: Vec<Extent> },
+}
+
+impl MemberPart {
+    pub(super) fn from_memory(part: &OpenPart, participant_index: usize) -> Self {
+        let entries = part.encode_entries(participant_index);
+        let source = Source::Memory(part.blocks.iter().map(Arc::downgrade).collect());
+        Self { range: part.range, source, entries, offset: 0 }
+    }
+
+    pub(super) fn open(
+        directory: &Path,
+        range: PartRange,
+        participant_index: usize,
+    ) -> Result<Self> {
+        let path = range.get_path(directory);
+        let table = Table::open(&path)?;
+        let key = PartKey::Member { participant_index: participant_index as u32 };
+        let decompress = |bytes: Vec<u8>| {
+            table.require_value(lz4_flex::block::decompress_size_prepended(&bytes).ok())
+        };
+        let entries = find_value(&table, range, key)?.map_or(Ok(Vec::new()), decompress)?;
+        let blocks = table.directory.iter().filter(|(key, _)| *key == PartKey::Block);
+        let block_extents = Vec::from_iter(blocks.map(|&(_, extent)| extent));
+        table.require_value((block_extents.len() == range.to_heights().count()).then_some(()))?;
+        Ok(Self { range, source: Source::File { path, block_extents }, entries, offset: 0 })
+    }
+
+    /// It is false for every height once a part that was in memory has moved to its file.
+    pub fn contains(&self, height: Height) -> bool {
+        let has_moved = matches!(&self.source, Source::Memory(b) if b[0].strong_count() == 0);
+        self.range.contains(height) && !has_moved
+    }
+
+    /// Returns the length of the participant's entries, which this holds in memory.
+    pub fn count_bytes(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Returns the least height from `height` on whose block holds anything for the participant, or
+    /// else the height after this part.
+    pub fn skip_to_entry(&mut self, height: Height) -> Height {
+        let end = self.range.last.next();
+        self.find_entry(height).map_or(end, |(height, _)| height)
+    }
+
+    /// Returns `None` if the block at `height` holds nothing for the participant.
+    pub fn read_results(&mut self, height: Height) -> Result<Option<MemberResults>> {
+        let entry = self.find_entry(height).filter(|entry| entry.0 == height);
+        let results = entry.map(|(_, bytes)| borsh::from_slice(bytes)).transpose();
+        results.map_err(|_| StorageError::CorruptBlock { height })
+    }
+
+    fn find_entry(&mut self, min_height: Height) -> Option<(Height, &[u8])> {
+        loop {
+            let mut rest = &self.entries[self.offset..];
+            let (height, length) = <(Height, u32)>::deserialize(&mut rest).ok()?;
+            let bytes = rest.split_off(..length as usize)?;
+            if height >= min_height {
+                return Some((height, bytes));
+            }
+            self.offset = self.entries.len() - rest.len();
+        }
+    }
+
+    /// Calls [`PagedTree::prove_leaves`] for the block of `proof`, which is in the range of this
+    /// part. Returns `None` if the part has just moved to its file.
+    pub fn prove_leaves(
+        &self,
+        directory: &Directory,
+        summary: Option<(u32, ParticipantSummary)>,
+        results: Vec<LeafResult>,
+        proof: FinalityProof,
+    ) -> Result<Option<ProvenResults>> {
+        let offset = (proof.header().height.0 - self.range.first.0) as usize;
+        match &self.source {
+            Source::Memory(blocks) => {
+                let Some(block) = blocks[offset].upgrade() else { return Ok(None) };
+                let get_page = |index: usize| Ok(block.pages[index].clone());
+                block.tree.prove_leaves(directory, summary, results, proof, get_page).map(Some)
+            }
+            Source::File { path, block_extents } => {
+                let file = table::open_file(path)?;
+                let (tree, extents): (PagedTree, Vec<Extent>) =
+                    table::read_value(&file, path, block_extents[offset])?;
+                let read_page = |index: usize| match extents.get(index) {
+                    Some(&extent) => table::read_value(&file, path, extent),
+                    None => Err(StorageError::damaged(path, format_args!("no page {index}"))),
+                };
+                tree.prove_leaves(directory, summary, results, proof, read_page).map(Some)
+            }
+        }
+    }
+}
