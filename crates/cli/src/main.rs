@@ -4,6 +4,7 @@ mod commands;
 mod diagnosis;
 mod identity;
 mod mismatch_report;
+mod receipt_bundle;
 mod receipt_files;
 mod session;
 mod terminal;

@@ -67,6 +67,10 @@ impl ReceiptVerifier {
         Ok(Self { epochs: EpochRegistry::new(Arc::new(chain)) })
     }
 
+    pub fn epochs(&self) -> &EpochRegistry {
+        &self.epochs
+    }
+
     pub fn verify_file(&self, path: &Path) -> Result<VerifiedReceipt> {
         let size = fs::metadata(path)?.len();
         ensure!(size <= MAX_RECEIPT_BYTES, "it has {size} bytes; the limit is {MAX_RECEIPT_BYTES}");

@@ -29,6 +29,11 @@ impl ResultHandle {
         self.results.block_id()
     }
 
+    /// Returns the results that share the proof, and the index of this one among them.
+    pub fn get_source(&self) -> (&Arc<VerifiedResults>, usize) {
+        (&self.results, self.index)
+    }
+
     /// Builds the receipt, which verifies offline.
     pub fn create_receipt(&self) -> Receipt {
         self.results.create_receipt(self.index)

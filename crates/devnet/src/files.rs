@@ -82,7 +82,8 @@ fn write_text(options: &mut OpenOptions, path: &Path, text: &str) -> io::Result<
     file.sync_all()
 }
 
-fn sync_parent(path: &Path) -> io::Result<()> {
+/// Makes the directory entry of `path` durable.
+pub fn sync_parent(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     File::open(path.parent().unwrap_or(&path))?.sync_all()
 }

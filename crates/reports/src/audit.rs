@@ -1,11 +1,11 @@
-//! Offline replay of an exported chain from genesis.
+//! Offline replay of an exported chain.
 
 use std::io::BufRead;
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::thread;
 
-use hinterland_ledger::{ExecutionError, Ledger};
-use hinterland_types::{BlockRef, Chain, EpochRegistry, Height, TradeIndex};
+use hinterland_ledger::{ExecutionError, Finalization, Ledger};
+use hinterland_types::{BlockRef, EpochRegistry, FinalityProof, Height};
 use rayon::prelude::*;
 
 use crate::{ExportError, ExportRecord};
@@ -34,24 +34,28 @@ pub enum BlockDefect {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct AuditSummary {
+    /// The counts cover the blocks above this height.
+    pub start_height: Height,
     pub last_block: BlockRef,
     pub confirmation_count: u64,
     pub trade_count: u64,
 }
 
-/// Checks every certificate, signature, rule and root of the `records` that follow the header of an
-/// export. `index` is empty. `visit_state` sees the ledger at genesis and after each block.
-pub fn replay_chain(
-    chain: &Arc<Chain>,
-    index: Arc<dyn TradeIndex>,
+/// Checks every certificate, signature, rule and root of `records`, which follow the finalized
+/// block of `ledger`. `visit_block` follows each block.
+pub fn replay_chain<E: From<BadBlock>>(
+    ledger: &mut Ledger,
     mut records: impl BufRead + Send,
-    mut visit_state: impl FnMut(&mut Ledger),
-) -> Result<AuditSummary, BadBlock> {
-    let mut ledger = Ledger::new(chain.clone(), index);
-    let mut summary =
-        AuditSummary { last_block: chain.genesis_block(), confirmation_count: 0, trade_count: 0 };
-    visit_state(&mut ledger);
-    let epochs = &EpochRegistry::new(chain.clone());
+    mut visit_block: impl FnMut(&mut Ledger, Finalization, FinalityProof) -> Result<(), E>,
+) -> Result<AuditSummary, E> {
+    let view = ledger.get_view();
+    let mut summary = AuditSummary {
+        start_height: view.block().height,
+        last_block: view.block(),
+        confirmation_count: 0,
+        trade_count: 0,
+    };
+    let epochs = &EpochRegistry::new(view.chain().clone());
     thread::scope(|scope| {
         let (sender, groups) = mpsc::sync_channel(1);
         scope.spawn(move || {
@@ -62,9 +66,10 @@ pub fn replay_chain(
         for record in groups.into_iter().flatten() {
             let height = summary.last_block.height.next();
             ledger.set_chain(epochs.get_chain());
-            let replayed = replay_record(&mut ledger, &mut summary, record);
-            replayed.map_err(|reason| BadBlock { height, reason: reason.into() })?;
-            visit_state(&mut ledger);
+            let replayed = replay_record(ledger, &mut summary, record);
+            let (finalization, proof) =
+                replayed.map_err(|reason| BadBlock { height, reason: reason.into() })?;
+            visit_block(ledger, finalization, proof)?;
         }
         Ok(summary)
     })
@@ -96,13 +101,12 @@ fn replay_record(
     ledger: &mut Ledger,
     summary: &mut AuditSummary,
     record: ReadResult,
-) -> Result<(), BlockDefect> {
+) -> Result<(Finalization, FinalityProof), BlockDefect> {
     let record = record?;
     record.check_parent(summary.last_block)?;
     ledger.replay_block(&record.block)?;
-    ledger.finalize_block(record.block.id());
     summary.last_block = record.block.to_ref();
     summary.confirmation_count += u64::from(record.block.header().confirmation_count);
     summary.trade_count += u64::from(record.block.header().trade_count);
-    Ok(())
+    Ok((ledger.finalize_block(record.block.id()), record.proof))
 }

@@ -3,13 +3,13 @@
 //! A record has no results, because a replay derives them. Every byte of it is therefore covered
 //! by a signature.
 
-use std::io::{self, BufRead, Read, Write};
+use std::io::{self, BufRead, Read, Seek, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::{
-    Block, BlockRef, Chain, ChainId, EpochProof, EpochRegistry, FinalityProof, MAX_BLOCK_BYTES,
-    ProofError, encode,
+    Block, BlockId, BlockRef, Chain, ChainId, EpochProof, EpochRegistry, FinalityProof, Height,
+    MAX_BLOCK_BYTES, ProofError, encode,
 };
 
 const MAGIC: [u8; 16] = *b"hinterland-chain";
@@ -19,6 +19,8 @@ const MAX_RECORD_BYTES: usize = 2 * MAX_BLOCK_BYTES;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ExportError {
+    #[error("the export lacks the block of the checkpoint, {id} at height {height}")]
+    MissingBlock { height: Height, id: BlockId },
     #[error("the file is not an exported chain")]
     WrongMagic,
     #[error("the data ends within a record")]
@@ -70,15 +72,7 @@ impl ExportRecord {
 
     /// Returns `None` at the end of the data.
     pub fn read_from(reader: &mut impl BufRead) -> Result<Option<Self>, ExportError> {
-        if reader.fill_buf()?.is_empty() {
-            return Ok(None);
-        }
-        let mut prefix = [[0; 4]; 2];
-        reader.read_exact(prefix.as_flattened_mut())?;
-        let [length, complement] = prefix.map(u32::from_le_bytes);
-        if complement != !length || length as usize > MAX_RECORD_BYTES {
-            return Err(ExportError::CorruptLength { length });
-        }
+        let Some(length) = read_record_length(reader)? else { return Ok(None) };
         let mut payload = vec![0; length as usize];
         reader.read_exact(&mut payload)?;
         borsh::from_slice(&payload).map(Some).map_err(ExportError::Malformed)
@@ -103,4 +97,35 @@ impl ExportRecord {
         }
         Ok(())
     }
+}
+
+/// Returns `None` at the end of the data.
+fn read_record_length(reader: &mut impl BufRead) -> Result<Option<u32>, ExportError> {
+    if reader.fill_buf()?.is_empty() {
+        return Ok(None);
+    }
+    let mut prefix = [[0; 4]; 2];
+    reader.read_exact(prefix.as_flattened_mut())?;
+    let [length, complement] = prefix.map(u32::from_le_bytes);
+    if complement != !length || length as usize > MAX_RECORD_BYTES {
+        return Err(ExportError::CorruptLength { length });
+    }
+    Ok(Some(length))
+}
+
+/// Moves `reader` from the first record to the one after `last_block`, which the export must hold.
+/// It reads only the lengths of the earlier records.
+pub fn skip_records(
+    reader: &mut (impl BufRead + Seek),
+    last_block: BlockRef,
+) -> Result<(), ExportError> {
+    let BlockRef { height, id, .. } = last_block;
+    for _ in 1..height.0 {
+        let length = read_record_length(reader)?.ok_or(ExportError::MissingBlock { height, id })?;
+        reader.seek_relative(length.into())?;
+    }
+    if height.0 > 0 && ExportRecord::read_from(reader)?.is_none_or(|r| r.block.id() != id) {
+        return Err(ExportError::MissingBlock { height, id });
+    }
+    Ok(())
 }

@@ -104,23 +104,35 @@ impl MerkleTree {
     }
 
     /// Calls `visit` with each sibling of [`Self::prove_leaves`], after the index of its level.
-    pub(crate) fn visit_siblings(&self, mut indexes: Vec<u32>, mut visit: impl FnMut(usize, Hash)) {
-        for (level_index, level) in self.levels.iter().enumerate() {
-            for children in indexes.chunk_by(|left, right| left / 2 == right / 2) {
-                if let [only_child] = children
-                    && let Some(&sibling) = level.get(*only_child as usize ^ 1)
-                {
-                    visit(level_index, Hash(sibling));
-                }
+    pub(crate) fn visit_siblings(&self, indexes: Vec<u32>, mut visit: impl FnMut(usize, Hash)) {
+        visit_sibling_indexes(indexes, self.levels.len(), |level_index, index| {
+            if let Some(&sibling) = self.levels[level_index].get(index as usize) {
+                visit(level_index, Hash(sibling));
             }
-            indexes.iter_mut().for_each(|index| *index /= 2);
-            indexes.dedup();
-        }
+        });
     }
 
     /// Iterates over the nodes at `level_index`. The leaves have 0, and the root every index from its own.
     pub(crate) fn iter_level(&self, level_index: usize) -> impl Iterator<Item = Hash> {
         self.levels[level_index.min(self.levels.len() - 1)].iter().copied().map(Hash)
+    }
+}
+
+/// Calls `visit` with the level and the index of each node that a proof of the leaves at `indexes`
+/// needs. The last node of a level may have no such sibling.
+fn visit_sibling_indexes(
+    mut indexes: Vec<u32>,
+    level_count: usize,
+    mut visit: impl FnMut(usize, u32),
+) {
+    for level_index in 0..level_count {
+        for children in indexes.chunk_by(|left, right| left / 2 == right / 2) {
+            if let [only_child] = children {
+                visit(level_index, only_child ^ 1);
+            }
+        }
+        indexes.iter_mut().for_each(|index| *index /= 2);
+        indexes.dedup();
     }
 }
 
@@ -182,11 +194,18 @@ impl PartialTree {
 
     /// Returns the Merkle path of the proven leaf at `index`.
     pub fn get_path(&self, index: u32) -> Vec<Hash> {
-        let find_sibling = |(depth, level): (usize, &Vec<(u32, Hash)>)| {
-            let position = level.binary_search_by_key(&(index >> depth ^ 1), |node| node.0);
-            position.ok().map(|position| level[position].1)
-        };
-        self.levels.iter().enumerate().filter_map(find_sibling).collect()
+        self.prove_leaves(vec![index])
+    }
+
+    /// Returns what [`MerkleTree::prove_leaves`] does for the proven leaves at `indexes`.
+    pub fn prove_leaves(&self, indexes: Vec<u32>) -> Vec<Hash> {
+        let mut siblings = Vec::new();
+        visit_sibling_indexes(indexes, self.levels.len(), |level_index, index| {
+            let level = &self.levels[level_index];
+            let position = level.binary_search_by_key(&index, |node| node.0);
+            siblings.extend(position.map(|position| level[position].1));
+        });
+        siblings
     }
 }
 

@@ -148,6 +148,25 @@ impl VerifiedResults {
         &self.results
     }
 
+    /// The proofs that lead from the genesis file to the epoch of the block.
+    pub fn epoch_proofs(&self) -> &[Arc<EpochProof>] {
+        &self.epoch_proofs
+    }
+
+    /// Proves the items of `self.results()` at `result_indexes`, and reveals no other.
+    pub fn select_results(&self, mut result_indexes: Vec<usize>) -> ProvenResults {
+        result_indexes.sort_unstable();
+        result_indexes.dedup();
+        let results = Vec::from_iter(result_indexes.into_iter().map(|i| self.results[i].clone()));
+        let siblings = self.tree.prove_leaves(results.iter().map(|r| r.leaf_index).collect());
+        ProvenResults {
+            summary: None,
+            results,
+            siblings,
+            finality_proof: self.finality_proof.clone(),
+        }
+    }
+
     /// Returns the receipt of `self.results()[result_index]`.
     pub fn create_receipt(&self, result_index: usize) -> Receipt {
         let ProvenResult { leaf_index, salt, submitter, outcome, trade } =

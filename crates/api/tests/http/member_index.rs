@@ -122,6 +122,22 @@ async fn index_is_kept_only_for_the_blocks_that_it_was_built_from() {
 }
 
 #[tokio::test]
+async fn part_is_deleted_once_all_its_blocks_are_pruned() {
+    let (mut server, directory) = (start_server().await, tempfile::tempdir().unwrap());
+    let mut indexer = server.api.open_indexer(directory.path()).unwrap();
+    for prefix in ["a", "b"] {
+        add_blocks(&mut server, prefix);
+        assert_eq!(index_blocks(&mut indexer), 4);
+        indexer.flush_index().unwrap();
+    }
+    for (pruned_height, expected_count) in [(3, 2), (4, 1), (8, 0)] {
+        server.store.raise_pruned_height(Height(pruned_height));
+        assert_eq!(index_blocks(&mut indexer), 0);
+        assert_eq!(list_files(directory.path()).len(), expected_count);
+    }
+}
+
+#[tokio::test]
 async fn queued_statements_outlast_the_read_timeout() {
     let mut server = TestServer::start_with(create_config(|limits| {
         limits.max_scans = 1;

@@ -5,13 +5,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use hinterland_ledger::Ledger;
 use hinterland_reports::{
-    AuditSummary, ExportError, ExportRecord, read_export_header, replay_chain, write_export_header,
+    AuditSummary, ExportError, ExportRecord, read_export_header, write_export_header,
 };
-use hinterland_storage::open_trade_index;
 use hinterland_types::{BlockRef, Chain, DateTime, Height};
 
+use super::replay::{replay_file, replay_from_checkpoint};
 use crate::identity::load_chain;
 use crate::session::SessionArgs;
 use crate::terminal::{create_progress_bar, print_line};
@@ -35,12 +34,15 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },
-    /// Replays an export from genesis, and checks every certificate, signature and root.
+    /// Replays an export, and checks every certificate, signature and root.
     ///
     /// It needs no network. It names the first bad block and exits 1 if there is one.
     Replay {
         #[arg(long, value_name = "FILE")]
         genesis: PathBuf,
+        /// Keeps the replayed state in this directory, and continues from it if it has one
+        #[arg(long, value_name = "DIRECTORY")]
+        checkpoint: Option<PathBuf>,
         /// The file from `hinterland audit export`
         #[arg(value_name = "FILE")]
         chain: PathBuf,
@@ -50,12 +52,19 @@ enum Command {
 pub fn run(args: Args) -> Result<()> {
     match args.command {
         Command::Export { session, output } => export_chain(&session, &output),
-        Command::Replay { genesis, chain: path } => {
+        Command::Replay { genesis, checkpoint, chain: path } => {
             let chain = Arc::new(load_chain(&genesis)?);
-            let AuditSummary { last_block, confirmation_count, trade_count } =
-                replay_file(&chain, &path, |_| {})?;
+            let AuditSummary { start_height, last_block, confirmation_count, trade_count } =
+                match checkpoint {
+                    Some(directory) => replay_from_checkpoint(&chain, &path, &directory)?,
+                    None => replay_file(&chain, &path, |_| {})?,
+                };
+            let start = match start_height {
+                Height(0) => String::new(),
+                height => format!(" after the checkpoint at height {height}"),
+            };
             print_line(format_args!(
-                "valid: {confirmation_count} confirmations and {trade_count} final results up to {}",
+                "valid: {confirmation_count} confirmations and {trade_count} final results{start} up to {}",
                 describe_block(&chain, last_block)
             ))?;
             Ok(())
@@ -65,23 +74,6 @@ pub fn run(args: Args) -> Result<()> {
 
 fn describe_block(chain: &Chain, BlockRef { height, slot, id }: BlockRef) -> String {
     format!("height {height}, {}, block_id {id}", DateTime(chain.get_slot_start(slot)))
-}
-
-/// Replays the export at `path`. Its trade index is on disk, so that memory stays bounded.
-pub fn replay_file(
-    chain: &Arc<Chain>,
-    path: &Path,
-    visit_state: impl FnMut(&mut Ledger),
-) -> Result<AuditSummary> {
-    let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let progress_bar = create_progress_bar(file.metadata()?.len()).with_message("bytes replayed");
-    let mut reader = BufReader::new(progress_bar.wrap_read(file));
-    read_export_header(&mut reader, chain).with_context(|| path.display().to_string())?;
-    let index_directory = tempfile::tempdir()?;
-    let index = open_trade_index(index_directory.path(), Height(0))?;
-    let result = replay_chain(chain, index, reader, visit_state);
-    progress_bar.finish_and_clear();
-    Ok(result?)
 }
 
 fn export_chain(session: &SessionArgs, path: &Path) -> Result<()> {

@@ -10,7 +10,7 @@ use hinterland_types::api::{EvidenceDetail, EvidenceRecord, EvidenceResponse};
 use hinterland_types::{BlockId, Chain, ChainId, EpochProof, Evidence, Hash, NodeId, ProofError};
 use serde::{Deserialize, Serialize};
 
-use super::audit::replay_file;
+use super::replay::replay_file;
 use crate::identity::load_chain;
 use crate::session::{Session, SessionArgs};
 use crate::terminal::print_line;

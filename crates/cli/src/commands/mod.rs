@@ -16,6 +16,7 @@ pub mod host;
 pub mod init;
 pub mod keygen;
 pub mod lookup;
+mod replay;
 pub mod run;
 pub mod statement;
 pub mod status;

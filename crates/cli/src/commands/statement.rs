@@ -7,7 +7,7 @@ use borsh::BorshDeserialize;
 use hinterland_client::{Verified, get_max_statement_frame_bytes};
 use hinterland_reports::{DeliveryDay, StatementFormat, StatementScope, StatementWriter};
 use hinterland_types::api::FeedFrame;
-use hinterland_types::{Chain, Height, Name, ProvenResults};
+use hinterland_types::{BlockHeader, Chain, Height, Name, ProvenResults};
 use rayon::prelude::*;
 use tempfile::NamedTempFile;
 
@@ -100,16 +100,29 @@ fn add_proven_results(
 ) -> Result<()> {
     let mut previous_height = Height(0);
     while !frames.fill_buf()?.is_empty() {
-        let group =
-            read_group(chain, &mut frames)?.into_par_iter().map(|proven| proven.verify(chain));
-        for verified in group.collect::<Result<Vec<_>, _>>()? {
-            let height = verified.header().height;
+        let group = read_group(chain, &mut frames)?;
+        let headers = Vec::from_iter(
+            group.iter().map(|proven| proven.finality_proof.headers.last().cloned()),
+        );
+        // A block whose child is in the group needs no certificate. The last block has its own.
+        let verify_block = |(index, proven): (usize, ProvenResults)| {
+            let child_height =
+                headers[index].as_ref().map(|header| header.height.0.saturating_add(1));
+            match headers.get(index + 1) {
+                Some(Some(child)) if Some(child.height.0) == child_height => {
+                    proven.verify_as_parent(chain, child)
+                }
+                _ => proven.verify(chain).map(|v| (v.header().clone(), v.results().to_vec())),
+            }
+        };
+        let group = group.into_par_iter().enumerate().map(verify_block);
+        for (BlockHeader { height, .. }, results) in group.collect::<Result<Vec<_>, _>>()? {
             ensure!(
                 previous_height < height && height <= last_height,
                 "height {height} is not between {previous_height} and {last_height}"
             );
             previous_height = height;
-            for result in verified.results() {
+            for result in results {
                 writer.add_result(height, result.as_result())?;
             }
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use hinterland_client::{
-    ChainReader, Client, ClientOptions, ConfigError, Credentials, Resolution, Updates,
+    ChainReader, Client, ClientOptions, ConfigError, Credentials, Resolution, ResultHandle, Updates,
 };
 use hinterland_devnet::files::create_private_directory;
 use hinterland_ledger::Cutoffs;
@@ -18,6 +18,7 @@ use super::UsageError;
 use crate::diagnosis::report_stalls;
 use crate::identity::{ConnectionArgs, DIRECTORY_TIMEOUT, Identity, IdentityArgs};
 use crate::mismatch_report::MismatchReporter;
+use crate::receipt_bundle::BundleWriter;
 use crate::receipt_files::ReceiptVerifier;
 use crate::terminal::{
     create_progress_bar, intercept_termination, open_standard_output, wait_until_interrupted,
@@ -40,8 +41,11 @@ pub struct Args {
     #[command(flatten)]
     identity: IdentityArgs,
     /// The directory that gets one JSON receipt per final result
-    #[arg(long, value_name = "OUTPUT_DIRECTORY", required_unless_present = "dry_run")]
+    #[arg(long, value_name = "OUTPUT_DIRECTORY", required_unless_present_any = ["dry_run", "receipt_file"])]
     receipts: Option<PathBuf>,
+    /// A new file that gets all receipts of this run in a compact form, in place of --receipts
+    #[arg(long, value_name = "FILE", conflicts_with = "receipts")]
+    receipt_file: Option<PathBuf>,
     #[command(flatten)]
     connection: ConnectionArgs,
     /// Checks the file, including the delivery window, and prints its trades as JSON lines, without sending them
@@ -86,10 +90,19 @@ pub fn run(args: Args) -> Result<()> {
     if rows.is_empty() {
         eprintln!("{} has a header and no trades.", args.file.display());
     }
-    let Some(output_directory) = args.receipts.as_ref().filter(|_| !args.dry_run) else {
-        return print_trades(&rows);
+    let output = match (&args.receipts, &args.receipt_file) {
+        (Some(directory), _) if !args.dry_run => {
+            create_private_directory(directory)?;
+            let verifier = ReceiptVerifier::new(identity.chain.clone())?;
+            let writers =
+                rayon::ThreadPoolBuilder::new().num_threads(WRITER_THREAD_COUNT).build()?;
+            ReceiptOutput::Directory { directory, verifier, writers }
+        }
+        (_, Some(path)) if !args.dry_run => {
+            ReceiptOutput::Bundle(BundleWriter::create(path, identity.chain.id())?)
+        }
+        _ => return print_trades(&rows),
     };
-    create_private_directory(output_directory)?;
 
     // A repeated row is sent once, and is reported with the result of its first occurrence.
     let mut trades = Vec::new();
@@ -100,7 +113,7 @@ pub fn run(args: Args) -> Result<()> {
             trades.len() - 1
         });
     }
-    let statuses = runtime.block_on(submit_trades(&args, identity, &trades, output_directory))?;
+    let statuses = runtime.block_on(submit_trades(&args, identity, &trades, output))?;
     if let repeated_count @ 1.. = rows.len() - trades.len() {
         eprintln!("{repeated_count} rows repeat an earlier row, and are not further trades");
     }
@@ -150,10 +163,10 @@ async fn submit_trades(
     args: &Args,
     Identity { chain, name, key }: Identity,
     trades: &[&Trade],
-    output_directory: &Path,
+    mut output: ReceiptOutput<'_>,
 ) -> Result<Vec<TradeStatus>> {
     let options = args.connection.create_options()?;
-    let client = Client::connect(Arc::clone(&chain), name, key, options).await?;
+    let client = Client::connect(chain, name, key, options).await?;
     let is_interrupted = intercept_termination()?;
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let intent = if args.replace { Intent::Replace } else { Intent::Confirm };
@@ -162,8 +175,6 @@ async fn submit_trades(
         submitter.submit(trade.clone(), tag)?;
     }
 
-    let verifier = ReceiptVerifier::new(Arc::clone(&chain))?;
-    let writers = rayon::ThreadPoolBuilder::new().num_threads(WRITER_THREAD_COUNT).build()?;
     let progress_bar = create_progress_bar(trades.len() as u64).with_message("trades resolved");
     progress_bar.enable_steady_tick(Duration::from_millis(200));
     let timeout = args.connection.timeout();
@@ -184,11 +195,19 @@ async fn submit_trades(
             has_progress |= outcome.is_none();
             outcome.get_or_insert(Outcome::Pending);
         }
-        let new_statuses = resolutions.par_iter().map(|(tag, resolution)| {
-            Ok((*tag, save_resolution(&verifier, resolution, output_directory)?))
-        });
-        for (tag, status) in writers.install(|| new_statuses.collect::<Result<Vec<_>>>())? {
-            statuses[tag as usize] = status;
+        let mut final_results = Vec::new();
+        for (tag, resolution) in &resolutions {
+            statuses[*tag as usize].outcome = Some(resolution.outcome());
+            // A refusal or a conflict gets no receipt.
+            if let Resolution::Final(result) = resolution {
+                final_results.push((*tag as usize, result));
+            }
+        }
+        for (path, (index, result)) in
+            output.save_receipts(&final_results)?.into_iter().zip(final_results)
+        {
+            (statuses[index].height, statuses[index].receipt_file) =
+                (Some(result.height()), Some(path));
         }
         progress_bar.inc(resolutions.len() as u64);
         if has_progress {
@@ -203,18 +222,27 @@ async fn submit_trades(
     Ok(statuses)
 }
 
-/// Writes the receipt of a final result. A refusal or a conflict gets no file.
-fn save_resolution(
-    verifier: &ReceiptVerifier,
-    resolution: &Resolution,
-    output_directory: &Path,
-) -> Result<TradeStatus> {
-    let mut status = TradeStatus { outcome: Some(resolution.outcome()), ..TradeStatus::default() };
-    if let Resolution::Final(result) = resolution {
-        let path = verifier.save_in_directory(output_directory, &result.create_receipt())?;
-        (status.height, status.receipt_file) = (Some(result.height()), Some(path));
+enum ReceiptOutput<'a> {
+    Directory { directory: &'a Path, verifier: ReceiptVerifier, writers: rayon::ThreadPool },
+    Bundle(BundleWriter),
+}
+
+impl ReceiptOutput<'_> {
+    /// Returns the file of each of `results`.
+    fn save_receipts(&mut self, results: &[(usize, &ResultHandle)]) -> Result<Vec<PathBuf>> {
+        match self {
+            Self::Directory { directory, verifier, writers } => {
+                let paths = results.par_iter().map(|(_, result)| {
+                    verifier.save_in_directory(directory, &result.create_receipt())
+                });
+                writers.install(|| paths.collect())
+            }
+            Self::Bundle(writer) => {
+                writer.append_results(results.iter().map(|&(_, result)| result))?;
+                Ok(vec![writer.path().into(); results.len()])
+            }
+        }
     }
-    Ok(status)
 }
 
 fn report_statuses<'a>(rows: impl Iterator<Item = (&'a Trade, &'a TradeStatus)>) -> Result<()> {

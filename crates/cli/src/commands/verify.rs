@@ -3,11 +3,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use hinterland_types::Receipt;
+use hinterland_devnet::files::create_private_directory;
+use hinterland_types::{Height, Outcome, Trade};
 use rayon::prelude::*;
 
 use super::transaction;
 use crate::identity::load_chain;
+use crate::receipt_bundle::{BundleReader, is_bundle};
 use crate::receipt_files::{ReceiptVerifier, VerifiedReceipt};
 use crate::terminal::open_standard_output;
 
@@ -21,7 +23,10 @@ pub struct Args {
     /// The genesis file of the chain
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
-    /// Receipt files, or directories whose *.json files are receipts
+    /// Saves each receipt of a file from `submit --receipt-file` as a JSON file in this directory
+    #[arg(long, value_name = "OUTPUT_DIRECTORY")]
+    extract: Option<PathBuf>,
+    /// Receipt files, files from `submit --receipt-file`, or directories whose *.json files are receipts
     #[arg(value_name = "RECEIPT", required = true)]
     receipts: Vec<PathBuf>,
 }
@@ -37,29 +42,81 @@ pub fn run(args: Args) -> Result<()> {
             paths.push(path);
         }
     }
+    if let Some(directory) = &args.extract {
+        create_private_directory(directory)?;
+    }
     let verify_file = |path: &PathBuf| {
         Ok(match verifier.verify_file(path)? {
-            VerifiedReceipt::Trade(receipt) => describe_receipt(*receipt),
+            VerifiedReceipt::Trade(r) => describe_result(&r.trade, r.result, r.height),
             VerifiedReceipt::Transaction(receipt) => transaction::describe_receipt(&receipt),
         })
     };
-    let results: Vec<Result<String>> = paths.par_iter().map(verify_file).collect();
+    let results: Vec<_> =
+        paths.par_iter().map(|path| (!is_bundle(path)).then(|| verify_file(path))).collect();
 
-    let mut stdout = open_standard_output();
-    for (path, result) in paths.iter().zip(&results) {
+    let mut report = Report { stdout: open_standard_output(), receipt_count: 0, invalid_count: 0 };
+    for (path, result) in paths.iter().zip(results) {
         match result {
-            Ok(description) => writeln!(stdout, "valid\t{}\t{description}", path.display())?,
+            Some(result) => report.add_result(path, result)?,
+            None => verify_bundle(&verifier, path, args.extract.as_deref(), &mut report)?,
+        }
+    }
+    let Report { mut stdout, receipt_count, invalid_count } = report;
+    stdout.flush()?;
+    ensure!(invalid_count == 0, "{invalid_count} of {receipt_count} receipts are invalid");
+    eprintln!("{receipt_count} of {receipt_count} receipts are valid.");
+    Ok(())
+}
+
+struct Report<W> {
+    stdout: W,
+    receipt_count: usize,
+    invalid_count: usize,
+}
+
+impl<W: Write> Report<W> {
+    fn add_result(&mut self, path: &Path, description: Result<String>) -> io::Result<()> {
+        self.receipt_count += 1;
+        match description {
+            Ok(description) => writeln!(self.stdout, "valid\t{}\t{description}", path.display()),
             Err(error) => {
+                self.invalid_count += 1;
                 // The reason may quote the file, which must not be able to forge a line of output.
                 let reason = format!("{error:#}").replace(char::is_control, " ");
-                writeln!(stdout, "INVALID\t{}\t{reason}", path.display())?;
+                writeln!(self.stdout, "INVALID\t{}\t{reason}", path.display())
             }
         }
     }
-    stdout.flush()?;
-    let invalid_count = results.iter().filter(|result| result.is_err()).count();
-    ensure!(invalid_count == 0, "{invalid_count} of {} receipts are invalid", paths.len());
-    eprintln!("{0} of {0} receipts are valid.", paths.len());
+}
+
+/// An invalid record counts as one receipt.
+fn verify_bundle(
+    verifier: &ReceiptVerifier,
+    path: &Path,
+    output_directory: Option<&Path>,
+    report: &mut Report<impl Write>,
+) -> Result<()> {
+    let records = match BundleReader::open(path, verifier.epochs()) {
+        Ok(records) => records,
+        Err(error) => return Ok(report.add_result(path, Err(error))?),
+    };
+    for record in records {
+        let verified = match record {
+            Ok(verified) => verified,
+            Err(error) => {
+                report.add_result(path, Err(error))?;
+                continue;
+            }
+        };
+        for (index, result) in verified.results().iter().enumerate() {
+            let saved = output_directory.map(|directory| {
+                verifier.save_in_directory(directory, &verified.create_receipt(index))
+            });
+            let description =
+                describe_result(&result.trade, result.outcome, verified.header().height);
+            report.add_result(saved.transpose()?.as_deref().unwrap_or(path), Ok(description))?;
+        }
+    }
     Ok(())
 }
 
@@ -72,7 +129,7 @@ fn list_json_files(directory: &Path) -> Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-fn describe_receipt(Receipt { trade, result, height, .. }: Receipt) -> String {
+fn describe_result(trade: &Trade, result: Outcome, height: Height) -> String {
     format!(
         "{result} at height {height}: {} buys {} MWh at {} from {} in {} for {} min from {}, \
          trade_id {}",

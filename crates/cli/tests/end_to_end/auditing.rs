@@ -67,3 +67,37 @@ fn exported_evidence_verifies_offline_and_a_changed_offender_does_not() {
     let verdicts = workspace.run_command(&verify, 1).stdout;
     assert!(verdicts.contains("UNPROVEN\tproducer-0\toffender is producer-0"), "{verdicts}");
 }
+
+#[test]
+fn replay_continues_from_its_checkpoint_and_only_on_the_same_chain() {
+    let workspace = Workspace::with_devnet("--block-interval-ms 100");
+    let replay = format!("{REPLAY} --checkpoint audit");
+    let export_until = |expected: &str| {
+        wait_for_value("an export with the trades", || {
+            workspace.run_command(EXPORT, 0);
+            workspace.run_command(REPLAY, 0).stdout.contains(expected).then_some(())
+        })
+    };
+    workspace.run_command(&EXPORT.replace("chain.bin", "short.bin"), 0);
+    workspace.submit_as_agent("receipts", &[("a", "10"), ("b", "20")], 0);
+    export_until("2 confirmations and 2 final results");
+    assert_eq!(workspace.run_command(&replay, 0).stdout, workspace.run_command(REPLAY, 0).stdout);
+
+    // The duplicate needs the trade index of the checkpoint, and the later blocks its epoch.
+    workspace.run_command("devnet change --dir net --remove producer-2", 0);
+    for (trade_id, total) in [("c", "4 confirmations"), ("d", "6 confirmations")] {
+        workspace.submit_as_agent("receipts", &[("a", "10"), (trade_id, "30")], 0);
+        export_until(total);
+        let (continued, whole) =
+            (workspace.run_command(&replay, 0), workspace.run_command(REPLAY, 0));
+        let (counts, end) = continued.stdout.split_once(" up to ").unwrap();
+        assert!(
+            counts.contains("2 confirmations and 1 final results after the checkpoint"),
+            "{counts}"
+        );
+        assert!(whole.stdout.ends_with(end), "{} does not end with {end}", whole.stdout);
+    }
+    assert!(workspace.run_command(&replay, 0).stdout.contains("valid: 0 confirmations"));
+    let output = workspace.run_command(&replay.replace("chain.bin", "short.bin"), 1);
+    assert!(output.stderr.contains("lacks the block of the checkpoint"), "{}", output.stderr);
+}

@@ -15,6 +15,7 @@ mod history;
 mod node_health;
 mod operation;
 mod probes;
+mod receipt_bundle;
 mod security;
 mod separate_hosts;
 mod submit;

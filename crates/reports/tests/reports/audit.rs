@@ -29,7 +29,9 @@ fn encode_records(records: &[ExportRecord]) -> Vec<u8> {
 }
 
 fn replay_bytes(fixture: &Fixture, bytes: &[u8]) -> Result<AuditSummary, BadBlock> {
-    replay_chain(&fixture.chain, Arc::new(MemoryIndex::default()), bytes, |_| {})
+    let mut ledger =
+        hinterland_ledger::Ledger::new(fixture.chain.clone(), Arc::new(MemoryIndex::default()));
+    replay_chain(&mut ledger, bytes, |_, _, _| Ok(()))
 }
 
 #[test]
@@ -38,7 +40,15 @@ fn honest_chain_replays_across_groups_of_records() {
     let records = build_records(&fixture, 70);
     let summary = replay_bytes(&fixture, &encode_records(&records)).unwrap();
     let last_block = records[69].block.to_ref();
-    assert_eq!(summary, AuditSummary { last_block, confirmation_count: 70, trade_count: 70 });
+    assert_eq!(
+        summary,
+        AuditSummary {
+            start_height: Height(0),
+            last_block,
+            confirmation_count: 70,
+            trade_count: 70
+        }
+    );
 }
 
 #[test]

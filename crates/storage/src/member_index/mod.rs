@@ -69,6 +69,7 @@ impl MemberIndex {
 
     /// Returns the least height above `base` that the log holds and the index lacks.
     pub fn find_unindexed_height(&self, mut base: Height) -> Option<Height> {
+        base = base.max(self.log.get_pruned_height());
         loop {
             let height = self.log.find_next_height(base)?;
             match self.read_catalog().indexed_heights.get(&height.0) {

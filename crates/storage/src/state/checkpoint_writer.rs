@@ -72,21 +72,28 @@ impl CheckpointWriter {
             None => JournalWriter::create(self.generation.get_journal(), height)?,
         };
         journal_writer.append_block(&parent, entries)?;
-        let is_checkpoint_due = height >= self.next_checkpoint_height;
-        if is_checkpoint_due || journal_writer.entry_count >= self.max_entry_count {
+        if journal_writer.entry_count >= self.max_entry_count {
             journal_writer.commit()?;
             self.max_entry_count = JOURNAL_FILE_ENTRY_COUNT;
         } else {
             self.journal_writer = Some(journal_writer);
         }
-        if is_checkpoint_due {
-            self.generation.write_checkpoint(view, proof)?;
-            let interval = u64::from(self.state.checkpoint_interval.get());
-            self.next_checkpoint_height = Height(height.0 + interval);
-            let older = mem::replace(&mut self.latest, (height, view.get_oldest_retained()));
-            self.remove_obsolete_files(older)?;
+        if height >= self.next_checkpoint_height { self.write_checkpoint(proof) } else { Ok(()) }
+    }
+
+    /// Writes the checkpoint of the last appended block, which has `proof`, unless it exists.
+    pub fn write_checkpoint(&mut self, proof: &FinalityProof) -> Result<()> {
+        let height = self.view.block().height;
+        if height == self.latest.0 {
+            return Ok(());
         }
-        Ok(())
+        self.journal_writer.take().map_or(Ok(()), JournalWriter::commit)?;
+        self.max_entry_count = JOURNAL_FILE_ENTRY_COUNT;
+        self.generation.write_checkpoint(&self.view, proof)?;
+        let interval = u64::from(self.state.checkpoint_interval.get());
+        self.next_checkpoint_height = Height(height.0 + interval);
+        let older = mem::replace(&mut self.latest, (height, self.view.get_oldest_retained()));
+        self.remove_obsolete_files(older)
     }
 
     fn remove_obsolete_files(&mut self, older: (Height, QuarterHour)) -> Result<()> {

@@ -77,11 +77,25 @@ impl StateDirectory {
     /// Loads the latest intact checkpoint, or else genesis, and deletes whatever is newer. If
     /// `chain` cannot verify that checkpoint, it fails and deletes nothing.
     pub fn restore_ledger(&self, chain: &Arc<Chain>, log: &StoreReader) -> Result<RestoredState> {
+        self.restore_state(chain, |height| log.get_contiguous_height(height))
+    }
+
+    /// Does the same for a caller that stores no blocks, so the index ends at the checkpoint.
+    pub fn restore_without_log(&self, chain: &Arc<Chain>) -> Result<RestoredState> {
+        self.restore_state(chain, |height| height)
+    }
+
+    /// `get_index_limit` maps the height of a checkpoint to the greatest that the index may hold.
+    fn restore_state(
+        &self,
+        chain: &Arc<Chain>,
+        get_index_limit: impl Fn(Height) -> Height,
+    ) -> Result<RestoredState> {
         let _directory_lock = files::lock_directory(&self.path)?;
         self.inspect_checkpoints(chain)?;
         for generation in self.list_generations()?.into_iter().rev() {
             for height in generation.list_checkpoints()?.into_iter().rev() {
-                match self.load_checkpoint(chain, &generation, height, log) {
+                match self.load_checkpoint(chain, &generation, height, get_index_limit(height)) {
                     Ok((ledger, proof)) => {
                         return self.adopt_state(generation, ledger, Some(proof));
                     }
@@ -102,7 +116,7 @@ impl StateDirectory {
         chain: &Arc<Chain>,
         generation: &Generation,
         height: Height,
-        log: &StoreReader,
+        index_limit: Height,
     ) -> Result<(Ledger, FinalityProof)> {
         let to_error = |error| StorageError::damaged(&generation.directory, error);
         let (proof, manifest) = generation.read_manifest(height)?;
@@ -110,7 +124,7 @@ impl StateDirectory {
             directory: generation.directory.clone(),
             cause: cause.into(),
         })?;
-        let mut loader = generation.open_index(log.get_contiguous_height(height))?;
+        let mut loader = generation.open_index(index_limit)?;
         let mut indexed_height = loader.get_indexed_height();
         if self.keeps_expired {
             // The state commits to no expired entry, so the hash chains would omit them.

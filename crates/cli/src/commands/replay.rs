@@ -1,0 +1,87 @@
+//! Replays an export from genesis, or from the checkpoint of an earlier replay.
+
+use std::fs::File;
+use std::io::BufReader;
+use std::num::NonZeroU32;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use hinterland_devnet::files::create_private_directory;
+use hinterland_ledger::{Finalization, Ledger};
+use hinterland_reports::{AuditSummary, read_export_header, replay_chain, skip_records};
+use hinterland_storage::{
+    RestoredState, StateDirectory, load_epochs, open_trade_index, store_epochs,
+};
+use hinterland_types::{Chain, FinalityProof, Height};
+
+use crate::terminal::create_progress_bar;
+
+/// An interrupted replay repeats at most this many blocks.
+const CHECKPOINT_INTERVAL: NonZeroU32 = NonZeroU32::new(10_000).unwrap();
+
+/// Replays the export at `path` from genesis. `visit_state` sees the ledger there and after each
+/// block. The trade index is on disk, so that memory stays bounded.
+pub fn replay_file(
+    chain: &Arc<Chain>,
+    path: &Path,
+    mut visit_state: impl FnMut(&mut Ledger),
+) -> Result<AuditSummary> {
+    let index_directory = tempfile::tempdir()?;
+    let mut ledger =
+        Ledger::new(chain.clone(), open_trade_index(index_directory.path(), Height(0))?);
+    visit_state(&mut ledger);
+    continue_replay(&mut ledger, path, |ledger, _, _| {
+        visit_state(ledger);
+        Ok(())
+    })
+}
+
+/// Replays the blocks after the checkpoint in `directory`, if it has one, and moves that checkpoint
+/// to the last valid block.
+pub fn replay_from_checkpoint(
+    chain: &Chain,
+    path: &Path,
+    directory: &Path,
+) -> Result<AuditSummary> {
+    // A node's data directory is not taken for a checkpoint, since the node may not have replayed it.
+    let directory = &directory.join("replay");
+    create_private_directory(directory)?;
+    let state = StateDirectory {
+        path: directory.join("state"),
+        checkpoint_interval: CHECKPOINT_INTERVAL,
+        keeps_expired: false,
+    };
+    let chain = Arc::new(load_epochs(directory, chain)?);
+    let RestoredState { mut ledger, mut writer, .. } = state.restore_without_log(&chain)?;
+    let (mut stored_epoch, mut last_proof) = (chain.epoch(), None);
+    let result =
+        continue_replay(&mut ledger, path, |_, Finalization { view, entries, .. }, proof| {
+            if view.chain().epoch() > stored_epoch {
+                store_epochs(directory, view.chain())?;
+                stored_epoch = view.chain().epoch();
+            }
+            last_proof = None;
+            writer.append_block(&view, &proof, &entries)?;
+            last_proof = Some(proof);
+            Ok(())
+        });
+    last_proof.map(|proof| writer.write_checkpoint(&proof)).transpose()?;
+    result
+}
+
+fn continue_replay(
+    ledger: &mut Ledger,
+    path: &Path,
+    visit_block: impl FnMut(&mut Ledger, Finalization, FinalityProof) -> Result<()>,
+) -> Result<AuditSummary> {
+    let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let progress_bar = create_progress_bar(file.metadata()?.len()).with_message("bytes replayed");
+    let (mut reader, view) = (BufReader::new(progress_bar.wrap_read(file)), ledger.get_view());
+    (read_export_header(&mut reader, view.chain()))
+        .and_then(|()| skip_records(&mut reader, view.block()))
+        .with_context(|| path.display().to_string())?;
+    let result = replay_chain(ledger, reader, visit_block);
+    progress_bar.finish_and_clear();
+    result
+}
