@@ -1,103 +1,92 @@
 #!/usr/bin/env python3
-"""Times the read routes and commands of a new devnet that has settled a given load.
+"""Times statements and feed pages on one validator of a running devnet. Prints JSON lines."""
 
-Usage: measure_reads.py BINARY TRADES_PER_S DURATION_S
-"""
-
-import http.client
+import argparse
+import asyncio
+import hashlib
 import json
-import os
-import statistics
 import subprocess
-import sys
-import tempfile
 import time
 import urllib.parse
+import urllib.request
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-MEMBER = "utility-000"
-REQUEST_COUNT = 200
-SCAN_COUNT = 3
-
-
-def run_command(arguments):
-    """Returns the standard output of one command."""
-    return subprocess.run([BINARY, *arguments.split()], check=True, capture_output=True).stdout
+TIMEOUT_S = 30
 
 
-def measure_command(name, arguments):
-    durations = []
-    for _ in range(SCAN_COUNT):
-        start = time.perf_counter()
-        subprocess.run([BINARY, *arguments.split()], check=True, stdout=subprocess.DEVNULL)
-        durations.append(time.perf_counter() - start)
-        if os.path.exists("new.bin"):
-            os.replace("new.bin", "chain.bin")
-    print(f"{name}: {' '.join(f'{duration:.2f}' for duration in durations)} s")
+def read_body(url: str, token: str) -> bytes:
+    headers = {"Authorization": f"Bearer {token}", "Accept": "application/octet-stream"}
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(urllib.request.Request(url, headers=headers)) as response:
+        return bytes(response.read())
 
 
-def send_request(connection, path, token, body=None):
-    start = time.perf_counter()
-    connection.request("POST" if body else "GET", path, body, {"Authorization": f"Bearer {token}"})
-    response = connection.getresponse()
-    content = response.read()
-    assert response.status == 200, (path, content)
-    return 1000 * (time.perf_counter() - start), content
-
-
-def measure_route(connection, path, token, count=REQUEST_COUNT, body=None):
-    durations = []
-    for _ in range(count):
-        duration, content = send_request(connection, path, token, body)
-        durations.append(duration)
-    print(
-        f"{path}: first {durations[0]:.2f}, median {statistics.median(durations):.2f}, "
-        f"max {max(durations):.2f} ms, {len(content)} bytes"
-    )
-
-
-def read_peak_memory(pid):
-    with open(f"/proc/{pid}/status") as status:
-        return next(line.split(":")[1].strip() for line in status if line.startswith("VmHWM"))
-
-
-def measure_reads():
-    with open("net/devnet.json") as file:
-        node = next(node for node in json.load(file)["nodes"] if node["name"] == "validator-0")
-    connection = http.client.HTTPConnection(urllib.parse.urlsplit(node["api_url"]).netloc)
-    member, auditor = f"--dir net --as {MEMBER}", "--dir net --as auditor"
-    token, auditor_token = (run_command(f"token {name}").decode().strip() for name in (member, auditor))
-    events = run_command(f"feed {member}").splitlines()
-    event = json.loads(events[len(events) // 2])
-    trade, height = event["trade"], event["height"]
-    day, account = trade["delivery_start"][:10], f"/v1/accounts/{MEMBER}"
-    trade_path = f"/v1/trades/{trade['buyer']}/{trade['seller']}/{trade['trade_id']}"
-    print(f"{len(events)} feed events; the node's peak memory is {read_peak_memory(node['pid'])}")
-
-    public_paths = ["/v1/status", "/metrics", "/v1/overview", "/v1/evidence"]
-    for path in [*public_paths, "/v1/directory", f"/v1/blocks/{height}", account, f"{account}/positions", trade_path]:
-        measure_route(connection, path, token)
-    receipt = json.loads(send_request(connection, trade_path, token)[1])["receipt"]
-    location = json.dumps({"height": receipt["height"], "leaf_indexes": [receipt["leaf_index"]]})
-    measure_route(connection, "/v1/results", token, body=location)
-    measure_route(connection, f"/v1/feed/page?from_height={height}", token, SCAN_COUNT)
-    for media_format in ("csv", "json", "proven"):
-        path = f"{account}/statements/{day}?time_zone=UTC&format={media_format}"
-        measure_route(connection, path, token, SCAN_COUNT)
-    measure_route(connection, "/v1/chain", auditor_token, SCAN_COUNT)
-    print(f"the node's peak memory is {read_peak_memory(node['pid'])}")
-
-    measure_command("feed", f"feed {member}")
-    measure_command("statement", f"statement {member} --day {day} --time-zone UTC")
-    measure_command("audit export", f"audit export {auditor} --output new.bin")
-    measure_command("audit replay", "audit replay --genesis net/genesis.json chain.bin")
-
-
-BINARY, RATE, DURATION_S = os.path.abspath(sys.argv[1]), sys.argv[2], sys.argv[3]
-with tempfile.TemporaryDirectory() as directory:
-    os.chdir(directory)
-    run_command("devnet up --dir net --validators 4 --producers 3 --leaders 2")
+async def read_status(url: str, token: str) -> str:
+    """Discards the body, and returns the status if the body is complete."""
+    parts = urllib.parse.urlsplit(url)
+    reader, writer = await asyncio.open_connection(parts.hostname, parts.port, limit=1 << 20)
+    headers = f"Host: {parts.netloc}\r\nAuthorization: Bearer {token}\r\nConnection: close"
+    writer.write(f"GET {parts.path}?{parts.query} HTTP/1.1\r\n{headers}\r\n\r\n".encode())
     try:
-        run_command(f"bench --dir net --rate {RATE} --duration-s {DURATION_S}")
-        measure_reads()
+        async with asyncio.timeout(TIMEOUT_S):
+            status, tail = (await reader.readline())[9:12].decode(), b""
+            while chunk := await reader.read(1 << 20):
+                tail = (tail + chunk[-5:])[-5:]
+        return status if status != "200" or tail == b"0\r\n\r\n" else "incomplete"
+    except OSError as error:
+        return type(error).__name__
     finally:
-        run_command("devnet down --dir net")
+        writer.close()
+
+
+async def count_statuses(requests: list[tuple[str, str]]) -> Counter[str]:
+    return Counter(await asyncio.gather(*(read_status(*request) for request in requests)))
+
+
+def print_result(start: float, **fields: object) -> None:
+    print(json.dumps({"seconds": round(time.monotonic() - start, 3), **fields}), flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", required=True)
+    parser.add_argument("--dir", type=Path, required=True)
+    parser.add_argument("--day", required=True)
+    parser.add_argument("--height", type=int, required=True)
+    parser.add_argument("--members", nargs="*", default=[], help="read one after another")
+    parser.add_argument("--concurrency", nargs="*", type=int, default=[])
+    args = parser.parse_args()
+    nodes = json.loads((args.dir / "devnet.json").read_text())["nodes"]
+    base_url = next(node["api_url"] for node in nodes if node["role"] == "validator")
+
+    def create_request(member: str) -> tuple[str, str]:
+        command = [args.binary, "token", "--dir", args.dir, "--as", member]
+        path = f"/v1/accounts/{member}/statements/{args.day}?time_zone=UTC&height={args.height}"
+        return base_url + path, subprocess.check_output(command, text=True).strip()
+
+    for member in args.members:
+        url, token = create_request(member)
+        start = time.monotonic()
+        body = read_body(url + "&format=csv", token)
+        digest = hashlib.sha256(body).hexdigest()[:8]
+        print_result(start, member=member, read="csv", rows=body.count(b'"trade"'), sha256=digest)
+        start = time.monotonic()
+        byte_count = len(read_body(url + "&format=proven", token))
+        print_result(start, member=member, read="proven", byte_count=byte_count)
+        start, height = time.monotonic(), 1
+        while height <= args.height:
+            page = read_body(f"{base_url}/v1/feed/page?from_height={height}", token)
+            height = int.from_bytes(page[8:16], "little")
+        print_result(start, member=member, read="feed")
+    members = (f"utility-{index:03}" for index in range(max(args.concurrency, default=0)))
+    with ThreadPoolExecutor(8) as pool:
+        requests = list(pool.map(create_request, members))
+    for count in args.concurrency:
+        start = time.monotonic()
+        print_result(start, concurrency=count, statuses=asyncio.run(count_statuses(requests[:count])))
+
+
+if __name__ == "__main__":
+    main()

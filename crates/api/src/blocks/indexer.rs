@@ -33,12 +33,13 @@ impl MemberIndexer {
         let blocks = &self.state.blocks;
         let latest_block = blocks.latest_block.lock().take();
         let Some(height) = self.select_height() else { return Ok(false) };
+        let directory = blocks.get_directory();
         let latest_block = latest_block.filter(|block| block.height() == height);
         if let Some(block) = latest_block.or_else(|| blocks.peek_cached(height)) {
-            self.index.append_block(block.block.to_ref(), &block.tree)?;
+            self.index.append_block(block.block.to_ref(), &block.tree, &directory)?;
         } else if let Some(stored) = ignore_corruption(blocks.get_store().read_finalized(height))? {
-            let tree = ResultTree::rebuild(&blocks.get_directory(), &stored)?;
-            self.index.append_block(stored.block.to_ref(), &tree)?;
+            let tree = ResultTree::rebuild(&directory, &stored)?;
+            self.index.append_block(stored.block.to_ref(), &tree, &directory)?;
         }
         self.last_height = height;
         Ok(true)

@@ -32,7 +32,7 @@ impl MemberReader {
         height: Height,
         mut visit: impl FnMut(ResultRef) -> std::io::Result<()>,
     ) -> ApiResult<()> {
-        if let Some(entry) = self.read_part(blocks, height, |part| part.read_results(height)) {
+        if let Some(entry) = self.read_entry(blocks, height) {
             let results = entry.map(|entry| entry.results).unwrap_or_default();
             return Ok(results.iter().try_for_each(|result| visit(result.as_result()))?);
         }
@@ -53,7 +53,7 @@ impl MemberReader {
         height: Height,
         is_selected: impl Fn(ResultRef) -> bool,
     ) -> ApiResult<Option<ProvenResults>> {
-        if let Some(entry) = self.read_part(blocks, height, |part| part.read_results(height)) {
+        if let Some(entry) = self.read_entry(blocks, height) {
             let mut results = entry.map(|entry| entry.results).unwrap_or_default();
             results.retain(|result| is_selected(result.as_result()));
             if results.is_empty() {
@@ -83,7 +83,7 @@ impl MemberReader {
         let index = self.participant_index;
         // A follower of the latest blocks does not open a part for each page.
         if (self.part.is_some() || blocks.find_cached(height).is_none())
-            && let Some(entry) = self.read_part(blocks, height, |part| part.read_results(height))
+            && let Some(entry) = self.read_entry(blocks, height)
         {
             let MemberResults { summary, results, awaiting } = entry.unwrap_or_else(|| {
                 let name = blocks.get_directory().participants()[index].name;
@@ -97,6 +97,15 @@ impl MemberReader {
         let block = blocks.read_provable(height)?;
         let proven = block.tree.prove_participant(index, block.proof.clone());
         Ok((proven, block.tree.list_awaiting(index)))
+    }
+
+    /// The inner `None` is a block that holds nothing for the participant.
+    fn read_entry(
+        &mut self,
+        blocks: &BlockSource,
+        height: Height,
+    ) -> Option<Option<MemberResults>> {
+        self.read_part(blocks, height, |part| part.read_results(&blocks.get_directory(), height))
     }
 
     fn prove_from_index(

@@ -9,7 +9,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use hinterland_types::{BlockRef, Height, ResultTree};
+use hinterland_types::{BlockRef, Directory, Height, ResultTree};
 use rangemap::RangeInclusiveSet;
 
 use self::part::{IndexedBlock, OpenPart, PartRange, read_last_block_id};
@@ -80,12 +80,17 @@ impl MemberIndex {
     }
 
     /// Adds the unindexed final `block`, whose results are `tree`. Consecutive heights share a file.
-    pub fn append_block(&self, block: BlockRef, tree: &ResultTree) -> Result<()> {
+    pub fn append_block(
+        &self,
+        block: BlockRef,
+        tree: &ResultTree,
+        directory: &Directory,
+    ) -> Result<()> {
         let is_closed = |part: &OpenPart| part.is_full() || part.range.last.next() != block.height;
         if self.read_catalog().open_part.as_ref().is_some_and(is_closed) {
             self.store_open_part()?;
         }
-        let indexed_block = IndexedBlock::new(block, tree);
+        let indexed_block = IndexedBlock::new(block, tree, directory);
         let mut catalog = self.write_catalog();
         catalog.indexed_heights.insert(block.height.0..=block.height.0);
         catalog.open_part.get_or_insert_with(|| OpenPart::new(block)).append_block(indexed_block);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::{
-    BlockId, BlockRef, Height, LeafPage, PagedTree, ResultTree, append_encoding,
+    BlockId, BlockRef, Directory, Height, LeafPage, PagedTree, ResultTree, append_encoding,
 };
 
 use crate::error::Result;
@@ -69,12 +69,12 @@ pub struct IndexedBlock {
 }
 
 impl IndexedBlock {
-    pub fn new(block: BlockRef, results: &ResultTree) -> Self {
+    pub fn new(block: BlockRef, results: &ResultTree, directory: &Directory) -> Self {
         let (mut bytes, mut ranges) = (Vec::new(), Vec::new());
         for participant_index in 0..results.participant_count() {
-            if let Some(member_results) = results.borrow_member_results(participant_index) {
-                let start = bytes.len();
-                append_encoding(&mut bytes, &member_results);
+            let start = bytes.len();
+            results.append_member_results(directory, participant_index, &mut bytes);
+            if bytes.len() > start {
                 ranges.push((participant_index, start..bytes.len()));
             }
         }

@@ -73,9 +73,13 @@ impl MemberPart {
     }
 
     /// Returns `None` if the block at `height` holds nothing for the participant.
-    pub fn read_results(&mut self, height: Height) -> Result<Option<MemberResults>> {
+    pub fn read_results(
+        &mut self,
+        directory: &Directory,
+        height: Height,
+    ) -> Result<Option<MemberResults>> {
         let entry = self.find_entry(height).filter(|entry| entry.0 == height);
-        let results = entry.map(|(_, bytes)| borsh::from_slice(bytes)).transpose();
+        let results = entry.map(|(_, bytes)| MemberResults::decode(directory, bytes)).transpose();
         results.map_err(|_| StorageError::CorruptBlock { height })
     }
 

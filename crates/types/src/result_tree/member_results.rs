@@ -1,13 +1,19 @@
 //! A block's results, divided by participant, so that one participant reads only its own.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use std::io;
+
+use borsh::BorshDeserialize;
 use foldhash::HashMap;
 
 use super::{ResultTree, iter_batch_outcomes};
-use crate::{Confirmation, Name, Outcome, ParticipantSummary, ResultRef, Trade, TradeRef};
+use crate::encoding::{append_varint, decode_zigzag, encode_zigzag, read_varint};
+use crate::{
+    Confirmation, Directory, Name, Outcome, ParticipantSummary, Price, Quantity, QuarterHour,
+    ResultRef, Trade, TradeRef, append_encoding,
+};
 
 /// What one block holds for one participant.
-#[derive(Debug, Clone, PartialEq, Eq, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct MemberResults {
     pub summary: ParticipantSummary,
     pub results: Vec<LeafResult>,
@@ -15,7 +21,7 @@ pub struct MemberResults {
     pub awaiting: Vec<Confirmation>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct LeafResult {
     pub leaf_index: u32,
     pub submitter: Name,
@@ -29,6 +35,68 @@ impl LeafResult {
     }
 }
 
+impl MemberResults {
+    /// Reads the summary, as many results as it counts, and then the awaiting confirmations.
+    pub fn decode(directory: &Directory, mut input: &[u8]) -> io::Result<Self> {
+        let summary = ParticipantSummary::deserialize(&mut input)?;
+        let (mut results, mut leaf_index) = (Vec::new(), 0_u32);
+        for _ in 0..summary.result_count {
+            leaf_index = leaf_index.wrapping_add(read_varint(&mut input)? as u32);
+            let outcome = Outcome::deserialize(&mut input)?;
+            let Confirmation { submitter, trade } = read_confirmation(&mut input, directory)?;
+            results.push(LeafResult { leaf_index, submitter, outcome, trade });
+        }
+        let mut awaiting = Vec::new();
+        while !input.is_empty() {
+            awaiting.push(read_confirmation(&mut input, directory)?);
+        }
+        Ok(Self { summary, results, awaiting })
+    }
+}
+
+/// Names become their indexes in `directory`. The fields that vary least are adjacent, so that they
+/// compress together.
+fn append_confirmation(
+    output: &mut Vec<u8>,
+    directory: &Directory,
+    submitter: Name,
+    trade: TradeRef,
+) {
+    const VALIDATED: &str = "the names of an executed trade are in the directory";
+    for name in [submitter, *trade.buyer, *trade.seller] {
+        append_varint(output, directory.find_participant_index(name).expect(VALIDATED) as u128);
+    }
+    append_varint(output, directory.find_zone_index(*trade.zone).expect(VALIDATED) as u128);
+    append_varint(output, encode_zigzag(trade.quantity_mwh.0.into()));
+    append_varint(output, encode_zigzag(trade.price_per_mwh.0.into()));
+    append_encoding(output, &(trade.delivery_start, trade.duration_min, trade.trade_id_bytes()));
+}
+
+fn read_confirmation(input: &mut &[u8], directory: &Directory) -> io::Result<Confirmation> {
+    let mut read_name = || {
+        let entry = directory.participants().get(read_varint(input)? as usize);
+        entry.map(|entry| entry.name).ok_or(io::Error::from(io::ErrorKind::InvalidData))
+    };
+    let [submitter, buyer, seller] = [read_name()?, read_name()?, read_name()?];
+    let zone =
+        *directory.zones().get(read_varint(input)? as usize).ok_or(io::ErrorKind::InvalidData)?;
+    let quantity_mwh = Quantity(decode_zigzag(read_varint(input)?));
+    let price_per_mwh = Price(decode_zigzag(read_varint(input)?));
+    let (delivery_start, duration_min, trade_id): (QuarterHour, _, _) =
+        BorshDeserialize::deserialize(input)?;
+    let trade = Trade {
+        trade_id,
+        buyer,
+        seller,
+        zone,
+        delivery_start,
+        duration_min,
+        quantity_mwh,
+        price_per_mwh,
+    };
+    Ok(Confirmation { submitter, trade })
+}
+
 /// The index of a batch in its block, and of a confirmation in that batch.
 pub(super) type ConfirmationIndex = (usize, usize);
 
@@ -37,19 +105,31 @@ impl ResultTree {
         self.summaries.len()
     }
 
-    /// Returns a value with the encoding of the [`MemberResults`] of the participant at
-    /// `participant_index`, unless they are empty.
-    pub fn borrow_member_results(&self, participant_index: usize) -> Option<impl BorshSerialize> {
+    /// Appends what [`MemberResults::decode`] reads for the participant at `participant_index`, or
+    /// nothing if its results are empty. `directory` is that of the block or of a descendant.
+    pub fn append_member_results(
+        &self,
+        directory: &Directory,
+        participant_index: usize,
+        output: &mut Vec<u8>,
+    ) {
         let summary = &self.summaries[participant_index];
-        let awaiting = Vec::from_iter(self.iter_awaiting(participant_index));
-        if summary.is_empty() && awaiting.is_empty() {
-            return None;
+        let awaiting = self.iter_awaiting(participant_index);
+        if summary.is_empty() && awaiting.len() == 0 {
+            return;
         }
-        let results = self.get_participant_leaves(participant_index).iter().map(|&leaf_index| {
+        append_encoding(output, summary);
+        let mut previous_index = 0;
+        for &leaf_index in self.get_participant_leaves(participant_index) {
             let result = self.get_result(leaf_index).expect("the leaf holds a result");
-            (leaf_index, result.submitter, result.outcome, result.trade)
+            append_varint(output, (leaf_index - previous_index).into());
+            append_encoding(output, &result.outcome);
+            append_confirmation(output, directory, result.submitter, result.trade);
+            previous_index = leaf_index;
+        }
+        awaiting.for_each(|(submitter, trade)| {
+            append_confirmation(output, directory, submitter, trade)
         });
-        Some((summary, Vec::from_iter(results), awaiting))
     }
 
     /// Lists, by identity, the block's confirmations that await the participant at
@@ -64,7 +144,7 @@ impl ResultTree {
     fn iter_awaiting(
         &self,
         participant_index: usize,
-    ) -> impl Iterator<Item = (Name, TradeRef<'_>)> {
+    ) -> impl ExactSizeIterator<Item = (Name, TradeRef<'_>)> {
         let lists = self.awaiting_by_participant.get_or_init(|| self.collect_awaiting());
         lists[participant_index].iter().map(|&index| self.get_confirmation(index))
     }
