@@ -85,7 +85,8 @@ def main() -> None:
         requests = list(pool.map(create_request, members))
     for count in args.concurrency:
         start = time.monotonic()
-        print_result(start, concurrency=count, statuses=asyncio.run(count_statuses(requests[:count])))
+        statuses = asyncio.run(count_statuses(requests[:count]))
+        print_result(start, concurrency=count, statuses=statuses)
 
 
 if __name__ == "__main__":
