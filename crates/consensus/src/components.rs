@@ -77,6 +77,7 @@ impl Components {
             }
             Event::BlocksMissing { heights } => replica.handle_missing_blocks(context, heights),
             Event::Imported(request, result) => replica.handle_imported(context, request, result),
+            Event::Served { peer, byte_count } => replica.handle_served(context, peer, byte_count),
             Event::HistoryStored { height } => self.archives.announce_height(context, height),
         }
     }
@@ -189,18 +190,12 @@ impl Components {
             Message::RecoveryCertificate(certificate) => {
                 replica.handle_recovery_certificate(context, &certificate)?;
             }
-            Message::SyncRequest { first_height, max_count } => {
-                replica.handle_sync_request(context, sender, first_height, max_count);
-            }
-            Message::FinalizedBlocks(blocks) => {
-                replica.handle_finalized_blocks(context, sender, blocks);
-            }
-            Message::SnapshotRequest(request) => {
-                context.emit(Action::ServeSnapshot { peer: sender, request });
-            }
-            Message::Snapshot { request, part } => {
-                replica.handle_snapshot_response(context, sender, (request, part));
-            }
+            Message::SyncRequest { .. }
+            | Message::SnapshotRequest(_)
+            | Message::SyncProgress(..)
+            | Message::SyncStatus(_)
+            | Message::FinalizedBlocks(_)
+            | Message::Snapshot { .. } => replica.handle_sync_message(context, sender, message),
             Message::ArchiveStatus(status, signature) => {
                 archives.handle_status(context, status, signature)?;
             }

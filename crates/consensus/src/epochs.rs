@@ -35,6 +35,8 @@ fn find_message_epoch(message: &Message) -> Option<Epoch> {
         | Message::RecoveryRequest(_)
         | Message::StatusRequest { .. }
         | Message::SyncRequest { .. }
+        | Message::SyncProgress(..)
+        | Message::SyncStatus(_)
         | Message::FinalizedBlocks(_)
         | Message::SnapshotRequest(_)
         | Message::Snapshot { .. }
@@ -78,7 +80,10 @@ pub(crate) fn filter_message(
     // A departing node has no role, but it may hold the only copy of some data.
     let is_data = matches!(
         message,
-        Message::Data(_) | Message::FinalizedBlocks(_) | Message::Snapshot { .. }
+        Message::Data(_)
+            | Message::FinalizedBlocks(_)
+            | Message::Snapshot { .. }
+            | Message::SyncProgress(..)
     );
     Ok(epoch == chain.epoch() && (is_data || chain.get_node(sender).is_some()))
 }

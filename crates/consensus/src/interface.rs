@@ -72,6 +72,11 @@ pub enum Event {
     BlocksMissing {
         heights: RangeInclusive<Height>,
     },
+    /// The answer of an [`Action::ServeFinalized`] or [`Action::ServeSnapshot`] is about to be sent.
+    Served {
+        peer: NodeId,
+        byte_count: u64,
+    },
     /// Every block up to `height` is durable. Only an archive's driver sends it, periodically.
     HistoryStored {
         height: Height,
@@ -108,13 +113,13 @@ pub enum Action {
     StoreBlock(Arc<Block>),
     /// Sends `peer` one [`Message::FinalizedBlocks`] with consecutive stored blocks from
     /// `first_height`: at most `max_count`, and no more once they exceed
-    /// [`crate::SYNC_RESPONSE_BYTES`]. The driver may drop the action when it is busy.
+    /// [`crate::SYNC_RESPONSE_BYTES`]. It reports [`Event::Served`], or drops the action when it is busy.
     ServeFinalized {
         peer: NodeId,
         first_height: Height,
         max_count: u32,
     },
-    /// Sends `peer` one [`Message::Snapshot`]. The driver may drop the action when it is busy.
+    /// Sends `peer` one [`Message::Snapshot`], and reports or drops it likewise.
     ServeSnapshot {
         peer: NodeId,
         request: SnapshotRequest,

@@ -58,5 +58,6 @@ pub use history::*;
 pub use interface::*;
 pub use message::*;
 pub use node::Node;
+pub use replica::{SyncItem, SyncProgress, SyncStatus};
 pub use snapshot::*;
 pub use timing::Timing;

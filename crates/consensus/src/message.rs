@@ -11,7 +11,7 @@ use hinterland_types::{
     TimeoutCertificate, Timestamp, View, Vote,
 };
 
-use crate::{SnapshotPart, SnapshotRequest};
+use crate::{SnapshotPart, SnapshotRequest, SyncItem, SyncProgress, SyncStatus};
 
 /// Changes whenever nodes of the previous version could not decode a [`Message`].
 pub const PROTOCOL_VERSION: u32 = 5;
@@ -92,6 +92,10 @@ pub enum Message {
     EpochProof(Arc<EpochProof>),
     /// Asks for the proof that ends the epoch.
     EpochRequest(Epoch),
+    /// From the recipient of a `SyncRequest` or a `SnapshotRequest`.
+    SyncProgress(SyncItem, SyncProgress),
+    /// From a node that is catching up to the peers of its region, and `None` once it has caught up.
+    SyncStatus(Option<Arc<SyncStatus>>),
 }
 
 impl Message {
@@ -120,6 +124,8 @@ impl Message {
             | Self::Status(_)
             | Self::RecoveryCertificate(_)
             | Self::SyncRequest { .. }
+            | Self::SyncProgress(..)
+            | Self::SyncStatus(_)
             | Self::SnapshotRequest(_)
             | Self::ArchiveStatus(..)
             | Self::EpochProof(_)

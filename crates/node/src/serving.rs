@@ -8,7 +8,7 @@ use std::time::Duration;
 use hinterland_api::contain_panic;
 use hinterland_consensus::{
     Message, SYNC_RESPONSE_BYTES, SnapshotRequest, answer_snapshot_request, answer_sync_request,
-    select_verified_blocks,
+    create_served_event, select_verified_blocks,
 };
 use hinterland_network::Lane;
 use hinterland_storage::{StateDirectory, StorageError, StoreReader};
@@ -26,12 +26,6 @@ const MAX_CONCURRENT_READS: usize = 2;
 /// How long the snapshot reader and its cache are kept. Loading the cache takes up to a second.
 const SNAPSHOT_READER_LIFETIME: Duration = Duration::from_secs(60);
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum RequestKind {
-    Blocks,
-    Snapshot,
-}
-
 pub(crate) struct SyncServer {
     sender: MessageSender,
     store: StoreReader,
@@ -40,7 +34,7 @@ pub(crate) struct SyncServer {
     inbox: Inbox,
     runtime: Handle,
     read_permits: Arc<Semaphore>,
-    peer_permits: BTreeMap<(NodeId, RequestKind), Arc<Semaphore>>,
+    peer_permits: BTreeMap<NodeId, Arc<Semaphore>>,
 }
 
 impl SyncServer {
@@ -58,16 +52,12 @@ impl SyncServer {
 
     pub fn serve_blocks(&mut self, peer: NodeId, first_height: Height, max_count: u32) {
         let history = self.create_history();
-        self.serve_request(peer, RequestKind::Blocks, move || {
-            answer_sync_request(&history, first_height, max_count)
-        });
+        self.serve_request(peer, move || answer_sync_request(&history, first_height, max_count));
     }
 
     pub fn serve_snapshot(&mut self, peer: NodeId, request: SnapshotRequest) {
         let reader = self.get_snapshot_reader();
-        self.serve_request(peer, RequestKind::Snapshot, move || {
-            Ok(answer_snapshot_request(&*reader, request))
-        });
+        self.serve_request(peer, move || Ok(answer_snapshot_request(&*reader, request)));
     }
 
     fn create_history(&self) -> DiskHistory {
@@ -92,10 +82,9 @@ impl SyncServer {
     fn serve_request(
         &mut self,
         peer: NodeId,
-        kind: RequestKind,
         read_response: impl FnOnce() -> Result<Message, StorageError> + Send + 'static,
     ) {
-        let permits = self.peer_permits.entry((peer, kind));
+        let permits = self.peer_permits.entry(peer);
         let permits = permits.or_insert_with(|| Semaphore::new(1).into());
         let Ok(peer_permit) = permits.clone().try_acquire_owned() else { return };
         if self.sender.network.count_queued_bytes(peer, Lane::Bulk) > SYNC_RESPONSE_BYTES {
@@ -106,6 +95,7 @@ impl SyncServer {
             Ok(message) => {
                 // The peer may send its next request as soon as the response is queued.
                 drop(peer_permit);
+                inbox.push_event(create_served_event(peer, &message));
                 sender.send_message(&[peer], &message);
             }
             Err(error) => inbox.push_failure(error),

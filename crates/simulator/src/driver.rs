@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_consensus::{
-    Action, Event, GapSelector, NodeSetup, RestoredExecutor, Task, TaskOutput,
-    answer_snapshot_request, answer_sync_request, create_node, restore_executor,
-    select_verified_blocks,
+    Action, Event, GapSelector, Message, NodeSetup, RestoredExecutor, Task, TaskOutput,
+    answer_snapshot_request, answer_sync_request, create_node, create_served_event,
+    restore_executor, select_verified_blocks,
 };
-use hinterland_types::{Height, Nonce, Role};
+use hinterland_types::{Height, NodeId, Nonce, Role};
 use rand::RngExt;
 
 use crate::Violation;
@@ -206,12 +206,12 @@ impl Cluster {
             }
             Action::ServeFinalized { peer, first_height, max_count } => {
                 let Ok(message) = answer_sync_request(disk, first_height, max_count);
-                self.send_message(index, peer, &message);
+                self.send_answer(index, peer, &message);
             }
             Action::Import(task) => self.import_snapshot(index, task),
             Action::ServeSnapshot { peer, request } => {
                 let message = answer_snapshot_request(disk, request);
-                self.send_message(index, peer, &message);
+                self.send_answer(index, peer, &message);
             }
             Action::RepairBlocks { blocks, directory } => {
                 for block in select_verified_blocks(&host.get_process().chain, &directory, blocks) {
@@ -258,6 +258,11 @@ impl Cluster {
             None => return,
         };
         self.schedule_input(finished_at, index, input);
+    }
+
+    fn send_answer(&mut self, index: usize, peer: NodeId, answer: &Message) {
+        self.schedule_input(self.now(), index, Input::Event(create_served_event(peer, answer)));
+        self.send_message(index, peer, answer);
     }
 
     /// Syncs what has been appended, then delivers `event`. Overlapping syncs share their time.

@@ -11,7 +11,7 @@ use hinterland_ledger::{ChunkId, Ledger};
 use hinterland_types::{Chain, FinalityProof, FinalizedBlock, Height};
 pub use repair::{GapSelector, select_verified_blocks};
 pub use restore::{RestoreError, RestoredExecutor, restore_executor};
-pub use serving::{answer_snapshot_request, answer_sync_request};
+pub use serving::{answer_snapshot_request, answer_sync_request, create_served_event};
 
 use crate::Publication;
 

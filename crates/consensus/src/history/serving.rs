@@ -3,10 +3,10 @@
 use std::fmt::Display;
 use std::sync::Arc;
 
-use hinterland_types::Height;
+use hinterland_types::{Height, NodeId};
 
 use super::HistoryStore;
-use crate::{Message, SYNC_RESPONSE_BYTES, SnapshotPart, SnapshotRequest};
+use crate::{Event, Message, SYNC_RESPONSE_BYTES, SnapshotPart, SnapshotRequest};
 
 /// Returns the message of a [`crate::Action::ServeFinalized`].
 pub fn answer_sync_request<S: HistoryStore>(
@@ -37,6 +37,12 @@ pub fn answer_snapshot_request(
         None
     });
     Message::Snapshot { request, part: part.map(Arc::new) }
+}
+
+/// Returns the event that charges `answer` to the node's budget.
+pub fn create_served_event(peer: NodeId, answer: &Message) -> Event {
+    let byte_count = borsh::object_length(answer).expect("an answer is encodable") as u64;
+    Event::Served { peer, byte_count }
 }
 
 fn read_snapshot_part<S: HistoryStore>(

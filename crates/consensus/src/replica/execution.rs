@@ -1,7 +1,6 @@
 //! Chooses what the executor does next, and finalizes what it has executed.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use hinterland_ledger::{BlockTemplate, ExecutionError};
 use hinterland_types::{Batch, Block, BlockRef, Evidence, FinalityProof, QuorumCertificate};
@@ -11,10 +10,6 @@ use super::block_tree::{BlockState, Branch, Entry, get_key};
 use crate::context::Context;
 use crate::{Action, ExecutionReport, Task};
 
-/// A node whose final blocks await replay for this much slot time applies write sets instead.
-const MAX_REPLAY_LAG: Duration = Duration::from_secs(1);
-/// A node that lacks more final blocks than this catches up instead of fetching them singly.
-const MAX_FETCHED_LAG: u64 = 2;
 /// Execution pauses while this many final blocks await the disk.
 const MAX_UNPUBLISHED_HEIGHTS: u64 = 64;
 
@@ -97,10 +92,9 @@ impl Replica {
         self.running_task_count = self.running_task_count.saturating_sub(1);
         match report {
             ExecutionReport::Replayed { block, result: Ok(()) } => {
-                context.data.record_replay(
-                    block,
-                    context.now.monotonic.duration_since(self.task_started_at),
-                );
+                let duration = context.now.monotonic.duration_since(self.task_started_at);
+                context.data.record_replay(block, duration);
+                self.catch_up.record_replay(context, duration);
                 self.tree.set_state(block, BlockState::Executed);
             }
             ExecutionReport::Built { result: Ok(block), .. } => {
@@ -122,8 +116,7 @@ impl Replica {
                 let (sender, proof) = self.applying.take().expect("a write set was being applied");
                 self.tree.insert_block(block.clone());
                 if let Err(error) = result {
-                    self.sync.discard_response();
-                    self.penalties.penalize(context, sender, error);
+                    self.catch_up.reject_blocks(context, &self.get_position(), sender, error);
                 } else if self.tree.set_state(block, BlockState::Executed) {
                     self.finalize_block(context, block.clone(), proof);
                 }
@@ -140,22 +133,8 @@ impl Replica {
         if self.load_snapshot(context) {
             return;
         }
-        let final_block = self.certificates.final_block();
-        let needs_sync = match self.tree.get_branch(final_block) {
-            Branch::Complete(branch) => branch.last().is_some_and(|oldest| {
-                let oldest_start = context.chain.get_slot_start(oldest.block.header().slot);
-                context.chain.get_slot_start(final_block.slot) >= oldest_start + MAX_REPLAY_LAG
-            }),
-            // The node probably holds most batches of a block that has just become final.
-            Branch::Missing(_) => {
-                final_block.height.0 > self.tree.finalized().height.0 + MAX_FETCHED_LAG
-                    || context
-                        .poll_deadline(self.progress_at() + context.timing.resend_interval * 2)
-            }
-            Branch::Abandoned => true,
-        };
         self.apply_synced_block(context);
-        self.request_final_blocks(context, needs_sync);
+        let last_synced_height = self.request_final_blocks(context);
 
         self.uncertified_blocks.clear();
         self.uncertified_blocks.extend(self.find_proposed_block());
@@ -171,7 +150,7 @@ impl Replica {
             match self.tree.get_branch(tip) {
                 // A faulty leader can name a block with any number of uncertified ancestors.
                 Branch::Missing(key) if !is_certified && key != get_key(tip) => {}
-                Branch::Missing(key) if key.0 > final_block.height || !needs_sync => {
+                Branch::Missing(key) if Some(key.0) > last_synced_height => {
                     missing_blocks.push(key)
                 }
                 Branch::Complete(branch) if next_block.is_none() => {
@@ -185,7 +164,7 @@ impl Replica {
         // After a restart of every node, blocks can be final although no node has published them.
         if let Some(Entry { block, .. }) = next_block
             && self.can_start_task()
-            && (!needs_sync || self.sync.is_request_overdue(context))
+            && (last_synced_height.is_none() || self.catch_up.is_overdue(context))
         {
             let block = block.clone();
             self.start_task(context, Task::Replay(block.clone()));

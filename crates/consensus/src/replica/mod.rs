@@ -4,6 +4,7 @@
 mod admission;
 mod archives;
 mod block_tree;
+mod catch_up;
 mod certificates;
 mod evidence;
 mod execution;
@@ -11,14 +12,13 @@ mod fallback_blocks;
 mod penalties;
 mod proposals;
 mod recovery;
-mod request;
-mod snapshot;
 mod sync;
 
 use std::sync::Arc;
 
 pub(crate) use archives::Archives;
 pub(crate) use block_tree::{BlockState, BlockTree, ExecutedBlock, get_key};
+pub use catch_up::{SyncItem, SyncProgress, SyncStatus};
 pub(crate) use certificates::{Certificates, VerifiedQc};
 use hinterland_dissemination::BlockKey;
 use hinterland_types::api::NodeState;
@@ -28,17 +28,13 @@ use hinterland_types::{
 };
 pub(crate) use recovery::{check_status_quorum, hash_nonce};
 
+use self::catch_up::CatchUp;
 use self::evidence::EvidenceLog;
 use self::penalties::Penalties;
 use self::proposals::VerifiedProposal;
 use self::recovery::Recovery;
-use self::snapshot::SnapshotSync;
-use self::sync::Synchronizer;
 use crate::context::{Context, PeerError, Ticker};
-use crate::{
-    Instant, Message, NodeSetup, Progress, RecoveryCertificate, SnapshotPart, SnapshotRequest,
-    Time, Timing,
-};
+use crate::{Instant, Message, NodeSetup, Progress, RecoveryCertificate, Time, Timing};
 
 /// A node that lags by more blocks than this, and by more than a block's maximum age, is syncing.
 const MAX_ACTIVE_HEIGHT_LAG: u64 = 2;
@@ -58,8 +54,8 @@ pub(crate) struct Replica {
     read_height: Option<Height>,
     /// The blocks that the data path is asked to fetch.
     missing_blocks: Vec<BlockKey>,
-    sync: Synchronizer,
-    snapshot: SnapshotSync,
+    catch_up: CatchUp,
+    progress_poll: Ticker,
     /// The blocks that the node is working towards on a leader's word, in order of priority.
     uncertified_blocks: Vec<BlockRef>,
     running_task_count: usize,
@@ -114,8 +110,8 @@ impl Replica {
                 resend: Ticker::default(),
             },
             missing_blocks: Vec::new(),
-            sync: Synchronizer::default(),
-            snapshot: SnapshotSync::new(setup.snapshot_threshold),
+            catch_up: CatchUp::new(setup.snapshot_threshold),
+            progress_poll: Ticker::default(),
             uncertified_blocks: Vec::new(),
             running_task_count: 0,
             task_started_at: now.monotonic,
@@ -282,16 +278,6 @@ impl Replica {
 
     pub fn penalize_peer(&mut self, context: &Context, peer: NodeId, error: &PeerError) {
         self.penalties.penalize(context, peer, error);
-    }
-
-    pub fn handle_snapshot_response(
-        &mut self,
-        context: &mut Context,
-        sender: NodeId,
-        response: (SnapshotRequest, Option<Arc<SnapshotPart>>),
-    ) {
-        let final_height = self.certificates.final_block().height;
-        self.snapshot.handle_response(context, sender, response, final_height);
     }
 
     pub fn handle_recovery_certificate(

@@ -1,112 +1,121 @@
-//! Catching up from peers' final blocks and write sets, and repairing stored blocks.
-//!
-//! Only a certificate sets the target, and every block is checked against its own finality proof,
-//! so a peer can waste a request but cannot mislead the node.
+//! Connects a replica to its [`CatchUp`](super::catch_up::CatchUp): decides which final blocks to
+//! fetch, and verifies each before it is applied.
 
-use std::collections::VecDeque;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
-use hinterland_types::{FinalizedBlock, Height, NodeId, ProofError, Role};
+use hinterland_types::{FinalizedBlock, Height, NodeId, ProofError};
 
 use super::Replica;
-use super::request::{Request, select_random_peers};
-use crate::context::{Context, PeerError, Ticker};
+use super::block_tree::Branch;
+use super::catch_up::{Position, SnapshotState, sample_peers};
+use crate::context::{Context, PeerError};
 use crate::snapshot::MAX_PROOF_HEADERS;
-use crate::{Action, Instant, Message};
+use crate::{ImportResult, Message, SnapshotRequest};
 
-const MAX_BLOCKS_PER_RESPONSE: u32 = 64;
-/// The least size that a missing block is assumed to have, in confirmations.
-const TYPICAL_BLOCK_SIZE: u32 = 3_000;
-
-#[derive(Default)]
-pub(super) struct Synchronizer {
-    /// The request for the blocks above the finalized one, while the node needs them.
-    request: Option<Request>,
-    /// When `request` counts as unanswered.
-    request_deadline: Instant,
-    /// The blocks of the latest response that are still to be applied, with their sender.
-    queue: VecDeque<(NodeId, FinalizedBlock)>,
-    /// The requested part of a gap in the store, below the finalized height. An answer may be
-    /// false, so the request ends only when the driver reports another gap.
-    repair: Option<(RangeInclusive<Height>, Request)>,
-    progress_poll: Ticker,
-}
-
-impl Synchronizer {
-    /// Returns whether peers have had time to serve the requested blocks, and none has.
-    pub fn is_request_overdue(&self, context: &mut Context) -> bool {
-        self.request.is_some() && context.poll_deadline(self.request_deadline)
-    }
-
-    /// Forgets the rest of a response that has proven false.
-    pub fn discard_response(&mut self) {
-        self.queue.clear();
-    }
-}
+/// A slow node whose final blocks await replay for this much slot time applies write sets instead.
+const MAX_REPLAY_LAG: Duration = Duration::from_secs(1);
+/// A node that lacks more final blocks than this catches up instead of fetching them singly.
+const MAX_FETCHED_LAG: u64 = 2;
+const PROGRESS_REQUEST_COUNT: usize = 3;
 
 impl Replica {
-    /// Requests the highest part of a gap, unless the node is catching up. The parts are aligned,
-    /// so that a response that is cut short leaves no further gap.
-    pub fn handle_missing_blocks(&mut self, context: &mut Context, gap: RangeInclusive<Height>) {
-        let (first, last) = gap.into_inner();
-        if last > self.published_height || !self.is_caught_up(context.chain, context.timing) {
-            return;
+    pub(super) fn get_position(&self) -> Position {
+        Position {
+            final_height: self.certificates.final_block().height,
+            finalized: self.tree.finalized(),
+            finalized_block_size: self.finalized_block_size,
+            published_height: self.published_height,
         }
-        let first_height = first.max(Height(last.0 - last.0 % u64::from(MAX_BLOCKS_PER_RESPONSE)));
-        let mut request = match self.sync.repair.take() {
-            Some((heights, request)) if heights == (first_height..=last) => request,
-            _ => Request::default(),
-        };
-        let max_count = (last.0 - first_height.0) as u32 + 1;
-        // The other peers of an archive may have pruned the blocks.
-        let archive_count = usize::from(context.node.role == Role::Archive);
-        let archive =
-            select_random_peers(context, archive_count, |peer| peer.role == Role::Archive).pop();
-        request.send_if_due(context, archive, || Message::SyncRequest { first_height, max_count });
-        self.sync.repair = Some((first_height..=last, request));
     }
 
-    pub fn handle_sync_request(
-        &self,
-        context: &mut Context,
-        peer: NodeId,
-        first_height: Height,
-        max_count: u32,
-    ) {
-        if !(Height(1)..=self.published_height).contains(&first_height) {
-            return context.send(peer, Message::FinalizedBlocks(Vec::new()));
-        }
-        let max_count = max_count.min(MAX_BLOCKS_PER_RESPONSE);
-        context.emit(Action::ServeFinalized { peer, first_height, max_count });
+    pub fn handle_sync_message(&mut self, context: &mut Context, sender: NodeId, message: Message) {
+        let position = self.get_position();
+        self.catch_up.handle_message(context, &position, &self.directory, sender, message);
     }
 
-    pub fn handle_finalized_blocks(
+    pub fn handle_served(&mut self, context: &mut Context, peer: NodeId, byte_count: u64) {
+        self.catch_up.handle_served(context, &self.get_position(), peer, byte_count);
+    }
+
+    pub fn handle_imported(
         &mut self,
-        context: &mut Context,
-        sender: NodeId,
-        mut blocks: Vec<FinalizedBlock>,
+        context: &Context,
+        request: SnapshotRequest,
+        result: ImportResult,
     ) {
-        let Some(first) = blocks.first() else {
-            self.sync
-                .request
-                .iter_mut()
-                .for_each(|request| request.handle_refusal(context, sender));
-            return;
-        };
-        let first_height = first.block.header().height;
-        if let Some((heights, request)) = &mut self.sync.repair
-            && *heights.start() == first_height
-        {
-            if !request.admit_answer(sender) {
-                return;
-            }
-            blocks.truncate(MAX_BLOCKS_PER_RESPONSE as usize);
-            blocks.retain(|finalized| heights.contains(&finalized.block.header().height));
-            context.emit(Action::RepairBlocks { blocks, directory: self.directory.clone() });
-        } else if self.sync.request.is_some() && self.sync.queue.is_empty() {
-            let blocks = blocks.into_iter().take(MAX_BLOCKS_PER_RESPONSE as usize);
-            self.sync.queue.extend(blocks.map(|block| (sender, block)));
+        self.catch_up.handle_imported(context, request, result);
+    }
+
+    /// Repairs a gap in the store, unless the node is catching up.
+    pub fn handle_missing_blocks(&mut self, context: &Context, gap: RangeInclusive<Height>) {
+        if *gap.end() <= self.published_height && self.is_caught_up(context.chain, context.timing) {
+            self.catch_up.handle_missing_blocks(context, gap);
         }
+    }
+
+    /// Continues the download of a snapshot. Returns whether the executor should wait for it.
+    pub(super) fn load_snapshot(&mut self, context: &mut Context) -> bool {
+        let position = self.get_position();
+        match self.catch_up.advance_snapshot(context, &position, self.running_task_count > 0) {
+            SnapshotState::Idle => false,
+            SnapshotState::Loading => {
+                self.catch_up.send_requests(context, &position, None);
+                true
+            }
+            SnapshotState::Installing(block) => {
+                self.tree.skip_to_block(block);
+                context.data.skip_to_block(block);
+                false
+            }
+        }
+    }
+
+    /// Returns the greatest height whose final block the node needs from a peer's store, if any.
+    fn find_last_needed_height(&self, context: &mut Context) -> Option<Height> {
+        let (final_block, finalized) = (self.certificates.final_block(), self.tree.finalized());
+        let is_replay_slow = self.catch_up.is_replay_slow();
+        match self.tree.get_branch(final_block) {
+            Branch::Complete(branch) => {
+                let oldest_start = context.chain.get_slot_start(branch.last()?.block.header().slot);
+                let is_lagging =
+                    context.chain.get_slot_start(final_block.slot) >= oldest_start + MAX_REPLAY_LAG;
+                (is_lagging && is_replay_slow).then_some(final_block.height)
+            }
+            // The node probably holds most batches of a block that has just become final.
+            Branch::Missing(_)
+                if final_block.height.0 <= finalized.height.0 + MAX_FETCHED_LAG
+                    && !context
+                        .poll_deadline(self.progress_at() + context.timing.resend_interval * 2) =>
+            {
+                None
+            }
+            // It replays the blocks above the missing one, which the data path has delivered.
+            Branch::Missing((height, _)) if !is_replay_slow => {
+                let is_recent = height.0 + MAX_FETCHED_LAG > final_block.height.0;
+                let previous = self.catch_up.last_height().filter(|&last| last > finalized.height);
+                Some(previous.filter(|_| is_recent).map_or(height, |previous| previous.min(height)))
+            }
+            Branch::Missing(_) | Branch::Abandoned => Some(final_block.height),
+        }
+    }
+
+    /// Requests the final blocks that the node needs, and newer certificates once those held are old.
+    /// Returns the greatest requested height.
+    pub(super) fn request_final_blocks(&mut self, context: &mut Context) -> Option<Height> {
+        let (last_height, position) = (self.find_last_needed_height(context), self.get_position());
+        self.catch_up.send_requests(context, &position, last_height);
+
+        let target = self.certificates.final_block();
+        let stale_at = context.chain.get_slot_start(target.slot) + context.timing.progress_poll_age;
+        if context.poll_deadline(context.convert_to_instant(stale_at))
+            && self.progress_poll.poll_tick(context, context.timing.resend_interval)
+        {
+            let peers = context.connected_peers.iter().copied().collect();
+            let message = Message::ProgressRequest { finalized_height: target.height };
+            context.multicast(sample_peers(context, peers, PROGRESS_REQUEST_COUNT), message);
+        }
+        last_height
     }
 
     fn verify_finalized_block(
@@ -115,6 +124,7 @@ impl Replica {
         finalized: &FinalizedBlock,
     ) -> Result<(), PeerError> {
         let FinalizedBlock { block, proof, .. } = finalized;
+        ProofError::check_field("parent_id", block.header().parent_id, self.tree.finalized().id)?;
         if proof.headers.len() > MAX_PROOF_HEADERS {
             let (header_count, limit) = (proof.headers.len(), MAX_PROOF_HEADERS);
             return Err(PeerError::ProofTooLong { header_count, limit });
@@ -136,53 +146,12 @@ impl Replica {
         &mut self,
         context: &Context,
     ) -> Option<(NodeId, FinalizedBlock)> {
-        let parent = self.tree.finalized();
-        self.sync.queue.retain(|(_, fetched)| fetched.block.header().height > parent.height);
-        let (sender, fetched) = self.sync.queue.pop_front()?;
-        if fetched.block.header().parent_id != parent.id
-            || fetched.proof.get_epoch() > context.chain.epoch()
-        {
-            self.sync.discard_response();
-            return None;
-        }
+        let (sender, fetched) =
+            self.catch_up.get_block(context, self.tree.finalized().height.next())?;
         if let Err(error) = self.verify_finalized_block(context, &fetched) {
-            self.sync.discard_response();
-            self.penalties.penalize(context, sender, &error);
+            self.catch_up.reject_blocks(context, &self.get_position(), sender, &error);
             return None;
         }
-        self.sync.request = None;
         Some((sender, fetched))
-    }
-
-    /// Requests final blocks while `needs_sync` holds, and newer certificates once those held are
-    /// old.
-    pub(super) fn request_final_blocks(&mut self, context: &mut Context, needs_sync: bool) {
-        let (finalized, target) = (self.tree.finalized(), self.certificates.final_block());
-        if !needs_sync {
-            self.sync.request = None;
-        } else if self.sync.queue.is_empty() && self.applying.is_none() {
-            let lag = target.height.0.saturating_sub(finalized.height.0);
-            // A request that is repeated too early fetches the same megabytes from many peers.
-            let block_count = lag.min(MAX_BLOCKS_PER_RESPONSE.into()) as u32;
-            let block_size = self.finalized_block_size.max(TYPICAL_BLOCK_SIZE);
-            let transfer_time =
-                context.timing.get_fetch_delay(block_size.saturating_mul(block_count));
-            let request = self.sync.request.get_or_insert_with(|| {
-                self.sync.request_deadline = context.now.monotonic + context.timing.resend_interval;
-                Request::new(transfer_time)
-            });
-            request.send_if_due(context, None, || Message::SyncRequest {
-                first_height: finalized.height.next(),
-                max_count: MAX_BLOCKS_PER_RESPONSE,
-            });
-        }
-
-        let stale_at = context.chain.get_slot_start(target.slot) + context.timing.progress_poll_age;
-        if context.poll_deadline(context.convert_to_instant(stale_at))
-            && self.sync.progress_poll.poll_tick(context, context.timing.resend_interval)
-        {
-            let message = Message::ProgressRequest { finalized_height: target.height };
-            context.multicast(select_random_peers(context, 3, |_| true), message);
-        }
     }
 }

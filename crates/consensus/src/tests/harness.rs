@@ -1,6 +1,7 @@
 //! A node with its executor, and constructors of valid messages.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 pub use std::time::Duration;
 
@@ -171,6 +172,32 @@ impl TestNode {
 
     pub fn deliver_message(&mut self, sender: NodeId, message: Message) {
         self.deliver_event(Event::MessageReceived { sender, message });
+    }
+
+    /// Removes the requests for final blocks from `sent_messages`, and returns each one's recipient
+    /// and the indexes of its blocks in a chain.
+    pub fn take_sync_requests(&mut self) -> Vec<(NodeId, Range<usize>)> {
+        let mut requests = Vec::new();
+        self.sent_messages.retain(|(recipients, message)| {
+            let Message::SyncRequest { first_height, max_count } = *message else { return true };
+            let start = first_height.0 as usize - 1;
+            requests
+                .extend(recipients.iter().map(|&peer| (peer, start..start + max_count as usize)));
+            false
+        });
+        requests
+    }
+
+    /// Answers each request for final blocks with those that `chain` has, until no further one comes.
+    pub fn serve_blocks(&mut self, chain: &[FinalizedBlock]) {
+        while let requests = self.take_sync_requests()
+            && !requests.is_empty()
+        {
+            for (peer, indexes) in requests {
+                let blocks = chain.iter().take(indexes.end).skip(indexes.start).cloned();
+                self.deliver_message(peer, Message::FinalizedBlocks(blocks.collect()));
+            }
+        }
     }
 
     pub fn submit_batch(&mut self, batch: Arc<Batch>) -> Result<(), SubmissionError> {

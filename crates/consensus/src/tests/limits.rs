@@ -102,9 +102,7 @@ fn catch_up_waits_for_the_disk() {
     validator.is_disk_responsive = false;
     let progress = create_progress(chain[99].proof.certificate.clone());
     validator.deliver_message(LEADER, Message::Progress(progress.into()));
-    for response in chain.chunks(50) {
-        validator.deliver_message(LEADER, Message::FinalizedBlocks(response.to_vec()));
-    }
+    validator.serve_blocks(&chain);
     assert_eq!(validator.pending_writes.len(), 64);
     validator.complete_writes();
     assert_eq!(validator.get_status().finalized_height, Height(100));
@@ -162,8 +160,9 @@ fn finality_proof_with_too_many_headers_is_not_stored() {
         validator.deliver_message(LEADER, Message::Progress(progress.into()));
         let headers = chain[..header_count].iter().rev().map(|f| f.block.header().clone());
         let proof = FinalityProof { certificate, headers: headers.collect() };
+        let (peer, _) = validator.take_sync_requests().remove(0);
         let response = vec![FinalizedBlock { proof, ..chain[0].clone() }];
-        validator.deliver_message(LEADER, Message::FinalizedBlocks(response));
+        validator.deliver_message(peer, Message::FinalizedBlocks(response));
         assert_eq!(validator.get_status().finalized_height, expected);
     }
 }

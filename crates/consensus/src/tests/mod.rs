@@ -6,3 +6,4 @@ mod limits;
 mod rates;
 mod recovery;
 mod repair;
+mod serving;

@@ -9,18 +9,23 @@ fn start_repair() -> (TestNode, Vec<FinalizedBlock>, NodeId) {
     validator.deliver_message(LEADER, Message::Progress(progress.into()));
     // Until then it expects the block from the data path.
     validator.advance_time_ms(500);
-    validator.deliver_message(LEADER, Message::FinalizedBlocks(chain.clone()));
+    validator.serve_blocks(&chain);
     let peer = report_gap(&mut validator)[0];
     (validator, chain, peer)
 }
 
 /// Returns the peers that `node` asks for height 1.
 fn report_gap(node: &mut TestNode) -> Vec<NodeId> {
-    node.sent_messages.clear();
     node.deliver_event(Event::BlocksMissing { heights: Height(1)..=Height(1) });
-    let requests = node.sent_messages.drain(..);
-    let requests = requests.filter(|(_, message)| matches!(message, Message::SyncRequest { .. }));
-    requests.flat_map(|(recipients, _)| recipients).collect()
+    node.take_sync_requests().into_iter().map(|(peer, _)| peer).collect()
+}
+
+fn wait_for_request(node: &mut TestNode) -> Vec<NodeId> {
+    let peers = (0..110).find_map(|_| {
+        node.advance_time_ms(10);
+        Some(report_gap(node)).filter(|peers| !peers.is_empty())
+    });
+    peers.unwrap()
 }
 
 fn is_answer_accepted(node: &mut TestNode, sender: NodeId, blocks: &[FinalizedBlock]) -> bool {
@@ -40,15 +45,19 @@ fn repair_accepts_one_answer_and_only_from_a_peer_that_it_has_asked() {
 }
 
 #[test]
-fn false_answer_does_not_cancel_the_requests_to_other_peers() {
-    let (mut validator, chain, _) = start_repair();
-    let peers = (0..100).find_map(|_| {
-        validator.advance_time_ms(10);
-        Some(report_gap(&mut validator)).filter(|peers| !peers.is_empty())
-    });
-    let [faulty_peer, honest_peer] = peers.unwrap().try_into().unwrap();
-    is_answer_accepted(&mut validator, faulty_peer, &build_chain(1, 1));
+fn false_answer_does_not_cancel_the_request_to_another_peer() {
+    let (mut validator, chain, faulty_peer) = start_repair();
+    let [honest_peer] = wait_for_request(&mut validator).try_into().unwrap();
+    assert!(is_answer_accepted(&mut validator, faulty_peer, &build_chain(1, 1)));
     assert!(is_answer_accepted(&mut validator, honest_peer, &chain));
+}
+
+#[test]
+fn gap_that_an_answer_has_not_filled_is_requested_from_another_peer() {
+    let (mut validator, _, faulty_peer) = start_repair();
+    assert!(is_answer_accepted(&mut validator, faulty_peer, &build_chain(1, 1)));
+    let [peer] = wait_for_request(&mut validator).try_into().unwrap();
+    assert_ne!(peer, faulty_peer);
 }
 
 #[test]

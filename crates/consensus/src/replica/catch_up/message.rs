@@ -1,0 +1,78 @@
+//! The small messages that accompany a transfer of blocks or snapshot parts.
+
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_types::Height;
+
+use crate::{Message, SnapshotRequest};
+
+/// What one request asks for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SyncItem {
+    Blocks { first_height: Height, max_count: u32 },
+    Snapshot(SnapshotRequest),
+}
+
+impl SyncItem {
+    pub(super) fn for_heights(first_height: Height, last_height: Height) -> Self {
+        Self::Blocks { first_height, max_count: (last_height.0 - first_height.0) as u32 + 1 }
+    }
+
+    pub(super) fn get_heights(self) -> Option<RangeInclusive<Height>> {
+        let Self::Blocks { first_height, max_count } = self else { return None };
+        Some(first_height..=Height(first_height.0.saturating_add(max_count.max(1).into()) - 1))
+    }
+
+    /// Returns whether an answer to one item starts as an answer to the other does.
+    pub(super) fn has_same_start(self, other: Self) -> bool {
+        match (self, other) {
+            (Self::Blocks { first_height: own, .. }, Self::Blocks { first_height, .. }) => {
+                own == first_height
+            }
+            _ => self == other,
+        }
+    }
+
+    /// Returns whether a node that has fetched this item will be able to serve `other`.
+    pub(super) fn provides(self, other: Self) -> bool {
+        match other {
+            Self::Blocks { first_height, .. } => {
+                self.get_heights().is_some_and(|heights| heights.contains(&first_height))
+            }
+            Self::Snapshot(SnapshotRequest::Manifest { .. }) => matches!(self, Self::Snapshot(_)),
+            Self::Snapshot(SnapshotRequest::Chunk { .. }) => false,
+        }
+    }
+
+    pub(super) fn create_request(self) -> Message {
+        match self {
+            Self::Blocks { first_height, max_count } => {
+                Message::SyncRequest { first_height, max_count }
+            }
+            Self::Snapshot(request) => Message::SnapshotRequest(request),
+        }
+    }
+}
+
+/// How far a peer is with a request. It overtakes the answer, so that the requester can tell a slow
+/// transfer from an unresponsive peer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SyncProgress {
+    /// The peer has no budget, and sends no answer.
+    Busy,
+    Reading,
+    Sending {
+        byte_count: u64,
+    },
+}
+
+/// What a node that is catching up holds and fetches. It is unverified, and only selects peers.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SyncStatus {
+    pub published_height: Height,
+    /// The blocks above `published_height` that it can serve.
+    pub buffered_heights: Vec<Height>,
+    /// The items that it is fetching from other regions.
+    pub remote_items: Vec<SyncItem>,
+}

@@ -1,0 +1,168 @@
+//! Where a lagging node gets final blocks and snapshots from, and how many copies that takes.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use hinterland_consensus::{SyncItem, SyncStatus};
+
+use crate::support::*;
+
+const REGION_COUNT: u16 = 4;
+const LAGGARD: NodeId = validator(0);
+
+/// An answer with final blocks, or with a part of a snapshot if `heights` is empty.
+#[derive(Debug)]
+struct Answer {
+    sender: NodeId,
+    recipient: NodeId,
+    heights: Vec<Height>,
+}
+
+fn get_region(node: NodeId) -> u16 {
+    node.index % REGION_COUNT
+}
+
+fn create_regional_config() -> ClusterConfig {
+    ClusterConfig { region_count: REGION_COUNT, ..create_config(24) }
+}
+
+/// Records the answers, and withholds each for the time that `get_delay` returns.
+fn record_answers(
+    cluster: &mut Cluster,
+    get_delay: impl Fn(&Answer) -> Duration + 'static,
+) -> Rc<RefCell<Vec<Answer>>> {
+    let answers = Rc::new(RefCell::new(Vec::new()));
+    let shared_answers = answers.clone();
+    cluster.set_interceptor(move |Envelope { sender, recipient, message, .. }| {
+        let heights = match message {
+            Message::FinalizedBlocks(blocks) if !blocks.is_empty() => {
+                blocks.iter().map(|finalized| finalized.block.header().height).collect()
+            }
+            Message::Snapshot { part: Some(_), .. } => Vec::new(),
+            _ => return Some(Duration::ZERO),
+        };
+        let answer = Answer { sender, recipient, heights };
+        let delay = get_delay(&answer);
+        shared_answers.borrow_mut().push(answer);
+        Some(delay)
+    });
+    answers
+}
+
+fn is_remote(answer: &Answer) -> bool {
+    get_region(answer.sender) != get_region(answer.recipient)
+}
+
+/// Returns the mean number of `answers` that hold a block, among the blocks that any holds.
+fn compute_mean_copy_count<'a>(answers: impl Iterator<Item = &'a Answer>) -> f64 {
+    let mut copy_counts = BTreeMap::<Height, u32>::new();
+    answers
+        .flat_map(|answer| &answer.heights)
+        .for_each(|&h| *copy_counts.entry(h).or_default() += 1);
+    assert!(copy_counts.len() >= 10, "only the blocks at {copy_counts:?} were sent");
+    f64::from(copy_counts.values().sum::<u32>()) / copy_counts.len() as f64
+}
+
+/// Cuts region 0 off for 8 s, and returns its nodes.
+fn isolate_region(cluster: &mut Cluster) -> Result<Vec<NodeId>, Violation> {
+    let mut nodes = list_nodes(0..3, 0..7, 0..24);
+    nodes.retain(|&node| get_region(node) == 0);
+    let side = nodes.iter().map(|&node| node.into()).collect();
+    cluster.add_partition(&Partition { side, is_one_way: false, detection_time: Some(2 * SECOND) });
+    cluster.run_for_ms(8_000)?;
+    cluster.heal_partitions();
+    Ok(nodes)
+}
+
+/// Returns a cluster whose `LAGGARD` has just started, after 8 s at 3,000 trades/s.
+fn start_laggard(config: ClusterConfig) -> Result<Cluster, Violation> {
+    let mut cluster = start_cluster(ClusterConfig { load: FULL_LOAD, ..config })?;
+    cluster.kill_process(LAGGARD);
+    cluster.run_for_ms(8_000)?;
+    cluster.restore_process(LAGGARD);
+    Ok(cluster)
+}
+
+#[track_caller]
+fn assert_catches_up(cluster: &mut Cluster, nodes: &[NodeId], timeout: Duration) -> TestResult {
+    let is_current = |cluster: &Cluster, node| {
+        cluster.get_status(node).is_some_and(|status| status.state == NodeState::Active)
+            && get_lag(cluster, node) <= 1
+    };
+    assert!(cluster.run_until(timeout, |cluster| nodes.iter().all(|&n| is_current(cluster, n)))?);
+    Ok(())
+}
+
+#[test]
+fn blocks_that_a_whole_region_lacks_cross_to_it_about_once() -> TestResult {
+    let mut cluster = start_cluster(ClusterConfig { load: FULL_LOAD, ..create_regional_config() })?;
+    let nodes = isolate_region(&mut cluster)?;
+    let answers = record_answers(&mut cluster, |answer| SECOND * u32::from(is_remote(answer)));
+    assert_catches_up(&mut cluster, &nodes, 6 * SECOND)?;
+    let copy_count = compute_mean_copy_count(answers.borrow().iter().filter(|a| is_remote(a)));
+    assert!(copy_count <= 2.0, "a block crossed {copy_count} times, for {} nodes", nodes.len());
+    cluster.run_until_converged()
+}
+
+#[test]
+fn lagging_node_fetches_each_block_once_from_several_near_peers_at_a_time() -> TestResult {
+    let mut cluster = start_laggard(create_regional_config())?;
+    let answers = record_answers(&mut cluster, |_| Duration::from_millis(250));
+    assert_catches_up(&mut cluster, &[LAGGARD], 3 * SECOND)?;
+    let answers = answers.take();
+    assert!(!answers.iter().any(is_remote), "{answers:?}");
+    assert_eq!(compute_mean_copy_count(answers.iter()), 1.0);
+    assert!(BTreeSet::from_iter(answers.iter().map(|answer| answer.sender)).len() >= 3);
+    cluster.run_until_converged()
+}
+
+#[test]
+fn answers_that_take_three_times_their_timeout_are_not_multiplied() -> TestResult {
+    let mut cluster = start_laggard(create_regional_config())?;
+    let answers = record_answers(&mut cluster, |_| 2 * SECOND);
+    assert_catches_up(&mut cluster, &[LAGGARD], 20 * SECOND)?;
+    let copy_count = compute_mean_copy_count(answers.borrow().iter());
+    assert!(copy_count <= 2.5, "a block was sent {copy_count} times");
+    cluster.set_interceptor(|_| Some(Duration::ZERO));
+    cluster.run_until_converged()
+}
+
+#[test]
+fn snapshot_and_backfill_come_from_the_own_region() -> TestResult {
+    let mut cluster =
+        start_cluster(ClusterConfig { snapshot_threshold: Some(8), ..create_regional_config() })?;
+    cluster.run_for_ms(12_000)?;
+    cluster.wipe_disk(LAGGARD);
+    cluster.restore_process(LAGGARD);
+    let answers = record_answers(&mut cluster, |_| Duration::ZERO);
+    cluster.run_until_converged()?;
+    assert_eq!(cluster.get_snapshot_count(), 1);
+    assert!(!answers.borrow().iter().any(is_remote), "{answers:?}");
+    Ok(())
+}
+
+#[test]
+fn false_claims_to_fetch_every_block_only_delay_a_region() -> TestResult {
+    let liars = [4, 8, 12, 16].map(validator);
+    let config = ClusterConfig { scripted_nodes: liars.into(), ..create_regional_config() };
+    let mut cluster = start_cluster(config)?;
+    let mut nodes = isolate_region(&mut cluster)?;
+    nodes.retain(|node| !liars.contains(node));
+    let remote_items = vec![SyncItem::Blocks { first_height: Height(1), max_count: u32::MAX }];
+    let status = SyncStatus { published_height: Height(0), buffered_heights: vec![], remote_items };
+    let message = Message::SyncStatus(Some(Arc::new(status)));
+    cluster.set_interceptor(move |Envelope { sender, message, .. }| {
+        let is_hidden = matches!(message, Message::SyncStatus(_) | Message::FinalizedBlocks(_));
+        (!is_hidden || !liars.contains(&sender)).then_some(Duration::ZERO)
+    });
+    for _ in 0..24 {
+        for (liar, &node) in liars.iter().flat_map(|&liar| nodes.iter().map(move |n| (liar, n))) {
+            cluster.inject_message(liar, node, message.clone());
+        }
+        cluster.run_for_ms(250)?;
+    }
+    assert_catches_up(&mut cluster, &nodes, SECOND / 2)?;
+    cluster.run_until_converged()
+}
