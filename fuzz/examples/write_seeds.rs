@@ -4,10 +4,10 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
+use hinterland_api_types::FeedFrame;
 use hinterland_consensus::{ArchiveStatus, Fault, Message};
 use hinterland_fuzz::{BLOCKS, FIXTURE, iter_compact_results, iter_proven_results};
 use hinterland_simulator::{Cluster, ClusterConfig};
-use hinterland_types::api::FeedFrame;
 use hinterland_types::{Epoch, NodeId, Role, Signature, Term, Timestamp, encode};
 
 fn write_seed(target: &str, name: &str, bytes: &[u8]) {

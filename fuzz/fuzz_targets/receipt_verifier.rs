@@ -2,8 +2,8 @@
 //! results also hide no result of the participant's own batches.
 #![no_main]
 
+use hinterland_api_types::FeedFrame;
 use hinterland_fuzz::{BLOCKS, FIXTURE};
-use hinterland_types::api::FeedFrame;
 use hinterland_types::{BatchId, CompactResults, Receipt, ResultRef, VerifiedResults};
 
 fn assert_genuine(receipt: &Receipt) {

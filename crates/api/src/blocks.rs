@@ -8,8 +8,8 @@ mod pool;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use hinterland_api_types::ErrorCode;
 use hinterland_storage::{MemberIndex, StoreReader};
-use hinterland_types::api::ErrorCode;
 use hinterland_types::{
     Block, Chain, Directory, EpochRegistry, FinalityProof, FinalizedBlock, Height, ProvenResult,
     RECEIPT_FORMAT_VERSION, Receipt, ResultLocation, ResultTree,

@@ -5,8 +5,8 @@ use std::fmt::Display;
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use hinterland_api_types::{ErrorCode, ErrorResponse};
 use hinterland_storage::StorageError;
-use hinterland_types::api::{ErrorCode, ErrorResponse};
 use hinterland_types::{BatchError, Height, SubmissionError};
 
 use crate::ContainedPanic;

@@ -10,8 +10,10 @@ use axum::extract::{FromRequest, FromRequestParts, Query, RawPathParams, Request
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, header};
 use futures_util::StreamExt;
-use hinterland_types::api::{BINARY_MEDIA_TYPE, ErrorCode, FeedCursor, OpenItemCursor};
-use hinterland_types::{Directory, Height, Name, Reader, SessionId, Timestamp, Token};
+use hinterland_api_types::{BINARY_MEDIA_TYPE, ErrorCode, FeedCursor};
+use hinterland_types::{
+    Directory, Height, Name, OpenItemCursor, Reader, SessionId, Timestamp, Token,
+};
 use serde::de::DeserializeOwned;
 
 use crate::budget::{Connection, Reservation};

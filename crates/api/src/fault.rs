@@ -1,7 +1,7 @@
 //! The false answers of a validator with the `invalid` fault. Each keeps its genuine proof, which
 //! then fails to verify.
 
-use hinterland_types::api::{AccountResponse, TradeResponse};
+use hinterland_api_types::{AccountResponse, TradeResponse};
 use hinterland_types::{BatchId, CompactResults, ProvenResults};
 
 pub trait Falsify {

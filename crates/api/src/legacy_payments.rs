@@ -6,8 +6,8 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
+use hinterland_api_types::ErrorCode;
 use hinterland_ledger::{LedgerView, canonicalize_reference};
-use hinterland_types::api::ErrorCode;
 use hinterland_types::{
     AdminAction, Height, PaymentReference, RulesVersion, TransactionOutcome, iter_transactions,
 };

@@ -24,11 +24,12 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::thread;
 
+use hinterland_api_types::{BlockTiming, Diagnosis};
 use hinterland_ledger::LedgerView;
 use hinterland_storage::{StorageError, StoreReader};
-use hinterland_types::api::{BlockTiming, Diagnosis, NodeStatus};
 use hinterland_types::{
-    Batch, Directory, EpochRegistry, FinalizedBlock, ResultTree, SubmissionError, Timestamp,
+    Batch, Directory, EpochRegistry, FinalizedBlock, NodeStatus, ResultTree, SubmissionError,
+    Timestamp,
 };
 use tokio::net::TcpListener;
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use hinterland_types::api::BlockOverview;
+use hinterland_api_types::BlockOverview;
 use hinterland_types::{BlockHeader, Chain, FinalityProof, Height};
 use parking_lot::Mutex;
 

@@ -5,12 +5,12 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hinterland_api_types::{BlockTiming, ErrorCode, TimingRecord};
 use hinterland_ledger::LedgerView;
 use hinterland_storage::StoreReader;
-use hinterland_types::api::{BlockTiming, ErrorCode, NodeState, NodeStatus, TimingRecord};
 use hinterland_types::{
-    Batch, Chain, Directory, EpochRegistry, FinalizedBlock, Height, Name, ResultTree,
-    SubmissionError, Timestamp,
+    Batch, Chain, Directory, EpochRegistry, FinalizedBlock, Height, Name, NodeState, NodeStatus,
+    ResultTree, SubmissionError, Timestamp,
 };
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};

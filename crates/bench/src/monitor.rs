@@ -3,8 +3,8 @@
 
 use std::time::{Duration, Instant};
 
+use hinterland_api_types::TimingRecord;
 use hinterland_client::ChainReader;
-use hinterland_types::api::TimingRecord;
 use hinterland_types::{BlockHeader, Chain, Height, NodeId, Role, Slot, Timestamp};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};

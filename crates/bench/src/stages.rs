@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use hinterland_types::api::TimingRecord;
+use hinterland_api_types::TimingRecord;
 use hinterland_types::{Height, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -148,7 +148,7 @@ impl fmt::Display for StageReport {
 
 #[cfg(test)]
 mod tests {
-    use hinterland_types::api::BlockTiming;
+    use hinterland_api_types::BlockTiming;
 
     use super::*;
 

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use hinterland_api_types::Problem;
 use hinterland_client::ChainReader;
 use hinterland_types::NodeId;
-use hinterland_types::api::Problem;
 use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 

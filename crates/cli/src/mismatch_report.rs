@@ -4,8 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use hinterland_client::{ChainReader, OpenItemChange};
-use hinterland_types::api::OpenItem;
-use hinterland_types::{Name, TermDifference, Trade};
+use hinterland_types::{Name, OpenItem, TermDifference, Trade};
 use tokio::time::{sleep, timeout};
 
 /// Most files are resolved within this time, and then need no read of the open items.

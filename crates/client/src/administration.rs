@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hinterland_types::api::{DirectoryResponse, ErrorCode, ErrorResponse, TransactionResponse};
+use hinterland_api_types::{DirectoryResponse, ErrorCode, ErrorResponse, TransactionResponse};
 use hinterland_types::{
     AdminAction, BatchError, Chain, Directory, Height, NodeId, ProofError, RECEIPT_FORMAT_VERSION,
     Role, SignedTransaction, Timestamp, Transaction, TransactionReceipt,

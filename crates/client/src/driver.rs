@@ -4,9 +4,9 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use hinterland_api_types::ErrorCode;
 use hinterland_types::Name;
 use hinterland_types::Token;
-use hinterland_types::api::ErrorCode;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};

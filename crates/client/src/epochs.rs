@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use hinterland_types::api::{EpochsResponse, ErrorCode, MAX_EPOCH_PROOFS_PER_RESPONSE};
+use hinterland_api_types::{EpochsResponse, ErrorCode, MAX_EPOCH_PROOFS_PER_RESPONSE};
 use hinterland_types::{NodeId, ProofError, Role};
 use tokio::time::timeout;
 

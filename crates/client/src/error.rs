@@ -1,7 +1,7 @@
 //! The errors of the public interface.
 
-use hinterland_types::api::CursorMismatch;
-use hinterland_types::api::ErrorResponse;
+use hinterland_api_types::CursorMismatch;
+use hinterland_api_types::ErrorResponse;
 use hinterland_types::{BatchError, Name, NodeId, TradeError};
 
 #[derive(Debug, thiserror::Error)]

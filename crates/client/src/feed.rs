@@ -8,7 +8,7 @@ mod tests;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use hinterland_types::api::{ErrorCode, FeedCursor, StatusResponse};
+use hinterland_api_types::{ErrorCode, FeedCursor, StatusResponse};
 use hinterland_types::{
     CompactResults, Height, Name, NodeId, ProofError, Role, Timestamp, VerifiedResults,
 };

@@ -32,6 +32,7 @@ mod transport;
 
 pub use client::*;
 pub use error::*;
+pub use hinterland_api_types as api;
 pub use limits::get_max_statement_frame_bytes;
 pub use open_items::{OpenItemChange, OpenItemWatcher};
 pub use options::*;

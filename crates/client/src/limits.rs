@@ -4,7 +4,7 @@
 #[cfg(test)]
 mod tests;
 
-use hinterland_types::api::{
+use hinterland_api_types::{
     AccountResponse, BlockResponse, Diagnosis, DirectoryResponse, EpochsResponse,
     MAX_EPOCH_PROOFS_PER_RESPONSE, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES, PositionsResponse,
     StatusResponse, TimingsResponse, TradeResponse, TransactionResponse,

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_types::api::{BlockResponse, NodeState, NodeStatus, StatusResponse};
-use hinterland_types::{Chain, FinalityProof, Height, NodeId, Role, Term, Timestamp};
+use hinterland_api_types::{BlockResponse, StatusResponse};
+use hinterland_types::{
+    Chain, FinalityProof, Height, NodeId, NodeState, NodeStatus, Role, Term, Timestamp,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 

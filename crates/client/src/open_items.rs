@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use hinterland_types::api::{MAX_OPEN_ITEMS_PER_PAGE, OpenItem, OpenItemCursor, OpenItemsResponse};
-use hinterland_types::{Chain, Name, TradeIdentity};
+use hinterland_types::{
+    Chain, MAX_OPEN_ITEMS_PER_PAGE, Name, OpenItem, OpenItemCursor, OpenItemsResponse,
+    TradeIdentity,
+};
 use tokio::time::sleep_until;
 
 use crate::limits::JsonResponse;

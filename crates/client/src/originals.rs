@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hinterland_types::api::{ErrorCode, MAX_LEAF_INDEXES, ResultsRequest};
+use hinterland_api_types::{ErrorCode, MAX_LEAF_INDEXES, ResultsRequest};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use hinterland_types::api::{AccountResponse, BlockResponse, PositionsResponse, ResultsRequest};
+use hinterland_api_types::{AccountResponse, BlockResponse, PositionsResponse, ResultsRequest};
 use hinterland_types::{
     Account, BlockHeader, Chain, Directory, EpochRegistry, FinalityProof, Height, Name, NodeId,
     Position, ProofError, ProvenResults, Role, SigningKey, Timestamp, Token, VerifiedResults,

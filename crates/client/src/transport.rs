@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hinterland_types::api::{BINARY_MEDIA_TYPE, CursorMismatch, ErrorCode, ErrorResponse};
+use hinterland_api_types::{BINARY_MEDIA_TYPE, CursorMismatch, ErrorCode, ErrorResponse};
 use hinterland_types::{Epoch, EpochRegistry, NodeId, ProofError, Role, Token};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;

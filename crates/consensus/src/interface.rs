@@ -4,10 +4,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use hinterland_dissemination::{Statistics, VerificationReport, VerificationTask};
-use hinterland_types::api::NodeStatus;
 use hinterland_types::{
     Batch, Block, Chain, Directory, EpochProof, Evidence, FinalityProof, FinalizedBlock, Height,
-    NodeId, NodeKeys, Nonce, Regions, SafetyRecord, SubmissionError,
+    NodeId, NodeKeys, NodeStatus, Nonce, Regions, SafetyRecord, SubmissionError,
 };
 
 use crate::{

@@ -4,8 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use hinterland_dissemination::{self as data, Dissemination, Statistics};
-use hinterland_types::api::NodeStatus;
-use hinterland_types::{Chain, NodeId, NodeKeys, Nonce, Regions, Topology};
+use hinterland_types::{Chain, NodeId, NodeKeys, NodeStatus, Nonce, Regions, Topology};
 
 use crate::components::Components;
 use crate::context::Context;

@@ -8,8 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use hinterland_node::Fault;
-use hinterland_types::api::{NodeState, NodeStatus};
-use hinterland_types::{Height, NodeId, Role};
+use hinterland_types::{Height, NodeId, NodeState, NodeStatus, Role};
 use nix::sys::signal::Signal;
 
 use crate::process::check_running;

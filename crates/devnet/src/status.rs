@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use hinterland_types::api::NodeStatus;
+use hinterland_types::NodeStatus;
 use rayon::prelude::*;
 
 use crate::{Devnet, DevnetNode};

@@ -1,7 +1,8 @@
 //! The pending confirmations of one participant's trades, in pages.
 
-use hinterland_types::api::{MAX_OPEN_ITEMS_PER_PAGE, OpenItem, OpenItemCursor, OpenItemsResponse};
-use hinterland_types::{Confirmation, Name};
+use hinterland_types::{
+    Confirmation, MAX_OPEN_ITEMS_PER_PAGE, Name, OpenItem, OpenItemCursor, OpenItemsResponse,
+};
 
 use crate::LedgerView;
 

@@ -6,10 +6,10 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use hinterland_api::Api;
+use hinterland_api_types::BlockTiming;
 use hinterland_consensus::{Event, Executor, Fault, ImportOutput, ImportTask, Task, TaskOutput};
 use hinterland_dissemination::VerificationTask;
 use hinterland_storage::{StorageError, lower_thread_priority};
-use hinterland_types::api::BlockTiming;
 
 use crate::checkpoints::DiskSnapshotStore;
 use crate::inbox::Inbox;

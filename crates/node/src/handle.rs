@@ -3,9 +3,11 @@
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
 use hinterland_api::{NodeHandle, SubmissionFuture};
+use hinterland_api_types::{Diagnosis, Problem};
 use hinterland_network::Network;
-use hinterland_types::api::{Diagnosis, NodeState, NodeStatus, Problem};
-use hinterland_types::{Batch, Chain, Height, NodeId, SubmissionError, Term, Timestamp};
+use hinterland_types::{
+    Batch, Chain, Height, NodeId, NodeState, NodeStatus, SubmissionError, Term, Timestamp,
+};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::health::LocalHealth;

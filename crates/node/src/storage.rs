@@ -7,9 +7,9 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 
 use hinterland_api::Api;
+use hinterland_api_types::BlockTiming;
 use hinterland_consensus::{Event, GapSelector, Publication};
 use hinterland_storage::{CheckpointWriter, StorageError, Store};
-use hinterland_types::api::BlockTiming;
 use hinterland_types::{Block, Evidence, FinalizedBlock, Height, NodeId, SafetyRecord};
 use tokio::sync::OwnedSemaphorePermit;
 

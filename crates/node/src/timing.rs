@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
+use hinterland_api_types::BlockTiming;
 use hinterland_consensus::{Event, ExecutionReport, Message, Task};
-use hinterland_types::api::BlockTiming;
 use hinterland_types::{BlockHeader, BlockId, Slot};
 
 /// Bounds the memory while builds continue and nothing becomes final.

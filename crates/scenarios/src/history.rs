@@ -9,13 +9,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
+use hinterland_api_types::{AccountResponse, ErrorCode, PositionsResponse, TradeResponse};
 use hinterland_devnet::files::read_json;
-use hinterland_types::api::{
-    AccountResponse, ErrorCode, NodeStatus, PositionsResponse, TradeResponse,
-};
 use hinterland_types::{
-    BlockId, Chain, EpochProof, FinalityProof, Height, Name, NodeId, Outcome, ProvenResults,
-    PublicKey, Role, Timestamp, Trade, TradeId, TransactionReceipt,
+    BlockId, Chain, EpochProof, FinalityProof, Height, Name, NodeId, NodeStatus, Outcome,
+    ProvenResults, PublicKey, Role, Timestamp, Trade, TradeId, TransactionReceipt,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

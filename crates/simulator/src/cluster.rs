@@ -7,9 +7,10 @@ use std::time::Duration;
 use hinterland_consensus::Fault;
 use hinterland_consensus::HistoryStore;
 use hinterland_dissemination::Statistics;
-use hinterland_types::api::NodeStatus;
 use hinterland_types::testing::Fixture;
-use hinterland_types::{Chain, Evidence, Height, NodeId, Regions, Role, SafetyRecord, Topology};
+use hinterland_types::{
+    Chain, Evidence, Height, NodeId, NodeStatus, Regions, Role, SafetyRecord, Topology,
+};
 use rand::{RngExt, SeedableRng};
 
 use crate::checker::Checker;

@@ -266,6 +266,6 @@ fn wiped_validator_does_not_recover_from_the_one_validator_that_missed_a_block()
     adversary.cluster.restore_process(validator(2));
     adversary.cluster.run_for_ms(2_000)?;
     let status = adversary.cluster.get_status(validator(2)).unwrap();
-    assert_eq!(status.state, api::NodeState::Recovering);
+    assert_eq!(status.state, NodeState::Recovering);
     Ok(())
 }

@@ -2,7 +2,6 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use crate::merkle::{LeafHasher, LeafKind, compute_root_from_path, hash_node};
 use crate::{
@@ -10,9 +9,8 @@ use crate::{
     Salt, compute_positions_root,
 };
 
-#[derive(
-    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
-)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Account {
     pub participant: Name,
     pub cash_balance: Amount,
@@ -29,7 +27,8 @@ pub struct AccountLeaf<'a> {
 }
 
 /// Ties an account and its positions to a `state_root`.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct AccountProof {
     pub salt: Salt,

@@ -4,10 +4,9 @@ use std::fmt;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_encoding::{decode_hex, impl_text_schema};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
-use crate::encoding::{decode_hex, impl_text_schema};
 use crate::{
     Chain, CompressedSignature, Epoch, ParseError, Signable, ValidatorIndex, impl_serde_as_text,
 };
@@ -65,9 +64,8 @@ pub enum CertificateError {
 }
 
 /// The signatures of several validators on one message.
-#[derive(
-    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
-)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct AggregateSignature {
     pub signers: SignerSet,

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use crate::packed_trades::{PackedTrades, ResolvedTrades, append_packed_trades};
 use crate::{
@@ -22,7 +21,8 @@ pub const MAX_BATCH_BYTES: usize = 128 * 1024;
 /// How far the start of a batch's `expiry_slot` may be after the block that executes the batch.
 pub const MAX_BATCH_LIFETIME: Duration = Duration::from_secs(60);
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct BatchContent {
     pub signer: Name,
@@ -43,7 +43,8 @@ impl BatchContent {
 }
 
 /// What the signer of a batch does with each of its trades.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Intent {
     /// Confirms the terms, unless the signer's pending confirmation has other terms.

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use crate::{
     Batch, BatchId, BlockId, Chain, Epoch, Hash, Height, Name, ProducerIndex, Signable, Signature,
@@ -32,8 +31,8 @@ pub(crate) const MAX_BLOCK_CONFIRMATIONS: u32 = 1_000_000;
     Deserialize,
     BorshSerialize,
     BorshDeserialize,
-    ToSchema,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct BlockRef {
     pub height: Height,
@@ -41,9 +40,8 @@ pub struct BlockRef {
     pub id: BlockId,
 }
 
-#[derive(
-    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
-)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct BlockHeader {
     pub epoch: Epoch,
@@ -85,9 +83,8 @@ impl BlockHeader {
 }
 
 /// A header with its producer's signature.
-#[derive(
-    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
-)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct SignedHeader {
     pub header: BlockHeader,

@@ -4,8 +4,8 @@ use std::fmt;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_encoding::impl_text_schema;
 
-use crate::encoding::impl_text_schema;
 use crate::{ParseError, impl_serde_as_text};
 
 /// Parses `text` as a count of units of `10^-decimal_count`.

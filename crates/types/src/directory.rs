@@ -6,7 +6,6 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use crate::merkle::hash_node;
 use crate::{
@@ -18,9 +17,8 @@ use crate::{
 pub const MAX_AGENT_COUNT: usize = 100;
 
 /// The public data of a participant.
-#[derive(
-    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
-)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct DirectoryEntry {
     pub name: Name,
@@ -47,17 +45,9 @@ impl DirectoryEntry {
 
 /// No gate of `first_delivery` or of a later delivery closes before `closes_at`.
 #[derive(
-    Debug,
-    Clone,
-    Copy,
-    PartialEq,
-    Eq,
-    Serialize,
-    Deserialize,
-    BorshSerialize,
-    BorshDeserialize,
-    ToSchema,
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct GateExtension {
     pub first_delivery: QuarterHour,
@@ -65,7 +55,8 @@ pub struct GateExtension {
 }
 
 /// The part of a directory that transactions change. It is under `state_root`.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct DirectoryState {
     /// In order of admission. No entry is ever removed, so an index is permanent.
@@ -103,7 +94,8 @@ impl DirectoryState {
 }
 
 /// Ties a directory to a `state_root`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct DirectoryProof {
     pub accounts_root: Hash,

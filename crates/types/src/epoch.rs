@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use crate::{
     AdminAction, Block, BlockRef, Chain, Epoch, FinalityProof, GenesisError, NodeChange,
@@ -12,9 +11,8 @@ use crate::{
 };
 
 /// Proves, to whoever knows the nodes of `change.epoch`, the nodes of the next epoch.
-#[derive(
-    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
-)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct EpochProof {
     pub change: NodeChange,

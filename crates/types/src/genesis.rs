@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use crate::{
     Amount, ChainId, Hash, Name, NodeId, NodePublicKeys, Price, PublicKey, Quantity, Role,
@@ -116,9 +115,8 @@ pub struct Participant {
 }
 
 /// A key whose tokens may read every participant's data.
-#[derive(
-    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
-)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Auditor {
     pub name: Name,

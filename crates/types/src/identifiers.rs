@@ -6,27 +6,10 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
+use hinterland_encoding::{define_byte_string, define_counter, impl_text_schema};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
-use crate::encoding::impl_text_schema;
-use crate::{ParseError, impl_serde_as_text};
-
-macro_rules! define_counter {
-    ($(#[$attribute:meta])* $name:ident, $integer:ty) => {
-        $(#[$attribute])*
-        #[derive(Debug, Display, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema)]
-        pub struct $name(pub $integer);
-
-        impl $name {
-            /// Returns the successor. It saturates, because a peer may send the maximum value.
-            pub fn next(self) -> Self {
-                Self(self.0.saturating_add(1))
-            }
-        }
-    };
-}
+use crate::{ParseError, ValidatorIndex, impl_serde_as_text};
 
 define_counter!(
     /// The index of a block in the chain. Genesis has height 0.
@@ -49,12 +32,33 @@ define_counter!(
     Round, u64
 );
 define_counter!(
-    /// The index in a validator's name.
-    ValidatorIndex, u16
-);
-define_counter!(
     /// The index in a producer's name.
     ProducerIndex, u16
+);
+
+define_byte_string!(
+    /// The digest of a genesis file. Every signature covers it.
+    ChainId, 32
+);
+define_byte_string!(
+    /// The digest of a block header.
+    BlockId, 32
+);
+define_byte_string!(
+    /// The digest of a batch's content, without its signature.
+    BatchId, 32
+);
+define_byte_string!(
+    /// An unpredictable value that keeps a Merkle leaf from being guessed from its digest.
+    Salt, 16
+);
+define_byte_string!(
+    /// A random value that is used once.
+    Nonce, 16
+);
+define_byte_string!(
+    /// The random prefix of the nonces of the batches that one process signs.
+    SessionId, 8
 );
 
 /// One consensus attempt. Views are ordered by term, then by round.
@@ -73,8 +77,8 @@ define_counter!(
     Deserialize,
     BorshSerialize,
     BorshDeserialize,
-    ToSchema,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[display("({term}, {round})")]
 #[serde(deny_unknown_fields)]
 pub struct View {
@@ -96,8 +100,8 @@ pub struct View {
     Deserialize,
     BorshSerialize,
     BorshDeserialize,
-    ToSchema,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 #[display(rename_all = "snake_case")]
 pub enum Role {

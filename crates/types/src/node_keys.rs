@@ -2,7 +2,6 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use crate::{CompressedSignature, Hash, PublicKey, Role, SigningKey, VotingKey, VotingPublicKey};
 
@@ -57,9 +56,8 @@ impl NodeKeys {
 }
 
 /// The public part of [`NodeKeys`].
-#[derive(
-    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
-)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct NodePublicKeys {
     pub network_key: PublicKey,

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use crate::genesis_validation::{
     check_node_counts, reject_small_order_node_keys, verify_possession,
@@ -20,9 +19,8 @@ pub const MAX_INDEX_IN_ROLE: u16 = 9_999;
 const MAX_ADDRESS_LENGTH: usize = 255;
 
 /// A node that joins, or the new keys and addresses of one that stays.
-#[derive(
-    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
-)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct NodeUpdate {
     pub node: NodeId,
@@ -32,9 +30,8 @@ pub struct NodeUpdate {
 }
 
 /// The difference between the nodes of `epoch` and those of the next epoch.
-#[derive(
-    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
-)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct NodeChange {
     /// The epoch that the change ends. It applies to no other set of nodes.

@@ -7,7 +7,7 @@ use std::io;
 use borsh::BorshDeserialize;
 use foldhash::HashMap;
 
-use crate::encoding::{append_varint, decode_zigzag, encode_zigzag, read_varint};
+use crate::varint::{append_varint, decode_zigzag, encode_zigzag, read_varint};
 use crate::{
     Directory, Name, Price, Quantity, QuarterHour, Trade, TradeId, TradeIndexes, TradeRef,
     append_encoding,

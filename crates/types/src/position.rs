@@ -9,10 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::{HashMap, HashMapExt};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use utoipa::ToSchema;
 
-use crate::encoding::{append_varint, encode_zigzag};
 use crate::merkle::{LeafHasher, LeafKind, compute_split_key, hash_node};
+use crate::varint::{append_varint, encode_zigzag};
 use crate::{Amount, Hash, Name, Quantity, QuarterHour, append_encoding};
 
 /// The number of units of a position in one unit of a quantity. It is divisible by 4.
@@ -21,7 +20,8 @@ const POSITION_UNITS_PER_QUANTITY_UNIT: u32 = 100;
 const EXPECTED_POSITION_COUNT: usize = 400;
 
 /// A participant's net energy in one zone and quarter-hour. A buyer's is positive.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Position {
     pub zone: Name,
     pub delivery_start: QuarterHour,
@@ -76,17 +76,9 @@ fn compute_trie_root(hasher: &mut LeafHasher, records: &[PositionRecord]) -> Has
 
 /// One party's side of a settled trade.
 #[derive(
-    Debug,
-    Clone,
-    Copy,
-    PartialEq,
-    Eq,
-    Serialize,
-    Deserialize,
-    BorshSerialize,
-    BorshDeserialize,
-    ToSchema,
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct PositionChange {
     pub zone_index: u16,

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use crate::bulk_hash::hash_values;
 use crate::merkle::{LeafHasher, LeafKind};
@@ -28,8 +27,8 @@ use crate::{
     Serialize,
     Deserialize,
     BorshDeserialize,
-    ToSchema,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 // Without padding an `IndexEntry` takes 48 bytes instead of 64, and an `Outcome` 16 instead of 24.
 #[repr(Rust, packed(4))]
@@ -64,8 +63,8 @@ impl BorshSerialize for ResultLocation {
     Deserialize,
     BorshSerialize,
     BorshDeserialize,
-    ToSchema,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 #[display(rename_all = "snake_case")]
 pub enum Outcome {
@@ -112,9 +111,8 @@ impl Outcome {
 }
 
 /// A pending confirmation with its sender.
-#[derive(
-    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
-)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Confirmation {
     pub submitter: Name,
     pub trade: Trade,
@@ -223,9 +221,8 @@ impl BlockResults {
 }
 
 /// What a block did for one participant.
-#[derive(
-    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
-)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct ParticipantSummary {
     pub participant: Name,

@@ -5,7 +5,6 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use crate::{Auditor, Genesis, Operator};
 
@@ -15,9 +14,8 @@ pub const MAX_AUDITOR_COUNT: usize = 1_000;
 
 /// The replacement of one value of the genesis file. The index of a variant is its tag in the
 /// binary encoding.
-#[derive(
-    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
-)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Setting {
     Auditors(Vec<Auditor>),

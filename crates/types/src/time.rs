@@ -7,10 +7,9 @@ use std::time::{Duration, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
+use hinterland_encoding::impl_text_schema;
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
-use crate::encoding::impl_text_schema;
 use crate::{ParseError, impl_serde_as_text};
 
 /// Milliseconds since the Unix epoch.
@@ -29,8 +28,8 @@ use crate::{ParseError, impl_serde_as_text};
     Deserialize,
     BorshSerialize,
     BorshDeserialize,
-    ToSchema,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Timestamp(pub u64);
 
 impl Timestamp {

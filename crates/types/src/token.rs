@@ -5,8 +5,8 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_encoding::decode_hex;
 
-use crate::encoding::decode_hex;
 use crate::{
     Chain, Directory, Name, ParseError, Signable, Signature, SigningKey, Timestamp, encode,
     impl_serde_as_text,

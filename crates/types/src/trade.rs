@@ -5,11 +5,10 @@ use std::{io, iter};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
+use hinterland_encoding::impl_text_schema;
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use crate::bulk_hash::{MessageWriter, hash_values};
-use crate::encoding::impl_text_schema;
 use crate::merkle::LeafKind;
 use crate::{
     Amount, Hash, IdentityDigest, Name, ParseError, Price, Quantity, QuarterHour,
@@ -90,8 +89,8 @@ impl BorshDeserialize for TradeId {
     Deserialize,
     BorshSerialize,
     BorshDeserialize,
-    ToSchema,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Trade {
     pub trade_id: TradeId,

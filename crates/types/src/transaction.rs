@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
+use hinterland_encoding::define_byte_string;
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
-use crate::encoding::define_byte_string;
 use crate::{
     Amount, Chain, ChainId, DateTime, Directory, GateExtension, Hash, MAX_CREDIT_LIMIT, Name,
     NodeChange, Nonce, PublicKey, Signable, Signature, SignatureClaim, SigningKey, Timestamp,
@@ -34,17 +33,9 @@ impl Signable for TransactionId {
 pub type PaymentReference = TradeId;
 
 #[derive(
-    Debug,
-    Clone,
-    Copy,
-    PartialEq,
-    Eq,
-    Serialize,
-    Deserialize,
-    BorshSerialize,
-    BorshDeserialize,
-    ToSchema,
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum PaymentDirection {
     /// The participant has paid the clearing house, so its cash balance rises.
@@ -53,9 +44,8 @@ pub enum PaymentDirection {
 }
 
 /// A change to the ledger. The index of a variant is its tag in the binary encoding.
-#[derive(
-    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
-)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
 pub enum AdminAction {
     AdmitParticipant {
@@ -192,9 +182,8 @@ impl AdminAction {
 }
 
 /// What the signers sign. It executes at most once.
-#[derive(
-    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
-)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Transaction {
     pub chain_id: ChainId,
@@ -225,9 +214,8 @@ impl Transaction {
     }
 }
 
-#[derive(
-    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
-)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct TransactionSignature {
     pub signer: Name,
@@ -235,9 +223,8 @@ pub struct TransactionSignature {
 }
 
 /// A transaction with the signatures that have been collected so far.
-#[derive(
-    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
-)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct SignedTransaction {
     pub transaction: Transaction,
@@ -344,8 +331,8 @@ impl SignedTransaction {
     Deserialize,
     BorshSerialize,
     BorshDeserialize,
-    ToSchema,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 #[display(rename_all = "snake_case")]
 pub enum TransactionOutcome {

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use crate::merkle::{LeafKind, compute_root_from_path, hash_leaf};
 use crate::{
@@ -20,7 +19,8 @@ pub(crate) fn hash_transaction_leaf(
 }
 
 /// The outcome of a transaction, with its path to `results_root`. It does not reveal the action.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct TransactionResult {
     pub outcome: TransactionOutcome,
@@ -47,7 +47,8 @@ impl TransactionResult {
 }
 
 /// A transaction with its result, verifiable with the genesis file alone.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct TransactionReceipt {
     pub format_version: u32,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_types::api::ErrorCode;
+use hinterland_api_types::ErrorCode;
 use tokio::sync::Semaphore;
 
 use crate::budget::Connection;

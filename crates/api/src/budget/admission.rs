@@ -9,7 +9,7 @@ use axum::http::{HeaderMap, HeaderValue, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
-use hinterland_types::api::ErrorCode;
+use hinterland_api_types::ErrorCode;
 use hinterland_types::{Authority, Name, Reader, Timestamp, Transaction};
 
 use super::{Account, ClientId, Connection};

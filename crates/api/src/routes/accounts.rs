@@ -2,8 +2,8 @@
 
 use axum::Json;
 use axum::extract::State;
+use hinterland_api_types::{AccountResponse, ErrorCode, PositionsResponse};
 use hinterland_ledger::LedgerView;
-use hinterland_types::api::{AccountResponse, ErrorCode, PositionsResponse};
 use hinterland_types::{Height, Name};
 
 use super::SharedState;

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use hinterland_types::api::{
+use hinterland_api_types::{
     BatchAcknowledgement, BatchRequest, BatchResponse, ErrorCode, TradeOutcome,
 };
 use hinterland_types::{Batch, BatchError, Height, Outcome, ResultLocation};

@@ -2,8 +2,8 @@
 
 use axum::Json;
 use axum::extract::State;
+use hinterland_api_types::{EpochsResponse, MAX_EPOCH_PROOFS_PER_RESPONSE};
 use hinterland_types::Height;
-use hinterland_types::api::{EpochsResponse, MAX_EPOCH_PROOFS_PER_RESPONSE};
 use serde::Deserialize;
 
 use super::SharedState;

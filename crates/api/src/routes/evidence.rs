@@ -6,8 +6,8 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
+use hinterland_api_types::{EvidenceDetail, EvidenceRecord, EvidenceResponse};
 use hinterland_storage::EvidenceSummary;
-use hinterland_types::api::{EvidenceDetail, EvidenceRecord, EvidenceResponse};
 use hinterland_types::{Chain, Evidence, Height, Reader};
 
 use super::{JSON_MEDIA_TYPE, SharedState};

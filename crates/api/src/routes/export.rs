@@ -2,8 +2,8 @@
 
 use axum::extract::State;
 use axum::response::Response;
+use hinterland_api_types::BINARY_MEDIA_TYPE;
 use hinterland_reports::{ExportRecord, write_export_header};
-use hinterland_types::api::BINARY_MEDIA_TYPE;
 use hinterland_types::{FinalizedBlock, Height};
 
 use super::SharedState;

@@ -10,7 +10,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::response::Response;
 use futures_util::stream::{self, BoxStream, StreamExt};
-use hinterland_types::api::{ErrorCode, FEED_KEEP_ALIVE_INTERVAL, FeedFrame};
+use hinterland_api_types::{ErrorCode, FEED_KEEP_ALIVE_INTERVAL, FeedFrame};
 use hinterland_types::{DirectoryEntry, Height, PublicKey, SessionId, Timestamp};
 use tokio::sync::OwnedSemaphorePermit;
 

@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::Response;
-use hinterland_types::Height;
-use hinterland_types::api::{
+use hinterland_api_types::{
     BINARY_MEDIA_TYPE, FeedCursor, FeedPage, FeedPageBlock, FeedPageResponse, MAX_PAGE_BLOCKS,
     MAX_PAGE_ENTRIES,
 };
+use hinterland_types::Height;
 
 use super::feed::{find_feed_index, resolve_from_height};
 use super::{JSON_MEDIA_TYPE, SharedState};

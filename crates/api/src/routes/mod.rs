@@ -23,7 +23,7 @@ use axum::extract::State;
 use axum::http::{Method, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, middleware};
-use hinterland_types::api::{BINARY_MEDIA_TYPE, ErrorCode};
+use hinterland_api_types::{BINARY_MEDIA_TYPE, ErrorCode};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 

@@ -2,8 +2,8 @@
 
 use axum::Json;
 use axum::extract::State;
-use hinterland_types::api::{Diagnosis, ErrorCode, NodeState, NodeStatus, OverviewResponse};
-use hinterland_types::{Height, Role};
+use hinterland_api_types::{Diagnosis, ErrorCode, OverviewResponse};
+use hinterland_types::{Height, NodeState, NodeStatus, Role};
 
 use super::SharedState;
 use crate::error::{ApiError, ApiResult};

@@ -2,8 +2,8 @@
 
 use axum::Json;
 use axum::extract::State;
-use hinterland_types::Name;
-use hinterland_types::api::{ErrorCode, OpenItemCursor, OpenItemsResponse};
+use hinterland_api_types::ErrorCode;
+use hinterland_types::{Name, OpenItemCursor, OpenItemsResponse};
 
 use super::SharedState;
 use crate::error::{ApiError, ApiResult};

@@ -4,8 +4,8 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use hinterland_api_types::{BlockResponse, ErrorCode, StatusResponse, TimingsResponse};
 use hinterland_types::Height;
-use hinterland_types::api::{BlockResponse, ErrorCode, StatusResponse, TimingsResponse};
 
 use super::SharedState;
 use crate::error::{ApiError, ApiResult};

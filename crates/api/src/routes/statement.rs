@@ -5,11 +5,11 @@ use std::ops::Range;
 
 use axum::extract::State;
 use axum::response::Response;
+use hinterland_api_types::{BINARY_MEDIA_TYPE, ErrorCode, FeedFrame};
 use hinterland_ledger::Cutoffs;
 use hinterland_reports::{
     DeliveryDay, JsonStatement, StatementFormat, StatementScope, StatementWriter,
 };
-use hinterland_types::api::{BINARY_MEDIA_TYPE, ErrorCode, FeedFrame};
 use hinterland_types::{Height, MAX_GATE_EXTENSION, Name, QuarterHour, ResultRef, Slot};
 
 use super::{JSON_MEDIA_TYPE, SharedState};

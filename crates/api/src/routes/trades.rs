@@ -4,10 +4,10 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
-use hinterland_ledger::TradeStatus;
-use hinterland_types::api::{
+use hinterland_api_types::{
     ErrorCode, MAX_LEAF_INDEXES, ResultsRequest, ResultsResponse, TradeResponse, TradeState,
 };
+use hinterland_ledger::TradeStatus;
 use hinterland_types::{
     Confirmation, Height, Name, Outcome, Receipt, ResultRef, TradeIdentity, encode,
 };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use hinterland_types::api::{ClearingResponse, DirectoryResponse, ErrorCode, TransactionResponse};
+use hinterland_api_types::{ClearingResponse, DirectoryResponse, ErrorCode, TransactionResponse};
 use hinterland_types::{
     AdminAction, Batch, BatchError, Chain, Height, MAX_BATCH_LIFETIME, ResultLocation, Role,
     SignedTransaction, Slot, Timestamp, TransactionId,

@@ -1,4 +1,4 @@
-use hinterland_types::api::*;
+use hinterland_api_types::*;
 use hinterland_types::testing::parse_name;
 use hinterland_types::*;
 use serde_json::json;

@@ -8,7 +8,7 @@ use axum::body::Body;
 use axum::http::{Request, Response, header};
 use futures_util::future::join_all;
 use hinterland_api::Rate;
-use hinterland_types::api::*;
+use hinterland_api_types::*;
 use hinterland_types::testing::parse_name;
 use hinterland_types::*;
 use hyper::body::Incoming;

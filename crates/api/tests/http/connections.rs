@@ -3,8 +3,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use hinterland_api::{Api, ApiConfig, TlsFiles};
-use hinterland_types::EpochRegistry;
-use hinterland_types::api::{NodeState, NodeStatus};
+use hinterland_types::{EpochRegistry, NodeState, NodeStatus};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::{Response, request};
-use hinterland_types::api::*;
+use hinterland_api_types::*;
 use hinterland_types::*;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;

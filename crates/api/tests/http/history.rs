@@ -1,5 +1,5 @@
+use hinterland_api_types::*;
 use hinterland_reports::{ExportRecord, read_export_header};
-use hinterland_types::api::*;
 use hinterland_types::*;
 use serde_json::Value;
 

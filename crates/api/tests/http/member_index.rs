@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use futures_util::future::join_all;
 use hinterland_api::MemberIndexer;
-use hinterland_types::api::*;
+use hinterland_api_types::*;
 use hinterland_types::*;
 
 use crate::feed::FeedReader;

@@ -1,4 +1,5 @@
-use hinterland_types::api::*;
+use hinterland_api_types::*;
+use hinterland_types::NodeState;
 
 use crate::harness::*;
 

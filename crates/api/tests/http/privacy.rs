@@ -1,5 +1,5 @@
 use axum::body::Body;
-use hinterland_types::api::*;
+use hinterland_api_types::*;
 use hinterland_types::testing::parse_name;
 use hinterland_types::*;
 use serde_json::json;

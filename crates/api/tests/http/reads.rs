@@ -1,5 +1,5 @@
 use hinterland_api::ApiConfig;
-use hinterland_types::api::*;
+use hinterland_api_types::*;
 use hinterland_types::*;
 use serde_json::{Value, json};
 

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
+use hinterland_api_types::*;
 use hinterland_types::AdminAction::*;
-use hinterland_types::api::*;
 use hinterland_types::testing::{get_utility_name, parse_name};
 use hinterland_types::*;
 use serde_json::{json, to_value};

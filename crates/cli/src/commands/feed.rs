@@ -5,8 +5,8 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread;
 
 use anyhow::{Result, bail};
+use hinterland_api_types::FeedCursor;
 use hinterland_client::{BlockActivity, FeedError};
-use hinterland_types::api::FeedCursor;
 use hinterland_types::{
     AdminAction, Height, Name, Outcome, ParseError, Trade, TransactionOutcome, impl_serde_as_text,
 };

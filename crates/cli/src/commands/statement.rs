@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
+use hinterland_api_types::FeedFrame;
 use hinterland_client::{Verified, get_max_statement_frame_bytes};
 use hinterland_reports::{DeliveryDay, StatementFormat, StatementScope, StatementWriter};
-use hinterland_types::api::FeedFrame;
 use hinterland_types::{BlockHeader, Chain, Height, Name, ProvenResults};
 use rayon::prelude::*;
 use tempfile::NamedTempFile;

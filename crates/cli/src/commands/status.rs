@@ -5,8 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
 use hinterland_client::{ChainReader, Credentials};
-use hinterland_types::api::{NodeState, NodeStatus};
-use hinterland_types::{Chain, NodeId, Role};
+use hinterland_types::{Chain, NodeId, NodeState, NodeStatus, Role};
 use serde::Serialize;
 use tokio::time::timeout;
 

@@ -3,9 +3,9 @@
 
 use std::time::{Duration, Instant};
 
+use hinterland_api_types::ProblemKind;
 use hinterland_devnet::{Devnet, DevnetOptions, Signal};
 use hinterland_types::Timestamp;
-use hinterland_types::api::ProblemKind;
 
 use crate::failed_fsync::compile_library;
 use crate::harness::{Workspace, wait_for_value};

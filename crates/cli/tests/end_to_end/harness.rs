@@ -6,8 +6,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use hinterland_devnet::{Devnet, DevnetNode, Health, Signal};
-use hinterland_types::api::NodeStatus;
-use hinterland_types::{NodeId, QuarterHour, Timestamp};
+use hinterland_types::{NodeId, NodeStatus, QuarterHour, Timestamp};
 use serde_json::Value;
 use tempfile::TempDir;
 

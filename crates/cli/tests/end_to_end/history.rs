@@ -4,9 +4,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
+use hinterland_api_types::ProblemKind;
 use hinterland_devnet::Signal;
 use hinterland_node::{HistoryConfig, NodeConfig};
-use hinterland_types::api::ProblemKind;
 use serde_json::Value;
 
 use crate::harness::{Workspace, wait_for_value};

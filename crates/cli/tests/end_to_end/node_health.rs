@@ -7,11 +7,11 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::thread;
 
+use hinterland_api_types::ProblemKind;
 use hinterland_client::{ChainReader, ClientOptions, Credentials};
 use hinterland_devnet::{Signal, reserve_addresses};
 use hinterland_node::{ApiTlsConfig, NodeConfig};
-use hinterland_types::Chain;
-use hinterland_types::api::{NodeState, ProblemKind};
+use hinterland_types::{Chain, NodeState};
 use nix::sys::signal::kill;
 use nix::unistd::Pid;
 

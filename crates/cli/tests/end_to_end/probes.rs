@@ -1,6 +1,6 @@
 //! Reads from one node of a workspace's devnet.
 
-use hinterland_types::api::{Problem, ProblemKind};
+use hinterland_api_types::{Problem, ProblemKind};
 use serde_json::Value;
 
 use crate::harness::{Workspace, wait_for_value};

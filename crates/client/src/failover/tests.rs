@@ -1,4 +1,4 @@
-use hinterland_types::api::{ErrorCode, ErrorResponse};
+use hinterland_api_types::{ErrorCode, ErrorResponse};
 
 use super::*;
 

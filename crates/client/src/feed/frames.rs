@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
 use bytes::{Buf, BytesMut};
-use hinterland_types::api::FeedFrame;
+use hinterland_api_types::FeedFrame;
 use hinterland_types::{CompactResults, EpochRegistry, FinalityProof, Height, ProofError};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;

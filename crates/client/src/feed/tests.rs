@@ -1,6 +1,6 @@
 use std::collections::BTreeMap;
 
-use hinterland_types::api::{EpochsResponse, FeedFrame};
+use hinterland_api_types::{EpochsResponse, FeedFrame};
 use hinterland_types::testing::{Fixture, FixtureConfig, get_utility_name};
 use hinterland_types::*;
 use tokio::sync::watch;

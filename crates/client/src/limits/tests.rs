@@ -1,8 +1,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use hinterland_api_types::{FeedPage, FeedPageBlock};
 use hinterland_ledger::BlockTemplate;
-use hinterland_types::api::{FeedPage, FeedPageBlock};
 use hinterland_types::testing::{Fixture, FixtureConfig, get_utility_name, parse_name};
 use hinterland_types::*;
 
@@ -107,8 +107,13 @@ async fn reads_a_trade_whose_length_only_a_later_epoch_justifies() {
         epoch,
         epoch_proofs: replace_producers(&fixture).list_epoch_proofs(epoch),
     };
-    let response =
-        TradeResponse { height, status: api::TradeState::Pending, trade, submitter, receipt: None };
+    let response = TradeResponse {
+        height,
+        status: hinterland_api_types::TradeState::Pending,
+        trade,
+        submitter,
+        receipt: None,
+    };
     let create_body = move |path: &str| match path.starts_with("/v1/epochs") {
         true => serde_json::to_vec(&epochs).unwrap(),
         false => [serde_json::to_vec(&response).unwrap(), vec![b' '; MIB]].concat(),

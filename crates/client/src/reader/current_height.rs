@@ -7,8 +7,7 @@
 use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
-use hinterland_types::api::{NodeState, NodeStatus};
-use hinterland_types::{Height, NodeId, ProofError, Role};
+use hinterland_types::{Height, NodeId, NodeState, NodeStatus, ProofError, Role};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::monitoring::STATUS_PATH;

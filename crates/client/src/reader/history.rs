@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use hinterland_types::api::{FeedCursor, FeedPage, FeedPageBlock, MAX_PAGE_BLOCKS};
+use hinterland_api_types::{FeedCursor, FeedPage, FeedPageBlock, MAX_PAGE_BLOCKS};
 use hinterland_types::{
     BlockId, Confirmation, Height, Name, NodeId, ProofError, ProvenResult, Role, Transaction,
 };

@@ -1,7 +1,7 @@
 //! What nodes report about themselves. None of it has a proof.
 
-use hinterland_types::api::{Diagnosis, NodeStatus, StatusResponse, TimingRecord, TimingsResponse};
-use hinterland_types::{Height, NodeId, ProofError};
+use hinterland_api_types::{Diagnosis, StatusResponse, TimingRecord, TimingsResponse};
+use hinterland_types::{Height, NodeId, NodeStatus, ProofError};
 
 use super::{ChainReader, check_min_height, convert_answer};
 use crate::ReadError;

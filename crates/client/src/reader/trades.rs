@@ -8,7 +8,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use hinterland_types::api::{ErrorCode, TradeResponse};
+use hinterland_api_types::{ErrorCode, TradeResponse};
 use hinterland_types::{NodeId, ProofError, QuarterHour, Receipt, Role, Trade, TradeIdentity};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tokio::time::{Instant, timeout};

@@ -6,13 +6,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use hinterland_api::{Api, ApiConfig, NodeHandle, SubmissionFuture};
+use hinterland_api_types::BlockTiming;
 use hinterland_client::{Client, ClientOptions, Resolution};
 use hinterland_ledger::{BlockTemplate, Ledger, MemoryIndex};
 use hinterland_storage::Store;
-use hinterland_types::EpochRegistry;
-use hinterland_types::api::{BlockTiming, NodeState, NodeStatus};
 use hinterland_types::testing::{Fixture, FixtureConfig, parse_name};
 use hinterland_types::*;
+use hinterland_types::{EpochRegistry, NodeState, NodeStatus};
 use tokio::task::JoinHandle;
 
 const BLOCK_INTERVAL_MS: u64 = 50;

@@ -4,10 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use hinterland_dissemination::{DataMessage, Statistics};
-use hinterland_types::api::NodeStatus;
 use hinterland_types::{
-    Batch, Block, BlockHeader, BlockId, Chain, NodeId, NodeKeys, SignedHeader, SignedProposal,
-    VoteData, compute_payload_root,
+    Batch, Block, BlockHeader, BlockId, Chain, NodeId, NodeKeys, NodeStatus, SignedHeader,
+    SignedProposal, VoteData, compute_payload_root,
 };
 
 use crate::{

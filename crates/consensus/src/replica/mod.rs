@@ -21,9 +21,8 @@ pub(crate) use block_tree::{BlockState, BlockTree, ExecutedBlock, get_key};
 pub use catch_up::{SyncItem, SyncProgress, SyncStatus};
 pub(crate) use certificates::{Certificates, VerifiedQc};
 use hinterland_dissemination::BlockKey;
-use hinterland_types::api::NodeState;
 use hinterland_types::{
-    Block, BlockRef, Chain, Directory, Evidence, FinalityProof, Height, NodeId, Nonce,
+    Block, BlockRef, Chain, Directory, Evidence, FinalityProof, Height, NodeId, NodeState, Nonce,
     QuorumCertificate, TimeoutCertificate, View,
 };
 pub(crate) use recovery::{check_status_quorum, hash_nonce};

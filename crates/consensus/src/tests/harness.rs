@@ -157,7 +157,7 @@ impl TestNode {
         node
     }
 
-    pub fn get_status(&self) -> api::NodeStatus {
+    pub fn get_status(&self) -> NodeStatus {
         self.node.get_status(read_time(self.elapsed))
     }
 

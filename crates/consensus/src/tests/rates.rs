@@ -1,6 +1,6 @@
 //! The rate at which a faulty peer can cause encodings, verifications and writes.
 
-use hinterland_types::api::NodeState;
+use hinterland_types::NodeState;
 
 use super::harness::*;
 

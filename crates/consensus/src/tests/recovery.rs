@@ -1,6 +1,6 @@
 //! Recovery certificates, and their collection by a leader.
 
-use hinterland_types::api::NodeState;
+use hinterland_types::NodeState;
 
 use super::harness::*;
 

@@ -7,11 +7,10 @@ use std::sync::Arc;
 use std::{io, iter};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_types::api::OpenItemCursor;
 use hinterland_types::merkle::{LeafHasher, LeafKind};
 use hinterland_types::{
     Batch, BatchContent, Confirmation, Hash, Height, MAX_BATCH_CONFIRMATIONS, Name, Nonce,
-    QuarterHour, Signature, encode,
+    OpenItemCursor, QuarterHour, Signature, encode,
 };
 
 use super::{PendingRecord, count_quota_units};

@@ -9,8 +9,9 @@ mod group;
 mod group_entry;
 mod level;
 
-use hinterland_types::api::OpenItemCursor;
-use hinterland_types::{Confirmation, Hash, IdentityDigest, Name, QuarterHour, TradeRef};
+use hinterland_types::{
+    Confirmation, Hash, IdentityDigest, Name, OpenItemCursor, QuarterHour, TradeRef,
+};
 
 pub(crate) use self::draft::PendingDraft;
 use self::group::{BatchOrigin, get_group_key};

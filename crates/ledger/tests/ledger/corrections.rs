@@ -5,7 +5,6 @@ use std::sync::Arc;
 use hinterland_ledger::{Finalization, LedgerView, TradeStatus};
 use hinterland_types::Intent::{Confirm, Replace, Withdraw};
 use hinterland_types::Outcome::*;
-use hinterland_types::api::{OpenItem, OpenItemCursor};
 use hinterland_types::testing::get_utility_name;
 use hinterland_types::*;
 
@@ -47,7 +46,7 @@ pub fn list_open_items(view: &LedgerView, utility: u16) -> (Vec<OpenItem>, usize
     let (mut items, mut page_count, mut next) = (Vec::new(), 0, Some(OpenItemCursor::default()));
     while let Some(cursor) = next {
         let page = view.list_open_items(get_utility_name(utility), cursor);
-        assert!(page.open_items.len() <= api::MAX_OPEN_ITEMS_PER_PAGE);
+        assert!(page.open_items.len() <= MAX_OPEN_ITEMS_PER_PAGE);
         items.extend(page.open_items);
         (page_count, next) = (page_count + 1, page.next_cursor);
     }

@@ -163,7 +163,7 @@ impl Model {
             let name = testing::get_utility_name(utility);
             let expected = self.pending.iter().filter(|(_, pending)| pending.trade.has_party(name));
             let expected = expected.map(|(identity, Confirmation { submitter, trade })| {
-                api::OpenItem::new(*submitter, trade.clone(), self.refused.get(identity).cloned())
+                OpenItem::new(*submitter, trade.clone(), self.refused.get(identity).cloned())
             });
             assert_eq!(items, Vec::from_iter(expected));
         }

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_api_types::{ProblemKind, Unavailability};
 use hinterland_network::{Bytes, Lane};
-use hinterland_types::api::{ProblemKind, Unavailability};
 use hinterland_types::{Timestamp, encode};
 
 use super::survey::Survey;

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_api::{Api, NodeHandle};
+use hinterland_api_types::{ProblemKind, Unavailability};
 use hinterland_network::{Credit, Lane};
-use hinterland_types::api::{NodeState, ProblemKind, Unavailability};
-use hinterland_types::{Chain, EpochRegistry, Height, NodeId, Role, Timestamp};
+use hinterland_types::{Chain, EpochRegistry, Height, NodeId, NodeState, Role, Timestamp};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 

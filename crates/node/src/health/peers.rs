@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use hinterland_types::api::Unavailability;
+use hinterland_api_types::Unavailability;
 
 use super::clock::{Offset, convert_timestamp, limit_milliseconds};
 use super::heartbeat::{Heartbeat, SelfReport};

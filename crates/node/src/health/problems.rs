@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hinterland_types::api::Unavailability::Recovering;
-use hinterland_types::api::{Diagnosis, NodeStatus, Problem, ProblemKind, UnavailableNode};
-use hinterland_types::{Chain, NodeId, Role, Timestamp};
+use hinterland_api_types::Unavailability::Recovering;
+use hinterland_api_types::{Diagnosis, Problem, ProblemKind, UnavailableNode};
+use hinterland_types::{Chain, NodeId, NodeStatus, Role, Timestamp};
 
 use super::survey::Survey;
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_types::api::{ProblemKind, Unavailability};
+use hinterland_api_types::{ProblemKind, Unavailability};
 use hinterland_types::{Chain, NodeId};
 
 /// It has no entry for a healthy node, so it is usually empty.

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use hinterland_types::api::{Diagnosis, ProblemKind};
+use hinterland_api_types::{Diagnosis, ProblemKind};
 use hinterland_types::{Chain, Timestamp};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;

@@ -6,9 +6,10 @@ mod health;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Mutex, PoisonError};
 
+use hinterland_api_types::Diagnosis;
 use hinterland_consensus::Decision;
 use hinterland_network::{Lane, Lanes, Network};
-use hinterland_types::api::{Diagnosis, NodeState, NodeStatus};
+use hinterland_types::{NodeState, NodeStatus};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;

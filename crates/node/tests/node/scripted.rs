@@ -5,8 +5,7 @@ use std::time::{Duration, Instant};
 
 use hinterland_consensus::{Action, Event, NodeSetup, Output, Protocol, Time};
 use hinterland_node::NodeConfig;
-use hinterland_types::api::{NodeState, NodeStatus};
-use hinterland_types::{Height, Term};
+use hinterland_types::{Height, NodeState, NodeStatus, Term};
 
 use crate::harness::{RunningNode, TIMEOUT, TestNetwork};
 

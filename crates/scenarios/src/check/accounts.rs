@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hinterland_types::api::{AccountResponse, PositionsResponse};
+use hinterland_api_types::{AccountResponse, PositionsResponse};
 use hinterland_types::{
     Account, AdminAction, Amount, Height, Name, Outcome, PaymentDirection, ProofError, QuarterHour,
     Trade,

@@ -3,9 +3,9 @@
 
 use std::collections::{HashMap, HashSet};
 
+use hinterland_api_types::{ErrorCode, TradeResponse};
 use hinterland_consensus::Timing;
 use hinterland_node::HistoryConfig;
-use hinterland_types::api::{ErrorCode, TradeResponse};
 use hinterland_types::{Height, NodeId, Role, Timestamp, Trade};
 use rayon::prelude::*;
 

@@ -3,8 +3,8 @@
 
 use std::collections::HashMap;
 
-use hinterland_types::api::{ErrorCode, NodeState};
-use hinterland_types::{Height, NodeId};
+use hinterland_api_types::ErrorCode;
+use hinterland_types::{Height, NodeId, NodeState};
 
 use super::{Check, Violations};
 use crate::history::{History, Observation, Response};

@@ -13,8 +13,7 @@ use anyhow::{Context, Result, ensure};
 use hinterland_bench::{BlockReport, Percentiles, Report};
 use hinterland_devnet::files::read_json;
 use hinterland_devnet::{DevnetOptions, Fault};
-use hinterland_types::api::NodeStatus;
-use hinterland_types::{NodeId, Term, Timestamp};
+use hinterland_types::{NodeId, NodeStatus, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use self::deployment::Deployment;

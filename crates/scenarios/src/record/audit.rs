@@ -7,13 +7,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use hinterland_types::api::{
-    BlockResponse, DirectoryResponse, ErrorCode, EvidenceResponse, MAX_LEAF_INDEXES, NodeState,
-    NodeStatus, PositionsResponse, ResultsRequest,
+use hinterland_api_types::{
+    BlockResponse, DirectoryResponse, ErrorCode, EvidenceResponse, MAX_LEAF_INDEXES,
+    PositionsResponse, ResultsRequest,
 };
 use hinterland_types::{
-    BlockId, DirectoryEntry, EpochRegistry, FinalityProof, Height, NodeId, ProvenResults,
-    Timestamp, Trade, encode,
+    BlockId, DirectoryEntry, EpochRegistry, FinalityProof, Height, NodeId, NodeState, NodeStatus,
+    ProvenResults, Timestamp, Trade, encode,
 };
 use rand::seq::IndexedRandom;
 use rayon::prelude::*;

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use hinterland_types::api::{BINARY_MEDIA_TYPE, EpochsResponse, ErrorResponse};
+use hinterland_api_types::{BINARY_MEDIA_TYPE, EpochsResponse, ErrorResponse};
 use hinterland_types::{EpochRegistry, NodeId, Token, Trade};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;

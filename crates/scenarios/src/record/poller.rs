@@ -5,10 +5,10 @@ use std::sync::mpsc::SyncSender;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use hinterland_types::api::{BatchRequest, BlockResponse, NodeState, NodeStatus};
+use hinterland_api_types::{BatchRequest, BlockResponse};
 use hinterland_types::{
-    Batch, BatchContent, Chain, EpochRegistry, Height, Name, Nonce, Price, Quantity, QuarterHour,
-    Role, SigningKey, Timestamp, Trade,
+    Batch, BatchContent, Chain, EpochRegistry, Height, Name, NodeState, NodeStatus, Nonce, Price,
+    Quantity, QuarterHour, Role, SigningKey, Timestamp, Trade,
 };
 use rand::seq::IndexedRandom;
 

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fmt;
 use std::time::Duration;
 
+use hinterland_api_types::ErrorCode;
 use hinterland_devnet::AGENT_NAME;
-use hinterland_types::api::{ErrorCode, NodeState};
-use hinterland_types::{Name, NodeId, Outcome, Role, Timestamp};
+use hinterland_types::{Name, NodeId, NodeState, Outcome, Role, Timestamp};
 
 use super::schedule::StepLog;
 use crate::check::Verdict;

@@ -5,9 +5,9 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use hinterland_api_types::{AccountResponse, BatchRequest, ErrorCode};
 use hinterland_client::{Client, ClientOptions, Resolution};
 use hinterland_devnet::{AGENT_NAME, Devnet};
-use hinterland_types::api::{AccountResponse, BatchRequest, ErrorCode};
 use hinterland_types::{
     AdminAction, Batch, BatchContent, Chain, Height, Name, Nonce, Price, Quantity, QuarterHour,
     Role, SigningKey, Timestamp, Token, Trade,

@@ -6,8 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use hinterland_devnet::{Devnet, DevnetNode, Health, Signal};
-use hinterland_types::api::{NodeState, NodeStatus};
-use hinterland_types::{Height, NodeId, Role, Timestamp};
+use hinterland_types::{Height, NodeId, NodeState, NodeStatus, Role, Timestamp};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;

@@ -6,12 +6,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use hinterland_types::api::{
-    BatchRequest, BlockResponse, ErrorCode, NodeStatus, ResultsRequest, TradeResponse,
-};
+use hinterland_api_types::{BatchRequest, BlockResponse, ErrorCode, ResultsRequest, TradeResponse};
 use hinterland_types::{
-    Batch, BatchContent, Chain, Height, Name, Nonce, Outcome, ProvenResults, Role, SigningKey,
-    Timestamp, Trade,
+    Batch, BatchContent, Chain, Height, Name, NodeStatus, Nonce, Outcome, ProvenResults, Role,
+    SigningKey, Timestamp, Trade,
 };
 use rand::seq::IteratorRandom;
 

@@ -11,10 +11,9 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use hinterland_consensus::{Action, ExecutionReport, Message, Task, select_verified_blocks};
 use hinterland_ledger::{Ledger, MemoryIndex};
-use hinterland_types::api::NodeStatus;
 use hinterland_types::{
-    Block, BlockId, Chain, Epoch, Evidence, FinalizedBlock, Height, NodeId, Term, TradeId, View,
-    VoteData,
+    Block, BlockId, Chain, Epoch, Evidence, FinalizedBlock, Height, NodeId, NodeStatus, Term,
+    TradeId, View, VoteData,
 };
 
 pub use liveness::MAX_FINALITY_GAP;

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use hinterland_types::api::NodeStatus;
 use hinterland_types::{
-    Amount, BlockId, Epoch, Height, Name, NodeId, ProofError, Slot, TradeId, View,
+    Amount, BlockId, Epoch, Height, Name, NodeId, NodeStatus, ProofError, Slot, TradeId, View,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

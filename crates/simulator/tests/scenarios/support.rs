@@ -9,7 +9,6 @@ use hinterland_consensus::Proposal;
 pub use hinterland_consensus::{Fault, Message};
 pub use hinterland_dissemination::{DataMessage, TrafficClass};
 pub use hinterland_simulator::*;
-pub use hinterland_types::api::NodeState;
 pub use hinterland_types::*;
 
 pub type TestResult = Result<(), Violation>;
@@ -52,7 +51,7 @@ pub fn list_nodes(
     leaders.map(leader).chain(producers.map(producer)).chain(validators.map(validator)).collect()
 }
 
-pub fn get_status(cluster: &Cluster, node: NodeId) -> api::NodeStatus {
+pub fn get_status(cluster: &Cluster, node: NodeId) -> NodeStatus {
     cluster.get_status(node).expect("the node is running")
 }
 

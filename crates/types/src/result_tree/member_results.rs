@@ -6,7 +6,7 @@ use borsh::BorshDeserialize;
 use foldhash::HashMap;
 
 use super::{ResultTree, iter_batch_outcomes};
-use crate::encoding::{append_varint, decode_zigzag, encode_zigzag, read_varint};
+use crate::varint::{append_varint, decode_zigzag, encode_zigzag, read_varint};
 use crate::{
     Confirmation, Directory, Name, Outcome, ParticipantSummary, Price, Quantity, QuarterHour,
     ResultRef, Trade, TradeRef, append_encoding,

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
+use hinterland_api_types::{EpochsResponse, ErrorResponse, TradeState};
 use hinterland_ledger::{BlockTemplate, Ledger};
-use hinterland_types::api::{EpochsResponse, ErrorResponse, TradeState};
 use hinterland_types::testing::{Fixture, FixtureConfig, parse_name};
 use hinterland_types::*;
 

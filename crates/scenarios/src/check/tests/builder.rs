@@ -3,9 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_types::api::{
-    AccountResponse, NodeState, NodeStatus, PositionsResponse, TradeResponse, TradeState,
-};
+use hinterland_api_types::{AccountResponse, PositionsResponse, TradeResponse, TradeState};
 use hinterland_types::merkle::{LeafKind, hash_leaf, hash_node};
 use hinterland_types::testing::{
     FIXTURE_GENESIS_TIME, Fixture, FixtureConfig, get_utility_name, parse_name,

@@ -1,6 +1,6 @@
 //! Histories with lookups during the run. The trade of index i is final at height i + 1.
 
-use hinterland_types::api::TradeResponse;
+use hinterland_api_types::TradeResponse;
 use hinterland_types::{NodeId, Role};
 
 use super::*;

@@ -5,9 +5,9 @@ mod keys;
 mod lookups;
 mod transactions;
 
-use hinterland_types::api::{ErrorCode, NodeState};
+use hinterland_api_types::ErrorCode;
 use hinterland_types::testing::{FixtureConfig, get_utility_name};
-use hinterland_types::{Amount, BlockId, Height, Outcome, Slot};
+use hinterland_types::{Amount, BlockId, Height, NodeState, Outcome, Slot};
 
 use self::builder::*;
 use super::Check::{self, *};

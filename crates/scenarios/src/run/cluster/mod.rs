@@ -10,8 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use hinterland_devnet::{Devnet, DevnetNode, DevnetOptions, Fault, Health, Signal};
 use hinterland_node::{HistoryConfig, NodeConfig};
-use hinterland_types::NodeId;
-use hinterland_types::api::NodeState;
+use hinterland_types::{NodeId, NodeState};
 use nix::sys::signal::SigSet;
 
 use super::operator::Operator;

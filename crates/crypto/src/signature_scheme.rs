@@ -7,9 +7,14 @@ use crate::bls::{KeySet, MessagePoint, sum_shares};
 use crate::bounded_cache::BoundedCache;
 use crate::ed25519::verify_claims;
 use crate::{
-    CompressedSignature, Hash, PublicKey, Signature, SignatureShare, SigningKey, ValidatorIndex,
-    VotingKey, VotingPublicKey,
+    CompressedSignature, Hash, PublicKey, Signature, SignatureShare, SigningKey, VotingKey,
+    VotingPublicKey,
 };
+
+hinterland_encoding::define_counter!(
+    /// The index in a validator's name, which selects its voting key.
+    ValidatorIndex, u16
+);
 
 /// A message that is signed. Its digest covers `DOMAIN`, the chain id and the message's encoding.
 pub trait Signable: BorshSerialize {

@@ -1,20 +1,21 @@
 //! The bodies of the routes that list consecutive blocks.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
-
-use super::{Diagnosis, FeedCursor, NodeStatus};
-use crate::{
-    ChainId, Confirmation, Epoch, Height, ProducerIndex, ProvenResults, SignerSet, Slot, Timestamp,
+use hinterland_types::{
+    ChainId, Confirmation, Epoch, Height, NodeStatus, ProducerIndex, ProvenResults, SignerSet,
+    Slot, Timestamp,
 };
+use serde::{Deserialize, Serialize};
+
+use crate::{Diagnosis, FeedCursor};
 
 /// A page ends with the block that reaches one of these limits. Clients bound its length by them.
 pub const MAX_PAGE_BLOCKS: usize = 1_000;
 pub const MAX_PAGE_ENTRIES: usize = 10_000;
 
 /// The JSON response of `GET /v1/feed/page`.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct FeedPageResponse {
     #[serde(flatten)]
     pub page: FeedPage,
@@ -23,9 +24,8 @@ pub struct FeedPageResponse {
 }
 
 /// The binary response of `GET /v1/feed/page`: a member's feed for consecutive heights.
-#[derive(
-    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
-)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct FeedPage {
     /// The height at which the node answered.
     pub height: Height,
@@ -34,9 +34,8 @@ pub struct FeedPage {
     pub blocks: Vec<FeedPageBlock>,
 }
 
-#[derive(
-    Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, ToSchema,
-)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct FeedPageBlock {
     pub height: Height,
     pub proven_results: ProvenResults,
@@ -55,7 +54,8 @@ impl FeedPageBlock {
 }
 
 /// The response of `GET /v1/overview`, which is public and feeds the dashboard.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct OverviewResponse {
     pub height: Height,
     pub epoch: Epoch,
@@ -76,7 +76,8 @@ pub struct OverviewResponse {
     pub blocks: Vec<BlockOverview>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct BlockOverview {
     pub epoch: Epoch,
     pub height: Height,

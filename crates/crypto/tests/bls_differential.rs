@@ -3,7 +3,7 @@
 use blst::BLST_ERROR::BLST_SUCCESS;
 use blst::min_sig;
 use blstrs::{G1Affine, G1Projective, Scalar};
-use hinterland_types::*;
+use hinterland_crypto::*;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

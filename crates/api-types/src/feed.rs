@@ -10,8 +10,7 @@ use std::io;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-
-use crate::{CompactResults, ProvenResults, append_encoding};
+use hinterland_types::{CompactResults, ProvenResults, append_encoding};
 
 /// The longest time for which a node sends no frame.
 pub const FEED_KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(100);

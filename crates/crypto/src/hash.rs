@@ -1,38 +1,12 @@
 //! Digests.
 
 use borsh::BorshSerialize;
+use hinterland_encoding::{define_byte_string, encode};
 use sha2::{Digest, Sha256};
-
-use crate::encode;
-use crate::encoding::define_byte_string;
 
 define_byte_string!(
     /// A 256-bit digest.
     Hash, 32
-);
-define_byte_string!(
-    /// The digest of a genesis file. Every signature covers it.
-    ChainId, 32
-);
-define_byte_string!(
-    /// The digest of a block header.
-    BlockId, 32
-);
-define_byte_string!(
-    /// The digest of a batch's content, without its signature.
-    BatchId, 32
-);
-define_byte_string!(
-    /// An unpredictable value that keeps a Merkle leaf from being guessed from its digest.
-    Salt, 16
-);
-define_byte_string!(
-    /// A random value that is used once.
-    Nonce, 16
-);
-define_byte_string!(
-    /// The random prefix of the nonces of the batches that one process signs.
-    SessionId, 8
 );
 
 impl Hash {

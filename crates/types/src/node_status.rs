@@ -1,35 +1,12 @@
-//! Requests and responses of the HTTP API, which `docs/api.md` specifies.
-//!
-//! Every read takes the query parameter `min_height`. A private route takes the header
-//! `Authorization: Bearer TOKEN` with a [`crate::Token`].
-
-mod bodies;
-mod cursor;
-mod diagnosis;
-mod epochs;
-mod error;
-mod feed;
-mod history;
-mod open_items;
+//! What a node reports about its progress.
 
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
-pub use self::bodies::*;
-pub use self::cursor::*;
-pub use self::diagnosis::*;
-pub use self::epochs::*;
-pub use self::error::*;
-pub use self::feed::*;
-pub use self::history::*;
-pub use self::open_items::*;
 use crate::{Height, NodeId, Role, Term};
 
-/// The media type of a Borsh body, in `Content-Type` and `Accept`.
-pub const BINARY_MEDIA_TYPE: &str = "application/octet-stream";
-
-#[derive(Debug, Display, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Display, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 #[display(rename_all = "snake_case")]
 pub enum NodeState {
@@ -48,8 +25,9 @@ impl NodeState {
     }
 }
 
-/// The body of `GET /v1/status`, without the additional fields of [`StatusResponse`].
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// The body of `GET /v1/status`, without the additional fields of `StatusResponse`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct NodeStatus {
     pub name: NodeId,
     pub role: Role,

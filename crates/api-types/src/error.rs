@@ -1,11 +1,10 @@
 //! The body of every response whose status is 400 or above.
 
+use hinterland_types::Height;
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
-use crate::Height;
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[error("{message}")]
 pub struct ErrorResponse {
     pub code: ErrorCode,
@@ -17,7 +16,8 @@ pub struct ErrorResponse {
     pub height: Option<Height>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
     /// A path segment or a query parameter does not parse.

@@ -2,14 +2,13 @@
 
 use std::sync::Arc;
 
+use hinterland_types::{Epoch, EpochProof, Height};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
-
-use crate::{Epoch, EpochProof, Height};
 
 pub const MAX_EPOCH_PROOFS_PER_RESPONSE: usize = 64;
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct EpochsResponse {
     pub height: Height,
     /// The latest epoch that the node knows.

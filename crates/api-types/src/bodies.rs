@@ -1,21 +1,19 @@
 //! The JSON bodies of the routes.
 
-use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
-
-use super::NodeStatus;
-use crate::{
+use hinterland_types::{
     Account, AccountProof, Amount, Batch, BatchContent, BatchId, BlockId, ChainId, DirectoryProof,
-    DirectoryState, FinalityProof, Hash, Height, Intent, Name, NodeId, Outcome, Position, Receipt,
-    Signature, SignedHeader, SignedProposal, Slot, Timestamp, Trade, TradeId, TransactionId,
-    TransactionResult, Vote,
+    DirectoryState, FinalityProof, Hash, Height, Intent, Name, NodeId, NodeStatus, Outcome,
+    Position, Receipt, Signature, SignedHeader, SignedProposal, Slot, Timestamp, Trade, TradeId,
+    TransactionId, TransactionResult, Vote,
 };
+use serde::{Deserialize, Serialize};
 
 /// The limit on `leaf_indexes` in a [`ResultsRequest`].
 pub const MAX_LEAF_INDEXES: usize = 10_000;
 
 /// The response of `GET /v1/status`, which is public and always has status 200.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct StatusResponse {
     /// Equal to `finalized_height`.
     pub height: Height,
@@ -31,7 +29,8 @@ pub struct StatusResponse {
 }
 
 /// The response of `GET /v1/blocks/{height}`, which is public.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct BlockResponse {
     /// The height of the block.
     pub height: Height,
@@ -52,7 +51,8 @@ pub struct BlockResponse {
 }
 
 /// The response of `GET /v1/accounts/{participant}`, for that participant or an auditor.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct AccountResponse {
     /// The height of the block that `finality_proof` proves. It is at least 1.
     pub height: Height,
@@ -63,14 +63,16 @@ pub struct AccountResponse {
 }
 
 /// The response of `GET /v1/accounts/{participant}/positions`, for that participant or an auditor.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct PositionsResponse {
     #[serde(flatten)]
     pub proven_account: AccountResponse,
     pub positions: Vec<Position>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum TradeState {
     Pending,
@@ -81,8 +83,9 @@ pub enum TradeState {
 }
 
 /// The response of `GET /v1/trades/{buyer}/{seller}/{trade_id}`, for an auditor or a participant
-/// that may confirm the trade. An unknown trade is [`super::ErrorCode::UnknownTrade`].
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// that may confirm the trade. An unknown trade is [`crate::ErrorCode::UnknownTrade`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct TradeResponse {
     /// The height at which the node answered. The result's height is in `receipt`.
     pub height: Height,
@@ -96,7 +99,8 @@ pub struct TradeResponse {
 
 /// The JSON request of `POST /v1/batches`. With `Content-Type: application/octet-stream` the
 /// request is the Borsh encoding of a [`Batch`]. Only `?wait=true` needs a token, the signer's.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct BatchRequest {
     pub content: BatchContent,
@@ -112,13 +116,15 @@ impl From<&Batch> for BatchRequest {
 }
 
 /// The response of `POST /v1/batches`, with status 202. The batch is not yet durable.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct BatchAcknowledgement {
     pub batch_id: BatchId,
 }
 
 /// The response of `POST /v1/batches?wait=true`, with status 200.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct BatchResponse {
     pub batch_id: BatchId,
     /// The height of the final block that executed the batch.
@@ -127,7 +133,8 @@ pub struct BatchResponse {
     pub results: Vec<TradeOutcome>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct TradeOutcome {
     pub trade_id: TradeId,
     pub outcome: Outcome,
@@ -136,9 +143,10 @@ pub struct TradeOutcome {
 }
 
 /// The JSON request of `POST /v1/results`, for an auditor or a participant that may confirm each
-/// of the trades. The response is a [`crate::ProvenResults`] without a summary: Borsh with
+/// of the trades. The response is a [`hinterland_types::ProvenResults`] without a summary: Borsh with
 /// `Accept: application/octet-stream`, and otherwise a [`ResultsResponse`].
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct ResultsRequest {
     /// The node waits for this height as it does for `min_height`.
@@ -148,29 +156,33 @@ pub struct ResultsRequest {
 }
 
 /// The JSON response of `POST /v1/results`.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct ResultsResponse {
     /// The height at which the node answered.
     pub height: Height,
-    pub proven_results: crate::ProvenResults,
+    pub proven_results: hinterland_types::ProvenResults,
 }
 
 /// The response of `GET /v1/evidence`, which is public. An auditor's token adds private fields.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct EvidenceResponse {
     pub height: Height,
     pub evidence: Vec<EvidenceRecord>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct EvidenceRecord {
     pub offender: NodeId,
     #[serde(flatten)]
     pub detail: EvidenceDetail,
 }
 
-/// The JSON form of a [`crate::Evidence`].
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// The JSON form of a [`hinterland_types::Evidence`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum EvidenceDetail {
     ConflictingBlocks {
@@ -192,7 +204,8 @@ pub enum EvidenceDetail {
 }
 
 /// When a producer's own block passed each stage, by that producer's wall clock.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct BlockTiming {
     pub sealed_unix_us: u64,
     pub built_unix_us: u64,
@@ -206,7 +219,8 @@ pub struct BlockTiming {
     pub published_unix_us: u64,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct TimingRecord {
     pub height: Height,
     pub trade_count: u32,
@@ -216,14 +230,16 @@ pub struct TimingRecord {
 
 /// The response of `GET /v1/timings?from_height=H`, which is public: the most recent final blocks
 /// that this producer built, in order of height.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct TimingsResponse {
     pub height: Height,
     pub timings: Vec<TimingRecord>,
 }
 
 /// The response of `POST /v1/transactions` and of `GET /v1/transactions/{transaction_id}`.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct TransactionResponse {
     /// The height at which the node answered.
     pub height: Height,
@@ -232,7 +248,8 @@ pub struct TransactionResponse {
 }
 
 /// The response of `GET /v1/directory`, for any member.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct DirectoryResponse {
     /// The height of the block that `finality_proof` proves. It is at least 1.
     pub height: Height,
@@ -242,7 +259,8 @@ pub struct DirectoryResponse {
 }
 
 /// The response of `GET /v1/clearing`, for an operator or an auditor. It has no proof.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct ClearingResponse {
     pub height: Height,
     /// Payments to participants less payments from them: the negated sum of their cash balances.

@@ -1,18 +1,18 @@
-//! `GET /v1/accounts/{participant}/open-items`: the pending confirmations of a participant's trades.
+//! The pending confirmations of a participant's trades.
 
 use std::str::FromStr;
 
 use derive_more::Display;
+use hinterland_encoding::impl_text_schema;
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
-use crate::encoding::impl_text_schema;
 use crate::{Height, Name, ParseError, Trade, impl_serde_as_text};
 
 pub const MAX_OPEN_ITEMS_PER_PAGE: usize = 1_000;
 
 /// A pending confirmation, as a node reports it. It has no proof.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct OpenItem {
     /// The party that has confirmed `trade`.
     pub submitter: Name,
@@ -60,7 +60,8 @@ impl_serde_as_text!(OpenItemCursor);
 impl_text_schema!(OpenItemCursor, "[0-9]+-[0-9]+");
 
 /// One page, for that participant or an auditor.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct OpenItemsResponse {
     pub height: Height,
     /// At most [`MAX_OPEN_ITEMS_PER_PAGE`], in order of execution. A page can be empty.

@@ -4,12 +4,12 @@
 use std::fmt;
 
 use blst::min_sig;
+use hinterland_encoding::define_byte_string;
 use serde::{Deserialize, Serialize};
 
 use crate::Hash;
 use crate::bls::MessagePoint;
 use crate::ed25519::decompress_key;
-use crate::encoding::define_byte_string;
 
 define_byte_string!(
     /// An Ed25519 public key.
@@ -34,7 +34,7 @@ define_byte_string!(
 );
 
 impl PublicKey {
-    pub(crate) fn has_small_order(&self) -> bool {
+    pub fn has_small_order(&self) -> bool {
         decompress_key(*self).is_some_and(|point| point.is_small_order())
     }
 }

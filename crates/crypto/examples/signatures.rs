@@ -5,7 +5,7 @@ use std::hint::black_box;
 use std::rc::Rc;
 use std::time::Duration;
 
-use hinterland_types::*;
+use hinterland_crypto::*;
 use rand::seq::SliceRandom;
 use rustix::time::{ClockId, clock_gettime};
 

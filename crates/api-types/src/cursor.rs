@@ -1,10 +1,10 @@
 //! A position in a member's feed.
 
+use hinterland_encoding::impl_text_schema;
+use hinterland_types::{BlockHeader, BlockId, Height, ParseError, impl_serde_as_text};
+
 use std::fmt;
 use std::str::FromStr;
-
-use crate::encoding::impl_text_schema;
-use crate::{BlockHeader, BlockId, Height, ParseError, impl_serde_as_text};
 
 /// The end of a block, written as `HEIGHT:BLOCK_ID` or `HEIGHT`.
 ///

@@ -1,0 +1,23 @@
+//! Requests and responses of the HTTP API, which `docs/api.md` specifies.
+//!
+//! Every read takes the query parameter `min_height`. A private route takes the header
+//! `Authorization: Bearer TOKEN` with a [`hinterland_types::Token`].
+
+mod bodies;
+mod cursor;
+mod diagnosis;
+mod epochs;
+mod error;
+mod feed;
+mod history;
+
+pub use self::bodies::*;
+pub use self::cursor::*;
+pub use self::diagnosis::*;
+pub use self::epochs::*;
+pub use self::error::*;
+pub use self::feed::*;
+pub use self::history::*;
+
+/// The media type of a Borsh body, in `Content-Type` and `Accept`.
+pub const BINARY_MEDIA_TYPE: &str = "application/octet-stream";
