@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::merkle::{LeafHasher, LeafKind, compute_root_from_path, hash_node};
+use crate::merkle::{LeafHasher, LeafKind, compute_root_from_path, compute_state_root};
 use crate::{
     Amount, BlockHeader, Chain, Hash, Name, Position, PositionChange, PositionRecord, ProofError,
     Salt, compute_positions_root,
@@ -58,7 +58,7 @@ impl AccountProof {
         let leaf = LeafHasher::default().hash_leaf(LeafKind::Account, &leaf);
         let accounts_root =
             compute_root_from_path(leaf_count, leaf_index, leaf, &self.merkle_path)?;
-        let state_root = hash_node(&accounts_root, &self.internal_digest);
+        let state_root = compute_state_root(&accounts_root, &self.internal_digest);
         ProofError::check_root("state_root", state_root, header.state_root)
     }
 

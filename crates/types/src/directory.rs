@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::merkle::hash_node;
+use crate::merkle::{compute_internal_digest, compute_state_root};
 use crate::{
     Auditor, Authority, BlockHeader, DateTime, Genesis, Hash, Height, Name, Price, ProofError,
     PublicKey, Quantity, QuarterHour, Setting, Settings,
@@ -111,8 +111,9 @@ impl DirectoryProof {
             !state.participants.is_empty(),
             true,
         )?;
-        let internal_digest = hash_node(&state.compute_digest(), &self.private_digest);
-        let state_root = hash_node(&self.accounts_root, &internal_digest);
+        let internal_digest =
+            compute_internal_digest(&state.compute_digest(), &self.private_digest);
+        let state_root = compute_state_root(&self.accounts_root, &internal_digest);
         ProofError::check_root("state_root", state_root, header.state_root)
     }
 }

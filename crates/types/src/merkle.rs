@@ -217,6 +217,15 @@ fn hash_pairs(pairs: &[[(u32, Hash); 2]]) -> Vec<(u32, Hash)> {
     pairs.iter().map(|[left, _]| left.0 / 2).zip(digests).collect()
 }
 
+/// Returns the digest of all state other than the accounts.
+pub fn compute_internal_digest(directory_digest: &Hash, private_digest: &Hash) -> Hash {
+    hash_node(directory_digest, private_digest)
+}
+
+pub fn compute_state_root(accounts_root: &Hash, internal_digest: &Hash) -> Hash {
+    hash_node(accounts_root, internal_digest)
+}
+
 /// Returns the root that `path` leads to from the `leaf` at `index`.
 pub fn compute_root_from_path(
     leaf_count: u32,

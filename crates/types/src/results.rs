@@ -1,7 +1,6 @@
 //! The results of a block, and the leaves that commit to them.
 
 use std::io;
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
@@ -10,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::bulk_hash::hash_values;
 use crate::merkle::{LeafHasher, LeafKind};
 use crate::{
-    Batch, BatchId, Hash, Height, MAX_BLOCK_CONFIRMATIONS, Name, Salt, Trade, TradeDigests,
-    TradeRef, Transaction, TransactionOutcome, iter_confirmations,
+    BatchId, Hash, Height, MAX_BLOCK_CONFIRMATIONS, Name, Salt, Trade, TradeDigests, TradeRef,
+    Transaction, TransactionOutcome,
 };
 
 /// The leaf that holds a final result.
@@ -203,20 +202,6 @@ impl Confirmation {
             outcome: Outcome::Expired,
             trade: self.trade.to_ref(),
         }
-    }
-}
-
-impl BlockResults {
-    /// Iterates over the results in the order of their leaves.
-    pub fn iter_results<'a>(
-        &'a self,
-        batches: &'a [Arc<Batch>],
-    ) -> impl Iterator<Item = ResultRef<'a>> {
-        let expired = self.expired.iter().map(Confirmation::to_expired_result);
-        let executed = iter_confirmations(batches)
-            .zip(&self.outcomes)
-            .map(|((submitter, trade), &outcome)| ResultRef { submitter, outcome, trade });
-        expired.chain(executed.filter(|result| result.outcome != Outcome::Pending))
     }
 }
 

@@ -139,13 +139,10 @@ async fn collect_results(
     block: &ProvableBlock,
     batch: &Batch,
 ) -> ApiResult<Vec<TradeOutcome>> {
-    let earlier_batches = block.block.batches().iter().take_while(|other| other.id() != batch.id());
-    let offset = earlier_batches.map(|other| other.trade_count()).sum();
-    let outcomes = &block.tree.results().outcomes[offset..];
-    // The tree ends with one leaf for each outcome that is not pending.
-    let has_leaf = |outcome: Outcome| outcome != Outcome::Pending;
-    let mut leaf_index = block.tree.leaf_count()
-        - outcomes.iter().filter(|&&outcome| has_leaf(outcome)).count() as u32;
+    let mut batches = block.tree.results().iter_batch_leaves(block.block.batches());
+    let (_, outcomes, leaves) =
+        batches.find(|(other, ..)| other.id() == batch.id()).expect("block contains batch");
+    let mut leaf_index = leaves.start;
 
     let (mut results, mut originals) = (Vec::new(), Vec::<(ResultLocation, usize)>::new());
     for (trade, &outcome) in batch.iter_trades().zip(outcomes) {
@@ -159,7 +156,7 @@ async fn collect_results(
             outcome,
             receipt: receipt.flatten(),
         });
-        leaf_index += u32::from(has_leaf(outcome));
+        leaf_index += u32::from(outcome.has_leaf());
     }
     // In order of height, each earlier block is rebuilt once.
     originals.sort_unstable();

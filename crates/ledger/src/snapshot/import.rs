@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use hinterland_types::merkle::{LeafHasher, LeafKind, MerkleTree, hash_node};
+use hinterland_types::merkle::{
+    LeafHasher, LeafKind, MerkleTree, compute_internal_digest, compute_state_root,
+};
 use hinterland_types::{
     AccountLeaf, BlockHeader, BlockRef, Chain, Directory, Hash, Height, ResultLocation, TradeIndex,
 };
@@ -88,8 +90,8 @@ impl SnapshotImporter {
             expect_chunks(Destination::Mismatches, &manifest.mismatches)?,
         ];
         let private_digest = state.hash_private_state(&mut hasher, roots);
-        let internal_digest = hash_node(&state.directory.digest(), &private_digest);
-        let actual = hash_node(&MerkleTree::new(leaves).root(), &internal_digest);
+        let internal_digest = compute_internal_digest(&state.directory.digest(), &private_digest);
+        let actual = compute_state_root(&MerkleTree::new(leaves).root(), &internal_digest);
         if actual != header.state_root {
             return Err(SnapshotError::WrongStateRoot { actual, expected: header.state_root });
         }

@@ -5,7 +5,7 @@ mod trie_entries;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_types::merkle::{LeafHasher, LeafKind, hash_node};
+use hinterland_types::merkle::{LeafHasher, LeafKind, compute_internal_digest, compute_state_root};
 use hinterland_types::{
     Amount, Chain, Directory, Epoch, Hash, Height, RECENT_SIZE_COUNT, RulesVersion, Slot,
 };
@@ -101,10 +101,10 @@ impl State {
     }
 
     pub fn compute_internal_digest(&self, hasher: &mut LeafHasher) -> Hash {
-        hash_node(&self.directory.digest(), &self.compute_private_digest(hasher))
+        compute_internal_digest(&self.directory.digest(), &self.compute_private_digest(hasher))
     }
 
     pub fn compute_root(&self, hasher: &mut LeafHasher) -> Hash {
-        hash_node(&self.accounts.root(), &self.compute_internal_digest(hasher))
+        compute_state_root(&self.accounts.root(), &self.compute_internal_digest(hasher))
     }
 }

@@ -79,7 +79,10 @@ impl<'a> Transition<'a> {
         let expired = parent.pending.list_expired(cutoffs.first_open, MAX_EXPIRIES_PER_BLOCK);
         let capacity = batches.iter().fold(expired.len(), |sum, batch| sum + batch.trade_count());
         let participant_count = parent.directory.participants().len();
-        let leaf_index = (participant_count + iter_transactions(batches).count()) as u32;
+        let leaf_index = hinterland_types::get_first_result_index(
+            participant_count,
+            iter_transactions(batches).count(),
+        );
         let height = parent.scalars.height.next();
         let mut transition = Self {
             chain,

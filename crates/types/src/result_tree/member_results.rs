@@ -5,7 +5,8 @@ use std::io;
 use borsh::BorshDeserialize;
 use foldhash::HashMap;
 
-use super::{ResultTree, iter_batch_outcomes};
+use super::ResultTree;
+use super::layout::iter_batch_outcomes;
 use crate::varint::{append_varint, decode_zigzag, encode_zigzag, read_varint};
 use crate::{
     Confirmation, Directory, Name, Outcome, ParticipantSummary, Price, Quantity, QuarterHour,

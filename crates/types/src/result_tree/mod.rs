@@ -3,6 +3,7 @@
 //! The tree has one [`ParticipantSummary`] per participant, one leaf per transaction, and then one
 //! leaf per result. A summary counts its participant's results, so a node cannot hide one of them.
 
+mod layout;
 mod leaf_pages;
 mod member_results;
 mod proofs;
@@ -10,6 +11,7 @@ mod proofs;
 use std::iter;
 use std::sync::{Arc, OnceLock};
 
+pub use self::layout::get_first_result_index;
 pub use self::leaf_pages::{LeafPage, PagedTree};
 use self::member_results::ConfirmationIndex;
 pub use self::member_results::{LeafResult, MemberResults};
@@ -129,16 +131,6 @@ fn iter_salts(results: &BlockResults) -> impl Iterator<Item = Salt> {
     iter::repeat_with(derive_group).flatten().map(Salt)
 }
 
-/// Pairs each batch with the outcomes of its confirmations.
-fn iter_batch_outcomes<'a>(
-    batches: &'a [Arc<Batch>],
-    results: &'a BlockResults,
-) -> impl Iterator<Item = (&'a Batch, &'a [Outcome])> {
-    batches.iter().scan(&results.outcomes[..], |outcomes, batch| {
-        Some((&**batch, outcomes.split_off(..batch.trade_count())?))
-    })
-}
-
 /// Calls `consume` with the digests of all leaves, in order.
 fn consume_leaves<T>(
     batches: &[Arc<Batch>],
@@ -155,14 +147,15 @@ fn consume_leaves<T>(
     }
     let expired_digests =
         TradeDigests::new(results.expired.iter().map(|c| c.trade.to_ref())).trades;
-    let expired = expired_digests.iter().zip(&results.expired);
-    let expired = expired.map(|(digest, expired)| (digest, Outcome::Expired, expired.submitter));
-    let executed = iter_batch_outcomes(batches, results).flat_map(|(batch, outcomes)| {
-        let pairs = batch.get_digests().trades.iter().zip(outcomes);
-        let pairs = pairs.filter(|(_, outcome)| **outcome != Outcome::Pending);
-        pairs.map(|(digest, &outcome)| (digest, outcome, batch.signer()))
-    });
-    consume(&mut leaves.into_iter().chain(hash_result_leaves(salts.zip(expired.chain(executed)))))
+    let contents = results.map_result_leaves(
+        batches,
+        |index, expired| (&expired_digests[index], Outcome::Expired, expired.submitter),
+        |_, batch| {
+            let digests = batch.get_digests().trades.as_slice();
+            move |index, outcome| (&digests[index], outcome, batch.signer())
+        },
+    );
+    consume(&mut leaves.into_iter().chain(hash_result_leaves(salts.zip(contents))))
 }
 
 /// For the submitter and the parties of each result, calls `visit` with that participant's item of
@@ -174,31 +167,33 @@ fn visit_recipients<T>(
     states: &mut [T],
     visit: impl Fn(&mut T, bool, u32),
 ) -> u32 {
-    let mut leaf_count = results.participant_count + results.transaction_outcomes.len() as u32;
+    let mut leaf_count = results.get_first_result_index();
     // A name without a summary receives nothing.
     let find_index = |&name: &Name| find_participant_index(name).unwrap_or(usize::MAX);
-    let mut add_leaf = |submitter: usize, outcome, parties| {
+    let leaves = results.map_result_leaves(
+        batches,
+        |_, Confirmation { submitter, trade }| {
+            (find_index(submitter), Outcome::Expired, [&trade.buyer, &trade.seller].map(find_index))
+        },
+        |_, batch| {
+            let submitter = find_index(&batch.signer());
+            let trades = batch.packed_trades();
+            let records = &trades.records[..];
+            let indexes: Vec<_> = trades.names.iter().map(find_index).collect();
+            move |index, outcome| {
+                let [buyer, seller, _] = records[index].name_indexes;
+                (submitter, outcome, [indexes[buyer as usize], indexes[seller as usize]])
+            }
+        },
+    );
+    leaves.for_each(|(submitter, outcome, parties)| {
         for (index, is_recipient) in flag_recipients(submitter, outcome, parties) {
             if let Some(state) = states.get_mut(index) {
                 visit(state, is_recipient, leaf_count);
             }
         }
         leaf_count += 1;
-    };
-    for Confirmation { submitter, trade } in &results.expired {
-        let parties = [&trade.buyer, &trade.seller].map(find_index);
-        add_leaf(find_index(submitter), Outcome::Expired, parties);
-    }
-    for (batch, outcomes) in iter_batch_outcomes(batches, results) {
-        let (submitter, trades) = (find_index(&batch.signer()), batch.packed_trades());
-        let indexes: Vec<_> = trades.names.iter().map(find_index).collect();
-        for (record, &outcome) in trades.records.iter().zip(outcomes) {
-            if outcome != Outcome::Pending {
-                let [buyer, seller, _] = record.name_indexes;
-                add_leaf(submitter, outcome, [indexes[buyer as usize], indexes[seller as usize]]);
-            }
-        }
-    }
+    });
     leaf_count
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 
-use super::{ResultTree, consume_leaves, iter_batch_outcomes, iter_salts, visit_recipients};
+use super::{ResultTree, consume_leaves, iter_salts, visit_recipients};
 use crate::merkle::MerkleTree;
 use crate::{
     Batch, BatchResults, BlockResults, CompactResults, FinalityProof, Name, Outcome,
@@ -123,21 +123,19 @@ impl ResultTree {
         mut is_complete: bool,
         finality_proof: FinalityProof,
     ) -> CompactResults {
-        let ProofData { sources, salts, tree } = self.get_proof_data();
+        let ProofData { salts, tree, .. } = self.get_proof_data();
         let summary = self.get_summary(participant_index);
         let (mut batches, mut indexes) = (Vec::new(), vec![summary.leaf_index]);
-        let mut end = salts.len() - sources.len() + self.results.expired.len();
-        for (batch, outcomes) in iter_batch_outcomes(&self.batches, &self.results) {
-            let start = end;
-            end += outcomes.iter().filter(|&&outcome| outcome != Outcome::Pending).count();
+        for (batch, outcomes, leaves) in self.results.iter_batch_leaves(&self.batches) {
             if batch.has_session(session)
                 && batch.signer() == summary.summary.participant
                 && batch.transaction().is_none()
             {
                 is_complete |= !outcomes.iter().all(|outcome| outcome.is_final());
-                indexes.extend(start as u32..end as u32);
-                let (outcomes, salts) = (outcomes.to_vec(), salts[start..end].to_vec());
-                batches.push(BatchResults { first_leaf_index: start as u32, outcomes, salts });
+                let salts = salts[leaves.start as usize..leaves.end as usize].to_vec();
+                let outcomes = outcomes.to_vec();
+                batches.push(BatchResults { first_leaf_index: leaves.start, outcomes, salts });
+                indexes.extend(leaves);
             }
         }
         let other_results = is_complete.then(|| {
@@ -190,16 +188,16 @@ impl ResultTree {
 
 /// Lists the sources of the leaves in the order of [`BlockResults::iter_results`].
 fn list_sources(batches: &[Arc<Batch>], results: &BlockResults) -> Vec<ResultSource> {
-    let expired = (0..results.expired.len() as u32).map(|index| ResultSource::Expired { index });
-    let positions = batches.iter().zip(0..).flat_map(|(batch, batch_index)| {
-        (0..batch.trade_count() as u32).map(move |trade_index| (batch_index, trade_index))
-    });
-    let executed = positions.zip(&results.outcomes).filter(|(_, o)| **o != Outcome::Pending).map(
-        |((batch_index, trade_index), &outcome)| ResultSource::Batch {
-            batch_index,
-            trade_index,
-            outcome,
+    let sources = results.map_result_leaves(
+        batches,
+        |index, _| ResultSource::Expired { index: index as u32 },
+        |batch_index, _| {
+            move |trade_index, outcome| ResultSource::Batch {
+                batch_index: batch_index as u32,
+                trade_index: trade_index as u32,
+                outcome,
+            }
         },
     );
-    expired.chain(executed).collect()
+    sources.collect()
 }
