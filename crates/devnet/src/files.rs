@@ -6,6 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use hinterland_storage::{commit_file, sync_parent};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -43,6 +44,7 @@ pub fn create_json(path: &Path, value: &impl Serialize, mode: u32) -> Result<()>
 /// Durably writes `text` to a new file with permissions `mode`. Fails if `path` exists.
 pub(crate) fn create_file(path: &Path, text: &str, mode: u32) -> Result<()> {
     write_text(OpenOptions::new().create_new(true).mode(mode), path, text)
+        .and_then(|file| file.sync_all())
         .and_then(|()| sync_parent(path))
         .with_context(|| format!("cannot create {}", path.display()))
 }
@@ -53,7 +55,7 @@ pub fn replace_json(path: &Path, value: &impl Serialize) -> Result<()> {
     let temporary_path = path.with_added_extension("tmp");
     let (mut options, text) = (OpenOptions::new(), format_json(value)?);
     write_text(options.create(true).truncate(true).mode(SECRET_MODE), &temporary_path, &text)
-        .and_then(|()| fs::rename(&temporary_path, path))
+        .and_then(|file| commit_file(&file, &temporary_path, path))
         .with_context(|| format!("cannot replace {}", path.display()))
 }
 
@@ -76,14 +78,8 @@ fn format_json(value: &impl Serialize) -> Result<String> {
     Ok(serde_json::to_string_pretty(value)? + "\n")
 }
 
-fn write_text(options: &mut OpenOptions, path: &Path, text: &str) -> io::Result<()> {
+fn write_text(options: &mut OpenOptions, path: &Path, text: &str) -> io::Result<File> {
     let mut file = options.write(true).open(path)?;
     file.write_all(text.as_bytes())?;
-    file.sync_all()
-}
-
-/// Makes the directory entry of `path` durable.
-pub fn sync_parent(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    File::open(path.parent().unwrap_or(&path))?.sync_all()
+    Ok(file)
 }

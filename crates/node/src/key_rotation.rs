@@ -69,9 +69,7 @@ impl KeyFiles {
 /// Durably renames `source` to `path`, and then overwrites the previous content of `path`.
 fn replace_and_erase(path: &Path, source: &Path) -> io::Result<()> {
     let mut previous = File::options().write(true).open(path)?;
-    File::open(source)?.sync_all()?;
-    fs::rename(source, path)?;
-    File::open(std::path::absolute(path)?.parent().expect("a file has a parent"))?.sync_all()?;
+    hinterland_storage::commit_file(&File::open(source)?, source, path)?;
     previous.write_all(&vec![0; previous.metadata()?.len() as usize])?;
     previous.sync_all()
 }

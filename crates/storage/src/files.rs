@@ -50,6 +50,20 @@ pub fn sync_directory(directory: &Path) -> Result<()> {
     File::open(directory).and_then(|handle| handle.sync_all()).context("sync", directory)
 }
 
+/// Makes the directory entry of `path` durable.
+pub fn sync_parent(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    File::open(path.parent().unwrap_or(&path))?.sync_all()
+}
+
+/// Syncs `file`, which is open at `source`, and durably renames it to `path` in the same directory.
+/// After a crash, `path` has its previous content or all of the new one.
+pub fn commit_file(file: &File, source: &Path, path: &Path) -> io::Result<()> {
+    file.sync_all()?;
+    fs::rename(source, path)?;
+    sync_parent(path)
+}
+
 pub fn list_file_names(directory: &Path) -> Result<Vec<String>> {
     let get_name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
     fs::read_dir(directory)
@@ -65,10 +79,9 @@ pub fn remove_file(path: &Path) -> Result<()> {
 pub fn create_file_atomically(directory: &Path, path: &Path, content: &[u8]) -> Result<()> {
     let temporary_path = directory.join("new.tmp");
     File::create(&temporary_path)
-        .and_then(|mut file| file.write_all(content).and_then(|()| file.sync_all()))
-        .and_then(|()| fs::rename(&temporary_path, path))
-        .context("create", path)?;
-    sync_directory(directory)
+        .and_then(|mut file| file.write_all(content).map(|()| file))
+        .and_then(|file| commit_file(&file, &temporary_path, path))
+        .context("create", path)
 }
 
 /// Evicts the first `length` bytes of `file`, which are synced, from the page cache. Later writes

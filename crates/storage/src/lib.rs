@@ -15,6 +15,7 @@ mod table;
 
 pub use epochs::{load_epochs, read_last_epoch, rebuild_epoch_proof, store_epochs};
 pub use error::{StorageError, ignore_corruption};
+pub use files::{commit_file, sync_parent};
 pub use index::{DiskTradeIndex, open_trade_index};
 pub use log::{
     DEFAULT_SEGMENT_LENGTH, EvidenceSummary, Scrubber, Store, StoreContents, StoreReader,

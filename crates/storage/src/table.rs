@@ -1,6 +1,6 @@
 //! An immutable file of checksummed values, followed by the directory of their keys.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -81,11 +81,12 @@ impl<K: BorshSerialize> TableWriter<K> {
         footer.extend((footer.len() as u32).to_le_bytes());
         self.buffer.extend(footer);
         (self.file.write_all(&self.buffer))
-            .and_then(|()| self.file.sync_data())
-            .and_then(|()| fs::rename(self.path.with_added_extension("tmp"), path))
+            .and_then(|()| {
+                files::commit_file(&self.file, &self.path.with_added_extension("tmp"), path)
+            })
             .context("write", path)?;
         files::evict_cached_pages(&self.file, self.length);
-        files::sync_directory(self.path.parent().expect("a file has a parent"))
+        Ok(())
     }
 }
 

@@ -74,7 +74,10 @@ pub fn run(args: Args) -> Result<()> {
         Ok((writer.finish()?, are_sums_proven))
     })?;
     match &args.output {
-        Some(output) => file.persist(output)?.sync_all()?,
+        Some(output) => {
+            hinterland_storage::commit_file(file.as_file(), file.path(), output)?;
+            file.disable_cleanup(true);
+        }
         None => {
             let mut output = open_standard_output();
             file.rewind()?;
