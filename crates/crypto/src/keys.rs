@@ -6,6 +6,7 @@ use std::fmt;
 use blst::min_sig;
 use hinterland_encoding::define_byte_string;
 use serde::{Deserialize, Serialize};
+use zeroize::{Zeroize, Zeroizing};
 
 use crate::Hash;
 use crate::bls::MessagePoint;
@@ -39,7 +40,7 @@ impl PublicKey {
     }
 }
 
-/// An Ed25519 secret key. It is serialized as its seed.
+/// An Ed25519 secret key. It is serialized as its seed, and zeroized on drop.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "Hash", into = "Hash")]
 pub struct SigningKey(Box<ed25519_zebra::SigningKey>);
@@ -62,6 +63,12 @@ impl SigningKey {
     }
 }
 
+impl Drop for SigningKey {
+    fn drop(&mut self) {
+        self.0.zeroize();
+    }
+}
+
 impl From<Hash> for SigningKey {
     fn from(seed: Hash) -> Self {
         Self(Box::new(seed.0.into()))
@@ -80,12 +87,13 @@ impl fmt::Debug for SigningKey {
     }
 }
 
-/// A validator's BLS secret key. It is serialized as its seed.
+/// A validator's BLS secret key. It is serialized as its seed, and zeroized on drop.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "Hash", into = "Hash")]
 pub struct VotingKey {
-    seed: Hash,
-    secret_key: min_sig::SecretKey,
+    /// The secrets are boxed, so that moving the key leaves no copy.
+    seed: Box<Zeroizing<[u8; 32]>>,
+    secret_key: Box<min_sig::SecretKey>,
     public_key: VotingPublicKey,
 }
 
@@ -112,13 +120,14 @@ impl VotingKey {
 impl From<Hash> for VotingKey {
     fn from(seed: Hash) -> Self {
         let secret_key = min_sig::SecretKey::key_gen(&seed.0, &[]).expect("the seed has 32 bytes");
-        Self { seed, public_key: VotingPublicKey(secret_key.sk_to_pk().compress()), secret_key }
+        let public_key = VotingPublicKey(secret_key.sk_to_pk().compress());
+        Self { seed: Box::new(seed.0.into()), secret_key: Box::new(secret_key), public_key }
     }
 }
 
 impl From<VotingKey> for Hash {
     fn from(key: VotingKey) -> Self {
-        key.seed
+        Self(**key.seed)
     }
 }
 

@@ -18,7 +18,7 @@ pub fn read_file(path: &Path) -> Result<Vec<u8>> {
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    serde_json::from_slice(&read_file(path)?)
+    serde_json::from_slice(&zeroize::Zeroizing::new(read_file(path)?))
         .with_context(|| format!("cannot parse {}", path.display()))
 }
 

@@ -28,7 +28,8 @@ pub(crate) struct Identity(Arc<CertifiedKey>);
 
 impl Identity {
     pub fn new(key: &SigningKey) -> Self {
-        let private_key = PrivatePkcs8KeyDer::from([PRIVATE_KEY_PREFIX, &key.seed()].concat());
+        let encoded_key = zeroize::Zeroizing::new([PRIVATE_KEY_PREFIX, &key.seed()].concat());
+        let private_key = PrivatePkcs8KeyDer::from(encoded_key.as_slice());
         let signer = ring::sign::any_eddsa_type(&private_key).expect("every seed is a valid key");
         let public_key = [PUBLIC_KEY_PREFIX, &key.public_key().0].concat();
         Self(Arc::new(CertifiedKey::new(vec![public_key.into()], signer)))

@@ -170,6 +170,6 @@ fn read_text(path: &Path) -> Result<String, NodeError> {
 }
 
 pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, NodeError> {
-    serde_json::from_str(&read_text(path)?)
+    serde_json::from_str(&zeroize::Zeroizing::new(read_text(path)?))
         .map_err(|cause| NodeError::MalformedJson { path: path.into(), cause })
 }
