@@ -141,7 +141,13 @@ pub struct GenesisNode {
 
 impl Genesis {
     pub fn compute_chain_id(&self) -> ChainId {
-        ChainId(Hash::of_value("hinterland/genesis", self).0)
+        // A build with other rules must not accept the peers, data or signatures of a regular one.
+        let domain = if cfg!(feature = "short-quarter-hours") {
+            "hinterland/genesis/short-quarter-hours"
+        } else {
+            "hinterland/genesis"
+        };
+        ChainId(Hash::of_value(domain, self).0)
     }
 
     pub fn get_nodes(&self, role: Role) -> &[GenesisNode] {
