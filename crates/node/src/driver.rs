@@ -1,4 +1,5 @@
-//! The protocol loop: it delivers events and starts the resulting actions, and never blocks.
+//! The protocol loop: it delivers events and starts the resulting actions. It waits for no disk or
+//! socket: other threads do that.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;

@@ -10,6 +10,7 @@ use hinterland_network::{Network, fetch_epoch_proof};
 use hinterland_storage::{StorageError, store_epochs};
 use hinterland_types::{Chain, EpochRegistry, Height, NodeId, NodeKeys, Parameters, Timestamp};
 use rand::seq::IteratorRandom;
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use crate::handle::SharedHandle;
@@ -51,8 +52,14 @@ pub(crate) struct EpochFollower {
     pub inbox: Inbox,
     /// Whether the nodes that left when the epoch started are still peers.
     pub keeps_departing: bool,
-    /// When to look for the node's keys, while it lacks those of the epoch.
-    pub key_check_at: Option<Instant>,
+    /// Set while the node lacks its keys of the epoch.
+    pub key_lookup: Option<KeyLookup>,
+}
+
+pub(crate) enum KeyLookup {
+    /// Another thread reads the key files, so that a slow disk does not block the protocol loop.
+    Reading(oneshot::Receiver<Option<NodeKeys>>),
+    RetryAt(Instant),
 }
 
 impl EpochFollower {
@@ -61,7 +68,7 @@ impl EpochFollower {
         tracing::info!(epoch = %chain.epoch(), is_member, "entered an epoch");
         self.registry.advance_to(chain.clone());
         self.current.chain = chain;
-        self.load_keys();
+        self.key_lookup = self.start_key_lookup();
         self.writes.push_write(Write::Epoch(self.current.clone()));
         self.connect_peers(true);
     }
@@ -71,7 +78,9 @@ impl EpochFollower {
         if self.keeps_departing && known_height > self.current.chain.start_block().height {
             self.connect_peers(false);
         }
-        if self.key_check_at.is_some_and(|at| at <= Instant::now()) && self.load_keys() {
+        if let Some(keys) = self.poll_key_lookup() {
+            self.inbox.push_event(Event::KeysLoaded(Box::new(keys.clone())));
+            self.keys = keys;
             self.writes.push_write(Write::Epoch(self.current.clone()));
             self.connect_peers(self.keeps_departing);
         }
@@ -83,21 +92,40 @@ impl EpochFollower {
         self.network.set_epoch(chain, network_key, keeps_departing);
     }
 
-    /// Returns whether it has replaced the keys.
-    fn load_keys(&mut self) -> bool {
-        let EpochWrite { chain, key_files, .. } = &self.current;
-        self.key_check_at = None;
-        if chain.get_node(key_files.node).is_none() || key_files.are_listed(chain, &self.keys) {
-            return false;
+    /// Returns `None` if the node needs no other keys.
+    fn start_key_lookup(&self) -> Option<KeyLookup> {
+        let EpochWrite { chain, key_files, .. } = self.current.clone();
+        if chain.get_node(key_files.node).is_none() || key_files.are_listed(&chain, &self.keys) {
+            return None;
         }
-        let Some(keys) = key_files.find_keys(chain) else {
-            tracing::warn!(epoch = %chain.epoch(), "no key file holds the node's keys of the epoch");
-            self.key_check_at = Some(Instant::now() + KEY_CHECK_INTERVAL);
-            return false;
-        };
-        self.inbox.push_event(Event::KeysLoaded(Box::new(keys.clone())));
-        self.keys = keys;
-        true
+        let inbox = self.inbox.clone();
+        let (sender, receiver) = oneshot::channel();
+        tokio::task::spawn_blocking(move || {
+            if sender.send(key_files.find_keys(&chain)).is_ok() {
+                inbox.push_event(Event::Tick);
+            }
+        });
+        Some(KeyLookup::Reading(receiver))
+    }
+
+    fn poll_key_lookup(&mut self) -> Option<NodeKeys> {
+        match self.key_lookup.as_mut()? {
+            KeyLookup::Reading(receiver) => {
+                let keys = receiver.try_recv().ok()?;
+                self.key_lookup = keys.is_none().then(|| {
+                    let epoch = self.current.chain.epoch();
+                    tracing::warn!(%epoch, "no key file holds the node's keys of the epoch");
+                    KeyLookup::RetryAt(Instant::now() + KEY_CHECK_INTERVAL)
+                });
+                keys
+            }
+            KeyLookup::RetryAt(retry_at) => {
+                if *retry_at <= Instant::now() {
+                    self.key_lookup = self.start_key_lookup();
+                }
+                None
+            }
+        }
     }
 }
 

@@ -21,7 +21,7 @@ use tokio::task::JoinSet;
 
 use crate::checkpoints::{CHECKPOINT_QUEUE_LENGTH, CheckpointThread, DiskSnapshotStore};
 use crate::driver::{Clock, Dispatcher, Driver};
-use crate::epochs::{EpochFollower, EpochWrite, poll_epoch_proofs};
+use crate::epochs::{EpochFollower, EpochWrite, KeyLookup, poll_epoch_proofs};
 use crate::execution::{ExecutorThread, StopSignal, run_verifications};
 use crate::handle::SharedHandle;
 use crate::health::Monitor;
@@ -153,7 +153,7 @@ impl<'a> Startup<'a> {
             writes: writes.clone(),
             inbox: inbox.clone(),
             keeps_departing: false,
-            key_check_at: Some(Instant::now()),
+            key_lookup: Some(KeyLookup::RetryAt(Instant::now())),
         };
         let known_height = finalized.as_ref().map(|proof| proof.header().height);
         epochs.connect_peers(known_height.unwrap_or_default() <= chain.start_block().height);
