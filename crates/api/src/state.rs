@@ -24,7 +24,7 @@ use crate::recent_blocks::RecentBlocks;
 use crate::{ApiConfig, Limits, NodeHandle};
 
 /// Exceeds the time without a final block after which a node is stalled.
-const MAX_CLOCK_LEAD: Duration = Duration::from_secs(10);
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(10);
 const MAX_TIMING_COUNT: usize = 4_096;
 
 pub struct ServerState {
@@ -151,12 +151,12 @@ impl ServerState {
             return Err(self.explain_refusal(ErrorCode::Syncing, "the chain has no block yet"));
         }
         let block_timestamp = self.get_block_timestamp();
-        let lead = Timestamp::now().duration_since(block_timestamp);
-        let max_lead = MAX_CLOCK_LEAD + self.chain.parameters().block_interval();
+        let skew = Timestamp::now().duration_since(block_timestamp);
+        let max_skew = MAX_CLOCK_SKEW + self.chain.parameters().block_interval();
         let NodeStatus { name, state, .. } = self.get_status();
-        if state == NodeState::Active && block_timestamp < expiry && lead > max_lead {
+        if state == NodeState::Active && block_timestamp < expiry && skew > max_skew {
             let message =
-                format_args!("the clock of {name} is {lead:.0?} ahead of its latest block");
+                format_args!("the clock of {name} is {skew:.0?} ahead of its latest block");
             return Err(ApiError::new(ErrorCode::Syncing, message));
         }
         Ok(())

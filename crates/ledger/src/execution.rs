@@ -123,7 +123,7 @@ pub(crate) fn execute_block(
     let (state, tree, entries) = transition.commit(batches, parallelism);
     let header = BlockHeader {
         epoch: chain.epoch(),
-        height: state.scalars.height,
+        height: state.fixed_state.height,
         slot: template.slot,
         parent_id: template.parent.id,
         producer: template.producer,

@@ -34,7 +34,7 @@ impl<'a> PayloadValidator<'a> {
         slot: Slot,
         producer: ProducerIndex,
     ) -> Result<Self, InvalidBlock> {
-        let parent_slot = parent.scalars.slot;
+        let parent_slot = parent.fixed_state.slot;
         if slot <= parent_slot {
             return Err(InvalidBlock::SlotNotAfterParent { slot, parent_slot });
         }
@@ -42,7 +42,7 @@ impl<'a> PayloadValidator<'a> {
             return Err(InvalidBlock::UnknownProducer { producer });
         }
         let size_limit =
-            chain.parameters().get_block_size_limit(parent.scalars.recent_sizes) as usize;
+            chain.parameters().get_block_size_limit(parent.fixed_state.recent_sizes) as usize;
         Ok(Self {
             chain,
             parent,
@@ -107,7 +107,7 @@ impl<'a> PayloadValidator<'a> {
 /// Returns the chain in the epoch of a child of `parent`. A block that ends its epoch has no child
 /// until its epoch proof is known.
 pub(crate) fn find_child_epoch(chain: &Chain, parent: &State) -> Result<Chain, InvalidBlock> {
-    let epoch = parent.scalars.epoch;
+    let epoch = parent.fixed_state.epoch;
     chain.find_epoch(epoch).ok_or(InvalidBlock::EpochNotStarted { epoch })
 }
 

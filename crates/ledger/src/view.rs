@@ -49,7 +49,7 @@ impl LedgerView {
     }
 
     pub fn clearing_balance(&self) -> Amount {
-        self.state.scalars.clearing_balance
+        self.state.fixed_state.clearing_balance
     }
 
     pub fn prove_directory(&self) -> DirectoryProof {

@@ -21,7 +21,7 @@ pub enum ProofError {
     #[error("epoch {epoch} is unknown; its epoch proof is required")]
     UnknownEpoch { epoch: Epoch },
     #[error(
-        "epoch {epoch} ended at height {last_height}; the proof finalizes a later or rival block"
+        "epoch {epoch} ended at height {last_height}; the proof finalizes a later or conflicting block"
     )]
     AfterEpochEnd { epoch: Epoch, last_height: Height },
     #[error("the header of an epoch proof has no node_change")]

@@ -44,7 +44,7 @@ fn exported_evidence_verifies_offline_and_a_changed_offender_does_not() {
             let mut records = file["evidence"].as_array().unwrap().iter();
             records.any(|record| record["offender"] == offender && record["kind"] == kind)
         };
-        // producer-2 signs invalid blocks too, because an empty block has no valid rival.
+        // producer-2 signs invalid blocks too, because no valid block conflicts with an empty one.
         (has_record("producer-1", "invalid_block")
             && has_record("producer-2", "conflicting_blocks"))
         .then_some(text)

@@ -4,7 +4,7 @@ use borsh::BorshSerialize;
 use hinterland_types::{Hash, IndexEntry, QuarterHour, encode};
 
 use super::chunk::split_entries;
-use super::{AccountOutline, FORMAT_VERSION, IndexChunk, Manifest, Outline};
+use super::{ChunkRoots, FORMAT_VERSION, IndexChunk, Manifest, ManifestAccount};
 use crate::LedgerView;
 use crate::cutoffs::Cutoffs;
 use crate::trie::{Entry, Trie};
@@ -26,7 +26,7 @@ impl LedgerView {
     pub fn export_snapshot<E>(&self, write_chunk: &mut ChunkWriter<E>) -> Result<Vec<u8>, E> {
         let mut accounts = Vec::new();
         for entry in self.state.accounts.list_entries() {
-            accounts.push(AccountOutline {
+            accounts.push(ManifestAccount {
                 salt: entry.salt,
                 cash_balance: entry.account.cash_balance,
                 credit_limit: entry.account.credit_limit,
@@ -37,7 +37,7 @@ impl LedgerView {
         }
         Ok(encode(&Manifest {
             format_version: FORMAT_VERSION,
-            scalars: self.state.scalars.clone(),
+            fixed_state: self.state.fixed_state.clone(),
             directory: self.state.directory.state().clone(),
             accounts,
             pending: export_trie(self.state.pending.trie(), PENDING_BYTES_PER_CHUNK, write_chunk)?,
@@ -78,10 +78,10 @@ fn export_trie<T: Entry + BorshSerialize, E>(
     trie: &Trie<T>,
     weight_per_chunk: usize,
     write_chunk: &mut ChunkWriter<E>,
-) -> Result<Outline, E> {
+) -> Result<ChunkRoots, E> {
     let subtrees = trie.list_subtrees(weight_per_chunk);
     for subtree in subtrees.iter().flatten() {
         write_chunk(encode(&subtree.list_entries()))?;
     }
-    Ok(Outline(subtrees.iter().map(|subtree| subtree.map(Trie::root)).collect()))
+    Ok(ChunkRoots(subtrees.iter().map(|subtree| subtree.map(Trie::root)).collect()))
 }

@@ -10,7 +10,7 @@ use hinterland_types::{
     AccountLeaf, BlockHeader, BlockRef, Chain, Directory, Hash, Height, ResultLocation, TradeIndex,
 };
 
-use super::{ChunkId, IndexChunk, MAX_CHUNK_BYTES, Manifest, Outline, SnapshotError};
+use super::{ChunkId, ChunkRoots, IndexChunk, MAX_CHUNK_BYTES, Manifest, SnapshotError};
 use crate::pending::{GroupEntry, PendingSet};
 use crate::state::{AccountEntry, Accumulator, State};
 use crate::trie::{Entry, Trie};
@@ -58,28 +58,28 @@ impl SnapshotImporter {
         let manifest = manifest.ok_or(SnapshotError::MalformedManifest)?;
         let (mut hasher, mut state) = (LeafHasher::default(), State::for_genesis(&chain));
         let mut state_chunks = Vec::new();
-        let mut expect_chunks = |destination, outline: &Outline| {
-            state_chunks.extend(outline.0.iter().flatten().map(|&root| (destination, root)));
-            outline.compute_root()
+        let mut expect_chunks = |destination, chunk_roots: &ChunkRoots| {
+            state_chunks.extend(chunk_roots.0.iter().flatten().map(|&root| (destination, root)));
+            chunk_roots.compute_root()
         };
 
         state.directory = Arc::new(Directory::from_state(chain.genesis(), manifest.directory));
         let (mut accounts, mut leaves) = (Vec::new(), Vec::new());
-        for (participant, outline) in state.directory.participants().iter().zip(&manifest.accounts)
+        for (participant, account) in state.directory.participants().iter().zip(&manifest.accounts)
         {
-            let mut entry = AccountEntry::new(leaves.len(), participant.name, outline.credit_limit);
-            let (salt, pending_count) = (outline.salt, outline.pending_count);
+            let mut entry = AccountEntry::new(leaves.len(), participant.name, account.credit_limit);
+            let (salt, pending_count) = (account.salt, account.pending_count);
             (entry.salt, entry.pending_count) = (salt, pending_count);
-            entry.account.cash_balance = outline.cash_balance;
+            entry.account.cash_balance = account.cash_balance;
             let destination = Destination::Positions { participant_index: leaves.len() };
-            entry.positions.append_changes(outline.recent_changes.clone());
-            let trie_root = expect_chunks(destination, &outline.positions)?;
+            entry.positions.append_changes(account.recent_changes.clone());
+            let trie_root = expect_chunks(destination, &account.positions)?;
             let positions_root = entry.positions.compute_root(trie_root);
             let leaf = AccountLeaf { salt, account: &entry.account, pending_count, positions_root };
             leaves.push(hasher.hash_leaf(LeafKind::Account, &leaf));
             accounts.push(entry);
         }
-        (state.rules_version, state.scalars) = (manifest.rules_version, manifest.scalars);
+        (state.rules_version, state.fixed_state) = (manifest.rules_version, manifest.fixed_state);
         state.accumulators = build_trie(&mut hasher, manifest.accumulators.clone())
             .ok_or(SnapshotError::MalformedManifest)?;
         let roots = [

@@ -15,7 +15,7 @@ use hinterland_types::{
 pub use chunk::IndexChunk;
 pub use import::SnapshotImporter;
 
-use crate::state::{Accumulator, Scalars};
+use crate::state::{Accumulator, FixedState};
 
 const FORMAT_VERSION: u32 = 4;
 /// A manifest of this version ends before `rules_version`, which is then 1, and has no mismatches.
@@ -47,15 +47,15 @@ pub enum SnapshotError {
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Manifest {
     format_version: u32,
-    scalars: Scalars,
+    fixed_state: FixedState,
     directory: DirectoryState,
-    accounts: Vec<AccountOutline>,
-    pending: Outline,
-    batches: Outline,
-    records: Outline,
+    accounts: Vec<ManifestAccount>,
+    pending: ChunkRoots,
+    batches: ChunkRoots,
+    records: ChunkRoots,
     accumulators: Vec<Accumulator>,
     rules_version: RulesVersion,
-    mismatches: Outline,
+    mismatches: ChunkRoots,
 }
 
 impl Manifest {
@@ -63,7 +63,7 @@ impl Manifest {
         match u32::deserialize(&mut &*bytes).ok()? {
             FORMAT_VERSION => borsh::from_slice(bytes).ok(),
             OLDEST_FORMAT_VERSION => {
-                let later_fields = encode(&(RulesVersion::V1, Outline(Vec::new())));
+                let later_fields = encode(&(RulesVersion::V1, ChunkRoots(Vec::new())));
                 borsh::from_slice(&[bytes, &later_fields].concat()).ok()
             }
             _ => None,
@@ -72,20 +72,20 @@ impl Manifest {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct AccountOutline {
+struct ManifestAccount {
     salt: Salt,
     cash_balance: Amount,
     credit_limit: Amount,
     pending_count: u64,
     recent_changes: Vec<PositionChange>,
-    positions: Outline,
+    positions: ChunkRoots,
 }
 
 /// The top of a trie in postfix order: `Some` is the root of a chunk, and `None` an inner node.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Outline(Vec<Option<Hash>>);
+struct ChunkRoots(Vec<Option<Hash>>);
 
-impl Outline {
+impl ChunkRoots {
     fn compute_root(&self) -> Result<Hash, SnapshotError> {
         let mut stack = Vec::new();
         for item in &self.0 {

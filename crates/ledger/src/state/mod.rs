@@ -21,7 +21,7 @@ use crate::trie::Trie;
 pub(crate) struct State {
     /// The version under which the block executed.
     pub rules_version: RulesVersion,
-    pub scalars: Scalars,
+    pub fixed_state: FixedState,
     pub directory: Arc<Directory>,
     pub accounts: Trie<AccountEntry>,
     pub pending: PendingSet,
@@ -34,7 +34,7 @@ pub(crate) struct State {
 
 /// The part of the state that has a fixed size.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Scalars {
+pub(crate) struct FixedState {
     /// A secret that absorbs every batch id. All salts derive from it.
     pub salt_seed: Hash,
     pub height: Height,
@@ -54,7 +54,7 @@ impl State {
             participants.map(|(index, p)| AccountEntry::new(index, p.name, p.credit_limit));
         Self {
             rules_version: RulesVersion::V1,
-            scalars: Scalars {
+            fixed_state: FixedState {
                 salt_seed: Hash(chain.id().0),
                 height: Height(0),
                 slot: Slot(0),
@@ -91,7 +91,7 @@ impl State {
     /// of the pending confirmations, the batch ids, the accumulators, the records and the mismatches.
     pub fn hash_private_state(&self, hasher: &mut LeafHasher, roots: [Hash; 5]) -> Hash {
         let [roots @ .., mismatches_root] = roots;
-        let content = (&self.scalars, roots);
+        let content = (&self.fixed_state, roots);
         match self.rules_version {
             RulesVersion::V1 => hasher.hash_leaf(LeafKind::InternalState, &content),
             version => {

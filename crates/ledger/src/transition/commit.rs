@@ -15,7 +15,7 @@ use crate::entries::BlockEntries;
 use crate::hash_chain::{accumulate_link, are_in_same_link};
 use crate::parallel::Parallelism;
 use crate::records::Record;
-use crate::state::{AccountEntry, Accumulator, BatchEntry, Scalars, State};
+use crate::state::{AccountEntry, Accumulator, BatchEntry, FixedState, State};
 use crate::trie::{Entry, Trie, sort_changes};
 
 impl Transition<'_> {
@@ -25,9 +25,9 @@ impl Transition<'_> {
         batches: &[Arc<Batch>],
         parallelism: Parallelism,
     ) -> (State, ResultTree, BlockEntries) {
-        let (parent, scalars) = (self.parent, self.commit_scalars(batches));
+        let (parent, fixed_state) = (self.parent, self.commit_fixed_state(batches));
         let results = Arc::new(BlockResults {
-            salt_seed: scalars.salt_seed,
+            salt_seed: fixed_state.salt_seed,
             expired: mem::take(&mut self.expired),
             outcomes: mem::take(&mut self.outcomes),
             participant_count: parent.directory.participants().len() as u32,
@@ -40,13 +40,13 @@ impl Transition<'_> {
                 parallelism.run_both(create_tree, || self.commit_accumulators())
             },
             || {
-                let accounts = self.commit_accounts(drafts, scalars.salt_seed);
-                (accounts, self.pending.commit(&mut LeafHasher::default(), scalars.height))
+                let accounts = self.commit_accounts(drafts, fixed_state.salt_seed);
+                (accounts, self.pending.commit(&mut LeafHasher::default(), fixed_state.height))
             },
         );
         let state = State {
             rules_version: self.rules_version,
-            scalars,
+            fixed_state,
             accounts,
             batches: self.commit_batches(batches),
             accumulators,
@@ -61,17 +61,17 @@ impl Transition<'_> {
         (state, tree, self.entries)
     }
 
-    fn commit_scalars(&self, batches: &[Arc<Batch>]) -> Scalars {
-        let mut scalars = self.parent.scalars.clone();
+    fn commit_fixed_state(&self, batches: &[Arc<Batch>]) -> FixedState {
+        let mut fixed_state = self.parent.fixed_state.clone();
         let batch_ids: Vec<_> = batches.iter().map(|batch| batch.id()).collect();
-        let seed_input = (scalars.salt_seed, self.slot, batch_ids);
-        scalars.salt_seed = Hash::of_value("hinterland/salt-seed", &seed_input);
-        (scalars.height, scalars.slot) = (self.next_location.height, self.slot);
-        scalars.recent_sizes.rotate_right(1);
-        scalars.recent_sizes[0] = self.outcomes.len() as u32;
-        scalars.clearing_balance = self.clearing_balance;
-        scalars.epoch.0 += u32::from(self.node_change.is_some());
-        scalars
+        let seed_input = (fixed_state.salt_seed, self.slot, batch_ids);
+        fixed_state.salt_seed = Hash::of_value("hinterland/salt-seed", &seed_input);
+        (fixed_state.height, fixed_state.slot) = (self.next_location.height, self.slot);
+        fixed_state.recent_sizes.rotate_right(1);
+        fixed_state.recent_sizes[0] = self.outcomes.len() as u32;
+        fixed_state.clearing_balance = self.clearing_balance;
+        fixed_state.epoch.0 += u32::from(self.node_change.is_some());
+        fixed_state
     }
 
     /// Includes the accounts that have an expired position.

@@ -83,7 +83,7 @@ impl<'a> Transition<'a> {
             participant_count,
             iter_transactions(batches).count(),
         );
-        let height = parent.scalars.height.next();
+        let height = parent.fixed_state.height.next();
         let mut transition = Self {
             chain,
             parent,
@@ -99,7 +99,7 @@ impl<'a> Transition<'a> {
             expired: Vec::new(),
             outcomes: Vec::with_capacity(capacity),
             directory: Cow::Borrowed(parent.directory.state()),
-            clearing_balance: parent.scalars.clearing_balance,
+            clearing_balance: parent.fixed_state.clearing_balance,
             node_change: None,
             records: Vec::new(),
             transaction_outcomes: Vec::new(),

@@ -8,7 +8,7 @@ use hinterland_types::*;
 use crate::receipts::create_block;
 
 #[test]
-fn ended_epoch_finalizes_no_rival_of_its_last_block_and_no_later_block() {
+fn ended_epoch_finalizes_no_conflicting_or_later_block() {
     let fixture = Fixture::default();
     let (template, _) = create_block(&fixture);
     let prove_block = |height, node_change| {
@@ -18,7 +18,7 @@ fn ended_epoch_finalizes_no_rival_of_its_last_block_and_no_later_block() {
     let removals = vec!["producer-1".parse().unwrap()];
     let change = NodeChange { epoch: Epoch(0), removals, updates: Vec::new() };
     let last = prove_block(2, Some(change.compute_digest()));
-    let [earlier, rival, later] = [1, 2, 3].map(|height| prove_block(height, None));
+    let [earlier, conflicting, later] = [1, 2, 3].map(|height| prove_block(height, None));
     let epoch_proof = EpochProof { change, finality_proof: last.clone() };
     let registry = EpochRegistry::new(fixture.chain.clone());
     registry.clone().add_epoch(&Arc::new(epoch_proof)).unwrap();
@@ -30,7 +30,7 @@ fn ended_epoch_finalizes_no_rival_of_its_last_block_and_no_later_block() {
     for proof in [earlier, last] {
         assert_eq!(proof.verify(&chain), Ok(proof.header()));
     }
-    for proof in [rival, later] {
+    for proof in [conflicting, later] {
         let expected = ProofError::AfterEpochEnd { epoch: Epoch(0), last_height: Height(2) };
         assert_eq!(proof.verify(&chain), Err(expected));
         assert_eq!(proof.verify(&fixture.chain), Ok(proof.header()));
