@@ -55,12 +55,12 @@ fn only_its_producer_can_begin_a_stream() {
 #[test]
 fn relay_forwards_a_chunk_once_and_only_for_its_producer() {
     let (mut node, mut stream) = start_validator();
-    let rival = write_run(&mut stream.clone(), &create_batch(1, 1)).remove(0);
+    let conflicting = write_run(&mut stream.clone(), &create_batch(1, 1)).remove(0);
     let chunk = write_run(&mut stream, &create_batch(0, 1)).remove(0);
     let other_producer = NodeId::new(Role::Producer, 1);
     for (sender, chunk, expected_count) in [
         (other_producer, &chunk, 0),
-        (PRODUCER, &rival, 0),
+        (PRODUCER, &conflicting, 0),
         (PRODUCER, &chunk, 1),
         (PRODUCER, &chunk, 1),
     ] {

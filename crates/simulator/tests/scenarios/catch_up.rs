@@ -145,21 +145,23 @@ fn snapshot_and_backfill_come_from_the_own_region() -> TestResult {
 
 #[test]
 fn false_claims_to_fetch_every_block_only_delay_a_region() -> TestResult {
-    let liars = [4, 8, 12, 16].map(validator);
-    let config = ClusterConfig { scripted_nodes: liars.into(), ..create_regional_config() };
+    let faulty_nodes = [4, 8, 12, 16].map(validator);
+    let config = ClusterConfig { scripted_nodes: faulty_nodes.into(), ..create_regional_config() };
     let mut cluster = start_cluster(config)?;
     let mut nodes = isolate_region(&mut cluster)?;
-    nodes.retain(|node| !liars.contains(node));
+    nodes.retain(|node| !faulty_nodes.contains(node));
     let remote_items = vec![SyncItem::Blocks { first_height: Height(1), max_count: u32::MAX }];
     let status = SyncStatus { published_height: Height(0), buffered_heights: vec![], remote_items };
     let message = Message::SyncStatus(Some(Arc::new(status)));
     cluster.set_interceptor(move |Envelope { sender, message, .. }| {
         let is_hidden = matches!(message, Message::SyncStatus(_) | Message::FinalizedBlocks(_));
-        (!is_hidden || !liars.contains(&sender)).then_some(Duration::ZERO)
+        (!is_hidden || !faulty_nodes.contains(&sender)).then_some(Duration::ZERO)
     });
     for _ in 0..24 {
-        for (liar, &node) in liars.iter().flat_map(|&liar| nodes.iter().map(move |n| (liar, n))) {
-            cluster.inject_message(liar, node, message.clone());
+        for (sender, &node) in
+            faulty_nodes.iter().flat_map(|&sender| nodes.iter().map(move |n| (sender, n)))
+        {
+            cluster.inject_message(sender, node, message.clone());
         }
         cluster.run_for_ms(250)?;
     }
