@@ -33,6 +33,7 @@ mod relay;
 mod server;
 mod statistics;
 mod store;
+#[cfg(any(test, feature = "testing"))]
 pub mod testing;
 #[cfg(test)]
 mod tests;
