@@ -19,7 +19,7 @@ Only the chosen options were built. The others were reasoned about.
 | Content of an export | Blocks and proofs | Write sets as well: a replay derives them, and they would be the only bytes that an export cannot check as it arrives |
 
 The index does not help a member that trades for the day in every block, which is the case below. Such a statement costs one
-read of the window. Only a copy of the trades per member would avoid that.
+read of the window. Only a copy of the trades per member would avoid that, and the [member index](member-index.md) has since replaced the bitmap.
 
 ## Timings
 
