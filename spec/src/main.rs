@@ -9,7 +9,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     let config = Config::parse();
-    let (byzantine_count, quorum) = (config.byzantine_count, config.quorum_threshold());
+    let byzantine_count = config.byzantine_count;
+    let quorum = config.quorum_threshold();
     if byzantine_count >= quorum {
         let message = format!("--byzantine {byzantine_count} must be below the quorum of {quorum}");
         Config::command().error(ErrorKind::ValueValidation, message).exit();

@@ -118,7 +118,8 @@ fn replay_path<M: Model>(
     last: Fingerprint,
 ) -> Counterexample {
     let path: Vec<_> = std::iter::successors(Some(last), |key| *predecessors.get(key)?).collect();
-    let (mut state, mut steps) = (M::new(config), Vec::new());
+    let mut state = M::new(config);
+    let mut steps = Vec::new();
     for &expected in path.iter().rev().skip(1) {
         let (step, successor) = iter_successors(config, &state)
             .find(|(_, successor)| canonicalize_state(&mut successor.clone()) == expected)

@@ -219,7 +219,8 @@ impl BlockSource {
             return Ok(block);
         }
         let finalized = self.read_finalized(height)?;
-        let (batches, results) = (finalized.block.batches(), finalized.results.clone());
+        let batches = finalized.block.batches();
+        let results = finalized.results.clone();
         let tree = Arc::new(ResultTree::new(&self.get_directory(), batches, results));
         let block = Arc::new(ProvableBlock::new(finalized, tree));
         self.rebuilt.insert_block(block.clone());

@@ -92,7 +92,8 @@ impl Budgets {
             (Reverse(connection.get_active_at()), connection.id, connection.get_account().client)
         }));
         by_activity.sort_unstable_by_key(|&(active_at, ..)| active_at);
-        let (mut counts, mut candidates) = (HashMap::<ClientId, usize>::new(), Vec::new());
+        let mut counts = HashMap::<ClientId, usize>::new();
+        let mut candidates = Vec::new();
         for (active_at, id, client) in by_activity {
             let count = counts.entry(client).or_default();
             let is_excess = *count >= self.limits.max_connections_per_client;
@@ -115,7 +116,8 @@ impl Budgets {
     fn reclaim_memory(&self, max_bytes: usize, is_selected: impl Fn(ClientId) -> bool) {
         let mut connections = self.connections.lock();
         let mut holdings = HashMap::<ClientId, (usize, Vec<(usize, u64)>)>::new();
-        let (mut total_bytes, mut largest_bytes) = (0, 0);
+        let mut total_bytes = 0;
+        let mut largest_bytes = 0;
         for connection in connections.values() {
             let bytes = connection.get_reserved_bytes();
             if bytes > 0

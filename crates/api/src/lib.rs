@@ -120,7 +120,8 @@ impl Api {
     /// final. It does nothing if the block is small or no feed is open.
     pub fn prepare_proofs(&self, tree: &Arc<ResultTree>) {
         if tree.leaf_count() > blocks::MAX_INLINE_LEAF_COUNT && self.state.has_open_feed() {
-            let (tree, builder) = (tree.clone(), thread::Builder::new().name("proofs".into()));
+            let tree = tree.clone();
+            let builder = thread::Builder::new().name("proofs".into());
             // Without the thread, the first feed prepares them.
             let _ = builder.spawn(move || contain_panic(|| tree.prepare_proofs()));
         }

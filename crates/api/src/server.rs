@@ -63,7 +63,8 @@ pub async fn accept_connections(
     if let Err(error) = socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG) {
         tracing::warn!(%error, "cannot set the listen backlog to {LISTEN_BACKLOG}");
     }
-    let (router, mut tasks) = (routes::create_router(state.clone()), JoinSet::new());
+    let router = routes::create_router(state.clone());
+    let mut tasks = JoinSet::new();
     let mut watchers = JoinSet::new();
     if let Some(tls) = &tls {
         watchers.spawn(tls.clone().watch_files());

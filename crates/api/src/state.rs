@@ -84,7 +84,8 @@ impl ServerState {
         view: LedgerView,
         timing: Option<BlockTiming>,
     ) {
-        let (height, trade_count) = (view.block().height, finalized.block.header().trade_count);
+        let height = view.block().height;
+        let trade_count = finalized.block.header().trade_count;
         assert_eq!(
             view.block(),
             finalized.block.to_ref(),

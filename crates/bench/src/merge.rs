@@ -49,7 +49,8 @@ impl Report {
         self.seconds = merge_seconds(self.seconds.into_iter().chain(other.seconds));
 
         self.seal_to_final_ms = select_worse(self.seal_to_final_ms, other.seal_to_final_ms);
-        let (blocks, other) = (&mut self.blocks, other.blocks);
+        let blocks = &mut self.blocks;
+        let other = other.blocks;
         for (value, other_value) in [
             (&mut blocks.block_count, other.block_count),
             (&mut blocks.missed_slot_count, other.missed_slot_count),

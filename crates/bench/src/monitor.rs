@@ -70,7 +70,8 @@ impl Monitor {
     }
 
     async fn measure_longest_gap(&self, mut height: Height) -> Duration {
-        let (mut last_increase, mut longest_gap) = (Instant::now(), Duration::ZERO);
+        let mut last_increase = Instant::now();
+        let mut longest_gap = Duration::ZERO;
         while self.wait_for_next_poll(HEIGHT_POLL_INTERVAL).await {
             longest_gap = longest_gap.max(last_increase.elapsed());
             let verified_height = self.get_verified_height();

@@ -38,7 +38,8 @@ pub(crate) struct Pacer {
 impl Pacer {
     /// Submits `schedule`. Returns the rows that did not reach `row_sender`.
     pub fn submit_schedule(&self, schedule: Schedule) -> Schedule {
-        let (mut schedule, mut sequence) = (schedule.peekable(), 0);
+        let mut schedule = schedule.peekable();
+        let mut sequence = 0;
         while let Some(offset) = schedule.peek().map(|row| row.offset) {
             let rows = std::iter::from_fn(|| schedule.next_if(|row| row.offset == offset));
             let group: Vec<_> = rows.take(MAX_GROUP_SIZE).collect();

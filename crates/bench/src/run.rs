@@ -69,9 +69,10 @@ pub async fn run_bench(
         sleep(start_time.duration_since(now)).await;
     }
 
-    let (trade_count, time_limit) =
-        (workload.count_trades(), workload.get_duration() + options.drain_timeout);
-    let (start, start_instant) = (Timestamp::now(), Instant::now());
+    let trade_count = workload.count_trades();
+    let time_limit = workload.get_duration() + options.drain_timeout;
+    let start = Timestamp::now();
+    let start_instant = Instant::now();
     on_event(Event::Started { unix_ms: start });
     let schedule = workload.into_schedule(&chain, &parties, start, start + time_limit);
     let signer_count = if members.agent.is_some() { 1 } else { 2 };
@@ -179,8 +180,10 @@ impl Load {
             self.tracker.trade_times.add_batch(height, confirmation_count, sent, accepted);
         }
         let resolved = updates.resolutions.iter().map(|(tag, resolution)| {
-            let (outcome, result) = (resolution.outcome(), resolution.result());
-            let (height, block_id) = (result.height(), result.block_id());
+            let outcome = resolution.outcome();
+            let result = resolution.result();
+            let height = result.height();
+            let block_id = result.block_id();
             (*tag, Answer::Resolved(ProvenOutcome { outcome, height, block_id }))
         });
         let pending = updates.pending_tags.iter().map(|&tag| (tag, Answer::Pending));

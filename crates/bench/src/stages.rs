@@ -82,7 +82,8 @@ impl TradeTimes {
         records: &[TimingRecord],
         node_times: NodeTimes,
     ) -> StageReport {
-        let (mut sums, mut trade_count) = ([0.0; 8], 0.0);
+        let mut sums = [0.0; 8];
+        let mut trade_count = 0.0;
         for TimingRecord { height, timing, .. } in records {
             let blocks = self.trades.get(height).zip(self.confirmations.get(height));
             let Some((trades, confirmations)) = blocks else { continue };

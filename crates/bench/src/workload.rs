@@ -105,7 +105,8 @@ impl Workload {
         start: Timestamp,
         end: Timestamp,
     ) -> Schedule {
-        let (trade_count, duration) = (self.count_trades(), self.get_duration());
+        let trade_count = self.count_trades();
+        let duration = self.get_duration();
         match self {
             Self::Generated { seed, .. } => {
                 Box::new(Generator::new(chain, parties, trade_count, duration, seed, end))
@@ -160,7 +161,8 @@ impl RowParser<'_> {
     }
 
     fn parse_row(&self, chain: &Chain) -> Result<WorkloadRow, String> {
-        let (field_count, expected) = (self.record.len(), self.header.len());
+        let field_count = self.record.len();
+        let expected = self.header.len();
         if field_count != expected {
             return Err(format!("the row has {field_count} fields; expected {expected}"));
         }

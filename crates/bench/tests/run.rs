@@ -30,7 +30,8 @@ async fn run_workload(
     options: Options,
     on_start: impl Fn(),
 ) -> Report {
-    let (chain, keys) = (cluster.fixture.chain.clone(), cluster.fixture.member_keys.clone());
+    let chain = cluster.fixture.chain.clone();
+    let keys = cluster.fixture.member_keys.clone();
     let options = Options { client: cluster.options.clone(), ..options };
     let on_event = |event| {
         if matches!(event, Event::Started { .. }) {
@@ -70,7 +71,8 @@ async fn passes_with_dead_paused_and_stale_nodes() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn shows_original_results_when_a_workload_file_runs_again() {
-    let (cluster, file) = (Cluster::start(), tempfile::NamedTempFile::new().unwrap());
+    let cluster = Cluster::start();
+    let file = tempfile::NamedTempFile::new().unwrap();
     let workload = parse_workload(&cluster.fixture.chain, WORKLOAD_FILE.as_bytes()).unwrap();
     let options = Options { history_file: Some(file.path().into()), ..Options::default() };
     let mut settlements = Vec::new();
@@ -125,7 +127,8 @@ async fn fails_if_a_trade_outside_the_workload_changes_a_balance() {
 async fn fails_with_missing_results_if_a_key_is_rotated() {
     let cluster = Cluster::start();
     let observer = cluster.create_client("utility-000");
-    let (participant, public_key) = (get_utility_name(0), SigningKey::generate().public_key());
+    let participant = get_utility_name(0);
+    let public_key = SigningKey::generate().public_key();
     let rotate_key = async || {
         let slot = cluster.fixture.chain.get_slot_at(Timestamp::now());
         let action = AdminAction::RotateKey { participant, public_key };

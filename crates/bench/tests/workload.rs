@@ -78,7 +78,8 @@ fn generates_valid_and_varied_trades_whose_gates_stay_open() {
 #[test]
 fn generates_no_drift_in_the_busiest_balance() {
     let party = get_utility_name(0);
-    let (mut net_amount, mut gross_amount) = (0, 0);
+    let mut net_amount = 0;
+    let mut gross_amount = 0;
     for ScheduledTrade { trade, .. } in generate_trades(100_000, 4, 1) {
         let amount = trade.compute_amount().0;
         net_amount +=

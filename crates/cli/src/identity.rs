@@ -72,7 +72,8 @@ impl IdentityArgs {
             }
             (None, None) => bail!(UsageError("--genesis requires --key".into())),
         };
-        let (directory, actual) = (chain.genesis_directory(), key.public_key());
+        let directory = chain.genesis_directory();
+        let actual = key.public_key();
         if directory.find_reader_key(name).is_some() {
             let readers = chain.genesis().iter_readers().map(|r| (r.name, r.public_key));
             let mut members =

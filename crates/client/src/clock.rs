@@ -74,7 +74,8 @@ mod tests {
 
     #[test]
     fn uses_the_system_clock_only_if_it_agrees_with_the_blocks() {
-        let (mut clock, instant) = (ChainClock::default(), Instant::now());
+        let mut clock = ChainClock::default();
+        let instant = Instant::now();
         clock.observe_block(instant, BLOCK_TIME);
         let accurate = BLOCK_TIME + Duration::from_millis(40);
         assert_eq!(clock.read_at(instant, accurate).estimate, accurate);
@@ -87,7 +88,8 @@ mod tests {
 
     #[test]
     fn an_old_block_does_not_lower_the_bound() {
-        let (mut clock, instant) = (ChainClock::default(), Instant::now());
+        let mut clock = ChainClock::default();
+        let instant = Instant::now();
         clock.observe_block(instant, BLOCK_TIME);
         clock.observe_block(instant, BLOCK_TIME / 2);
         assert_eq!(clock.read_at(instant, BLOCK_TIME).lower_bound, BLOCK_TIME);

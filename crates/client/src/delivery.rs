@@ -85,7 +85,8 @@ impl Delivery {
     fn get_group(&mut self, sender: &UpdateSender) -> &mut Updates {
         let index = self.groups.iter().rposition(|(other, _)| Arc::ptr_eq(other, sender));
         let index = index.unwrap_or_else(|| {
-            let (verified_at, batches) = (self.verified_at, self.batches.clone());
+            let verified_at = self.verified_at;
+            let batches = self.batches.clone();
             let updates =
                 Updates { verified_at, resolutions: vec![], pending_tags: vec![], batches };
             self.groups.push((sender.clone(), updates));

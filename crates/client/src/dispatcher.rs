@@ -194,8 +194,10 @@ impl Dispatcher {
         let batch_ids: HashSet<&BatchId> = summary.batch_ids.iter().collect();
         let is_foreign = |id| self.session.find_batch(id).is_none();
         let follows_foreign_batch = !summary.batch_ids.iter().map(is_foreign).is_sorted();
-        let (mut executed, mut expired) = (Vec::new(), Vec::new());
-        let (mut last_executed, mut suspects) = (None, Vec::new());
+        let mut executed = Vec::new();
+        let mut expired = Vec::new();
+        let mut last_executed = None;
+        let mut suspects = Vec::new();
         let has_ended = |_: &u64, batch: &mut SignedBatch| {
             batch_ids.contains(&batch.id) || batch.expiry_slot <= header.slot
         };

@@ -80,14 +80,19 @@ pub(crate) async fn run_driver(
 ) {
     let originals = OriginalFetcher::new(reader.clone(), inbox.clone());
     let (block_sender, mut blocks) = mpsc::channel(1);
-    let (mut tasks, mut requests) = (JoinSet::new(), JoinSet::new());
-    let (session, round_trips) = (dispatcher.session.clone(), watch::Sender::default());
+    let mut tasks = JoinSet::new();
+    let mut requests = JoinSet::new();
+    let session = dispatcher.session.clone();
+    let round_trips = watch::Sender::default();
     let feed = Feed::new(reader.clone(), participant, session, round_trips.clone(), block_sender);
     let mut feed_task = JoinSet::new();
     feed_task.spawn(feed.run());
-    let (mut probes, mut probe_candidates) = (JoinSet::new(), dispatcher.router.list_producers());
-    let (mut trades, mut has_block) = (Vec::new(), false);
-    let (mut token, mut token_signed_at) = (reader.create_token(), Instant::now());
+    let mut probes = JoinSet::new();
+    let mut probe_candidates = dispatcher.router.list_producers();
+    let mut trades = Vec::new();
+    let mut has_block = false;
+    let mut token = reader.create_token();
+    let mut token_signed_at = Instant::now();
     loop {
         if token_signed_at.elapsed() >= TOKEN_REUSE_DURATION {
             (token, token_signed_at) = (reader.create_token(), Instant::now());

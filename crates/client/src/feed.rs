@@ -116,13 +116,15 @@ impl Feed {
         let (start_node, start_height) = self.find_start().await;
         self.refresh_nodes();
         let mut node_index = self.nodes.iter().position(|&node| node == start_node).unwrap_or(0);
-        let (reader, directory) = (self.reader.clone(), self.reader.get_directory());
+        let reader = self.reader.clone();
+        let directory = self.reader.get_directory();
         let entry =
             directory.find_participant(self.participant).expect("the client has checked its name");
         self.next_height = start_height.max(entry.admission_height.next());
         loop {
             let first_height = self.next_height;
-            let (node, result) = (self.nodes[node_index], self.follow_node(node_index).await);
+            let node = self.nodes[node_index];
+            let result = self.follow_node(node_index).await;
             self.nearest.remove_node(node);
             node_index = match result {
                 Ok(faster_index) => {
@@ -191,7 +193,8 @@ impl Feed {
     /// start, and a recent one avoids a long catch-up. If none is recent, the start is the highest
     /// one known when f + 1 validators have answered or the query has timed out.
     async fn find_start(&self) -> (NodeId, Height) {
-        let (reader, chain) = (&self.reader, self.reader.chain());
+        let reader = &self.reader;
+        let chain = self.reader.chain();
         let max_age = MAX_START_AGE + chain.parameters().block_interval();
         let highest = Mutex::new(None);
         let lock_highest = || highest.lock().expect("no holder of the start panics");
@@ -208,8 +211,8 @@ impl Feed {
                 Ok(())
             }
         };
-        let (first_index, mut total_timeout) =
-            (get_first_index(reader, self.participant), MIN_START_TIMEOUT);
+        let first_index = get_first_index(reader, self.participant);
+        let mut total_timeout = MIN_START_TIMEOUT;
         loop {
             let (node, result) =
                 reader.query_roles(&FEED_ROLES, first_index, total_timeout, query).await;
@@ -224,9 +227,12 @@ impl Feed {
 
     /// Follows one node until it fails, or returns the index of a node that is ahead or nearer.
     async fn follow_node(&mut self, node_index: usize) -> Result<usize, NodeError> {
-        let (reader, node) = (self.reader.clone(), self.nodes[node_index]);
-        let (height, session) = (self.next_height, self.session.id);
-        let (complete, token) = (self.needs_other_results, reader.create_token());
+        let reader = self.reader.clone();
+        let node = self.nodes[node_index];
+        let height = self.next_height;
+        let session = self.session.id;
+        let complete = self.needs_other_results;
+        let token = reader.create_token();
         let path = format!("/v1/feed?from_height={height}&session={session}&complete={complete}");
         let request = reader.transport().send_request(node, &path, token.as_ref(), Payload::None);
         let sent_at = Instant::now();
@@ -265,7 +271,8 @@ impl Feed {
     /// reconnection.
     async fn find_faster_node(&self, node_index: usize) -> usize {
         let time_until_slot = self.next_slot_time.saturating_sub(self.reader.read_clock().estimate);
-        let (chain, mut probed) = (self.reader.chain(), self.nearest.list_probed(&self.nodes));
+        let chain = self.reader.chain();
+        let mut probed = self.nearest.list_probed(&self.nodes);
         let parameters = chain.parameters();
         // Finality takes about two round trips between the sites.
         let round_trip = probed.iter().map(|&(_, time)| time).max().unwrap_or_default();
@@ -281,7 +288,8 @@ impl Feed {
             let index =
                 known.map_or_else(|| rand::random_range(0..self.nodes.len()), |node| node.0);
             check_count += 1;
-            let (reader, node) = (self.reader.clone(), self.nodes[index]);
+            let reader = self.reader.clone();
+            let node = self.nodes[index];
             let request = async move { timeout(STATUS_TIMEOUT, reader.fetch_status(node)).await };
             // The task outlives this future, because cancelling a request closes its connection,
             // which a later flush would have to open again.
@@ -300,12 +308,14 @@ impl Feed {
         if self.needs_other_results && proven.other_results.is_none() {
             return Err(NodeError::from_malformed("other_results is absent"));
         }
-        let (chain, session) = (self.reader.chain(), self.session.clone());
+        let chain = self.reader.chain();
+        let session = self.session.clone();
         let has_pending = proven.has_pending();
         let verify = move || proven.verify(&chain, |id| session.find_batch(id));
         let verification = tokio::task::spawn_blocking(verify);
         let results = verification.await.map_err(NodeError::from_malformed)??;
-        let (header, summary) = (results.header(), results.summary());
+        let header = results.header();
+        let summary = results.summary();
         let summary = summary.ok_or_else(|| NodeError::from_malformed("summary is absent"))?;
         ProofError::check_field("participant", summary.participant, self.participant)?;
         ProofError::check_field("height", header.height, self.next_height)?;

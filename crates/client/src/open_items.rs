@@ -79,7 +79,8 @@ impl JsonResponse for OpenItemsResponse {
 impl ChainReader {
     /// Returns a watcher that reports the other parties' mismatches and withdrawals.
     pub fn watch_open_items(&self, participant: Name) -> OpenItemWatcher {
-        let (reader, items) = (self.clone(), BTreeMap::new());
+        let reader = self.clone();
+        let items = BTreeMap::new();
         OpenItemWatcher { reader, participant, items, next_poll_at: Instant::now() }
     }
 
@@ -87,7 +88,8 @@ impl ChainReader {
     /// identity. They have no proof. All pages must arrive within `read_timeout`.
     pub async fn list_open_items(&self, participant: Name) -> Result<Vec<OpenItem>, ReadError> {
         let deadline = Instant::now() + self.read_timeout();
-        let (mut items, mut next_cursor) = (BTreeMap::new(), Some(OpenItemCursor::default()));
+        let mut items = BTreeMap::new();
+        let mut next_cursor = Some(OpenItemCursor::default());
         while let Some(cursor) = next_cursor {
             let check_page = |page: OpenItemsResponse, min_height| {
                 check_min_height(page.height, min_height)?;

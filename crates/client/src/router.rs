@@ -66,7 +66,8 @@ pub(crate) struct Router {
 
 impl Router {
     pub fn new(epochs: EpochRegistry) -> Self {
-        let (chain, producers) = (epochs.get_chain(), BTreeMap::new());
+        let chain = epochs.get_chain();
+        let producers = BTreeMap::new();
         let mut router = Self { epochs, chain, producers, last_request_at: None };
         router.follow_epoch();
         router
@@ -170,8 +171,8 @@ impl Router {
 
     /// Returns how long before `slot` a batch must leave by the fastest route, and its timeout there.
     pub fn get_lead_and_timeout(&self, now: Instant, slot: Slot) -> (Duration, Duration) {
-        let (primary, mut candidates) =
-            (self.get_primary(slot), self.list_candidates(now, slot, &[]));
+        let primary = self.get_primary(slot);
+        let mut candidates = self.list_candidates(now, slot, &[]);
         if candidates.is_empty() {
             candidates.push(primary);
         }
@@ -316,8 +317,8 @@ mod tests {
 
     #[test]
     fn late_replies_raise_the_flush_lead_by_little_and_not_for_long() {
-        let (mut router, start) =
-            (Router::new(EpochRegistry::new(Fixture::default().chain)), Instant::now());
+        let mut router = Router::new(EpochRegistry::new(Fixture::default().chain));
+        let start = Instant::now();
         let exchange = |router: &mut Router, index, sent_ms, received_ms| {
             let get_instant = |ms| start + Duration::from_millis(ms);
             let request = router.open_request(get_instant(sent_ms), ProducerIndex(index), 1);

@@ -106,7 +106,8 @@ impl Schedule {
         let timeout = router.get_lead_and_timeout(now.instant, self.slot).1;
         // The early flush can be resent if its recipient is silent. The longer the time since then,
         // the more a late middle flush costs.
-        let (early, middle) = (timeout + RESEND_MARGIN, MIDDLE_MARGIN.max(timeout / 4));
+        let early = timeout + RESEND_MARGIN;
+        let middle = MIDDLE_MARGIN.max(timeout / 4);
         let fixed =
             [early, middle].into_iter().find(|&slack| slack < spare_time).unwrap_or_default();
         let steady = if self.is_busy(router) {

@@ -80,7 +80,8 @@ impl Validators {
 fn create_ed25519_case<'a>(scheme: &'a StandardScheme, keys: &'a [SigningKey]) -> Case<'a> {
     Box::new(move || {
         let create_claim = |key: &SigningKey| {
-            let (public_key, digest) = (key.public_key(), Hash(rand::random()));
+            let public_key = key.public_key();
+            let digest = Hash(rand::random());
             SignatureClaim { public_key, digest, signature: scheme.sign(key, &digest) }
         };
         let claims: Vec<_> = keys.iter().map(create_claim).collect();
@@ -112,7 +113,8 @@ fn main() {
         println!("{name:44} {warm:8.1} {cold:8.1}");
     };
     println!("{:44} {:>8} {:>8}", "Operation", "Warm", "Cold");
-    let (small, large) = (Validators::generate(100), Validators::generate(1_000));
+    let small = Validators::generate(100);
+    let large = Validators::generate(1_000);
     let keys = [(); CLIENT_KEY_COUNT].map(|()| SigningKey::generate());
     for count in [1, 4, CLIENT_KEY_COUNT] {
         let case = create_ed25519_case(&small.scheme, &keys[..count]);

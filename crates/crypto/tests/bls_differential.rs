@@ -85,7 +85,8 @@ fn shares_and_proofs_of_possession_equal_the_reference() {
     let scheme = create_scheme(&[]);
     // Each digest is signed twice, and there are more of them than the scheme caches.
     for index in 0..80 {
-        let (key, digest) = (create_key(index), Hash([index as u8 / 2; 32]));
+        let key = create_key(index);
+        let digest = Hash([index as u8 / 2; 32]);
         let reference = min_sig::SecretKey::key_gen(&Hash::from(key.clone()).0, &[]).unwrap();
         let expected = reference.sign(&digest.0, SIGNATURE_DOMAIN, &[]).serialize();
         assert_eq!(scheme.sign_share(&key, &digest).0, expected);
@@ -96,7 +97,8 @@ fn shares_and_proofs_of_possession_equal_the_reference() {
 
 #[test]
 fn signer_sets_of_every_size_match_the_reference() {
-    let (mut keys, mut rng) = (create_public_keys(42), ChaCha8Rng::seed_from_u64(1));
+    let mut keys = create_public_keys(42);
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
     (keys[0], keys[17]) = (None, None);
     let mut members: Vec<u16> = (1..42).filter(|&index| index != 17).collect();
     for count in 1..=members.len() {
@@ -116,7 +118,8 @@ fn signer_sets_of_every_size_match_the_reference() {
 
 #[test]
 fn signature_outside_the_subgroup_is_rejected() {
-    let (keys, torsion) = (create_public_keys(1), create_torsion_point());
+    let keys = create_public_keys(1);
+    let torsion = create_torsion_point();
     let valid = G1Affine::from_uncompressed(&sign_shares(&[0], &DIGEST)[0].0).unwrap();
     assert!(compare_verdicts(&keys, &[0], CompressedSignature(valid.to_compressed())));
     for point in [torsion, torsion + valid] {
@@ -142,7 +145,8 @@ fn identity_signature_and_keys_that_cancel_are_rejected() {
 
 #[test]
 fn every_flipped_bit_of_a_signature_is_rejected() {
-    let (keys, valid) = (create_public_keys(1), compare_sums(&sign_shares(&[0], &DIGEST)).unwrap());
+    let keys = create_public_keys(1);
+    let valid = compare_sums(&sign_shares(&[0], &DIGEST)).unwrap();
     for bit in 0..8 * valid.0.len() {
         let mut signature = valid;
         signature.0[bit / 8] ^= 1 << (bit % 8);
@@ -155,7 +159,8 @@ fn unreduced_coordinate_is_rejected() {
     let modulus = hex::decode(
         "1a0111ea397fe69a4b1ba7b6434bacd764774b84f38512bf6730d2a0f6b0f6241eabfffeb153ffffb9feffffffffaaab",
     );
-    let (keys, modulus) = (create_public_keys(32), modulus.unwrap());
+    let keys = create_public_keys(32);
+    let modulus = modulus.unwrap();
     // The sum of `x` and the modulus must fit below the three flag bits.
     let mut signatures = (0..32).map(|i| (i, compare_sums(&sign_shares(&[i], &DIGEST)).unwrap()));
     let (signer, mut signature) = signatures.find(|(_, sum)| sum.0[0] & 0x1f < 5).unwrap();

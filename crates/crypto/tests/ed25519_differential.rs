@@ -65,7 +65,8 @@ fn list_edge_encodings() -> Vec<[u8; 32]> {
 
 #[test]
 fn small_order_and_non_canonical_points_match_the_references() {
-    let (valid, encodings) = (create_valid_claims(1, 1, 1)[0], list_edge_encodings());
+    let valid = create_valid_claims(1, 1, 1)[0];
+    let encodings = list_edge_encodings();
     let mut accepted_count = 0;
     for &key in &encodings {
         for &commitment in &encodings {
@@ -79,7 +80,8 @@ fn small_order_and_non_canonical_points_match_the_references() {
 
 #[test]
 fn torsion_components_in_the_key_and_commitment_are_accepted() {
-    let (valid, mut rng) = (create_valid_claims(1, 1, 2)[0], ChaCha8Rng::seed_from_u64(2));
+    let valid = create_valid_claims(1, 1, 2)[0];
+    let mut rng = ChaCha8Rng::seed_from_u64(2);
     for key_torsion in EIGHT_TORSION {
         for commitment_torsion in EIGHT_TORSION {
             let [secret, nonce] = [(); 2].map(|()| Scalar::from_bytes_mod_order(rng.random()));
@@ -96,7 +98,8 @@ fn torsion_components_in_the_key_and_commitment_are_accepted() {
 
 #[test]
 fn response_equal_to_the_group_order_is_rejected() {
-    let (valid, identity) = (create_valid_claims(1, 1, 3)[0], CompressedEdwardsY::identity().0);
+    let valid = create_valid_claims(1, 1, 3)[0];
+    let identity = CompressedEdwardsY::identity().0;
     let mut group_order = (-Scalar::ONE).to_bytes();
     group_order[0] += 1;
     for (response, expected) in [([0; 32], true), (group_order, false)] {

@@ -115,7 +115,8 @@ impl Devnet {
 
     /// Returns the names with a member's secret key file and no other role in the genesis file.
     fn list_possible_operators(&self) -> Result<Vec<Name>> {
-        let (directory, mut names) = (self.chain.genesis_directory(), Vec::new());
+        let directory = self.chain.genesis_directory();
+        let mut names = Vec::new();
         for entry in fs::read_dir(self.key_directory())? {
             let file_name = entry?.file_name();
             let stem = file_name.to_str().and_then(|name| name.strip_suffix(".secret.json"));

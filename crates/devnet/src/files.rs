@@ -53,7 +53,8 @@ pub(crate) fn create_file(path: &Path, text: &str, mode: u32) -> Result<()> {
 /// other writers.
 pub fn replace_json(path: &Path, value: &impl Serialize) -> Result<()> {
     let temporary_path = path.with_added_extension("tmp");
-    let (mut options, text) = (OpenOptions::new(), format_json(value)?);
+    let mut options = OpenOptions::new();
+    let text = format_json(value)?;
     write_text(options.create(true).truncate(true).mode(SECRET_MODE), &temporary_path, &text)
         .and_then(|file| commit_file(&file, &temporary_path, path))
         .with_context(|| format!("cannot replace {}", path.display()))

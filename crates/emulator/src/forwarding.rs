@@ -50,7 +50,8 @@ impl Network {
     /// lost, a TSO packet is forwarded whole to save CPU time.
     fn route_packet(&self, source_index: usize, bytes: &[u8]) -> Option<Vec<Packet>> {
         let destination_index = parse_destination(bytes)?;
-        let (source, destination) = (&self.hosts[source_index], self.hosts.get(destination_index)?);
+        let source = &self.hosts[source_index];
+        let destination = self.hosts.get(destination_index)?;
         let length = compute_wire_length(bytes);
         let sent_at = source.link.enqueue_packet(Direction::Egress, Instant::now(), length)?;
         if self.blocked_pairs[source_index * self.hosts.len() + destination_index].load(Relaxed) {
@@ -91,7 +92,8 @@ pub fn spawn_workers(network: &Arc<Network>) -> Vec<JoinHandle<()>> {
     let worker_count = core_count.div_ceil(2).min(MAX_WORKER_COUNT).min(network.hosts.len());
     let (outboxes, inboxes): (Vec<_>, Vec<_>) = (0..worker_count).map(|_| channel()).unzip();
     let spawn_worker = |(worker_index, inbox)| {
-        let (network, outboxes) = (network.clone(), outboxes.clone());
+        let network = network.clone();
+        let outboxes = outboxes.clone();
         thread::spawn(move || run_worker(&network, worker_index, &inbox, &outboxes))
     };
     inboxes.into_iter().enumerate().map(spawn_worker).collect()
@@ -109,7 +111,8 @@ fn run_worker(
     let host_indexes = Vec::from_iter((worker_index..network.hosts.len()).step_by(outboxes.len()));
     let create_entry = |&index: &usize| PollFd::new(&network.hosts[index].device, PollFlags::IN);
     let mut poll_entries: Vec<PollFd> = host_indexes.iter().map(create_entry).collect();
-    let (mut schedule, mut sequence_numbers) = (BTreeMap::new(), 0_u64..);
+    let mut schedule = BTreeMap::new();
+    let mut sequence_numbers = 0_u64..;
     let mut buffer = vec![0; MAX_PACKET_LENGTH];
     while !network.is_stopped.load(Relaxed) {
         poll(&mut poll_entries, Some(&POLL_TIMEOUT)).ok();

@@ -53,7 +53,8 @@ impl Emulator {
     pub fn start(hosts: &[HostOptions], path: PathOptions) -> Result<Self> {
         let host_count = hosts.len();
         ensure!(host_count < usize::from(u16::MAX), "{host_count} hosts exceed the address range");
-        let (mut namespaces, mut devices) = (Vec::new(), Vec::new());
+        let mut namespaces = Vec::new();
+        let mut devices = Vec::new();
         for (index, &HostOptions { region_index, mbit_s }) in hosts.iter().enumerate() {
             let attach = if index == 0 { Namespace::attach_current } else { Namespace::create };
             let (namespace, device) = attach(Self::get_address(index))?;

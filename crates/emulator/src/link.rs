@@ -111,7 +111,8 @@ mod tests {
 
     #[test]
     fn queue_spaces_packets_at_the_link_rate_and_drops_those_beyond_its_limit() {
-        let (link, now) = (Link::new(10), Instant::now());
+        let link = Link::new(10);
+        let now = Instant::now();
         let departures = (0..100).map_while(|_| link.enqueue_packet(Direction::Egress, now, 1_250));
         let expected = (1..=81).map(|index| now + Duration::from_millis(index));
         assert_eq!(Vec::from_iter(departures), Vec::from_iter(expected));

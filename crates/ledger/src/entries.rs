@@ -22,7 +22,8 @@ pub(crate) struct BlockEntries {
 
 impl BlockEntries {
     pub fn with_capacity(capacity: usize) -> Self {
-        let (added, latest) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
+        let added = Vec::with_capacity(capacity);
+        let latest = Vec::with_capacity(capacity);
         Self { added, inherited: Vec::new(), latest }
     }
 

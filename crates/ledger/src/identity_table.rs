@@ -84,7 +84,8 @@ impl<T: Identified> IdentityTable<T> {
     /// Returns the index of the first bucket to probe, and the tag.
     #[inline]
     fn hash_identity(&self, identity: IdentityDigest) -> (usize, u32) {
-        let (hash, mask) = (self.hasher.hash_one(identity), self.buckets.len() - 1);
+        let hash = self.hasher.hash_one(identity);
+        let mask = self.buckets.len() - 1;
         (hash as usize & mask, (hash >> u32::BITS) as u32 & !(mask as u32))
     }
 
@@ -118,7 +119,8 @@ impl<T: Identified> IdentityTable<T> {
     /// Returns the index of `item`.
     #[inline]
     fn push_at_bucket(&mut self, bucket_index: usize, item: T) -> usize {
-        let (item_index, tag) = (self.items.len(), self.hash_identity(item.identity()).1);
+        let item_index = self.items.len();
+        let tag = self.hash_identity(item.identity()).1;
         assert!(item_index < self.buckets.len() / 2, "the table is at most half full");
         self.buckets[bucket_index] = tag | (item_index as u32 + 1);
         self.items.push(item);

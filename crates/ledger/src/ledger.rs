@@ -44,7 +44,8 @@ pub struct Ledger {
 impl Ledger {
     /// Creates the ledger at genesis. `index` may already hold entries of later heights.
     pub fn new(chain: Arc<Chain>, index: Arc<dyn TradeIndex>) -> Self {
-        let (block, state) = (chain.genesis_block(), Arc::new(State::for_genesis(&chain)));
+        let block = chain.genesis_block();
+        let state = Arc::new(State::for_genesis(&chain));
         Self::from_view(LedgerView { chain, index, block, state })
     }
 
@@ -64,7 +65,8 @@ impl Ledger {
             return Ok(());
         }
         let (template, parent) = self.validate_payload(block)?;
-        let (chain, batches) = (&*self.finalized.chain, block.batches());
+        let chain = &*self.finalized.chain;
+        let batches = block.batches();
         Batch::verify_all(chain, &parent.directory, batches.iter().map(Arc::as_ref))
             .map_err(InvalidBlock::from)?;
         let source = OutcomeSource::Rules(self.get_history(template.parent.id));
@@ -84,7 +86,8 @@ impl Ledger {
             return Ok(());
         }
         let (template, parent) = self.validate_payload(block)?;
-        let (chain, source) = (&self.finalized.chain, OutcomeSource::WriteSet(&results.outcomes));
+        let chain = &self.finalized.chain;
+        let source = OutcomeSource::WriteSet(&results.outcomes);
         let execution = reproduce_block(chain, parent, &template, block, &source)?;
         check_write_set(&results, execution.tree.results())?;
         self.executed.insert(block.id(), (block.clone(), execution.into()));

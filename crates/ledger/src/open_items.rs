@@ -13,7 +13,9 @@ const MAX_EXAMINED_PER_PAGE: usize = 20_000;
 impl LedgerView {
     /// Returns the page at `cursor` of the confirmations that `participant` has signed or awaits.
     pub fn list_open_items(&self, participant: Name, cursor: OpenItemCursor) -> OpenItemsResponse {
-        let (mut open_items, mut examined_count, mut next_cursor) = (Vec::new(), 0, None);
+        let mut open_items = Vec::new();
+        let mut examined_count = 0;
+        let mut next_cursor = None;
         for (cursor, pending_count, confirmations) in
             self.state.pending.iter_party_groups(participant, cursor)
         {

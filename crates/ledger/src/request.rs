@@ -62,7 +62,8 @@ impl<'a> ResolvedBatch<'a> {
         identities: &mut IdentityTable<IdentityDigest>,
         batch: &'a Arc<Batch>,
     ) -> Result<Self, BatchError> {
-        let (directory, signer) = (&parent.directory, batch.signer());
+        let directory = &parent.directory;
+        let signer = batch.signer();
         let submitter =
             directory.find_participant_index(signer).ok_or(BatchError::UnknownSigner { signer })?;
         let first_new_index = identities.items().len();

@@ -76,7 +76,8 @@ impl<E: Entry> Trie<E> {
 
     fn from_bucket(hasher: &mut LeafHasher, entries: Vec<E>) -> Self {
         let Some((first, last)) = entries.first().zip(entries.last()) else { return Self::EMPTY };
-        let (first_key, last_key) = (first.get_key(), last.get_key());
+        let first_key = first.get_key();
+        let last_key = last.get_key();
         Self(Some(Arc::new(Node {
             digest: E::hash_bucket(hasher, &entries),
             first_key,
@@ -102,7 +103,8 @@ impl<E: Entry> Trie<E> {
         if entry_count <= E::BUCKET_SIZE {
             return Self::from_sorted(hasher, [left.list_entries(), right.list_entries()].concat());
         }
-        let (first_key, last_key) = (left_node.first_key, right_node.last_key);
+        let first_key = left_node.first_key;
+        let last_key = right_node.last_key;
         let split_key = compute_split_key(first_key, last_key);
         let mut split_node = |node: &Node<E>| match &node.content {
             Content::Bucket(entries) => Self::split_entries(hasher, entries, split_key),
@@ -206,7 +208,8 @@ impl<E: Entry> Trie<E> {
     }
 
     fn list_matching(&self, is_match: &impl Fn(u64) -> bool, limit: usize) -> Vec<&E> {
-        let (mut matches, mut subtrees) = (Vec::new(), vec![self]);
+        let mut matches = Vec::new();
+        let mut subtrees = vec![self];
         while matches.len() < limit
             && let Some(Self(node)) = subtrees.pop()
         {

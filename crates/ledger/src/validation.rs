@@ -85,8 +85,8 @@ impl<'a> PayloadValidator<'a> {
 
     /// Each authority has its own limit, so that no participant can displace another's transaction.
     fn admit_transaction(&mut self, transaction: &Transaction) -> Result<(), InvalidBlock> {
-        let (transaction_id, authority) =
-            (transaction.compute_id(), transaction.action.get_authority());
+        let transaction_id = transaction.compute_id();
+        let authority = transaction.action.get_authority();
         let key = get_transaction_key(transaction_id);
         let admitted_keys = self.transaction_keys.entry(authority).or_default();
         if self.parent.records.find_entry(key).is_some() || admitted_keys.contains(&key) {

@@ -51,7 +51,8 @@ impl ReceiveWindow {
         mut reader: impl AsyncRead + Unpin,
         handle_frame: impl Fn(Vec<u8>, Credit),
     ) -> Result<Infallible, ConnectionError> {
-        let (lane, limit) = (self.lane, self.limits.max_frame_bytes);
+        let lane = self.lane;
+        let limit = self.limits.max_frame_bytes;
         loop {
             let length = reader.read_u32_le().await?;
             if length > limit {

@@ -71,7 +71,8 @@ pub(crate) struct Endpoint {
 impl Endpoint {
     /// With `keeps_departing`, the nodes that left when the epoch started are peers too.
     pub fn new(config: NetworkConfig, keeps_departing: bool) -> Self {
-        let (chain, own_key) = (&*config.chain, config.network_key.public_key());
+        let chain = &*config.chain;
+        let own_key = config.network_key.public_key();
         let topology = Topology::new(chain, &config.regions);
         let previous = chain.start_proof().and_then(|proof| chain.find_epoch(proof.change.epoch));
         let previous = previous.filter(|_| keeps_departing);
@@ -79,7 +80,8 @@ impl Endpoint {
         let links: BTreeMap<_, _> = (previous_nodes.chain(chain.nodes().iter()))
             .filter(|&(id, _)| topology.are_peers(config.node, id))
             .map(|(id, node)| {
-                let (peer_key, address) = (node.keys.network_key, node.address.clone());
+                let peer_key = node.keys.network_key;
+                let address = node.address.clone();
                 (id, Link { own_key, peer_key, address })
             })
             .collect();
@@ -171,7 +173,8 @@ impl Endpoint {
         lane: Lane,
         session_id: u64,
     ) -> io::Result<()> {
-        let (protocol_version, chain_id) = (self.config.protocol_version, self.config.chain.id());
+        let protocol_version = self.config.protocol_version;
+        let chain_id = self.config.chain.id();
         stream.write_all(&encode(&Hello { protocol_version, chain_id, lane, session_id })).await?;
         stream.flush().await
     }

@@ -136,7 +136,9 @@ impl Peer {
         stream: Stream,
         queue: FrameQueue,
     ) -> impl Future<Output = ConnectionError> + use<> {
-        let (peer, window, handler) = (self.id, self.windows[lane].clone(), self.handler.clone());
+        let peer = self.id;
+        let window = self.windows[lane].clone();
+        let handler = self.handler.clone();
         let (reader, writer) = tokio::io::split(stream);
         async move {
             let handle_frame = |frame, credit| handler.handle_frame(peer, lane, frame, credit);

@@ -29,13 +29,15 @@ impl IndexThread {
             Err(error) => return tracing::error!(%error, "cannot open the member index"),
         };
         let share = if self.is_archive { ARCHIVE_CPU_SHARE } else { CPU_SHARE };
-        let (mut resume_at, mut delay) = (Instant::now(), Duration::ZERO);
+        let mut resume_at = Instant::now();
+        let mut delay = Duration::ZERO;
         while !self.stop.wait_timeout(delay) {
             delay = resume_at.saturating_duration_since(Instant::now()).min(POLL_INTERVAL);
             if !delay.is_zero() && !indexer.is_requested() {
                 continue;
             }
-            let (start, start_cpu_time) = (Instant::now(), read_thread_cpu_time());
+            let start = Instant::now();
+            let start_cpu_time = read_thread_cpu_time();
             delay = match indexer.index_next_block() {
                 Ok(true) => Duration::ZERO,
                 Ok(false) => POLL_INTERVAL,

@@ -137,13 +137,15 @@ impl<'a> Startup<'a> {
         let sender = MessageSender { network: network.clone(), metrics: metrics.clone() };
         let monitor = Monitor::new(registry.clone(), handle.clone(), api.clone(), sender.clone());
         let (writes, write_receiver) = WriteQueue::new(metrics.clone());
-        let (bulk_runtime, state) = (runtimes.bulk.handle().clone(), config.get_state_directory());
+        let bulk_runtime = runtimes.bulk.handle().clone();
+        let state = config.get_state_directory();
         let repairer = Repairer::new(registry.clone(), writes.clone(), bulk_runtime.clone());
         let reader = store.create_reader();
         let sync_server =
             SyncServer::new(sender.clone(), reader, state.clone(), inbox.clone(), bulk_runtime);
 
-        let (data_directory, key_files) = (config.data_directory.clone(), config.get_key_files());
+        let data_directory = config.data_directory.clone();
+        let key_files = config.get_key_files();
         key_files.erase_retired_keys(&chain);
         let mut epochs = EpochFollower {
             current: EpochWrite { chain: chain.clone(), data_directory, key_files },
@@ -253,8 +255,10 @@ impl<'a> Startup<'a> {
 
     /// Restores on another thread, so that this one can receive a signal.
     async fn restore_state(&self, scope: &'a Scope<'a, '_>) -> Result<Restored, NodeError> {
-        let (config, chain) = (self.config, self.chain.clone());
-        let (keys, runtime) = (self.keys.clone(), self.runtimes.bulk.handle());
+        let config = self.config;
+        let chain = self.chain.clone();
+        let keys = self.keys.clone();
+        let runtime = self.runtimes.bulk.handle();
         let (_stop_on_drop, stop) = StopSignal::new();
         let (sender, receiver) = oneshot::channel();
         spawn_thread(scope, "restore", move || {

@@ -90,7 +90,8 @@ impl SyncServer {
         if self.sender.network.count_queued_bytes(peer, Lane::Bulk) > SYNC_RESPONSE_BYTES {
             return;
         }
-        let (sender, inbox) = (self.sender.clone(), self.inbox.clone());
+        let sender = self.sender.clone();
+        let inbox = self.inbox.clone();
         let send_response = move || match read_response() {
             Ok(message) => {
                 // The peer may send its next request as soon as the response is queued.
@@ -123,7 +124,8 @@ impl Repairer {
 
     pub fn repair_blocks(&self, blocks: Vec<FinalizedBlock>, directory: Arc<Directory>) {
         let Ok(permit) = self.permits.clone().try_acquire_owned() else { return };
-        let (chain, writes) = (self.epochs.get_chain(), self.writes.clone());
+        let chain = self.epochs.get_chain();
+        let writes = self.writes.clone();
         self.runtime.spawn_blocking(move || {
             let blocks = select_verified_blocks(&chain, &directory, blocks);
             writes.push_write(Write::Repair { blocks, _permit: permit });

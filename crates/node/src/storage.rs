@@ -84,8 +84,10 @@ impl StorageThread {
     /// Returns when every [`WriteQueue`] is dropped, or at the first error, which stops the node.
     pub fn run_writes(mut self, writes: Receiver<Write>) {
         let reader = self.store.create_reader();
-        let (clock, mut gap_selector) = (Clock::start(self.health.clone()), GapSelector::default());
-        let (mut gap_check_at, mut space_check_at) = (Instant::now(), Instant::now());
+        let clock = Clock::start(self.health.clone());
+        let mut gap_selector = GapSelector::default();
+        let mut gap_check_at = Instant::now();
+        let mut space_check_at = Instant::now();
         let health = self.health.clone();
         loop {
             match writes.recv_timeout(gap_check_at.saturating_duration_since(Instant::now())) {

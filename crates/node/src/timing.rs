@@ -29,7 +29,8 @@ impl BlockTimer {
             Event::Executed(ExecutionReport::Built { result: Ok(block), .. })
                 if !block.header().is_fallback() =>
             {
-                let (sealed_unix_us, built_unix_us) = (self.sealed_unix_us, read_unix_us());
+                let sealed_unix_us = self.sealed_unix_us;
+                let built_unix_us = read_unix_us();
                 let timing = BlockTiming { sealed_unix_us, built_unix_us, ..Default::default() };
                 self.timings.insert((block.header().slot, block.id()), timing);
                 if self.timings.len() > MAX_TRACKED_BLOCKS {

@@ -80,7 +80,8 @@ fn read_verified_group(
     epochs: &EpochRegistry,
     records: &mut impl BufRead,
 ) -> Option<Vec<ReadResult>> {
-    let (mut group, mut byte_count) = (Vec::new(), 0);
+    let mut group = Vec::new();
+    let mut byte_count = 0;
     while group.len() < MAX_GROUP_LENGTH
         && byte_count < MAX_GROUP_BYTES
         && let Some(record) = ExportRecord::read_from(records).transpose()

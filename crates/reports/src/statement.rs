@@ -119,7 +119,8 @@ impl<W: Write> StatementWriter<W> {
         writer: W,
     ) -> io::Result<Self> {
         let output = Output::new(format, writer)?;
-        let (day, slot) = (&scope.day, scope.header.slot);
+        let day = &scope.day;
+        let slot = scope.header.slot;
         let oldest_position = Cutoffs::new(chain, chain.genesis_directory(), slot).oldest_position;
         let summary = StatementSummary {
             format_version: STATEMENT_FORMAT_VERSION,
@@ -150,7 +151,8 @@ impl<W: Write> StatementWriter<W> {
         if !self.scope.includes_result(result) {
             return Ok(());
         }
-        let (trade, day_periods) = (result.trade.to_trade(), self.scope.day.periods());
+        let trade = result.trade.to_trade();
+        let day_periods = self.scope.day.periods();
         let (side, counterparty, sign) = if trade.buyer == self.scope.participant {
             ("buy", trade.seller, 1)
         } else {
@@ -198,7 +200,8 @@ impl<W: Write> StatementWriter<W> {
         for ((zone, period), [actual, expected]) in sums {
             if retained.contains(&period) && actual != expected {
                 let actual = format!("{actual} in {zone} at {}", QuarterHour(period));
-                let (field, expected) = ("the sum of the trades", expected.to_string());
+                let field = "the sum of the trades";
+                let expected = expected.to_string();
                 return Err(ProofError::WrongField { field, actual, expected });
             }
         }

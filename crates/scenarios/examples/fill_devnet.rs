@@ -70,8 +70,8 @@ fn execute_blocks(fixture: &Fixture, sender: mpsc::SyncSender<Finalization>) {
         let blocks = (1..).map(Slot).map(move |s| (s, create_batches(fixture, s, first_delivery)));
         scope.spawn(move || blocks.into_iter().try_for_each(|block| batch_sender.send(block)));
         for (slot, batches) in batch_receiver {
-            let (parent, producer) =
-                (ledger.get_view().block(), fixture.chain.get_producer(slot, 0));
+            let parent = ledger.get_view().block();
+            let producer = fixture.chain.get_producer(slot, 0);
             let template =
                 BlockTemplate { parent, slot, producer, attempt: 0, size_limit: u32::MAX };
             let key = fixture.node_keys[&producer.into()].producer_key.as_ref();
@@ -96,8 +96,8 @@ fn write_state(fixture: &Fixture, directory: &Path, min_height: Height) -> Resul
         let (sender, receiver) = mpsc::sync_channel(64);
         scope.spawn(|| execute_blocks(fixture, sender));
         for Finalization { block, tree, view, entries, .. } in receiver {
-            let (proof, covered_height) =
-                (fixture.prove_finality(&block), writer.get_covered_height());
+            let proof = fixture.prove_finality(&block);
+            let covered_height = writer.get_covered_height();
             writer.append_block(&view, &proof, &entries)?;
             if block.header().height >= min_height && writer.get_covered_height() > covered_height {
                 return Ok(FinalizedBlock { block, results: tree.results().clone(), proof });

@@ -278,7 +278,8 @@ fn read_receipts(directory: &Path) -> Result<Vec<TransactionReceipt>> {
 }
 
 fn read_results(path: &Path) -> Result<Vec<ProvenResults>> {
-    let (mut reader, mut results) = (open_file(path)?, Vec::new());
+    let mut reader = open_file(path)?;
+    let mut results = Vec::new();
     while !reader.fill_buf()?.is_empty() {
         let next = ProvenResults::deserialize_reader(&mut reader);
         results.push(next.with_context(|| format!("cannot parse {}", path.display()))?);

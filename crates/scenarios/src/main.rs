@@ -280,7 +280,8 @@ fn run_measurement(args: MeasureArgs) -> Result<ExitCode> {
 
 fn run_soak_command(args: SoakArgs) -> Result<ExitCode> {
     let SoakArgs { trade_count, rate, segment_s, seed, archive_directory, .. } = args;
-    let (executable, is_interrupted) = (locate_executable(args.executable)?, register_interrupt()?);
+    let executable = locate_executable(args.executable)?;
+    let is_interrupted = register_interrupt()?;
     let options = SoakOptions {
         executable,
         rate,
@@ -316,7 +317,8 @@ fn run_scenarios(args: RunArgs) -> Result<ExitCode> {
     let output_directory = args.output_directory.unwrap_or_else(env::temp_dir);
     create_directory(&output_directory)?;
 
-    let (mut has_failure, mut has_miss) = (false, false);
+    let mut has_failure = false;
+    let mut has_miss = false;
     for scenario in scenarios {
         let directory =
             tempfile::TempDir::with_prefix_in(format!("{}-", scenario.name), &output_directory);
@@ -352,7 +354,8 @@ fn record_network(args: RecordArgs) -> Result<()> {
         lookup_trades: Vec::new(),
         tls_roots_pem: args.tls_roots.as_deref().map(read_file).transpose()?,
     };
-    let (is_interrupted, start) = (register_interrupt()?, Instant::now());
+    let is_interrupted = register_interrupt()?;
+    let start = Instant::now();
     let duration = args.duration_s.map_or(Duration::MAX, Duration::from_secs);
     recorder.record_history(&args.output_directory, || {
         while start.elapsed() < duration && !is_interrupted.load(Ordering::Relaxed) {

@@ -27,7 +27,8 @@ fn get_cpu_time() -> Duration {
 }
 
 fn measure(name: &str, operation_count: u64, run: impl FnOnce()) {
-    let (start, start_cpu_time) = (Instant::now(), get_cpu_time());
+    let start = Instant::now();
+    let start_cpu_time = get_cpu_time();
     run();
     let [wall_ns, cpu_ns] = [start.elapsed(), get_cpu_time() - start_cpu_time]
         .map(|duration| duration.as_nanos() / u128::from(operation_count));

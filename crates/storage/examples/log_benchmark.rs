@@ -57,7 +57,8 @@ fn main() {
         };
         let mut values: Vec<_> = (0..chain.len()).map(get_quorum_latency).collect();
         values.sort();
-        let (median, maximum) = (values[values.len() / 2], values[values.len() - 1]);
+        let median = values[values.len() / 2];
+        let maximum = values[values.len() - 1];
         println!("{name}: median {median:.1?}, maximum {maximum:.1?}");
     }
 }

@@ -14,12 +14,13 @@ fn create_invalid_block(producer: u16, height: u64, reason_length: usize) -> Evi
 
 #[test]
 fn budget_of_each_producer_outlasts_restarts_and_pruning() {
-    let (directory, mut expected) = (create_directory(), Vec::new());
+    let directory = create_directory();
+    let mut expected = Vec::new();
     for height in 1..=10 {
         let (mut store, _) = open_store(&directory);
         store.set_segment_length(2_000);
-        let (long, short) =
-            (create_invalid_block(0, height, 9 << 20), create_invalid_block(1, height, 1));
+        let long = create_invalid_block(0, height, 9 << 20);
+        let short = create_invalid_block(1, height, 1);
         for evidence in [&long, &long, &short] {
             store.append_evidence(evidence).unwrap();
         }

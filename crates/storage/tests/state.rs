@@ -30,7 +30,8 @@ struct Node {
 
 impl Node {
     fn start(directory: TempDir, checkpoint_interval: u32, keeps_expired: bool) -> Self {
-        let (store, path) = (open_store(&directory).0, directory.path().join("state"));
+        let store = open_store(&directory).0;
+        let path = directory.path().join("state");
         let checkpoint_interval = NonZeroU32::new(checkpoint_interval).unwrap();
         let state = StateDirectory { path, checkpoint_interval, keeps_expired };
         let reader = store.create_reader();
@@ -123,7 +124,8 @@ fn build_chain(
     let create_block = |height: u64| {
         let slot = Slot(height * SLOTS_PER_QUARTER_HOUR);
         let batches = create_batches(height, slot);
-        let (parent, producer) = (ledger.get_view().block(), FIXTURE.chain.get_producer(slot, 0));
+        let parent = ledger.get_view().block();
+        let producer = FIXTURE.chain.get_producer(slot, 0);
         let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit: u32::MAX };
         let key = FIXTURE.node_keys[&producer.into()].producer_key.as_ref().unwrap();
         let block = ledger.build_block(&template, &batches, key).unwrap();
@@ -185,7 +187,8 @@ fn damage_falls_back_to_the_journal_an_older_checkpoint_or_the_log() {
 #[test]
 fn snapshot_survives_a_restart_only_once_it_is_committed_and_can_be_served_again() {
     let chain = create_chain(24);
-    let (peer, mut node) = (start_node(&chain[..20], 1, false), start_node(&chain[..3], 1, false));
+    let peer = start_node(&chain[..20], 1, false);
+    let mut node = start_node(&chain[..3], 1, false);
     drop(node.download_snapshot(&peer));
     node = node.restart(drop);
     assert_eq!(node.restored_height, Height(3));
@@ -295,7 +298,8 @@ fn lookup_does_not_return_the_older_trade_of_a_reused_identity() {
     let mut index = DiskTradeIndex::open(directory.path(), Height(0)).unwrap();
     index.set_memtable_capacity(10 * TRADES_PER_BLOCK);
     index.set_small_merge_ratio(1);
-    let (index, identity) = (Arc::new(index), create_reused(1).to_identity());
+    let index = Arc::new(index);
+    let identity = create_reused(1).to_identity();
     let mut ledger = Ledger::new(FIXTURE.chain.clone(), index.clone());
     for finalized in &chain {
         ledger.replay_block(&finalized.block).unwrap();

@@ -96,7 +96,8 @@ pub(crate) fn hash_values<T>(
 ) -> impl Iterator<Item = Vec<Hash>> {
     let mut buffer = vec![0; GROUP_BUFFER_LENGTH + MAX_MESSAGE_LENGTH];
     iter::from_fn(move || {
-        let (mut lengths, mut start) = (ArrayVec::<usize, GROUP_SIZE>::new(), 0);
+        let mut lengths = ArrayVec::<usize, GROUP_SIZE>::new();
+        let mut start = 0;
         while !lengths.is_full()
             && let Some(bytes) = buffer[start..].first_chunk_mut()
             && let Some(value) = values.next()
@@ -116,7 +117,8 @@ pub(crate) fn hash_values<T>(
 /// Hashes the consecutive messages of `lengths` in `buffer`. SIMD lanes need equal lengths.
 fn hash_group(key_byte: u8, buffer: &[u8], lengths: &[usize]) -> Vec<Hash> {
     // Indexing by the number of blocks avoids a branch, which would be mispredicted.
-    let (mut classes, mut start) = (<[LengthClass; 4]>::default(), 0);
+    let mut classes = <[LengthClass; 4]>::default();
+    let mut start = 0;
     for (index, &length) in lengths.iter().enumerate() {
         classes[(length / BLOCK_LEN - 1).min(3)].push((index as u16, start as u16));
         start += length;

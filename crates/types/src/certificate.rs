@@ -54,7 +54,8 @@ pub struct Vote {
 
 impl Vote {
     pub fn verify(&self, chain: &Chain, voter: ValidatorIndex) -> bool {
-        let (scheme, digest) = (chain.scheme(), chain.compute_digest(&self.data));
+        let scheme = chain.scheme();
+        let digest = chain.compute_digest(&self.data);
         let signature = scheme.aggregate_shares(&[self.share]);
         signature.is_some_and(|signature| scheme.verify_aggregate(&[voter], &digest, &signature))
     }
@@ -101,7 +102,9 @@ impl QuorumCertificate {
     /// Returns the unsigned certificate of the block that starts the epoch of `chain`, which
     /// justifies the first proposal.
     pub fn for_genesis(chain: &Chain) -> Self {
-        let (epoch, view, block) = (chain.epoch(), View::default(), chain.start_block());
+        let epoch = chain.epoch();
+        let view = View::default();
+        let block = chain.start_block();
         Self {
             data: VoteData { epoch, view, block, justify_view: view, justify_block: block },
             votes: AggregateSignature {

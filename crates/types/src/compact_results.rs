@@ -94,7 +94,8 @@ impl BatchResults {
         let outcomes = self.outcomes.iter().copied().enumerate();
         let outcomes = outcomes.filter(|&(_, outcome)| outcome != Outcome::Pending);
         ProofError::check_field("the number of salts", self.salts.len(), outcomes.clone().count())?;
-        let (submitter, trade_digests) = (batch.signer(), &batch.get_digests().trades);
+        let submitter = batch.signer();
+        let trade_digests = &batch.get_digests().trades;
         let entries = self.salts.iter().copied().zip(outcomes);
         let contents = entries
             .clone()

@@ -33,8 +33,10 @@ macro_rules! define_decimal {
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
                 let sign = if self.0 < 0 { "-" } else { "" };
-                let (units, scale) = (i128::from(self.0).unsigned_abs(), 10u128.pow($decimal_count));
-                let (whole, fraction) = (units / scale, units % scale);
+                let units = i128::from(self.0).unsigned_abs();
+                let scale = 10u128.pow($decimal_count);
+                let whole = units / scale;
+                let fraction = units % scale;
                 write!(formatter, "{sign}{whole}.{fraction:0width$}", width = $decimal_count)
             }
         }

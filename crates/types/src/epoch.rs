@@ -28,7 +28,8 @@ impl EpochProof {
             AdminAction::ChangeNodes(change) if change.compute_digest() == digest => Some(change),
             _ => None,
         })?;
-        let (certificate, headers) = (certificate.clone(), vec![block.header().clone()]);
+        let certificate = certificate.clone();
+        let headers = vec![block.header().clone()];
         Some(Self {
             change: change.clone(),
             finality_proof: FinalityProof { certificate, headers },
@@ -97,7 +98,8 @@ impl Chain {
     /// Returns the nodes that follow those of this epoch if `change` applies.
     pub fn apply_node_change(&self, change: &NodeChange) -> Result<NodeSet, NodeChangeError> {
         if change.epoch != self.epoch() {
-            let (epoch, expected) = (change.epoch, self.epoch());
+            let epoch = change.epoch;
+            let expected = self.epoch();
             return Err(NodeChangeError::WrongEpoch { epoch, expected });
         }
         self.nodes().apply_change(self.genesis(), change)
@@ -148,7 +150,8 @@ impl Chain {
         let nodes = self.apply_node_change(&proof.change)?;
         let scheme = self.scheme().with_voting_keys(&nodes.list_voting_keys());
         let scheme = scheme.ok_or(GenesisError::MalformedVotingKey)?.into();
-        let (epoch, start_proof) = (self.epoch().next(), Some(proof.clone()));
+        let epoch = self.epoch().next();
+        let start_proof = Some(proof.clone());
         Ok(EpochState { epoch, nodes, scheme, start_block, start_proof })
     }
 }

@@ -90,7 +90,8 @@ impl FinalityProof {
     /// The validators of an epoch that has ended are no longer assumed to be honest, so their
     /// certificate proves nothing above the last block of that epoch.
     fn check_epoch_end(&self, chain: &Chain) -> Result<(), ProofError> {
-        let (epoch, finalized) = (self.get_epoch(), &self.headers[0]);
+        let epoch = self.get_epoch();
+        let finalized = &self.headers[0];
         let Some(next) = chain.find_epoch(epoch.next()) else { return Ok(()) };
         let last_block = next.start_block();
         if finalized.height >= last_block.height && finalized.compute_id() != last_block.id {
@@ -101,7 +102,8 @@ impl FinalityProof {
 
     /// Checks everything except the signature of `certificate`, for a caller that has verified it.
     pub fn verify_headers(&self) -> Result<&BlockHeader, ProofError> {
-        let (view, justify_view) = (self.certificate.view(), self.certificate.data.justify_view);
+        let view = self.certificate.view();
+        let justify_view = self.certificate.data.justify_view;
         let finalized = self.certificate.get_finalized_block();
         let mut expected = finalized.ok_or(ProofError::NotFinalizing { view, justify_view })?.id;
         for (index, header) in self.headers.iter().enumerate() {

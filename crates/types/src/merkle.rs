@@ -158,10 +158,13 @@ impl PartialTree {
         {
             return Err(malformed());
         }
-        let (mut nodes, mut width, mut siblings) = (leaves, leaf_count, siblings.iter());
+        let mut nodes = leaves;
+        let mut width = leaf_count;
+        let mut siblings = siblings.iter();
         let mut levels = Vec::new();
         while width > 1 {
-            let (mut level, mut odd_node) = (Vec::with_capacity(nodes.len() + 2), None);
+            let mut level = Vec::with_capacity(nodes.len() + 2);
+            let mut odd_node = None;
             for children in nodes.chunk_by(|left, right| left.0 / 2 == right.0 / 2) {
                 let (index, digest) = children[0];
                 let [left, right] = match children {

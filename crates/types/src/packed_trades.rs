@@ -61,7 +61,8 @@ impl PackedTrades {
     pub fn read(encoded: &[u8], input: &mut &[u8]) -> io::Result<Self> {
         let trade_count = u32::deserialize_reader(input)? as usize;
         let capacity = trade_count.min(input.len() / MIN_TRADE_BYTES);
-        let (mut names, mut records) = (Vec::new(), Vec::with_capacity(capacity));
+        let mut names = Vec::new();
+        let mut records = Vec::with_capacity(capacity);
         for _ in 0..trade_count {
             let trade_id_length = read_varint(input)?.try_into().unwrap_or(usize::MAX);
             let trade_id_offset = (encoded.len() - input.len()) as u32;
@@ -137,7 +138,8 @@ fn read_bytes<'a>(input: &mut &'a [u8], length: usize) -> io::Result<&'a [u8]> {
 /// Reads a reference to one of `names`, or to a new name that follows the reference.
 #[inline]
 fn read_name_index(input: &mut &[u8], names: &mut Vec<Name>) -> io::Result<u32> {
-    let (index, name_count) = (read_varint(input)?, names.len() as u64);
+    let index = read_varint(input)?;
+    let name_count = names.len() as u64;
     if index > name_count {
         return Err(io::Error::other(format!("name index {index} exceeds {name_count}")));
     }

@@ -115,7 +115,8 @@ impl MemberReader {
         summary: Option<ParticipantSummary>,
         results: Vec<LeafResult>,
     ) -> ApiResult<Option<ProvenResults>> {
-        let (store, directory) = (blocks.get_store(), blocks.get_directory());
+        let store = blocks.get_store();
+        let directory = blocks.get_directory();
         let proof = require_stored(store.read_proof(height)?, height, &store)?;
         charge_disk_read(BYTES_PER_HEADER + proof.header().confirmation_count as usize);
         let summary = summary.map(|summary| (self.participant_index as u32, summary));

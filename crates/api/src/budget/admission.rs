@@ -38,7 +38,8 @@ impl Connection {
         headers: &HeaderMap,
     ) -> Option<Arc<Account>> {
         let header = headers.get(header::AUTHORIZATION)?;
-        let (directory, now) = (state.blocks.get_directory(), state.get_token_time());
+        let directory = state.blocks.get_directory();
+        let now = state.get_token_time();
         let (directory_digest, mut cached) = (directory.digest(), self.verified_token.lock());
         if let Some(token) = &*cached
             && (&token.header, token.directory_digest) == (header, directory_digest)
@@ -50,7 +51,8 @@ impl Connection {
         let (Reader::Participant(subject) | Reader::Auditor(subject)) =
             token.verify(&state.chain, &directory, now).ok()?;
         let account = self.budgets.get_account(ClientId::Member(subject));
-        let (header, expiry) = (HeaderValue::from_bytes(header.as_bytes()).ok()?, token.expiry());
+        let header = HeaderValue::from_bytes(header.as_bytes()).ok()?;
+        let expiry = token.expiry();
         *cached =
             Some(VerifiedToken { header, expiry, directory_digest, account: account.clone() });
         Some(account)
@@ -75,15 +77,16 @@ impl Connection {
             return Ok(());
         }
         self.check_memory()?;
-        let (client, rate) =
-            (self.get_account().client, self.budgets.limits.cpu_time_us.per_second);
+        let client = self.get_account().client;
+        let rate = self.budgets.limits.cpu_time_us.per_second;
         let message = format_args!("{client} exceeds {rate} microseconds of CPU time per second");
         Err(ApiError::new(ErrorCode::Overloaded, message))
     }
 
     pub fn check_memory(&self) -> ApiResult<()> {
         let account = self.get_account();
-        let (client, bytes) = (account.client, *account.reserved_bytes.borrow());
+        let client = account.client;
+        let bytes = *account.reserved_bytes.borrow();
         if self.has_memory(client, bytes) {
             return Ok(());
         }

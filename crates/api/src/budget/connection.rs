@@ -138,7 +138,8 @@ pub struct Reservation {
 
 impl Reservation {
     pub fn add_bytes(&mut self, byte_count: usize) {
-        let (budgets, client) = (&self.connection.budgets, self.account.client);
+        let budgets = &self.connection.budgets;
+        let client = self.account.client;
         self.byte_count += byte_count;
         self.connection.reserved_bytes.fetch_add(byte_count, Ordering::Relaxed);
         self.account.reserved_bytes.send_modify(|bytes| *bytes += byte_count);

@@ -39,7 +39,8 @@ pub async fn list_evidence(
         };
         return stream_scan(state, auditor, JSON_MEDIA_TYPE, write_output).await;
     }
-    let (chain, store) = (state.epochs.get_chain(), state.blocks.get_store());
+    let chain = state.epochs.get_chain();
+    let store = state.blocks.get_store();
     let read_records = move || {
         let summaries = store.list_evidence()?;
         Ok(summaries.iter().filter_map(|summary| create_public_record(&chain, summary)).collect())
@@ -77,7 +78,8 @@ fn write_private_response(
     height: Height,
     output: &mut ScanOutput,
 ) -> ApiResult<()> {
-    let (store, connection) = (state.blocks.get_store(), Connection::get_current());
+    let store = state.blocks.get_store();
+    let connection = Connection::get_current();
     write!(output, r#"{{"height":{height},"evidence":["#)?;
     let mut separator = "";
     for summary in store.list_evidence()? {

@@ -66,7 +66,8 @@ fn read_page(
     last_height: Height,
 ) -> ApiResult<FeedPage> {
     let mut page = FeedPage { height: last_height, next_height: first_height, blocks: Vec::new() };
-    let (start, mut entry_count) = (Instant::now(), 0);
+    let start = Instant::now();
+    let mut entry_count = 0;
     for height in (first_height.0..=last_height.0).map(Height).take(MAX_PAGE_BLOCKS) {
         let (proven, awaiting) = reader.prove_block(&state.blocks, height)?;
         let page_block =

@@ -58,7 +58,8 @@ pub async fn get_overview(
     let chain = state.epochs.get_chain();
     let list_indexes = |role| chain.iter_node_ids(role).map(|node| node.index).collect();
     let status = state.get_status();
-    let (height, now) = (status.finalized_height, state.node.read_time());
+    let height = status.finalized_height;
+    let now = state.node.read_time();
     let block_age = now.duration_since(state.get_block_timestamp());
     Json(OverviewResponse {
         height,

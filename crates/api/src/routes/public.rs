@@ -28,7 +28,8 @@ pub async fn get_status(State(state): SharedState, query: QueryParameters) -> Js
     // The status itself tells the client why `min_height` was not reached.
     let _ = state.get_readable_view(query.min_height).await;
     let status = state.get_status();
-    let (height, chain_id) = (status.finalized_height, state.chain.id());
+    let height = status.finalized_height;
+    let chain_id = state.chain.id();
     let missing_block_count = state.blocks.count_missing_blocks();
     Json(StatusResponse {
         height,

@@ -95,7 +95,8 @@ fn write_statement(
     format: StatementFormat,
     output: &mut ScanOutput,
 ) -> ApiResult<()> {
-    let (heights, sender) = (find_trading_heights(state, scope)?, output.get_ref().clone());
+    let heights = find_trading_heights(state, scope)?;
+    let sender = output.get_ref().clone();
     let mut writer = StatementWriter::new(&state.chain, scope.clone(), format, output)?;
     visit_blocks(state, reader, heights, &sender, |reader, height| {
         reader.visit_results(&state.blocks, height, |result| writer.add_result(height, result))
@@ -109,7 +110,8 @@ fn write_proofs(
     reader: MemberReader,
     output: &mut ScanOutput,
 ) -> ApiResult<()> {
-    let (heights, sender) = (find_trading_heights(state, scope)?, output.get_ref().clone());
+    let heights = find_trading_heights(state, scope)?;
+    let sender = output.get_ref().clone();
     visit_blocks(state, reader, heights, &sender, |reader, height| {
         let is_included = |result: ResultRef| scope.includes_result(result);
         if let Some(proven) = reader.prove_selection(&state.blocks, height, is_included)? {
@@ -144,7 +146,8 @@ fn visit_blocks(
 /// Returns the heights from the day's entry into the delivery horizon until no extension can keep a
 /// gate of it open.
 fn find_trading_heights(state: &ServerState, scope: &StatementScope) -> ApiResult<Range<u64>> {
-    let (chain, end) = (&state.chain, scope.header.height.0 + 1);
+    let chain = &state.chain;
+    let end = scope.header.height.0 + 1;
     let starts = scope.day.get_possible_starts();
     let first = find_first_height(state, 1..end, |slot| {
         Cutoffs::new(chain, chain.genesis_directory(), slot).last_open.0 >= starts.start

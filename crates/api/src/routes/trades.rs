@@ -69,7 +69,8 @@ fn create_final_response(
             return Err(ApiError::new(ErrorCode::StorageUnavailable, message));
         }
     };
-    let (trade, submitter) = (receipt.trade.clone(), receipt.submitter);
+    let trade = receipt.trade.clone();
+    let submitter = receipt.submitter;
     Ok(TradeResponse { height, status, trade, submitter, receipt: Some(receipt) })
 }
 

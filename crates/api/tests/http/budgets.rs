@@ -111,7 +111,8 @@ async fn signer_pays_for_its_new_batches_from_any_address() {
 async fn forged_and_replayed_requests_cost_their_sender_and_not_the_member() {
     for kind in ["forged token", "forged batch", "replayed batch"] {
         let server = start_with_small_cpu_budget().await;
-        let (member, expiry) = (parse_name("utility-000"), server.get_token_expiry());
+        let member = parse_name("utility-000");
+        let expiry = server.get_token_expiry();
         let token = Token::sign(&server.fixture.chain, &SigningKey::generate(), member, expiry);
         let batch = server.sign_batch("utility-000", vec![server.fixture.create_trade("t", 0, 1)]);
         let mut body = to_json(&batch);
@@ -141,7 +142,8 @@ async fn transactions_are_limited_per_member_and_a_replay_is_free() {
     .await;
     let slot = std::cell::Cell::new(Slot(0));
     let create_body = |name| {
-        let (participant, agent) = (parse_name(name), parse_name("exchange"));
+        let participant = parse_name(name);
+        let agent = parse_name("exchange");
         let action = AdminAction::RevokeAgent { participant, agent };
         to_value(server.fixture.sign_transaction(action, slot.replace(slot.get().next()))).unwrap()
     };

@@ -81,7 +81,8 @@ async fn tls_serves_the_configured_certificate() {
 
 #[tokio::test]
 async fn missing_tls_file_is_named() {
-    let (server, directory) = (TestServer::start().await, tempfile::tempdir().unwrap());
+    let server = TestServer::start().await;
+    let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("missing.pem");
     let tls = Some(TlsFiles { certificate_file: path.clone(), private_key_file: path.clone() });
     let config = ApiConfig { tls, ..ApiConfig::default() };

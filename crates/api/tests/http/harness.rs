@@ -100,7 +100,8 @@ impl TestServer {
     /// Starts a server that is not restored yet.
     pub async fn start_on_fixture(fixture: Fixture, config: ApiConfig) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let (chain, name) = (fixture.chain.clone(), NodeId::new(Role::Producer, 0));
+        let chain = fixture.chain.clone();
+        let name = NodeId::new(Role::Producer, 0);
         let status = Mutex::new(NodeStatus {
             name,
             role: name.role,
@@ -148,7 +149,8 @@ impl TestServer {
 
     /// Finalizes a block in the ledger only. The node's own producer is `producer-0`.
     pub fn execute_block(&mut self, batches: &[Arc<Batch>]) -> (FinalizedBlock, Finalization) {
-        let (parent, producer) = (self.ledger.get_view().block(), ProducerIndex(0));
+        let parent = self.ledger.get_view().block();
+        let producer = ProducerIndex(0);
         let template = BlockTemplate {
             parent,
             slot: parent.slot.next().max(self.min_slot),
@@ -159,8 +161,8 @@ impl TestServer {
         let key = self.fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
         let block = self.ledger.build_block(&template, batches, key).unwrap();
         assert_eq!(block.batches(), batches);
-        let (finalization, proof) =
-            (self.ledger.finalize_block(block.id()), self.fixture.prove_finality(&block));
+        let finalization = self.ledger.finalize_block(block.id());
+        let proof = self.fixture.prove_finality(&block);
         (
             FinalizedBlock { block, results: finalization.tree.results().clone(), proof },
             finalization,
@@ -215,7 +217,8 @@ impl TestServer {
         builder: request::Builder,
         body: B,
     ) -> impl Future<Output = Answer> + use<B> {
-        let (address, request) = (self.address, builder.body(body.into()).unwrap());
+        let address = self.address;
+        let request = builder.body(body.into()).unwrap();
         let task = tokio::spawn(async move {
             let stream = TcpStream::connect(address).await.unwrap();
             Answer::read(send_request(stream, request).await).await

@@ -35,7 +35,8 @@ async fn feed_page_lists_a_confirmation_only_for_the_party_that_it_awaits() {
 #[tokio::test]
 async fn feed_pages_continue_at_next_height() {
     let mut server = TestServer::start().await;
-    let (mut heights, mut next_height) = (Vec::new(), Height(1));
+    let mut heights = Vec::new();
+    let mut next_height = Height(1);
     for trade_id in ["a", "b", "c"] {
         server.confirm_trade("exchange", trade_id);
         for _ in 0..2 {
@@ -51,8 +52,8 @@ async fn feed_pages_continue_at_next_height() {
 #[tokio::test]
 async fn feed_continues_only_after_a_cursor_whose_block_the_chain_contains() {
     let config = create_config(|limits| limits.read_timeout = SHORT_TIMEOUT);
-    let (mut original, mut restored) =
-        (TestServer::start().await, TestServer::start_with(config).await);
+    let mut original = TestServer::start().await;
+    let mut restored = TestServer::start_with(config).await;
     original.confirm_trade("exchange", "lost");
     let response = original.get("/v1/feed/page?after_cursor=0", "utility-000").await;
     let cursor = response.parse::<FeedPageResponse>().cursor;

@@ -26,7 +26,8 @@ fn add_blocks(server: &mut TestServer, prefix: &str) {
         };
         (0..count).map(create_trade).collect()
     };
-    let (agreed, pending) = (create_trades(203, "agreed"), create_trades(12, "pending"));
+    let agreed = create_trades(203, "agreed");
+    let pending = create_trades(12, "pending");
     let mismatch = Trade { price_per_mwh: Price(1), ..pending[3].clone() };
     server.finalize_block(&[]);
     server.finalize_block(&[server.sign_batch("exchange", agreed.clone())]);
@@ -77,7 +78,8 @@ fn list_files(directory: &Path) -> Vec<PathBuf> {
 
 #[tokio::test]
 async fn reads_are_the_same_from_blocks_memory_files_and_damaged_files() {
-    let (mut server, directory) = (start_server().await, tempfile::tempdir().unwrap());
+    let mut server = start_server().await;
+    let directory = tempfile::tempdir().unwrap();
     add_blocks(&mut server, "a");
     add_blocks(&mut server, "b");
     let expected = read_all(&server).await;
@@ -123,7 +125,8 @@ async fn index_is_kept_only_for_the_blocks_that_it_was_built_from() {
 
 #[tokio::test]
 async fn part_is_deleted_once_all_its_blocks_are_pruned() {
-    let (mut server, directory) = (start_server().await, tempfile::tempdir().unwrap());
+    let mut server = start_server().await;
+    let directory = tempfile::tempdir().unwrap();
     let mut indexer = server.api.open_indexer(directory.path()).unwrap();
     for prefix in ["a", "b"] {
         add_blocks(&mut server, prefix);

@@ -70,7 +70,8 @@ async fn every_described_operation_answers_as_described() {
 #[tokio::test]
 async fn every_reference_in_the_description_resolves() {
     let answer = TestServer::start().await.get("/openapi.json", "").await;
-    let (description, text) = (answer.parse::<Value>(), str::from_utf8(&answer.body).unwrap());
+    let description = answer.parse::<Value>();
+    let text = str::from_utf8(&answer.body).unwrap();
     let references = text.split("\"$ref\":\"#").skip(1).map(|rest| rest.split('"').next().unwrap());
     let references = BTreeSet::from_iter(references);
     assert!(references.contains("/components/schemas/Receipt"));

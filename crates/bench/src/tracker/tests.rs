@@ -69,7 +69,8 @@ fn measures_latency_from_scheduled_time_to_later_receipt() {
 
 #[test]
 fn counts_missing_and_unsent_trades_as_infinitely_slow() {
-    let (mut tracker, trade) = (create_tracker(0, None), create_trade("a"));
+    let mut tracker = create_tracker(0, None);
+    let trade = create_trade("a");
     for row_index in 0..99 {
         tracker.add_row(create_row(row_index, 0, &trade));
     }
@@ -103,7 +104,8 @@ fn reports_each_second_and_leaves_warm_up_out_of_totals() {
 
 #[test]
 fn moves_cash_once_for_a_resubmitted_trade() {
-    let (trade, settled) = (create_trade("a"), [create_answer(Outcome::Settled, 11); 2]);
+    let trade = create_trade("a");
+    let settled = [create_answer(Outcome::Settled, 11); 2];
     let (report, seller_change) = track_rows(&[(&trade, settled), (&trade, settled)]);
     assert_eq!((report.settled_count, report.failures.len()), (2, 0));
     assert_eq!(seller_change, trade.compute_amount().0);

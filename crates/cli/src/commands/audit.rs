@@ -82,7 +82,8 @@ fn export_chain(session: &SessionArgs, path: &Path) -> Result<()> {
     let chain = &*session.chain;
     let (file, mut last_block) =
         open_export(chain, path).with_context(|| format!("cannot continue {}", path.display()))?;
-    let (start_height, mut writer) = (last_block.height, BufWriter::new(&file));
+    let start_height = last_block.height;
+    let mut writer = BufWriter::new(&file);
     // A verified height keeps a node from ending the export early.
     let min_height = session.reader.get_verified_height();
     let progress_bar = create_progress_bar(min_height.0).with_message("blocks exported");
@@ -129,10 +130,12 @@ fn open_export(chain: &Chain, path: &Path) -> Result<(File, BlockRef)> {
         file.write_all(&header)?;
         file.rewind()?;
     }
-    let (mut reader, mut last_block) = (BufReader::new(&file), chain.genesis_block());
+    let mut reader = BufReader::new(&file);
+    let mut last_block = chain.genesis_block();
     read_export_header(&mut reader, chain)?;
     let length = loop {
-        let (length, height) = (reader.stream_position()?, last_block.height.next());
+        let length = reader.stream_position()?;
+        let height = last_block.height.next();
         let record = match ExportRecord::read_from(&mut reader) {
             Ok(None) | Err(ExportError::Truncated) => break length,
             Ok(Some(record)) => record.check_parent(last_block).map(|()| record),

@@ -171,7 +171,8 @@ fn read_participant_keys(chain: &Chain, directory: &Path) -> Result<BTreeMap<Nam
 
 fn parse_shard(text: &str) -> Result<(usize, usize)> {
     let (index, count) = text.split_once('/').context("expected INDEX/COUNT, such as 0/4")?;
-    let (index, count) = (index.parse()?, count.parse()?);
+    let index = index.parse()?;
+    let count = count.parse()?;
     ensure!(index < count, "INDEX {index} must be less than COUNT {count}");
     Ok((index, count))
 }

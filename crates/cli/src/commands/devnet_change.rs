@@ -29,7 +29,8 @@ pub struct Args {
 }
 
 pub fn run(Args { dir, additions, removals, rekeyings }: Args) -> Result<()> {
-    let (mut devnet, executable) = (Devnet::open(&dir)?, std::env::current_exe()?);
+    let mut devnet = Devnet::open(&dir)?;
+    let executable = std::env::current_exe()?;
     let mut updates = Vec::new();
     for node in additions {
         updates.push(devnet.prepare_addition(&executable, node)?);

@@ -105,7 +105,9 @@ fn export_evidence(session: &Session, output: &Path) -> Result<()> {
     let nodes = session.reader.list_history_nodes();
     let requests = stream::iter(&nodes).map(async |&n| (n, fetch_records(session, n).await));
     let mut answers = requests.buffer_unordered(MAX_CONCURRENT_REQUESTS);
-    let (mut records, mut seen_digests, mut answer_count) = (BTreeMap::new(), BTreeSet::new(), 0);
+    let mut records = BTreeMap::new();
+    let mut seen_digests = BTreeSet::new();
+    let mut answer_count = 0;
     while let Some((node, answer)) = session.runtime.block_on(answers.next()) {
         let result = answer.and_then(|answer| {
             for record in answer {
@@ -124,7 +126,8 @@ fn export_evidence(session: &Session, output: &Path) -> Result<()> {
         }
     }
     ensure!(answer_count > 0, "none of the {} nodes answered", nodes.len());
-    let (chain_id, evidence) = (session.chain.id(), Vec::from_iter(records.into_values()));
+    let chain_id = session.chain.id();
+    let evidence = Vec::from_iter(records.into_values());
     let chain = session.reader.chain();
     let epoch_proofs = chain.list_epoch_proofs(chain.epoch());
     let file =
@@ -170,7 +173,8 @@ fn replay_accused_blocks(
     chain_file: &Path,
     checked: &[Result<Evidence>],
 ) -> Result<Replays> {
-    let (mut blocks_by_parent, mut replays) = (BTreeMap::<_, Vec<_>>::new(), Replays::new());
+    let mut blocks_by_parent = BTreeMap::<_, Vec<_>>::new();
+    let mut replays = Replays::new();
     for evidence in checked {
         if let Ok(Evidence::InvalidBlock { block, .. }) = evidence {
             blocks_by_parent.entry(block.header().parent_id).or_default().push(block);
@@ -196,7 +200,8 @@ fn describe_offence(evidence: &Evidence, replays: Option<&Replays>) -> Result<St
             format!("signed two votes in view {}", votes[0].data.view)
         }
         Evidence::InvalidBlock { block, .. } => {
-            let (slot, parent_id) = (block.header().slot, block.header().parent_id);
+            let slot = block.header().slot;
+            let parent_id = block.header().parent_id;
             match replays.context("an invalid block needs --chain")?.get(&block.id()) {
                 Some(Err(error)) => format!("signed an invalid block for slot {slot}: {error}"),
                 Some(Ok(())) => bail!("the block for slot {slot} is valid"),

@@ -54,7 +54,8 @@ pub fn replay_from_checkpoint(
     };
     let chain = Arc::new(load_epochs(directory, chain)?);
     let RestoredState { mut ledger, mut writer, .. } = state.restore_without_log(&chain)?;
-    let (mut stored_epoch, mut last_proof) = (chain.epoch(), None);
+    let mut stored_epoch = chain.epoch();
+    let mut last_proof = None;
     let result =
         continue_replay(&mut ledger, path, |_, Finalization { view, entries, .. }, proof| {
             if view.chain().epoch() > stored_epoch {
@@ -77,7 +78,8 @@ fn continue_replay(
 ) -> Result<AuditSummary> {
     let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
     let progress_bar = create_progress_bar(file.metadata()?.len()).with_message("bytes replayed");
-    let (mut reader, view) = (BufReader::new(progress_bar.wrap_read(file)), ledger.get_view());
+    let mut reader = BufReader::new(progress_bar.wrap_read(file));
+    let view = ledger.get_view();
     (read_export_header(&mut reader, view.chain()))
         .and_then(|()| skip_records(&mut reader, view.block()))
         .with_context(|| path.display().to_string())?;

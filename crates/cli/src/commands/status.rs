@@ -79,7 +79,8 @@ pub fn run(args: Args) -> Result<()> {
     let nodes = rows.iter().filter(|row| row.status.is_some()).map(|row| row.node).collect();
     let problems = runtime.block_on(fetch_problems(&reader, nodes, REQUEST_TIMEOUT));
     problems.iter().for_each(print_problem);
-    let (unhealthy_count, node_count) = (count_unhealthy(&rows), rows.len());
+    let unhealthy_count = count_unhealthy(&rows);
+    let node_count = rows.len();
     ensure!(
         unhealthy_count == 0,
         "{unhealthy_count} of {node_count} nodes are not active with a lag of at most {}",

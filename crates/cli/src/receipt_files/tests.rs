@@ -30,7 +30,8 @@ fn create_receipt(fixture: &Fixture, height: u64) -> Receipt {
 
 #[test]
 fn a_reused_identity_never_replaces_a_receipt() {
-    let (fixture, directory) = (Fixture::default(), tempfile::tempdir().unwrap());
+    let fixture = Fixture::default();
+    let directory = tempfile::tempdir().unwrap();
     let verifier = ReceiptVerifier::new(Arc::clone(&fixture.chain)).unwrap();
     let receipts = [1, 2, 3].map(|height| create_receipt(&fixture, height));
     let save = |receipt| verifier.save_in_directory(directory.path(), receipt).unwrap();

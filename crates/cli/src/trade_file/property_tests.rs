@@ -137,11 +137,13 @@ fn generate_trades(rng: &mut StdRng, fixture: &Fixture) -> Vec<Trade> {
 
 #[test]
 fn reads_every_convention_exactly_or_refuses_it() {
-    let (fixture, signer) = (Fixture::default(), parse_name("utility-000"));
+    let fixture = Fixture::default();
+    let signer = parse_name("utility-000");
     let mut accepted_count = 0;
     for seed in 0..SEED_COUNT {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let (style, expected) = (FileStyle::generate(rng), generate_trades(rng, &fixture));
+        let style = FileStyle::generate(rng);
+        let expected = generate_trades(rng, &fixture);
         let bytes = style.write_file(rng, &expected);
         let text = String::from_utf8_lossy(&bytes);
         for is_declared in [false, true] {

@@ -64,11 +64,13 @@ impl Table {
         }
         let find_encoding_defect = |cells: &Cells| {
             let index = cells.iter().position(|cell| has_errors && cell.contains('\u{fffd}'))?;
-            let (column, encoding) = (COLUMNS[index], encoding.name());
+            let column = COLUMNS[index];
+            let encoding = encoding.name();
             Some(format!("{column} is not valid {encoding}; save the file as CSV UTF-8"))
         };
         let body = &text[header.byte_offset..];
-        let (mut rows, mut trailer_count) = (Vec::new(), 0);
+        let mut rows = Vec::new();
+        let mut trailer_count = 0;
         for record in create_reader(body, header.separator).into_records().skip(1) {
             let record = record?;
             let cells = select_cells(&record);

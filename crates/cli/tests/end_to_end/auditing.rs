@@ -88,8 +88,8 @@ fn replay_continues_from_its_checkpoint_and_only_on_the_same_chain() {
     for (trade_id, total) in [("c", "4 confirmations"), ("d", "6 confirmations")] {
         workspace.submit_as_agent("receipts", &[("a", "10"), (trade_id, "30")], 0);
         export_until(total);
-        let (continued, whole) =
-            (workspace.run_command(&replay, 0), workspace.run_command(REPLAY, 0));
+        let continued = workspace.run_command(&replay, 0);
+        let whole = workspace.run_command(REPLAY, 0);
         let (counts, end) = continued.stdout.split_once(" up to ").unwrap();
         assert!(
             counts.contains("2 confirmations and 1 final results after the checkpoint"),

@@ -109,7 +109,8 @@ fn launch_rotates_back_to_leader_0_after_a_slow_start_has_ended_its_term() {
             wait_for_value("a new term", || get_term("leader-1").filter(|&term| term > 0));
             workspace.signal_node("leader-0", Signal::SIGCONT);
         });
-        let (executable, timeout) = (env!("CARGO_BIN_EXE_hinterland"), Duration::from_mins(1));
+        let executable = env!("CARGO_BIN_EXE_hinterland");
+        let timeout = Duration::from_mins(1);
         let (faults, is_interrupted) = Default::default();
         devnet.launch_cluster(executable.as_ref(), &faults, timeout, &is_interrupted).unwrap();
     });

@@ -24,8 +24,8 @@ impl Workspace {
     pub fn read_gauge(&self, node: &str, series: &str) -> Option<f64> {
         let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
         let mut response = agent.get(self.get_node(node).api_url + "/metrics").call().ok()?;
-        let (text, prefix) =
-            (response.body_mut().read_to_string().ok()?, format!("hinterland_{series} "));
+        let text = response.body_mut().read_to_string().ok()?;
+        let prefix = format!("hinterland_{series} ");
         text.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok())
     }
 

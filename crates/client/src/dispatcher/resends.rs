@@ -27,10 +27,10 @@ impl Dispatcher {
         last_executed: Option<u64>,
         mut suspects: Vec<ProducerIndex>,
     ) {
-        let (sealed_at, parameters) =
-            (get_slot_time(&self.chain, header.slot), self.chain.parameters());
-        let (producers, primary) =
-            (self.router.list_producers(), self.router.get_primary(header.slot));
+        let sealed_at = get_slot_time(&self.chain, header.slot);
+        let parameters = self.chain.parameters();
+        let producers = self.router.list_producers();
+        let primary = self.router.get_primary(header.slot);
         // The producer's size limit is not in the header, so a full block can only be inferred.
         let is_large = header.confirmation_count as usize + MAX_BATCH_CONFIRMATIONS
             > parameters.base_block_size as usize;

@@ -41,7 +41,8 @@ async fn trade_is_not_unknown_if_one_validator_says_so_and_the_others_time_out()
         if node.index > 0 {
             return std::future::pending().await;
         }
-        let (code, message) = (ErrorCode::UnknownTrade, String::new());
+        let code = ErrorCode::UnknownTrade;
+        let message = String::new();
         Err::<(), _>(NodeError::Refused(ErrorResponse { code, message, height: None }))
     };
     let (_, result) = query_nodes(&nodes, 1, Duration::from_millis(50), query).await;

@@ -32,7 +32,9 @@ pub(super) struct NearestNodes {
 
 impl NearestNodes {
     pub fn new(round_trips: RoundTrips) -> Self {
-        let (now, searched, probes) = (Instant::now(), BTreeSet::new(), JoinSet::new());
+        let now = Instant::now();
+        let searched = BTreeSet::new();
+        let probes = JoinSet::new();
         Self { round_trips, next_move_at: now, searched, next_search_at: now, probes }
     }
 
@@ -57,7 +59,8 @@ impl NearestNodes {
 
     /// Returns the first of the nearest `nodes`, if that at `index` is not as near and a move is allowed.
     pub fn take_move(&mut self, nodes: &[NodeId], index: usize) -> Option<usize> {
-        let (nearest, now) = (self.list_nearest(nodes), Instant::now());
+        let nearest = self.list_nearest(nodes);
+        let now = Instant::now();
         let &first =
             nearest.first().filter(|_| !nearest.contains(&index) && self.next_move_at <= now)?;
         self.next_move_at = now + MIN_MOVE_INTERVAL;
@@ -82,8 +85,8 @@ impl NearestNodes {
             .filter(|node| node.role != Role::Producer && !self.searched.contains(node));
         for &node in others.sample(&mut rand::rng(), probe_count) {
             self.searched.insert(node);
-            let (probing, round_trips) =
-                (probe_node(reader.clone(), node), self.round_trips.clone());
+            let probing = probe_node(reader.clone(), node);
+            let round_trips = self.round_trips.clone();
             self.probes.spawn(async move {
                 if let (_, Some(probe)) = probing.await {
                     round_trips.send_modify(|all| _ = all.insert(node, probe.round_trip));

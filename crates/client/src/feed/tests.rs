@@ -16,7 +16,8 @@ fn create_feed(fixture: &Fixture, round_trips: BTreeMap<NodeId, Duration>) -> Fe
     let endpoints = nodes.into_iter().flatten().map(|node| (node, "http://unused.invalid".into()));
     let options = ClientOptions { endpoints: endpoints.collect(), ..Default::default() };
     let reader = ChainReader::new(fixture.chain.clone(), Credentials::Anonymous, &options).unwrap();
-    let (round_trips, sender) = (watch::Sender::new(round_trips), mpsc::channel(1).0);
+    let round_trips = watch::Sender::new(round_trips);
+    let sender = mpsc::channel(1).0;
     let feed = Feed::new(reader, get_utility_name(0), Session::new(), round_trips, sender);
     Feed { next_height: Height(1), ..feed }
 }
@@ -24,8 +25,10 @@ fn create_feed(fixture: &Fixture, round_trips: BTreeMap<NodeId, Duration>) -> Fe
 #[tokio::test]
 async fn refuses_a_frame_without_other_results_after_a_pending_confirmation() {
     let fixture = Fixture::default();
-    let (mut feed, mut ledger) = (create_feed(&fixture, BTreeMap::new()), create_ledger(&fixture));
-    let (signer, session) = (feed.participant, feed.session.clone());
+    let mut feed = create_feed(&fixture, BTreeMap::new());
+    let mut ledger = create_ledger(&fixture);
+    let signer = feed.participant;
+    let session = feed.session.clone();
     let trades = vec![fixture.create_trade("a", 0, 1)];
     let content =
         BatchContent { signer, nonce: session.create_nonce(), expiry_slot: Slot(9), trades };
@@ -45,7 +48,8 @@ async fn refuses_a_block_of_a_restored_chain_that_lacks_the_last_block() {
     let fixture = Fixture::default();
     let mut feed = create_feed(&fixture, BTreeMap::new());
     let subject = (feed.participant, feed.session.id, false);
-    let (mut original, mut restored) = (create_ledger(&fixture), create_ledger(&fixture));
+    let mut original = create_ledger(&fixture);
+    let mut restored = create_ledger(&fixture);
     let finalize_block =
         |ledger: &mut _, slot| finalize_results(&fixture, ledger, (Slot(slot), 0), &[], subject);
     feed.accept_results(finalize_block(&mut original, 1).into()).await.unwrap();
@@ -73,13 +77,14 @@ fn create_frame(fixture: &Fixture, trade_count: usize) -> Vec<u8> {
         delivery_start: QuarterHour(1),
         ..fixture.create_trade(&"\u{10000}".repeat(TradeId::MAX_CHARACTERS), 0, 1)
     };
-    let (signer, trades) =
-        (get_utility_name(0), Vec::from_iter((0..trade_count).map(create_trade)));
+    let signer = get_utility_name(0);
+    let trades = Vec::from_iter((0..trade_count).map(create_trade));
     let sign_batch = |(index, trades): (u64, &[Trade])| {
         fixture.sign_batch(signer, Slot(9 + index), trades.to_vec())
     };
     let batches = Vec::from_iter((0..).zip(trades.chunks(250)).map(sign_batch));
-    let (mut ledger, subject) = (create_ledger(fixture), (signer, Session::new().id, true));
+    let mut ledger = create_ledger(fixture);
+    let subject = (signer, Session::new().id, true);
     let results = finalize_results(fixture, &mut ledger, (Slot(1), 0), &batches, subject);
     FeedFrame::Compact(results.into()).encode_prefixed()
 }
@@ -106,7 +111,8 @@ async fn reads_the_longest_frame_of_a_full_block() {
 #[tokio::test]
 async fn refuses_a_long_frame_before_its_end_unless_a_final_header_justifies_its_length() {
     let fixture = Fixture::default();
-    let (empty, full) = (create_frame(&fixture, 0), create_frame(&fixture, 6_000));
+    let empty = create_frame(&fixture, 0);
+    let full = create_frame(&fixture, 6_000);
     let other_chain = Fixture::new(&FixtureConfig { producer_count: 5, ..Default::default() });
     let forged = create_frame(&other_chain, 6_000);
     for (mut frame, length, height, expected) in [
@@ -125,15 +131,17 @@ async fn refuses_a_long_frame_before_its_end_unless_a_final_header_justifies_its
 /// Returns a feed that knows only epoch 0, and whose nodes have block 2 of epoch 1.
 async fn create_feed_of_old_epoch(delay: Duration) -> Feed {
     let fixture = Fixture::default();
-    let (chain, epoch, height) = (fixture.chain.to_genesis(), Epoch(1), Height(2));
+    let chain = fixture.chain.to_genesis();
+    let epoch = Epoch(1);
+    let height = Height(2);
     let epoch_proofs = replace_producers(&fixture).list_epoch_proofs(epoch);
     let FinalityProof { certificate, headers } = &epoch_proofs[0].finality_proof;
     let header = BlockHeader { epoch, height, node_change: None, ..headers[0].clone() };
     let block = BlockRef { height, slot: header.slot, id: header.compute_id() };
     let data = VoteData { epoch, block, justify_block: block, ..certificate.data };
     let proof = FinalityProof { certificate: fixture.certify(data), headers: vec![header] };
-    let (status, epochs) =
-        (encode_status(&chain, height), EpochsResponse { height, epoch, epoch_proofs });
+    let status = encode_status(&chain, height);
+    let epochs = EpochsResponse { height, epoch, epoch_proofs };
     let create_body = move |path: &str| match path {
         "/v1/status" => status.clone(),
         "/v1/blocks/2" => encode_block(&proof),
@@ -193,7 +201,8 @@ async fn finds_a_node_that_is_ahead_when_every_node_is_distant() {
 
 #[tokio::test]
 async fn a_long_round_trip_does_not_extend_the_timeout_between_frames() {
-    let (chain, hour) = (Fixture::default().chain, Duration::from_secs(3_600));
+    let chain = Fixture::default().chain;
+    let hour = Duration::from_secs(3_600);
     let keep_alive = FeedFrame::KeepAlive.encode_prefixed();
     assert!(INITIAL_WINDOW_BYTES.is_multiple_of(keep_alive.len()));
     let create_body = move |_: &str| keep_alive.repeat(INITIAL_WINDOW_BYTES);

@@ -66,7 +66,8 @@ impl ChainReader {
     async fn verify_quorum_height(&self) -> Result<NodeId, Vec<Answer<NodeStatus>>> {
         let quorum_size = self.chain().quorum_threshold();
         let mut requests = std::pin::pin!(self.request_statuses(&[Role::Validator]).fuse());
-        let (mut answers, mut heights) = (Vec::new(), Vec::new());
+        let mut answers = Vec::new();
+        let mut heights = Vec::new();
         loop {
             let target = heights.get(quorum_size - 1).copied();
             // Returns true once a further answer completes the quorum or lowers its height.

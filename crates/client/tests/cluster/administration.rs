@@ -15,7 +15,8 @@ async fn apply_action(cluster: &Cluster, reader: &ChainReader, action: AdminActi
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rotation_closes_the_client_and_the_new_key_connects() {
     let cluster = Cluster::start();
-    let (participant, key) = (get_utility_name(0), SigningKey::generate());
+    let participant = get_utility_name(0);
+    let key = SigningKey::generate();
     let client = cluster.create_client("utility-000");
     let mut submission = client.submit(cluster.create_trade("t")).unwrap();
     assert!(wait_for(submission.wait_until_pending()).await);
@@ -42,7 +43,8 @@ async fn a_rotation_closes_the_client_and_the_new_key_connects() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_running_client_trades_with_an_admitted_participant_after_a_refresh() {
     let cluster = Cluster::start();
-    let (participant, key) = (get_utility_name(9), SigningKey::generate());
+    let participant = get_utility_name(9);
+    let key = SigningKey::generate();
     let client = cluster.create_client("utility-000");
     let trade = Trade { seller: participant, ..cluster.create_trade("t") };
     let admission = AdminAction::AdmitParticipant {
@@ -63,15 +65,18 @@ async fn a_running_client_trades_with_an_admitted_participant_after_a_refresh() 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_participant_signs_and_connects_before_the_validators_publish_its_admission() {
     let cluster = Cluster::start();
-    let (chain, options) = (&cluster.fixture.chain, &cluster.options);
+    let chain = &cluster.fixture.chain;
+    let options = &cluster.options;
     let create_reader =
         || ChainReader::new(chain.clone(), Credentials::Anonymous, options).unwrap();
     cluster.wait_until(|cluster| cluster.get_height() >= Height(1)).await;
     for validator in chain.iter_node_ids(Role::Validator) {
         cluster.lock_behaviour(validator).is_stale = true;
     }
-    let (participant, key) = (get_utility_name(9), SigningKey::generate());
-    let (public_key, credit_limit) = (key.public_key(), Amount(0));
+    let participant = get_utility_name(9);
+    let key = SigningKey::generate();
+    let public_key = key.public_key();
+    let credit_limit = Amount(0);
     let admission = AdminAction::AdmitParticipant { participant, public_key, credit_limit };
     apply_action(&cluster, &create_reader(), admission).await;
 
@@ -94,7 +99,8 @@ async fn a_new_participant_signs_and_connects_before_the_validators_publish_its_
 #[tokio::test]
 async fn an_agent_that_is_revoked_after_a_duplicate_resolves_every_resubmission() {
     let cluster = Cluster::start();
-    let (fixture, client) = (&cluster.fixture, cluster.create_client("exchange"));
+    let fixture = &cluster.fixture;
+    let client = cluster.create_client("exchange");
     let trades = [fixture.create_trade("a", 0, 1), fixture.create_trade("b", 1, 2)];
     let submit_trades = || join_all(trades.clone().map(|trade| client.submit(trade).unwrap()));
     let originals = wait_for(submit_trades()).await;
@@ -105,7 +111,8 @@ async fn an_agent_that_is_revoked_after_a_duplicate_resolves_every_resubmission(
     let accepted_count = cluster.count_accepted_batches();
     let resubmissions = submit_trades();
     cluster.wait_until(|cluster| cluster.count_accepted_batches() > accepted_count).await;
-    let (participant, agent) = (get_utility_name(0), parse_name("exchange"));
+    let participant = get_utility_name(0);
+    let agent = parse_name("exchange");
     let slot = fixture.chain.get_slot_at(Timestamp::now());
     let signed = fixture.sign_transaction(AdminAction::RevokeAgent { participant, agent }, slot);
     cluster.resume_chain_with(Batch::from_transaction(signed, Slot(slot.0 + 600)).unwrap());
@@ -121,7 +128,8 @@ async fn connects_when_the_system_clock_is_an_hour_behind_the_chain() {
     let genesis_time = Timestamp::now() + std::time::Duration::from_hours(1);
     let cluster = Cluster::start_with(genesis_time, |_| hinterland_api::ApiConfig::default());
     cluster.wait_until(|cluster| cluster.get_height() >= Height(1)).await;
-    let (chain, name) = (cluster.fixture.chain.clone(), get_utility_name(0));
+    let chain = cluster.fixture.chain.clone();
+    let name = get_utility_name(0);
     let key = cluster.fixture.member_keys[&name].clone();
     let client = Client::connect(chain, name, key, cluster.options.clone()).await;
     assert_eq!(client.err().map(|error| error.to_string()), None);

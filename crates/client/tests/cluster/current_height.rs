@@ -20,7 +20,8 @@ async fn settle_without_validators(cluster: &Cluster, stale_count: u16) {
 
 /// Each reader asks a random validator first.
 async fn assert_new_readers_are_current(cluster: &Cluster) {
-    let (name, chain) = (parse_name("utility-000"), &cluster.fixture.chain);
+    let name = parse_name("utility-000");
+    let chain = &cluster.fixture.chain;
     let create_credentials =
         || Credentials::Key { name, key: cluster.fixture.member_keys[&name].clone() };
     let create_reader =

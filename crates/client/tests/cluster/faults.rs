@@ -89,7 +89,8 @@ async fn ignores_forged_feeds_and_reads() {
     let honest_node = NodeId::new(Role::Validator, 2);
     let configure = |node| ApiConfig { falsify_reads: node != honest_node, ..Default::default() };
     let cluster = Cluster::start_with(Timestamp::now(), configure);
-    let (client, trade) = (cluster.create_client("exchange"), cluster.create_trade("a"));
+    let client = cluster.create_client("exchange");
+    let trade = cluster.create_trade("a");
     assert_settles(&cluster, &client, "a").await;
     assert_settles(&cluster, &client, "a").await;
 

@@ -127,18 +127,22 @@ impl Cluster {
         config: &FixtureConfig,
         configure: impl Fn(NodeId) -> ApiConfig,
     ) -> Arc<Self> {
-        let (start_time, fixture) = (Timestamp::now(), Fixture::new(config));
-        let (chain, directory) = (fixture.chain.clone(), tempfile::tempdir().unwrap());
+        let start_time = Timestamp::now();
+        let fixture = Fixture::new(config);
+        let chain = fixture.chain.clone();
+        let directory = tempfile::tempdir().unwrap();
         let (store, _) = Store::open(directory.path(), chain.id(), get_producer(0)).unwrap();
         let ledger = Ledger::new(chain.clone(), Arc::new(MemoryIndex::default()));
-        let (mut options, mut servers) = (ClientOptions::default(), BTreeMap::new());
+        let mut options = ClientOptions::default();
+        let mut servers = BTreeMap::new();
         options.read_timeout = Duration::from_secs(60);
         let mempool = Arc::<Mutex<_>>::default();
         for name in chain.iter_node_ids(Role::Producer).chain(chain.iter_node_ids(Role::Validator))
         {
             let node =
                 Arc::new(MockNode { name, behaviour: Mutex::default(), mempool: mempool.clone() });
-            let (listener, config) = (TcpListener::bind("127.0.0.1:0").unwrap(), configure(name));
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let config = configure(name);
             let scheme = if config.tls.is_some() { "https" } else { "http" };
             options
                 .endpoints
@@ -264,7 +268,8 @@ impl Cluster {
     fn produce_block(&self) {
         let Replica { ledger, store, skipped_time, is_stalled } =
             &mut *self.replica.lock().unwrap();
-        let (chain, parent) = (&self.fixture.chain, ledger.get_view().block());
+        let chain = &self.fixture.chain;
+        let parent = ledger.get_view().block();
         let elapsed = Timestamp::now().duration_since(self.start_time) + *skipped_time;
         let slot = chain.get_slot_at(chain.genesis().genesis_time_ms + elapsed);
         if *is_stalled || slot <= parent.slot {
@@ -277,8 +282,8 @@ impl Cluster {
         let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit: 6_000 };
         let key = self.fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
         let block = ledger.build_block(&template, &batches, key).unwrap();
-        let (finalization, proof) =
-            (ledger.finalize_block(block.id()), self.fixture.prove_finality(&block));
+        let finalization = ledger.finalize_block(block.id());
+        let proof = self.fixture.prove_finality(&block);
         let finalized =
             FinalizedBlock { block, results: finalization.tree.results().clone(), proof };
         store.append_finalized(&finalized).unwrap();

@@ -33,7 +33,8 @@ async fn measure_slot_wait() {
         wait_for(client.wait_until_ready()).await;
     }
 
-    let (start, trade_count) = (Instant::now(), TRADES_PER_SECOND * DURATION_S);
+    let start = Instant::now();
+    let trade_count = TRADES_PER_SECOND * DURATION_S;
     for index in 0..trade_count {
         let scheduled_at = start + Duration::from_secs(index.into()) / TRADES_PER_SECOND;
         std::thread::sleep(scheduled_at.saturating_duration_since(Instant::now()));
@@ -44,7 +45,8 @@ async fn measure_slot_wait() {
         }
     }
 
-    let (chain, mut waits_ms) = (&cluster.fixture.chain, Vec::new());
+    let chain = &cluster.fixture.chain;
+    let mut waits_ms = Vec::new();
     while waits_ms.len() < 2 * trade_count as usize {
         for (submitted_ms, resolution) in wait_for(updates.recv()).await.unwrap().resolutions {
             assert_eq!(resolution.outcome(), Outcome::Settled);
@@ -53,7 +55,8 @@ async fn measure_slot_wait() {
         }
     }
     waits_ms.sort();
-    let (p99, max) = (waits_ms[waits_ms.len() * 99 / 100], waits_ms[waits_ms.len() - 1]);
+    let p99 = waits_ms[waits_ms.len() * 99 / 100];
+    let max = waits_ms[waits_ms.len() - 1];
     let batch_count = cluster.count_accepted_batches() / (2 * DURATION_S as usize);
     println!("slot wait p99 {p99} ms, max {max} ms, {batch_count} batches per block");
 }

@@ -16,7 +16,8 @@ async fn both_parties_get_a_receipt_that_verifies() {
     let (buyer, seller) =
         (cluster.create_client("utility-000"), cluster.create_client("utility-001"));
     let trade = cluster.create_trade("../a b?ü%");
-    let (reader, identity) = (buyer.reader(), trade.to_identity());
+    let reader = buyer.reader();
+    let identity = trade.to_identity();
     assert_eq!(reader.find_trade(&identity).await.unwrap(), TradeLookup::Unknown);
     let mut submission = buyer.submit(trade.clone()).unwrap();
     assert!(wait_for(submission.wait_until_pending()).await);
@@ -82,7 +83,8 @@ async fn refuses_an_invalid_trade_and_a_full_queue_locally() {
 #[tokio::test]
 async fn rejects_a_wrong_key_and_a_wrong_endpoint() {
     let cluster = Cluster::start();
-    let (chain, name) = (&cluster.fixture.chain, get_utility_name(0));
+    let chain = &cluster.fixture.chain;
+    let name = get_utility_name(0);
     let created = Client::new(chain.clone(), name, SigningKey::generate(), cluster.options.clone());
     assert!(matches!(created, Err(ConfigError::WrongKey { .. })));
     let mut options = cluster.options.clone();
@@ -94,9 +96,11 @@ async fn rejects_a_wrong_key_and_a_wrong_endpoint() {
 #[tokio::test]
 async fn an_auditor_reads_any_account_and_another_participant_does_not() {
     let cluster = Cluster::start();
-    let (client, trade) = (cluster.create_client("exchange"), cluster.create_trade("a"));
+    let client = cluster.create_client("exchange");
+    let trade = cluster.create_trade("a");
     let height = resolve_trade(&client, trade.clone()).await.result().height();
-    let (chain, name) = (&cluster.fixture.chain, parse_name("auditor"));
+    let chain = &cluster.fixture.chain;
+    let name = parse_name("auditor");
     let key = cluster.fixture.member_keys[&name].clone();
     let token = Token::sign(chain, &key, name, Timestamp::now() + MAX_TOKEN_LIFETIME);
     for credentials in [Credentials::Key { name, key }, Credentials::Token(token)] {
@@ -113,8 +117,8 @@ async fn an_auditor_reads_any_account_and_another_participant_does_not() {
 async fn connects_over_tls_only_to_the_configured_roots() {
     let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let directory = tempfile::tempdir().unwrap();
-    let (certificate_file, private_key_file) =
-        (directory.path().join("cert"), directory.path().join("key"));
+    let certificate_file = directory.path().join("cert");
+    let private_key_file = directory.path().join("key");
     std::fs::write(&certificate_file, certified.cert.pem()).unwrap();
     std::fs::write(&private_key_file, certified.signing_key.serialize_pem()).unwrap();
     let config = ApiConfig {

@@ -64,7 +64,8 @@ impl Default for HostEntry {
     fn default() -> Self {
         let (address, region, listen_ip) = Default::default();
         let [leaders, producers, validators, archives] = [0; 4];
-        let (name, first_port) = (String::new(), 7000);
+        let name = String::new();
+        let first_port = 7000;
         Self {
             name,
             address,

@@ -84,7 +84,8 @@ fn build_blocks(
 
 /// Returns the time in µs of each stage, and the CPU time of the whole process.
 fn run_validators(chain: &Arc<Chain>, blocks: &[EncodedBlock], count: usize) -> [f64; 5] {
-    let (barrier, start_us) = (Barrier::new(count), read_clock_us(ClockId::ProcessCPUTime));
+    let barrier = Barrier::new(count);
+    let start_us = read_clock_us(ClockId::ProcessCPUTime);
     let mut sums = [0.0; 5];
     thread::scope(|scope| {
         let spawn_validator = |_| {
@@ -103,7 +104,8 @@ fn run_validator(chain: &Arc<Chain>, blocks: &[EncodedBlock], barrier: &Barrier)
     let index_directory = tempfile::tempdir().unwrap();
     let index = hinterland_storage::open_trade_index(index_directory.path(), Height(0)).unwrap();
     let mut ledger = Ledger::new(chain.clone(), index);
-    let (mut times_us, mut cache) = ([0.0; 4], VecDeque::new());
+    let mut times_us = [0.0; 4];
+    let mut cache = VecDeque::new();
     for encoded in blocks {
         barrier.wait();
         let batches: Vec<Arc<Batch>> =

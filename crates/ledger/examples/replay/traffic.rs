@@ -34,8 +34,8 @@ pub struct Traffic<'a> {
 
 impl<'a> Traffic<'a> {
     pub fn new(fixture: &'a Fixture, signing: Signing) -> Self {
-        let (directory, base) =
-            (fixture.chain.genesis_directory(), fixture.create_trade("0", 0, 1));
+        let directory = fixture.chain.genesis_directory();
+        let base = fixture.create_trade("0", 0, 1);
         let mut contracts = Vec::new();
         for offset in 0..48 {
             let delivery_start = QuarterHour(base.delivery_start.0 + offset);

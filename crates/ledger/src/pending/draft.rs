@@ -45,7 +45,8 @@ impl NewPending<'_> {
 
     fn to_record(&self, height: Height) -> PendingRecord {
         let &Self { trade_digest, trade_index, delivery_start, quota_units, .. } = self;
-        let (identity, origin) = (self.get_identity(), self.get_origin(height));
+        let identity = self.get_identity();
+        let origin = self.get_origin(height);
         PendingRecord { identity, trade_digest, origin, trade_index, delivery_start, quota_units }
     }
 }
@@ -61,7 +62,8 @@ pub(crate) struct PendingDraft<'a> {
 
 impl<'a> PendingDraft<'a> {
     pub fn new(parent: &'a PendingSet, capacity: usize) -> Self {
-        let (added, current) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
+        let added = Vec::with_capacity(capacity);
+        let current = Vec::with_capacity(capacity);
         Self { parent, levels: parent.levels.clone(), added, current }
     }
 

@@ -183,8 +183,8 @@ impl PendingGroup {
     /// Returns the confirmations of the trades to which `participant` is a party.
     pub fn list_party_confirmations(&self, participant: Name) -> Vec<Confirmation> {
         let trades = self.iter_pending().map(|(index, _)| self.batch.get_trade(index));
-        let (trades, submitter) =
-            (trades.filter(|t| t.has_party(participant)), self.batch.signer());
+        let trades = trades.filter(|t| t.has_party(participant));
+        let submitter = self.batch.signer();
         trades.map(|trade| Confirmation { submitter, trade: trade.to_trade() }).collect()
     }
 
@@ -200,7 +200,8 @@ impl PendingGroup {
 
     /// Returns whether `batch` exceeds [`MAX_STORED_RATIO`] or [`MAX_STORED_BYTES_PER_UNIT`].
     fn is_sparse(&self) -> bool {
-        let (batch, pending_count) = (&self.batch, self.count_pending());
+        let batch = &self.batch;
+        let pending_count = self.count_pending();
         let size = batch.encoded_length() + DECODED_NAME_BYTES * batch.name_count();
         let is_oversized = |unit_count| size > MAX_STORED_BYTES_PER_UNIT * (unit_count + 1);
         let count_units = |(index, _)| usize::from(count_quota_units(&batch.get_trade(index)));

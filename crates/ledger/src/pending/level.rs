@@ -37,7 +37,8 @@ impl RecordTable {
 
     /// Has the result of [`IdentityTable::find_matches`].
     fn find_matches(&self, identities: &[IdentityDigest]) -> Vec<(usize, usize)> {
-        let (mut indexes, mut count) = (vec![0; identities.len()], 0);
+        let mut indexes = vec![0; identities.len()];
+        let mut count = 0;
         for (index, &identity) in identities.iter().enumerate() {
             indexes[count] = index;
             count += usize::from(self.filter[get_bit_index(identity, self.filter.len())]);
@@ -148,7 +149,9 @@ impl Levels {
     /// Merges the oldest level that violates [`LEVEL_RATIO`] with all later old levels.
     fn merge_old_levels(&mut self) {
         let old_count = self.0.partition_point(|level| level.age >= YOUNG_BLOCK_COUNT);
-        let (mut first_merged, mut merged_count, mut later_count) = (old_count, 0, 0);
+        let mut first_merged = old_count;
+        let mut merged_count = 0;
+        let mut later_count = 0;
         for (index, level) in self.0[..old_count].iter().enumerate().rev() {
             let live_count = level.count_live();
             if live_count < later_count * LEVEL_RATIO

@@ -58,7 +58,8 @@ pub(crate) struct PendingSet {
 
 impl PendingSet {
     pub fn new(trie: Trie<GroupEntry>) -> Self {
-        let (mut levels, mut records) = (Levels::default(), Vec::new());
+        let mut levels = Levels::default();
+        let mut records = Vec::new();
         for entry in trie.list_entries() {
             records.extend(entry.get_group().iter_records());
         }

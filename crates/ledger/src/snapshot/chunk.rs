@@ -32,7 +32,8 @@ impl IndexChunk {
             chunk.entries.retain(|entry| entry.location < end);
             (!chunk.entries.is_empty()).then_some(chunk)
         })?;
-        let (mut entry_count, mut later_entries) = (joined.entries.len(), Vec::new());
+        let mut entry_count = joined.entries.len();
+        let mut later_entries = Vec::new();
         while entry_count < MIN_REQUESTED_ENTRY_COUNT && !joined.is_last(indexed_height) {
             later_entries.push(std::mem::replace(&mut joined, stored.next()?).entries);
             entry_count += joined.entries.len();
@@ -64,7 +65,8 @@ impl IndexChunk {
 
 /// Divides the `entries` that follow `head` into chunks to store. It hashes all but the last chunk.
 pub(super) fn split_entries(head: Hash, entries: &[IndexEntry]) -> Vec<IndexChunk> {
-    let (mut chunks, mut remaining) = (Vec::<IndexChunk>::new(), entries);
+    let mut chunks = Vec::<IndexChunk>::new();
+    let mut remaining = entries;
     while !remaining.is_empty() {
         let is_link_start =
             |&index: &usize| !are_in_same_link(&remaining[index - 1], &remaining[index]);

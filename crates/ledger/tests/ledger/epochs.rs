@@ -19,7 +19,8 @@ fn block_applies_one_change_and_has_no_child_until_its_epoch_proof_is_known() {
     let mut ledger = Ledger::new(fixture.chain.clone(), Arc::new(MemoryIndex::default()));
     let build_block =
         |ledger: &mut Ledger, parent: BlockRef, producer_index, batches: &[Arc<Batch>]| {
-            let (slot, producer) = (parent.slot.next(), ProducerIndex(producer_index));
+            let slot = parent.slot.next();
+            let producer = ProducerIndex(producer_index);
             let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit: 100 };
             let key = fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
             ledger.build_block(&template, batches, key)

@@ -90,14 +90,17 @@ fn a_transaction_with_a_wrong_chain_expiry_or_value_is_invalid() {
     use TransactionError::*;
     let mut harness = Harness::default();
     let valid = harness.fixture.sign_transaction(create_suspension(), Slot(1)).transaction;
-    let (participant, expected) = (get_utility_name(0), valid.chain_id);
+    let participant = get_utility_name(0);
+    let expected = valid.chain_id;
     let expires_at = DateTime(harness.fixture.chain.get_slot_start(Slot(1)));
-    let (public_key, credit_limit) = (PublicKey::ZERO, Amount(-1));
+    let public_key = PublicKey::ZERO;
+    let credit_limit = Amount(-1);
     let first_delivery = QuarterHour::containing(expires_at.0);
     let closes_at = DateTime(expires_at.0 + MAX_GATE_EXTENSION);
     let with_action = |action| Transaction { action, ..valid.clone() };
     let with_amount = |amount| {
-        let (direction, reference) = (PaymentDirection::FromParticipant, "r".parse().unwrap());
+        let direction = PaymentDirection::FromParticipant;
+        let reference = "r".parse().unwrap();
         (
             with_action(RecordPayment { participant, direction, amount, reference }),
             InvalidAmount { amount },
@@ -193,7 +196,8 @@ fn each_authority_has_its_own_limit_per_block() {
 #[test]
 fn a_verified_batch_becomes_invalid_only_on_the_fork_that_rotates_its_key() {
     let mut harness = Harness::default();
-    let (participant, key) = (parse_name("exchange"), create_key(1));
+    let participant = parse_name("exchange");
+    let key = create_key(1);
     let rotation = RotateKey { participant, public_key: key.public_key() };
     let rotation = wrap_transaction(harness.fixture.sign_transaction(rotation, Slot(1)), 1);
     let [concurrent, late] = ["a", "b"]
@@ -235,7 +239,8 @@ fn a_write_set_with_a_false_transaction_outcome_or_participant_count_is_rejected
     let batch = wrap_transaction(harness.fixture.sign_transaction(create_suspension(), Slot(1)), 1);
     let block = harness.build_block(harness.get_view().block(), 1, &[batch]);
     let finalization = harness.producer.finalize_block(block.id());
-    let (valid, proof) = (finalization.tree.results(), harness.fixture.prove_finality(&block));
+    let valid = finalization.tree.results();
+    let proof = harness.fixture.prove_finality(&block);
     let edits: [fn(&mut BlockResults); 5] = [
         |results| results.transaction_outcomes[0] = TransactionOutcome::TooLate,
         |results| results.transaction_outcomes.clear(),

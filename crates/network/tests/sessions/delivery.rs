@@ -85,7 +85,8 @@ fn a_paused_peer_keeps_its_session_and_loses_no_frame() {
         sleep(Duration::from_millis(50));
     }
     drop(pauses);
-    let (mut control_frames, mut bulk_frames) = (vec![], vec![]);
+    let mut control_frames = vec![];
+    let mut bulk_frames = vec![];
     for _ in 0..160 {
         match dialler.receive_event().0 {
             Event::Frame(_, Lane::Control, frame) => control_frames.push(frame[0]),

@@ -113,7 +113,8 @@ impl TestNetwork {
 
     /// Returns `ACCEPTOR` and `DIALLER` once they are connected.
     pub fn start_pair(&self) -> (TestNode, TestNode) {
-        let (acceptor, dialler) = (self.start_node(ACCEPTOR), self.start_node(DIALLER));
+        let acceptor = self.start_node(ACCEPTOR);
+        let dialler = self.start_node(DIALLER);
         acceptor.expect_event(Event::Connected(DIALLER));
         dialler.expect_event(Event::Connected(ACCEPTOR));
         (acceptor, dialler)

@@ -76,7 +76,8 @@ impl Findings<'_> {
 
     /// Returns the problem that keeps this node from knowing anything about the others.
     fn find_own_exclusion(&self) -> Option<Problem> {
-        let (name, epoch) = (self.status.name, self.chain.epoch());
+        let name = self.status.name;
+        let epoch = self.chain.epoch();
         let (kind, message) = if self.chain.get_node(name).is_none() {
             (ProblemKind::NotMember, format!("{name} is not a node of epoch {epoch}"))
         } else if self.connected_peer_count == 0 {
@@ -144,8 +145,8 @@ impl Findings<'_> {
     }
 
     fn check_quorum(&self) -> Option<Problem> {
-        let (count, quorum) =
-            (self.count_available(Role::Validator), self.chain.quorum_threshold());
+        let count = self.count_available(Role::Validator);
+        let quorum = self.chain.quorum_threshold();
         let nodes = self.list_unavailable(Role::Validator);
         if nodes.is_empty() || count > quorum {
             return None;
@@ -201,8 +202,8 @@ impl Findings<'_> {
         let is_lost_vote = |node: &&NodeId| {
             node.role == Role::Validator && !self.survey.unavailable_nodes.contains_key(node)
         };
-        let (count, quorum) =
-            (self.count_available(Role::Validator), self.chain.quorum_threshold());
+        let count = self.count_available(Role::Validator);
+        let quorum = self.chain.quorum_threshold();
         let remaining_count = count - nodes.iter().filter(is_lost_vote).count();
         let is_cause = self.is_stalled() && count >= quorum && remaining_count < quorum;
         let clocks = offsets_ms.iter().map(|(node, &offset_ms)| {

@@ -74,7 +74,8 @@ fn fetch_blocks(
 #[test]
 fn a_block_is_sent_replayed_persisted_published_and_restored() {
     let network = TestNetwork::new();
-    let (fixture, config) = (&network.fixture, network.create_config(VALIDATOR));
+    let fixture = &network.fixture;
+    let config = network.create_config(VALIDATOR);
     let (producer, validator) = start_pair(&network, config.clone());
     let first = build_block(fixture, &producer, fixture.chain.genesis_block());
     let message = Message::Block(first.clone());

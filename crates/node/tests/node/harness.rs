@@ -96,7 +96,8 @@ impl TestNetwork {
     pub fn send_request(&self, node: NodeId, path: &str, body: &[u8]) -> (u16, String) {
         let mut socket = TcpStream::connect(self.create_config(node).api_listen_address).unwrap();
         socket.set_read_timeout(Some(TIMEOUT)).unwrap();
-        let (method, length) = (if body.is_empty() { "GET" } else { "POST" }, body.len());
+        let method = if body.is_empty() { "GET" } else { "POST" };
+        let length = body.len();
         let head = format!(
             "{method} {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\
              Content-Type: application/octet-stream\r\nContent-Length: {length}\r\n\r\n"

@@ -89,7 +89,8 @@ fn certified_block_with_a_false_root_fails_replay() {
 
 #[test]
 fn header_of_another_chain_or_file_type_is_refused() {
-    let (fixture, mut bytes) = (Fixture::default(), Vec::new());
+    let fixture = Fixture::default();
+    let mut bytes = Vec::new();
     write_export_header(&mut bytes, &fixture.chain).unwrap();
     read_export_header(&mut &bytes[..], &fixture.chain).unwrap();
     let other = Fixture::new(&FixtureConfig { seed: 99, ..FixtureConfig::default() });

@@ -117,7 +117,8 @@ fn trade_id_stays_text_in_csv() {
 #[test]
 fn omitted_or_added_trade_contradicts_the_proven_positions() {
     let trade = create_trade("t", 0, "2030-10-27T12:00:00Z", 15);
-    let (zone, delivery_start) = (trade.zone, trade.delivery_start);
+    let zone = trade.zone;
+    let delivery_start = trade.delivery_start;
     let proven = [Position { zone, delivery_start, net_quantity_mwh: Amount(100_000) }];
     let check = |trades: &[Trade], proven: &[Position]| {
         create_writer(StatementFormat::Json, trades, &mut Vec::new()).check_positions(proven)

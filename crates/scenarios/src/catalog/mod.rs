@@ -291,7 +291,8 @@ fn list_partition_scenarios(topology: &Topology) -> Vec<Scenario> {
 
 fn list_disk_scenarios(topology: &Topology) -> Vec<Scenario> {
     let f = topology.fault_threshold;
-    let (all, minority) = (|| topology.list_nodes(), || topology.select_validators(0..f));
+    let all = || topology.list_nodes();
+    let minority = || topology.select_validators(0..f);
     // With f others killed afterwards, no block is final without the vote of each returned one.
     let return_and_vote = || {
         let others = topology.select_validators(f..2 * f);

@@ -48,7 +48,8 @@ fn create_validator_replacement(topology: &Topology) -> Scenario {
 }
 
 fn create_node_rekeying(topology: &Topology) -> Scenario {
-    let (f, killed) = (topology.fault_threshold, list_killed_nodes(topology));
+    let f = topology.fault_threshold;
+    let killed = list_killed_nodes(topology);
     // The second change needs the votes of new keys, and includes nodes that are down.
     let rekey_nodes = |rekeyings| ChangeNodes { additions: vec![], removals: vec![], rekeyings };
     let others = topology.select_validators(f..2 * f);

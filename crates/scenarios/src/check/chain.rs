@@ -56,7 +56,8 @@ pub fn check_chain(history: &History, violations: &mut Violations) -> FinalChain
         }
     }
     let final_chain = verify_proofs(history, violations);
-    let (mut parent, mut epoch) = (history.chain.genesis_block(), Epoch(0));
+    let mut parent = history.chain.genesis_block();
+    let mut epoch = Epoch(0);
     for (&height, (id, header)) in &final_chain.blocks {
         if (height, header.parent_id) != (parent.height.next(), parent.id)
             || header.slot <= parent.slot
@@ -116,7 +117,8 @@ fn verify_proofs(history: &History, violations: &mut Violations) -> FinalChain {
             Vec::new()
         });
         for header in headers {
-            let (height, id) = (header.height, header.compute_id());
+            let height = header.height;
+            let id = header.compute_id();
             let (other_id, _) = final_chain.blocks.entry(height).or_insert((id, header));
             if *other_id != id {
                 let description = format!("{id} and {other_id} are both final at height {height}");

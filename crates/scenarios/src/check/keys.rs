@@ -38,7 +38,8 @@ pub fn check_key_uses(
         final_trades.insert((height, &result.trade));
         let current_key = find_key(result.submitter, Height(height.0 - 1));
         if !current_key.is_some_and(|key| keys.contains(&key)) {
-            let (identity, signer) = (result.trade.to_identity(), result.submitter);
+            let identity = result.trade.to_identity();
+            let signer = result.submitter;
             let description =
                 format!("{identity} is final at height {height} under another key of {signer}");
             violations.add(Check::OnlyCurrentKey, description);

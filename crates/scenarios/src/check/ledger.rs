@@ -19,8 +19,8 @@ pub fn check_ledger(history: &History, final_chain: &FinalChain, violations: &mu
     let results = collect_final_results(history, final_chain, violations);
     let mut results_by_id: HashMap<&TradeId, Vec<FinalResult>> = HashMap::new();
     for &(height, result) in &results {
-        let (trade, others) =
-            (&result.trade, results_by_id.entry(&result.trade.trade_id).or_default());
+        let trade = &result.trade;
+        let others = results_by_id.entry(&result.trade.trade_id).or_default();
         let has_same_parties = |(_, other): &&FinalResult| {
             (other.trade.buyer, other.trade.seller) == (trade.buyer, trade.seller)
         };
@@ -53,7 +53,8 @@ fn collect_final_results<'a>(
     let verifications = history.results.par_iter().map(|proven| {
         proven.clone().verify(&history.chain).map(|verified| (verified.header().height, proven))
     });
-    let (mut results, mut counts) = (Vec::new(), HashMap::<Height, u32>::new());
+    let mut results = Vec::new();
+    let mut counts = HashMap::<Height, u32>::new();
     for verification in verifications.collect::<Vec<_>>() {
         match verification {
             Err(error) => violations.add(Check::ValidProof, format!("invalid results: {error}")),
@@ -66,7 +67,8 @@ fn collect_final_results<'a>(
         }
     }
     for header in final_chain.iter_headers() {
-        let (height, expected) = (header.height, header.trade_count);
+        let height = header.height;
+        let expected = header.trade_count;
         let count = counts.get(&height).copied().unwrap_or_default();
         if count != expected {
             let description = format!("height {height} has {count} results; expected {expected}");
@@ -82,7 +84,8 @@ fn check_rows(
     is_on_chain: impl Fn(&TradeId, Outcome, Height) -> bool,
     violations: &mut Violations,
 ) {
-    let (row_count, expected) = (history.rows.len(), history.report.trade_count);
+    let row_count = history.rows.len();
+    let expected = history.report.trade_count;
     if row_count != expected {
         let description = format!("the history has {row_count} rows; expected {expected}");
         violations.add(Check::EveryResultArrives, description);

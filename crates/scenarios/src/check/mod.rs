@@ -85,7 +85,8 @@ impl Violations {
 impl fmt::Display for Violations {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (check, descriptions) in &self.0 {
-            let (promise, count) = (check.get_promise(), descriptions.len());
+            let promise = check.get_promise();
+            let count = descriptions.len();
             let examples = descriptions[..count.min(MAX_EXAMPLE_COUNT)].join("; ");
             writeln!(formatter, "  VIOLATION {promise} {check:?} ({count}): {examples}")?;
         }

@@ -29,11 +29,12 @@ pub fn check_transactions<'a>(
             }
         }
     }
-    let (mut transaction_ids, mut references, mut actions) =
-        (HashSet::new(), HashSet::new(), Vec::new());
+    let mut transaction_ids = HashSet::new();
+    let mut references = HashSet::new();
+    let mut actions = Vec::new();
     for (&(height, _), TransactionReceipt { transaction, result, .. }) in &receipts {
-        let (action, mut is_new) =
-            (&transaction.action, transaction_ids.insert(transaction.compute_id()));
+        let action = &transaction.action;
+        let mut is_new = transaction_ids.insert(transaction.compute_id());
         if result.outcome == TransactionOutcome::Applied {
             actions.push((height, action));
             if let AdminAction::RecordPayment { reference, .. } = action {
@@ -66,7 +67,8 @@ fn check_headers(
     }
     let mut participant_count = history.chain.genesis().participants.len();
     for header in final_chain.iter_headers() {
-        let (height, leaf_count) = (header.height, header.leaf_count as usize);
+        let height = header.height;
+        let leaf_count = header.leaf_count as usize;
         let result_count = result_counts.get(&height).copied().unwrap_or_default();
         let transaction_count = receipts.range((height, 0)..(height.next(), 0)).count();
         let expected = participant_count + transaction_count + result_count;

@@ -65,7 +65,8 @@ impl<'a> Deployment<'a> {
             serde_json::to_string(&self.directory.join("data"))?
         );
         for &node in self.network.nodes() {
-            let (address, region_index) = (self.network.get_address(node), get_region_index(node));
+            let address = self.network.get_address(node);
+            let region_index = get_region_index(node);
             writeln!(text, "[[hosts]]\nname = \"{node}\"\naddress = \"{address}\"")?;
             writeln!(text, "region = \"region-{region_index}\"\n{}s = 1", node.role)?;
         }

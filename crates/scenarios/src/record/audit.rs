@@ -157,8 +157,8 @@ impl<'a> Auditor<'a> {
                     let body = endpoint.post_json("/v1/results", &request)?;
                     Ok(borsh::from_slice::<ProvenResults>(&body)?)
                 };
-                let (deadline, subject) =
-                    (Instant::now() + RETRY_TIMEOUT, format!("the results at height {height}"));
+                let deadline = Instant::now() + RETRY_TIMEOUT;
+                let subject = format!("the results at height {height}");
                 self.retry_until(deadline, endpoint, &subject, send_request)
             };
             let leaf_indexes = Vec::from_iter(leaf_indexes);
@@ -182,8 +182,8 @@ impl<'a> Auditor<'a> {
             Err(error) if error.is_definite() => Ok(true),
             response => response.map(|_| false),
         };
-        let (deadline, subject) =
-            (Instant::now() + RETRY_TIMEOUT, format!("leaf {leaf_index} at height {height}"));
+        let deadline = Instant::now() + RETRY_TIMEOUT;
+        let subject = format!("leaf {leaf_index} at height {height}");
         self.retry_until(deadline, endpoint, &subject, send_request).unwrap_or(false)
     }
 

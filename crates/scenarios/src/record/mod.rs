@@ -96,7 +96,8 @@ impl Recorder {
         let mut polled_nodes = BTreeSet::new();
         thread::scope(|scope| {
             while !is_stopped.load(Ordering::Relaxed) {
-                let (epoch, endpoints) = (epochs.get_chain().epoch(), self.list_endpoints(tls));
+                let epoch = epochs.get_chain().epoch();
+                let endpoints = self.list_endpoints(tls);
                 let node_count = endpoints.len();
                 for (index, endpoint) in endpoints.into_iter().enumerate() {
                     if polled_nodes.insert(endpoint.node) {

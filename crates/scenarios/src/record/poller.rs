@@ -68,7 +68,8 @@ impl Poller<'_> {
             Err(RequestError::Refused(refusal)) => Response::RefusedRead(refusal),
             Err(RequestError::Failed(_)) => return,
         };
-        let (node, response_unix_ms) = (self.endpoint.node, Timestamp::now());
+        let node = self.endpoint.node;
+        let response_unix_ms = Timestamp::now();
         // The receiver ends early only on a write error, which the recorder reports.
         self.observations
             .send(Observation { node, request_unix_ms, response_unix_ms, response })
@@ -114,7 +115,9 @@ impl Poller<'_> {
     }
 
     fn probe_write(&self, (signer, key): &(Name, SigningKey)) {
-        let (signer, directory, now) = (*signer, self.chain.genesis_directory(), Timestamp::now());
+        let signer = *signer;
+        let directory = self.chain.genesis_directory();
+        let now = Timestamp::now();
         let mut names = directory.participants().iter().map(|participant| participant.name);
         let Some(seller) = names.find(|&name| name != signer) else { return };
         let trade = Trade {

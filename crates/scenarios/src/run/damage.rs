@@ -69,7 +69,8 @@ fn edit_file(path: &Path, edit: Edit, rng: &mut impl Rng) -> Result<()> {
     match edit {
         Edit::FlipBits => {
             for _ in 0..FLIPS_PER_FILE {
-                let (offset, mut byte) = (rng.random_range(..length), [0]);
+                let offset = rng.random_range(..length);
+                let mut byte = [0];
                 file.read_exact_at(&mut byte, offset)?;
                 file.write_all_at(&[byte[0] ^ 1 << rng.random_range(..u8::BITS)], offset)?;
             }

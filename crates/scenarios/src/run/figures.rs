@@ -76,7 +76,8 @@ impl<'a> Figures<'a> {
             Target::NoMissedSlot => check_limit(self.count_missed_slots(), 0),
             Target::NoBackupBlock => check_limit(self.count_backup_blocks(), 0),
             Target::LeaderIsReplaced => {
-                let (leaders, first_leader) = (self.list_leaders(), NodeId::new(Role::Leader, 0));
+                let leaders = self.list_leaders();
+                let first_leader = NodeId::new(Role::Leader, 0);
                 let is_replaced =
                     leaders.first() == Some(&first_leader) && leaders.last() != Some(&first_leader);
                 check_condition(is_replaced, &format!("the leaders were {leaders:?}"))

@@ -27,7 +27,8 @@ impl Operator {
 
     /// Returns the height at which the transaction was applied.
     pub fn apply_action(&self, devnet: &Devnet, action: AdminAction) -> Result<Height> {
-        let (chain_id, now) = (devnet.chain().id(), Timestamp::now());
+        let chain_id = devnet.chain().id();
+        let now = Timestamp::now();
         // A `DateTime` has whole seconds.
         let expires_at = DateTime(Timestamp(now.0 - now.0 % 1_000) + TRANSACTION_LIFETIME);
         let transaction =

@@ -32,7 +32,9 @@ pub fn rotate_agent_key(
     old_key: &SigningKey,
     new_key: &SigningKey,
 ) -> Result<Vec<KeyUse>> {
-    let (chain, agent, keys) = (devnet.chain(), AGENT_NAME.parse()?, [old_key, new_key]);
+    let chain = devnet.chain();
+    let agent = AGENT_NAME.parse()?;
+    let keys = [old_key, new_key];
     let endpoints = list_running_endpoints(devnet, devnet.auditor_token())?;
     let is_stopped = AtomicBool::new(false);
     let (height, mut uses) = thread::scope(|scope| {
@@ -66,7 +68,8 @@ pub fn rotate_agent_key(
 }
 
 fn list_running_endpoints(devnet: &Devnet, token: &Token) -> Result<Vec<Endpoint>> {
-    let (tls, mut endpoints) = (create_tls_config(None)?, Vec::new());
+    let tls = create_tls_config(None)?;
+    let mut endpoints = Vec::new();
     for node in devnet.nodes() {
         if devnet.is_running(node.name)? {
             endpoints.push(Endpoint::new(node.name, &node.api_url, token, tls.clone()));
@@ -87,8 +90,10 @@ fn send_batches(
     let mut uses = Vec::new();
     for producer in producers.cycle().take_while(|_| !is_stopped.load(Ordering::Relaxed)) {
         for key in keys {
-            let (trade, now) = (create_trade(chain), Timestamp::now());
-            let (expiry_slot, trades) = (chain.get_slot_at(now + LIFETIME), vec![trade.clone()]);
+            let trade = create_trade(chain);
+            let now = Timestamp::now();
+            let expiry_slot = chain.get_slot_at(now + LIFETIME);
+            let trades = vec![trade.clone()];
             let content = BatchContent { signer, nonce: Nonce::ZERO, expiry_slot, trades };
             let request = BatchRequest::from(&Batch::sign(chain, key, content));
             // An acknowledgement promises nothing, so only the chain shows what was accepted.

@@ -101,8 +101,8 @@ impl<'a, 'c> Schedule<'a, 'c> {
             agent_key,
         };
         for step in &scenario.steps {
-            let (step_start, duration_s) =
-                (Timestamp::now(), get_duration_s(step, scenario, options));
+            let step_start = Timestamp::now();
+            let duration_s = get_duration_s(step, scenario, options);
             schedule.log.load.end_unix_ms =
                 schedule.log.load.end_unix_ms + Duration::from_secs(duration_s.into());
             schedule.execute_step(step)?;
@@ -195,7 +195,8 @@ impl<'a, 'c> Schedule<'a, 'c> {
     }
 
     fn wait_for_slot(&self, producer: NodeId, offset_ms: i64) {
-        let (chain, now) = (self.cluster.devnet.chain(), Timestamp::now());
+        let chain = self.cluster.devnet.chain();
+        let now = Timestamp::now();
         let slots = (chain.get_slot_at(now).0..).map(Slot);
         let deadline = slots
             .filter(|&slot| NodeId::from(chain.get_producer(slot, 0)) == producer)

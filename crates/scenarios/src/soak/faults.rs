@@ -165,7 +165,8 @@ impl Injector<'_> {
 
     /// Returns the time at which it was called.
     fn start_nodes(&mut self, nodes: &[NodeId]) -> Result<Instant> {
-        let (start, launches) = (Instant::now(), nodes.iter().map(|&node| (node, None)));
+        let start = Instant::now();
+        let launches = nodes.iter().map(|&node| (node, None));
         self.devnet.start_nodes(&self.options.executable, &Vec::from_iter(launches))?;
         Ok(start)
     }

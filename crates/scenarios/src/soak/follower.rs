@@ -117,7 +117,8 @@ impl<'a> Follower<'a> {
         let Some(sample) = open.choose(&mut rand::rng()).cloned() else { return };
         self.endpoints.iter().for_each(|endpoint| self.look_up_trade(endpoint, &sample));
 
-        let (signer, expiry_slot) = (self.agent.0, self.chain.get_slot_at(now + BATCH_LIFETIME));
+        let signer = self.agent.0;
+        let expiry_slot = self.chain.get_slot_at(now + BATCH_LIFETIME);
         let content =
             BatchContent { signer, nonce: Nonce::ZERO, expiry_slot, trades: vec![sample.1] };
         let request = BatchRequest::from(&Batch::sign(self.chain, &self.agent.1, content));
@@ -141,7 +142,8 @@ impl<'a> Follower<'a> {
         if is_correct {
             self.findings.lookup_count += 1;
         } else {
-            let (node, identity) = (endpoint.node, trade.to_identity());
+            let node = endpoint.node;
+            let identity = trade.to_identity();
             let description = format!("{node} has no receipt of {identity} at height {height}");
             self.findings.wrong_lookups.push(description);
         }

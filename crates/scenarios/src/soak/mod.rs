@@ -102,7 +102,8 @@ fn observe_soak(
     options: &SoakOptions,
     directory: &Path,
 ) -> Result<SoakReport> {
-    let (chain, tls) = (devnet.chain().clone(), create_tls_config(None)?);
+    let chain = devnet.chain().clone();
+    let tls = create_tls_config(None)?;
     let auditor_token = devnet.auditor_token().clone();
     let recorder = Recorder {
         epochs: EpochRegistry::new(chain.clone()),
@@ -114,8 +115,10 @@ fn observe_soak(
     let endpoints = recorder.list_endpoints(&tls);
     let agent = AGENT_NAME.parse()?;
     let follower = Follower::new(&chain, &endpoints, (agent, devnet.read_member_key(agent)?));
-    let (start, started_unix_ms) = (Instant::now(), Timestamp::now());
-    let (is_stopped, mut conditions) = (&AtomicBool::new(false), Conditions::default());
+    let start = Instant::now();
+    let started_unix_ms = Timestamp::now();
+    let is_stopped = &AtomicBool::new(false);
+    let mut conditions = Conditions::default();
     let (segments, observations, samples, findings) = thread::scope(|scope| {
         let (sender, receiver) = sync_channel(endpoints.len());
         scope.spawn(|| recorder.poll_nodes(&tls, sender, is_stopped));
@@ -125,7 +128,8 @@ fn observe_soak(
         let segments = run_segments(devnet, options, directory, start, &mut conditions);
         is_stopped.store(true, Ordering::Relaxed);
         const NO_PANIC: &str = "an observer does not panic";
-        let (observations, samples) = (observations.join().expect(NO_PANIC), samples.join());
+        let observations = observations.join().expect(NO_PANIC);
+        let samples = samples.join();
         anyhow::Ok((
             segments?,
             observations,
@@ -169,7 +173,8 @@ fn run_segments(
             _ if index % 2 == 1 => Some(SoakFault::draw(devnet, &mut rng, options.segment_s)),
             _ => None,
         };
-        let (start_s, report_file) = (start.elapsed().as_secs(), directory.join("report.json"));
+        let start_s = start.elapsed().as_secs();
+        let report_file = directory.join("report.json");
         let mut bench = start_bench(options, directory, index)?;
         let mut injector = Injector { devnet, options, outages: &mut conditions.outages };
         let recovery = fault.map(|fault| injector.inject_fault(fault)).transpose();

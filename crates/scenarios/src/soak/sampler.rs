@@ -34,7 +34,8 @@ pub fn sample_nodes(
     is_stopped: &AtomicBool,
 ) -> Result<Vec<Sample>> {
     let mut writer = csv::Writer::from_path(directory.join("samples.csv"))?;
-    let (mut samples, mut sample_at) = (Vec::new(), start);
+    let mut samples = Vec::new();
+    let mut sample_at = start;
     loop {
         let is_last = is_stopped.load(Ordering::Relaxed);
         if is_last || sample_at <= Instant::now() {

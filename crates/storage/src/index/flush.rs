@@ -38,7 +38,8 @@ pub fn flush_memtables(
     merge_trigger: SyncSender<()>,
 ) -> Result<()> {
     let mut shard_indexes = (0..SHARD_COUNT).cycle();
-    let (mut keys, mut hashes) = (Vec::new(), Vec::new());
+    let mut keys = Vec::new();
+    let mut hashes = Vec::new();
     for FlushRequest { memtable, heights, oldest_retained } in requests {
         hashes.clear();
         let entries =

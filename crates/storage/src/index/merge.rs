@@ -90,7 +90,8 @@ fn merge_newest_runs(shared: &Shared, min_index: usize) -> Result<()> {
     }
     {
         let mut state = shared.write_state();
-        let (older, newer) = (&runs[..runs.len() - inputs.len()], &state.runs[runs.len()..]);
+        let older = &runs[..runs.len() - inputs.len()];
+        let newer = &state.runs[runs.len()..];
         state.runs = [older, &[Arc::new(output)], newer].concat().into();
     }
     inputs.iter().try_for_each(|run| run.remove_file())
@@ -124,7 +125,8 @@ fn iter_merged_entries(runs: &[Arc<Run>]) -> impl Iterator<Item = HashedEntry> {
     let entries = iter::from_fn(move || {
         // With few inputs a linear search is faster than a heap, because it has no branch.
         let min_hash = hashes.iter().fold(u64::MAX, |min_hash, &hash| min_hash.min(hash));
-        let (mut index, mut match_count) = (0, 0);
+        let mut index = 0;
+        let mut match_count = 0;
         for (other_index, &hash) in hashes.iter().enumerate() {
             index = hint::select_unpredictable(hash == min_hash, other_index, index);
             match_count += usize::from(hash == min_hash);

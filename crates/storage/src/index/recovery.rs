@@ -38,7 +38,8 @@ pub fn load_runs(
     names.retain(|name| name.ends_with(".run") || name.ends_with(".tmp"));
     // The output of a merge sorts before any of its inputs that a crash left behind.
     names.sort_by_key(|name| RunHeights::parse_file_name(name).map(|h| (h.first, Reverse(h.last))));
-    let (mut runs, mut next_height) = (Vec::new(), Height(1));
+    let mut runs = Vec::new();
+    let mut next_height = Height(1);
     for name in names {
         let heights = RunHeights::parse_file_name(&name)
             .filter(|heights| heights.first == next_height && heights.last <= finalized_height);

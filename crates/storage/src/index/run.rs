@@ -111,7 +111,8 @@ impl Run {
             Err(StorageError::DamagedState { .. }) => return Ok(false),
             result => result?,
         };
-        let (mut page, entry_count) = ([0; PAGE_LENGTH], summary.entry_count);
+        let mut page = [0; PAGE_LENGTH];
+        let entry_count = summary.entry_count;
         let last_entries = self.read_page(entry_count / ENTRIES_PER_PAGE, &mut page);
         let is_current =
             last_entries.is_ok_and(|entries| entries.len() == entry_count % ENTRIES_PER_PAGE);
@@ -263,7 +264,8 @@ impl RunIterator<'_> {
         }
         let page = &self.buffer[self.buffer.len() - self.buffered_pages.len()];
         self.buffered_pages.start += 1;
-        let (salt, entries) = (self.run.salt, self.run.verify_page(page_index, page)?);
+        let salt = self.run.salt;
+        let entries = self.run.verify_page(page_index, page)?;
         self.entries.clear();
         self.entries.extend(entries.iter().map(|bytes| HashedEntry::new(salt, bytes)));
         self.entries.truncate(self.entries.partition_point(|e| e.hash <= *self.hashes.end()));

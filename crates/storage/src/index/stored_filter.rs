@@ -38,7 +38,8 @@ fn get_filter_path(directory: &Path) -> PathBuf {
 
 /// Stores the current filter as covering `height`, up to which it holds every run.
 pub fn store_filter(shared: &Shared, height: Height) -> Result<()> {
-    let (mut table, salt) = (TableWriter::create(get_filter_path(&shared.directory))?, shared.salt);
+    let mut table = TableWriter::create(get_filter_path(&shared.directory))?;
+    let salt = shared.salt;
     table.append_bound_value(FilterKey::Height { salt }, &height)?;
     for shard_index in 0..SHARD_COUNT {
         let content = shared.read_state().filter[shard_index].copy_content();

@@ -87,7 +87,8 @@ impl StoreReader {
     ) -> Result<bool> {
         let Evidence::InvalidBlock { block, .. } = evidence else { return Ok(true) };
         let positions = [&self.read_catalog().evidence, unsynced_positions].concat();
-        let (mut block_count, mut byte_count) = (0, 0);
+        let mut block_count = 0;
+        let mut byte_count = 0;
         for position in positions {
             if let Some(stored) = self.find_invalid_block(position)?
                 && stored.signed_header.header.producer == block.header().producer

@@ -94,7 +94,8 @@ impl RecordCodec {
 
         let (header, payload) = record.split_at_mut(HEADER_LENGTH);
         let (fields, checksum) = header.split_at_mut(HEADER_LENGTH - size_of::<u64>());
-        let (payload_length, payload_checksum) = (length as u32, xxh3_64(payload));
+        let payload_length = length as u32;
+        let payload_checksum = xxh3_64(payload);
         RecordHeader { salt: self.salt, payload_length, payload_checksum, key }
             .serialize(&mut &mut *fields)
             .expect("the fields fit in HEADER_LENGTH");

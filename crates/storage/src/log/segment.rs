@@ -47,7 +47,8 @@ impl LogLocation {
         let mut segments: Vec<_> = names.iter().filter_map(parse_name).collect();
         segments.sort_by_key(Segment::sequence);
         if let Some(pair) = segments.windows(2).find(|p| p[0].sequence() == p[1].sequence()) {
-            let (directory, sequence) = (self.directory.clone(), pair[0].sequence());
+            let directory = self.directory.clone();
+            let sequence = pair[0].sequence();
             return Err(StorageError::DuplicateSegment { directory, sequence });
         }
         Ok(segments)

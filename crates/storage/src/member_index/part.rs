@@ -70,7 +70,8 @@ pub struct IndexedBlock {
 
 impl IndexedBlock {
     pub fn new(block: BlockRef, results: &ResultTree, directory: &Directory) -> Self {
-        let (mut bytes, mut ranges) = (Vec::new(), Vec::new());
+        let mut bytes = Vec::new();
+        let mut ranges = Vec::new();
         for participant_index in 0..results.participant_count() {
             let start = bytes.len();
             results.append_member_results(directory, participant_index, &mut bytes);

@@ -21,7 +21,8 @@ pub struct JournalCatalog {
 impl JournalCatalog {
     /// Skips a damaged file, because the hash chain reveals whether it mattered.
     pub fn load(journal: &Journal) -> Result<Self> {
-        let (mut paths, mut chunks) = (Vec::new(), Vec::new());
+        let mut paths = Vec::new();
+        let mut chunks = Vec::new();
         for file in journal.list_files()? {
             let directory = match journal.open_file(file) {
                 Err(StorageError::DamagedState { .. }) => continue,

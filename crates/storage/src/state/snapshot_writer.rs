@@ -70,14 +70,16 @@ pub struct SnapshotWriter {
 impl SnapshotWriter {
     pub fn create(state: &StateDirectory, height: Height) -> Result<Self> {
         let generation = state.locate_next_generation()?;
-        let (mut loader, journal) = (generation.open_index(Height(0))?, generation.get_journal());
+        let mut loader = generation.open_index(Height(0))?;
+        let journal = generation.get_journal();
         let partition_entries = move |receiver: Receiver<Chunks>| {
             for chunks in receiver {
                 chunks.iter().try_for_each(|chunk| loader.insert_entries(&chunk.entries))?;
             }
             Ok(loader)
         };
-        let (operation, directory) = ("start a thread for", &generation.directory);
+        let operation = "start a thread for";
+        let directory = &generation.directory;
         let journal_worker =
             Worker::spawn("import-journal", move |r| write_journal(&journal, height, r))
                 .context(operation, directory)?;
@@ -111,10 +113,11 @@ impl SnapshotWriter {
 }
 
 fn write_journal(journal: &Journal, last: Height, receiver: Receiver<Chunks>) -> Result<()> {
-    let (mut answers, mut file) =
-        (receiver.into_iter().peekable(), JournalFile { first: Height(1), last, part: 0 });
+    let mut answers = receiver.into_iter().peekable();
+    let mut file = JournalFile { first: Height(1), last, part: 0 };
     while answers.peek().is_some() {
-        let (mut table, mut entry_count) = (TableWriter::create(journal.get_path(file))?, 0);
+        let mut table = TableWriter::create(journal.get_path(file))?;
+        let mut entry_count = 0;
         while entry_count < JOURNAL_FILE_ENTRY_COUNT
             && let Some(chunks) = answers.next()
         {

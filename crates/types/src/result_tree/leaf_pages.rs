@@ -57,7 +57,8 @@ impl PagedTree {
         let mut salts = SaltStream::new(self.salt_seed, &self.encoded_outcomes);
         let indexes = summary.iter().map(|&(leaf_index, _)| leaf_index);
         let indexes = Vec::from_iter(indexes.chain(results.iter().map(|r| r.leaf_index)));
-        let (mut levels, mut page_indexes) = (vec![Vec::new(); PAGE_DEPTH], Vec::new());
+        let mut levels = vec![Vec::new(); PAGE_DEPTH];
+        let mut page_indexes = Vec::new();
         for indexes in indexes.chunk_by(|left, right| left >> PAGE_DEPTH == right >> PAGE_DEPTH) {
             let page_index = indexes[0] >> PAGE_DEPTH;
             let first_leaf_index = page_index << PAGE_DEPTH;

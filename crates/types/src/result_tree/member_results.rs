@@ -40,7 +40,8 @@ impl MemberResults {
     /// Reads the summary, as many results as it counts, and then the awaiting confirmations.
     pub fn decode(directory: &Directory, mut input: &[u8]) -> io::Result<Self> {
         let summary = ParticipantSummary::deserialize(&mut input)?;
-        let (mut results, mut leaf_index) = (Vec::new(), 0_u32);
+        let mut results = Vec::new();
+        let mut leaf_index = 0_u32;
         for _ in 0..summary.result_count {
             leaf_index = leaf_index.wrapping_add(read_varint(&mut input)? as u32);
             let outcome = Outcome::deserialize(&mut input)?;

@@ -72,7 +72,8 @@ impl ResultTree {
     /// Builds the tree of a final block, and checks its write set against `results_root`.
     pub fn rebuild(directory: &Directory, finalized: &FinalizedBlock) -> Result<Self, ProofError> {
         let FinalizedBlock { block, results, .. } = finalized;
-        let (header, batches) = (block.header(), block.batches());
+        let header = block.header();
+        let batches = block.batches();
         let count = results.participant_count as usize;
         ProofError::check_field(
             "participant_count",
@@ -138,7 +139,8 @@ fn consume_leaves<T>(
     summaries: &[ParticipantSummary],
     consume: impl FnOnce(&mut dyn Iterator<Item = Hash>) -> T,
 ) -> T {
-    let (mut hasher, mut salts) = (LeafHasher::default(), iter_salts(results));
+    let mut hasher = LeafHasher::default();
+    let mut salts = iter_salts(results);
     let summaries = summaries.iter().zip(&mut salts);
     let mut leaves: Vec<_> = summaries.map(|(s, salt)| s.hash_leaf(&mut hasher, salt)).collect();
     let transactions = iter_transactions(batches).zip(&results.transaction_outcomes);

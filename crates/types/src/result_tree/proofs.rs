@@ -125,7 +125,8 @@ impl ResultTree {
     ) -> CompactResults {
         let ProofData { salts, tree, .. } = self.get_proof_data();
         let summary = self.get_summary(participant_index);
-        let (mut batches, mut indexes) = (Vec::new(), vec![summary.leaf_index]);
+        let mut batches = Vec::new();
+        let mut indexes = vec![summary.leaf_index];
         for (batch, outcomes, leaves) in self.results.iter_batch_leaves(&self.batches) {
             if batch.has_session(session)
                 && batch.signer() == summary.summary.participant

@@ -19,7 +19,8 @@ fn create_trades() -> Vec<Trade> {
 }
 
 fn create_batch(trades: Vec<Trade>) -> Batch {
-    let (signer, nonce) = (parse_name("signer"), Nonce([7; 16]));
+    let signer = parse_name("signer");
+    let nonce = Nonce([7; 16]);
     Batch::new(BatchContent { signer, nonce, expiry_slot: Slot(9), trades }, Signature::ZERO)
 }
 
@@ -37,8 +38,11 @@ fn decoded_batch_has_the_trades_that_were_encoded() {
 
 #[test]
 fn bulk_digests_equal_the_documented_digests() {
-    let (trades, batch) = (create_trades(), create_batch(create_trades()));
-    let (salt, submitter, outcome) = (Salt([3; 16]), batch.signer(), Outcome::Settled);
+    let trades = create_trades();
+    let batch = create_batch(create_trades());
+    let salt = Salt([3; 16]);
+    let submitter = batch.signer();
+    let outcome = Outcome::Settled;
     let leaves = hash_results(
         batch.iter_trades().map(|trade| (salt, ResultRef { submitter, outcome, trade })),
     );
@@ -82,7 +86,8 @@ fn malformed_packed_trade_is_refused() {
 #[test]
 fn second_encoding_of_a_batch_needs_a_new_signature() {
     let fixture = Fixture::default();
-    let (chain, signer) = (&fixture.chain, parse_name("exchange"));
+    let chain = &fixture.chain;
+    let signer = parse_name("exchange");
     let batch = fixture.sign_batch(signer, Slot(1), vec![fixture.create_trade("t", 0, 1)]);
     batch.verify(chain, chain.genesis_directory()).unwrap();
     // The content ends in the varint of the price, which this extends with a zero group.

@@ -14,13 +14,15 @@ fn create_certificate(fixture: &Fixture) -> QuorumCertificate {
 #[test]
 fn signed_messages_bind_every_field() {
     let fixture = Fixture::default();
-    let (chain, certificate) = (&*fixture.chain, create_certificate(&fixture));
+    let chain = &*fixture.chain;
+    let certificate = create_certificate(&fixture);
     assert_every_field_is_bound(&certificate, |certificate| certificate.verify(chain).is_ok());
     assert_every_field_is_bound(create_block(&fixture).0.signed_header(), |header| {
         header.verify(chain)
     });
 
-    let (data, voter) = (certificate.data, ValidatorIndex(1));
+    let data = certificate.data;
+    let voter = ValidatorIndex(1);
     let leader_key = fixture.node_keys[&chain.get_leader(Term(0))].leader_key.as_ref().unwrap();
     assert_every_field_is_bound(&SignedProposal::sign(chain, leader_key, data), |proposal| {
         proposal.verify(chain)
@@ -59,7 +61,8 @@ fn signatures_do_not_replay_across_chains_epochs_or_message_types() {
     }
 
     let fixture = Fixture::default();
-    let (chain, certificate) = (&*fixture.chain, create_certificate(&fixture));
+    let chain = &*fixture.chain;
+    let certificate = create_certificate(&fixture);
     let same_keys = Fixture::new(&FixtureConfig { credit_limit: Amount(1), ..Default::default() });
     assert_eq!(certificate.verify(&same_keys.chain), Err(CertificateError::InvalidSignature));
     let batch = &create_block(&fixture).0.batches()[0].clone();

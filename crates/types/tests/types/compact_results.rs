@@ -21,7 +21,8 @@ struct Case {
 
 impl Case {
     fn new(outcomes: [Outcome; 6]) -> Self {
-        let (fixture, signer) = (Fixture::default(), parse_name("exchange"));
+        let fixture = Fixture::default();
+        let signer = parse_name("exchange");
         let batches = [(1, ["a", "b"]), (2, ["c", "d"]), (1, ["e", "f"])].map(|(byte, ids)| {
             let trades = ids.map(|trade_id| fixture.create_trade(trade_id, 0, 1)).to_vec();
             let nonce = Nonce([byte; 16]);

@@ -45,8 +45,8 @@ fn rogue_voting_key_is_refused_at_genesis() {
     assert_eq!(error, expected);
 
     let error = validate_genesis(|genesis| {
-        let (mut identity_key, mut identity_proof) =
-            (VotingPublicKey::ZERO, CompressedSignature::ZERO);
+        let mut identity_key = VotingPublicKey::ZERO;
+        let mut identity_proof = CompressedSignature::ZERO;
         (identity_key.0[0], identity_proof.0[0]) = (0xc0, 0xc0);
         genesis.validators[3].keys.voting_key = Some(identity_key);
         genesis.validators[3].keys.proof_of_possession = Some(identity_proof);
@@ -86,8 +86,9 @@ fn small_order_signing_key_is_refused_at_genesis() {
 #[test]
 fn small_order_vectors_have_one_verdict_singly_and_in_a_batch() {
     let fixture = Fixture::default();
-    let (scheme, key, digest) =
-        (fixture.chain.scheme(), SigningKey::from(Hash([1; 32])), Hash([2; 32]));
+    let scheme = fixture.chain.scheme();
+    let key = SigningKey::from(Hash([1; 32]));
+    let digest = Hash([2; 32]);
     let honest = SignatureClaim {
         public_key: key.public_key(),
         digest,
@@ -110,8 +111,11 @@ fn small_order_vectors_have_one_verdict_singly_and_in_a_batch() {
 #[test]
 fn token_is_bound_to_its_subject_expiry_and_chain() {
     let fixture = Fixture::default();
-    let (chain, utility, auditor) = (&*fixture.chain, get_utility_name(0), parse_name("auditor"));
-    let (now, expiry) = (Timestamp(999), Timestamp(1_000));
+    let chain = &*fixture.chain;
+    let utility = get_utility_name(0);
+    let auditor = parse_name("auditor");
+    let now = Timestamp(999);
+    let expiry = Timestamp(1_000);
     let sign_token =
         |signer, subject| Token::sign(chain, &fixture.member_keys[&signer], subject, expiry);
     let token = sign_token(utility, utility);

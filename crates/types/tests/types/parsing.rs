@@ -75,7 +75,8 @@ fn quarter_hours_need_an_offset_and_alignment() {
 
 #[test]
 fn identifiers_enforce_length_and_alphabet() {
-    let (name, trade_id) = ("n".repeat(28), "é".repeat(100));
+    let name = "n".repeat(28);
+    let trade_id = "é".repeat(100);
     check_parser::<Name>(
         &[("A-b_c.1", "A-b_c.1"), (&name, &name)],
         &["", "-a", "..", "a b", "a/b", "é", &"n".repeat(29)],

@@ -111,7 +111,8 @@ fn certificates_with_an_old_justify_are_no_finality_proof() {
     for (view, justify_view) in
         [((0, 5), (0, 1)), ((0, 6), (0, 1)), ((1, 2), (0, 1)), ((0, 0), (0, u64::MAX))]
     {
-        let (view, justify_view) = (create_view(view), create_view(justify_view));
+        let view = create_view(view);
+        let justify_view = create_view(justify_view);
         let certificate =
             fixture.certify(VoteData { view, justify_view, ..proof.certificate.data });
         assert_eq!(certificate.verify(&fixture.chain), Ok(()));

@@ -18,10 +18,12 @@ use super::harness::{create_ledger, finalize_results};
 #[ignore = "a measurement: run it with --release --ignored --nocapture"]
 fn measure_cost_per_trade() {
     const TRADE_COUNT: u32 = 6_000;
-    let (fixture, signer) = (Fixture::default(), parse_name("exchange"));
+    let fixture = Fixture::default();
+    let signer = parse_name("exchange");
     let mut ledger = create_ledger(&fixture);
     let (mut tracker, (sender, mut updates)) = (Tracker::new(signer), mpsc::unbounded_channel());
-    let (sender, session) = (Arc::new(sender), Session::new());
+    let sender = Arc::new(sender);
+    let session = Session::new();
     for slot in 1..=20 {
         let create_trade = |index| fixture.create_trade(&format!("{slot:016}-{index:019}"), 0, 1);
         let trades = Vec::from_iter((0..TRADE_COUNT).map(create_trade));
@@ -31,8 +33,10 @@ fn measure_cost_per_trade() {
             let recipient = Recipient::Bulk { sender: sender.clone(), tag: 0 };
             tracker.insert_trade(QueuedTrade { trade, intent: Default::default(), recipient });
         }
-        let (queue_time, start) = (start.elapsed() / TRADE_COUNT, Instant::now());
-        let (mut keys, mut batches) = (Vec::new(), Vec::new());
+        let queue_time = start.elapsed() / TRADE_COUNT;
+        let start = Instant::now();
+        let mut keys = Vec::new();
+        let mut batches = Vec::new();
         while tracker.count_unsigned() > 0 {
             let (batch_keys, trades, _) = tracker.take_unsigned(MAX_BATCH_CONFIRMATIONS);
             keys.extend(batch_keys);
@@ -54,7 +58,8 @@ fn measure_cost_per_trade() {
         let start = Instant::now();
         let proven: CompactResults = borsh::from_slice(&bytes).unwrap();
         let results = Arc::new(proven.verify(&fixture.chain, |id| session.find_batch(id)).unwrap());
-        let (verify_time, start) = (start.elapsed() / TRADE_COUNT, Instant::now());
+        let verify_time = start.elapsed() / TRADE_COUNT;
+        let start = Instant::now();
         let mut delivery = Delivery::new(start);
         tracker.apply_block(&results, &keys, false, &mut delivery);
         delivery.send_updates(&AtomicUsize::new(usize::MAX));

@@ -22,7 +22,8 @@ pub fn change_nodes(
     removals: Vec<NodeId>,
     new_node: NodeId,
 ) -> Arc<Chain> {
-    let (chain, parent) = (&fixture.chain, ledger.get_view().block());
+    let chain = &fixture.chain;
+    let parent = ledger.get_view().block();
     let slot = parent.slot.next();
     let update = NodeUpdate {
         node: new_node,

@@ -32,7 +32,8 @@ pub fn finalize_results(
     batches: &[Arc<Batch>],
     (participant, session, is_complete): (Name, SessionId, bool),
 ) -> CompactResults {
-    let (parent, producer) = (ledger.get_view().block(), fixture.chain.get_producer(slot, rank));
+    let parent = ledger.get_view().block();
+    let producer = fixture.chain.get_producer(slot, rank);
     let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit: 6_000 };
     let key = fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
     let block = ledger.build_block(&template, batches, key).unwrap();
@@ -131,7 +132,8 @@ impl Harness {
     pub fn submit_trades(&mut self, tags: std::ops::Range<u64>) {
         for tag in tags {
             let recipient = Recipient::Bulk { sender: self.sender.clone(), tag };
-            let (trade, intent) = (self.create_trade(&tag.to_string(), 100), Intent::Confirm);
+            let trade = self.create_trade(&tag.to_string(), 100);
+            let intent = Intent::Confirm;
             self.dispatcher.insert_trade(QueuedTrade { trade, intent, recipient });
         }
         self.exchange_requests();
@@ -213,7 +215,8 @@ impl Harness {
     }
 
     fn exchange_requests(&mut self) {
-        let (now, mut requests) = (self.read_clock(), Vec::new());
+        let now = self.read_clock();
+        let mut requests = Vec::new();
         self.dispatcher.poll_requests(now, |request| requests.push(request));
         for request in &requests {
             let batch: Arc<Batch> = Arc::new(borsh::from_slice(&request.body).unwrap());

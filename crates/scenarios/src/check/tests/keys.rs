@@ -12,7 +12,8 @@ fn assert_key_use_fails(
     is_new_key: bool,
     create_request: impl FnOnce(&History) -> KeyRequest,
 ) {
-    let (signer, new_key) = (parse_name("exchange"), SigningKey::generate().public_key());
+    let signer = parse_name("exchange");
+    let new_key = SigningKey::generate().public_key();
     let action = AdminAction::RotateKey { participant: signer, public_key: new_key };
     let mut history = build_history(|builder| builder.add_action(action, 0));
     let mut participants = history.chain.genesis().participants.iter();

@@ -175,7 +175,8 @@ fn detects_settlement_beyond_the_credit_limit() {
 fn detects_rejection_within_the_credit_limit() {
     for (units, expected) in [(4_999_999, &[][..]), (5_000_000, &[CorrectAccounts])] {
         let config = FixtureConfig { credit_limit: Amount(units), ..FixtureConfig::default() };
-        let (outcome, builder) = (Outcome::CreditRejected, Builder::new(&config));
+        let outcome = Outcome::CreditRejected;
+        let builder = Builder::new(&config);
         let builder = Builder { outcome, cash_per_trade: 0, ..builder };
         let mut history = builder.build_history();
         // The builder adds a position whatever the outcome is.

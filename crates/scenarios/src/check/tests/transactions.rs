@@ -60,7 +60,8 @@ fn detects_payment_before_the_admission_or_beyond_the_credit_limit() {
 #[test]
 fn credit_limit_applies_to_the_trades_of_later_blocks() {
     for (units, expected) in [(20_000_000, &[][..]), (19_999_999, &[CorrectAccounts])] {
-        let (participant, credit_limit) = (get_utility_name(0), Amount(units));
+        let participant = get_utility_name(0);
+        let credit_limit = Amount(units);
         let action = AdminAction::SetCreditLimit { participant, credit_limit };
         assert_failures(&build_with_actions([(action, 0)]), expected);
     }

@@ -62,7 +62,8 @@ impl Cluster<'_> {
         // The writes end once the quorum or every producer has exited.
         let filter_role =
             |role: Role| -> Nodes { nodes.iter().copied().filter(|n| n.role == role).collect() };
-        let (validators, producers) = (filter_role(Role::Validator), filter_role(Role::Producer));
+        let validators = filter_role(Role::Validator);
+        let producers = filter_role(Role::Producer);
         let expected_count = validators.len().min(self.devnet.chain().fault_threshold() + 1);
         let have_writes_ended = || {
             Ok(self.count_exited_nodes(&validators) >= expected_count

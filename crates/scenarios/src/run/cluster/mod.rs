@@ -43,7 +43,8 @@ impl<'a> Cluster<'a> {
         // The nodes inherit the mask, so a write beyond RLIMIT_FSIZE fails instead of killing them.
         SigSet::from(Signal::SIGXFSZ).thread_block()?;
         let directory = history_directory.join(DEVNET_DIRECTORY);
-        let (parameters, archive_count) = (scenario.parameters.clone(), scenario.archive_count);
+        let parameters = scenario.parameters.clone();
+        let archive_count = scenario.archive_count;
         let devnet_options = DevnetOptions { parameters, archive_count, ..options.devnet.clone() };
         let devnet = Devnet::create(&directory, &devnet_options)?;
         if let Some(history) = &scenario.history {
