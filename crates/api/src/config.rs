@@ -61,6 +61,9 @@ pub struct Limits {
     /// How long `POST /v1/batches?wait=true` waits. It exceeds the 5 s within which a chain with a
     /// quorum finalizes a block.
     pub batch_timeout: Duration,
+    /// After a batch has found its signer's queue full, the same client's batches of that signer are
+    /// refused for this long before they are decoded. It is the shortest backoff of the client libraries.
+    pub batch_refusal_time: Duration,
 }
 
 impl Default for Limits {
@@ -83,6 +86,7 @@ impl Default for Limits {
             read_timeout: Duration::from_secs(2),
             scan_timeout: Duration::from_secs(60),
             batch_timeout: Duration::from_secs(15),
+            batch_refusal_time: Duration::from_millis(50),
         }
     }
 }

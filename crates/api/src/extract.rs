@@ -216,6 +216,11 @@ impl RequestBody {
         Ok(value)
     }
 
+    /// Decodes the start of the body, and ignores the rest.
+    pub fn peek_borsh<T: borsh::BorshDeserialize>(&self) -> Option<T> {
+        T::deserialize(&mut &self.bytes[..]).ok()
+    }
+
     pub fn parse_borsh<T: borsh::BorshDeserialize>(&self) -> ApiResult<T> {
         borsh::from_slice(&self.bytes)
             .map_err(|error| create_body_error(format_args!("invalid Borsh body: {error}")))

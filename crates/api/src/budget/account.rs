@@ -1,11 +1,15 @@
 //! What one client has used of its budget.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use hinterland_types::Name;
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
+use tokio::time::Instant;
 
 use super::bucket::TokenBucket;
 use crate::Limits;
@@ -24,6 +28,10 @@ impl ClientId {
             IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
             address => address,
         })
+    }
+
+    pub fn as_member(self) -> Option<Name> {
+        if let Self::Member(name) = self { Some(name) } else { None }
     }
 
     pub fn is_member(self) -> bool {
@@ -49,6 +57,8 @@ pub struct Account {
     /// A client has one read in the blocking pools at a time, so clients alternate there.
     pub read_permit: Arc<Semaphore>,
     pub scan_permits: Arc<Semaphore>,
+    /// Until when this client's batches of each signer are refused without being decoded.
+    refusals: Mutex<HashMap<Name, Instant>>,
 }
 
 impl Account {
@@ -61,7 +71,16 @@ impl Account {
             reserved_bytes: watch::Sender::new(0),
             read_permit: Arc::new(Semaphore::new(1)),
             scan_permits: Arc::new(Semaphore::new(limits.max_scans_per_member)),
+            refusals: Mutex::default(),
         }
+    }
+
+    pub fn refuse_signer(&self, signer: Name, duration: Duration) {
+        self.refusals.lock().insert(signer, Instant::now() + duration);
+    }
+
+    pub fn is_signer_refused(&self, signer: Name) -> bool {
+        self.refusals.lock().get(&signer).is_some_and(|&until| Instant::now() < until)
     }
 
     /// Returns whether every bucket is as in a new account.

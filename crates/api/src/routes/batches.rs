@@ -9,11 +9,11 @@ use axum::response::{IntoResponse, Response};
 use hinterland_api_types::{
     BatchAcknowledgement, BatchRequest, BatchResponse, ErrorCode, TradeOutcome,
 };
-use hinterland_types::{Batch, BatchError, Height, Outcome, ResultLocation};
+use hinterland_types::{Batch, BatchError, Height, Name, Outcome, ResultLocation, SubmissionError};
 
 use super::SharedState;
 use crate::blocks::ProvableBlock;
-use crate::budget::admit_signed_request;
+use crate::budget::{Connection, admit_signed_request};
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Caller, QueryParameters, RequestBody, has_binary_media_type};
 use crate::state::ServerState;
@@ -36,7 +36,16 @@ pub async fn submit_batch(
     headers: HeaderMap,
     body: RequestBody,
 ) -> ApiResult<Response> {
-    let batch = Arc::new(if has_binary_media_type(&headers, header::CONTENT_TYPE) {
+    let sender = Connection::get_current().get_account();
+    let is_binary = has_binary_media_type(&headers, header::CONTENT_TYPE);
+    let claimed_signer = match is_binary {
+        true => body.peek_borsh::<(u32, Name)>().map(|(_content_length, signer)| signer),
+        false => sender.client.as_member(),
+    };
+    if let Some(signer) = claimed_signer.filter(|&signer| sender.is_signer_refused(signer)) {
+        return Err(SubmissionError::Overloaded { signer, queued_count: 0 }.into());
+    }
+    let batch = Arc::new(if is_binary {
         body.parse_borsh()?
     } else {
         let BatchRequest { content, intent, signature } = body.parse_json()?;
@@ -50,8 +59,13 @@ pub async fn submit_batch(
     if batch.expiry_slot() >= state.chain.get_slot_at(state.get_block_timestamp()) {
         admit_signed_request(signer, batch_id).await?;
     }
+    let record_refusal = |error: &ApiError| {
+        if error.code() == ErrorCode::Overloaded {
+            sender.refuse_signer(signer, state.limits.batch_refusal_time);
+        }
+    };
     if !query.wait {
-        state.submit_batch(batch).await?;
+        state.submit_batch(batch).await.inspect_err(record_refusal)?;
         return Ok((StatusCode::ACCEPTED, Json(BatchAcknowledgement { batch_id })).into_response());
     }
 
@@ -59,7 +73,7 @@ pub async fn submit_batch(
     let caller = Caller::authenticate(&state, &headers, query.min_height).await?;
     caller.authorise(format!("the results of signer {signer}"), |subject| subject == signer)?;
     let start_height = state.get_readable_view(query.min_height).await?.block().height;
-    state.submit_batch(batch.clone()).await?;
+    state.submit_batch(batch.clone()).await.inspect_err(record_refusal)?;
     let timeout = state.limits.batch_timeout;
     let block = tokio::time::timeout(timeout, find_block(&state, &batch, start_height)).await.map_err(|_| {
         let message = format_args!("batch {batch_id} was not final within {timeout:?}; it may execute until its expiry_slot");

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use hinterland_api_types::*;
 use hinterland_types::testing::parse_name;
 use hinterland_types::*;
@@ -53,8 +55,31 @@ async fn invalid_batch_does_not_reach_the_node() {
 }
 
 #[tokio::test]
+async fn full_queue_refuses_only_its_signer_before_decoding() {
+    let config = create_config(|limits| limits.batch_refusal_time = Duration::from_hours(1));
+    let server = TestServer::start_with(config).await;
+    let [busy, other] = ["exchange", "utility-000"].map(|signer| {
+        encode(&*server.sign_batch(signer, vec![server.fixture.create_trade("t", 0, 1)]))
+    });
+    let send_batch = async |subject, body: &[u8]| {
+        let request = server.create_request("POST", "/v1/batches", subject);
+        server.send(request.header("content-type", BINARY_MEDIA_TYPE), body.to_vec()).await.status
+    };
+    let signer = parse_name("exchange");
+    *server.node.refusal.lock().unwrap() =
+        Some(SubmissionError::Overloaded { signer, queued_count: 9 });
+    assert_eq!(send_batch("", &busy).await, 429);
+    assert_eq!(send_batch("", &other[..50]).await, 400);
+    *server.node.refusal.lock().unwrap() = None;
+    assert_eq!(send_batch("", &busy[..50]).await, 429);
+    assert_eq!(send_batch("", &other).await, 202);
+    assert_eq!(send_batch("exchange", &busy).await, 202);
+}
+
+#[tokio::test]
 async fn each_refusal_of_the_node_has_its_status_and_code() {
-    let server = TestServer::start().await;
+    let config = create_config(|limits| limits.batch_refusal_time = Duration::ZERO);
+    let server = TestServer::start_with(config).await;
     let batch = server.sign_batch("exchange", vec![server.fixture.create_trade("t", 0, 1)]);
     let (expiry_slot, slot) = (Slot(1), Slot(2));
     let cases = [
