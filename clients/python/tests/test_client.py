@@ -81,6 +81,21 @@ def test_both_parties_learn_of_a_mismatch_and_old_terms_do_not_undo_the_correcti
     assert find_open_item(seller, trade) is None
 
 
+def test_resolutions_name_the_differing_fields_and_who_has_to_act(create_client):
+    def describe_resolution(submission):
+        [resolution] = submission.wait_until_resolved(timeout_s=2)
+        return resolution.outcome, resolution.open_item.differing_fields, resolution.open_item.action_required_by
+
+    buyer, seller = create_client("utility-000"), create_client("utility-001")
+    trade = create_trade(price_per_mwh=Decimal(85))
+    correction, both_parties = replace(trade, price_per_mwh=Decimal(84)), ["utility-001", "utility-000"]
+    first = buyer.submit([trade])
+    assert describe_resolution(seller.submit([correction])) == ("mismatch", ["price_per_mwh"], both_parties)
+    assert describe_resolution(first) == ("pending", ["price_per_mwh"], both_parties)
+    assert describe_resolution(buyer.submit([correction], replace=True)) == ("pending", [], ["utility-001"])
+    assert list_outcomes(seller.submit([correction])) == ["settled"]
+
+
 def test_withdrawal_follows_its_confirmation_and_returns_the_result_that_came_first(create_client):
     buyer, seller = create_client("utility-000"), create_client("utility-001")
     withdrawn, settled, unknown = create_trade(), create_trade(), create_trade()

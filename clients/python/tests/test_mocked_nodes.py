@@ -14,12 +14,17 @@ from hinterland.submission import Submission
 from test_vectors import GENESIS, SIGNER, SIGNING
 
 
+def create_router():
+    producers = Mock(return_value=["producer-0"])
+    return Mock(list_producers=producers, select_producers=producers, send_batches=Mock(return_value={}))
+
+
 @pytest.mark.parametrize(("block_interval_ms", "expected_expiry_slot"), [(500, 70), (60_000, 11)])
 def test_batch_expires_after_the_latest_block(block_interval_ms, expected_expiry_slot):
     chain = Chain(GENESIS | {"parameters": GENESIS["parameters"] | {"block_interval_ms": block_interval_ms}})
     trades = [Trade.from_json(SIGNING["batch"]["content"]["trades"][0])]
-    signer, reader = Mock(wraps=SIGNER), Mock(**{"get_feed_page.side_effect": InterruptedError})
-    submission = Submission(chain, signer, Mock(), reader, Mock(), {"height": 10, "slot": 10}, trades)
+    signer, reader = Mock(wraps=SIGNER), Mock(verified_height=10, **{"get_feed_page.side_effect": InterruptedError})
+    submission = Submission(chain, signer, reader, create_router(), {"height": 10, "slot": 10}, trades)
     with pytest.raises(InterruptedError):
         submission.wait_until_executed()
     assert signer.sign_batch.call_args.args[-1] == expected_expiry_slot
@@ -51,11 +56,10 @@ def test_new_signer_is_accepted_although_the_first_nodes_lack_its_admission():
 def test_refusal_that_may_be_for_another_process_does_not_resolve_a_trade(blocks, expected_outcomes):
     """Each block executes a batch of another process first. `settled` is the counterparty's, for another trade."""
     trade, other_trade = map(Trade.from_json, SIGNING["batch"]["content"]["trades"][:2])
-    transport, reader = Mock(), Mock(verified_height=10)
-    producers = Mock(**{"call_until_success.side_effect": lambda send, _: send("producer-0")})
+    router, reader = create_router(), Mock(verified_height=10)
     signer = Mock(wraps=SIGNER, **{"sign_batch.return_value": Mock(id="own")})
     signer.name = SIGNER.name
-    submission = Submission(Chain(GENESIS), signer, transport, reader, producers, {"height": 10, "slot": 10}, [trade])
+    submission = Submission(Chain(GENESIS), signer, reader, router, {"height": 10, "slot": 10}, [trade])
     for height, (outcomes, expected) in enumerate(zip(blocks, expected_outcomes, strict=True), 11):
         leaves = [
             ResultLeaf(index, b"", "counterparty", outcome, other_trade)
@@ -69,7 +73,7 @@ def test_refusal_that_may_be_for_another_process_does_not_resolve_a_trade(blocks
         with contextlib.suppress(InterruptedError):
             submission.wait_until_executed()
         assert submission.get_resolutions()[0].outcome == expected
-    assert transport.send_batch.call_count == len(blocks)
+    assert router.send_batches.call_count == len(blocks)
 
 
 @pytest.mark.parametrize(
@@ -85,9 +89,9 @@ def test_result_with_other_terms_is_a_conflict_only_for_an_executed_confirmation
     """Each block is: whether it executes the submission's batch, and the terms and outcome of its final result."""
     trade = Trade.from_json(SIGNING["batch"]["content"]["trades"][0])
     terms = {"new": trade, "old": dataclasses.replace(trade, delivery_start=trade.delivery_start - timedelta(days=1))}
-    reader, producers = Mock(verified_height=10), Mock()
+    reader = Mock(verified_height=10)
     signer = Mock(wraps=SIGNER, **{"sign_batch.return_value": Mock(id="own", expiry_slot=70)})
-    submission = Submission(Chain(GENESIS), signer, Mock(), reader, producers, {"height": 10, "slot": 10}, [trade])
+    submission = Submission(Chain(GENESIS), signer, reader, create_router(), {"height": 10, "slot": 10}, [trade])
     for height, ((is_executed, key, outcome), expected) in enumerate(zip(blocks, expected_outcomes, strict=True), 11):
         results = [Mock(trade=terms[key], outcome=outcome)] if key else []
         header, summary = {"height": height, "slot": height}, {"batch_ids": ["own"] * is_executed}

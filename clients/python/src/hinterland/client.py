@@ -14,10 +14,11 @@ from hinterland.errors import UnavailableError
 from hinterland.open_items import OpenItem
 from hinterland.reader import Reader, TradeStatus
 from hinterland.results import FeedBlock
+from hinterland.router import Router
 from hinterland.signing import Intent, Signer
 from hinterland.submission import Submission
 from hinterland.trade import Identity, Trade
-from hinterland.transport import Failover, Transport
+from hinterland.transport import Transport
 
 
 class Client:
@@ -43,7 +44,7 @@ class Client:
         self._transport = Transport(chain, signer, endpoints or {}, ssl_context)
         self._reader = Reader(chain, self._transport, verified_height)
         self._is_synchronized = False
-        self._producers = Failover(chain, "producer")
+        self._router = Router(chain, self._transport)
         self._unexecuted_submissions: list[Submission] = []
 
     def __enter__(self) -> Self:
@@ -96,9 +97,7 @@ class Client:
 
         header, distinct_trades = self._reader.check_directory(self._signer.name, check_trades, self._prepare_read())
         self._wait_for_earlier_terms(distinct_trades, intent, timeout_s)
-        submission = Submission(
-            self._chain, self._signer, self._transport, self._reader, self._producers, header, trade_list, intent
-        )
+        submission = Submission(self._chain, self._signer, self._reader, self._router, header, trade_list, intent)
         self._unexecuted_submissions.append(submission)
         try:
             submission.wait_until_executed(timeout_s)

@@ -1,27 +1,28 @@
 """Sending batches, and resolving their trades from the verified feed."""
 
-import functools
 import secrets
 import time
 from collections import defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 
 from hinterland.chain import Chain
 from hinterland.encoding import Json
 from hinterland.errors import UnavailableError
 from hinterland.formats import FINAL_OUTCOMES
+from hinterland.open_items import OpenItem
 from hinterland.reader import Reader
 from hinterland.results import FinalResult, ProvenResults, ResultLeaf
+from hinterland.router import Router
 from hinterland.signing import Intent, PackedTrades, SignedBatch, Signer, pack_trades
 from hinterland.trade import Identity, Trade
-from hinterland.transport import Failover, Transport
 
 _BATCH_LIFETIME_MS = 30_000
 _MAX_LEAF_INDEXES = 10_000
 _RESEND_AFTER_BLOCKS = 3
 # How long sending may delay the next read of the feed.
 _SEND_INTERVAL_S = 2
+_OPEN_ITEMS_TIMEOUT_S = 5
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,6 +32,8 @@ class Resolution:
     """A final outcome, `conflict`, a refusal, `pending` or `unknown`. Only the last two can change."""
     result: FinalResult | None = None
     """Present if the outcome is `settled`, `credit_rejected`, `expired` or `withdrawn`."""
+    open_item: OpenItem | None = field(default=None, compare=False)
+    """Set by `wait_until_resolved` for `pending` and `mismatch`: the fields that differ, and who has to act."""
 
 
 @dataclass
@@ -39,7 +42,8 @@ class _OutstandingBatch:
     signed: SignedBatch | None = None
     producer: str | None = None
     """The producer that acknowledged `signed`, or `None` if the batch must be sent."""
-    sent_height: int = 0
+    resend_height: int = 0
+    send_count: int = 0
 
 
 class Submission:
@@ -52,9 +56,8 @@ class Submission:
         self,
         chain: Chain,
         signer: Signer,
-        transport: Transport,
         reader: Reader,
-        producers: Failover,
+        router: Router,
         header: Json,
         trades: list[Trade],
         intent: Intent = Intent.CONFIRM,
@@ -65,9 +68,8 @@ class Submission:
         self.intent = intent
         self._chain = chain
         self._signer = signer
-        self._transport = transport
         self._reader = reader
-        self._producers = producers
+        self._router = router
         self._header = header
         self._trades = trades
         self._unresolved = {trade.identity: trade for trade in trades}
@@ -89,9 +91,20 @@ class Submission:
         return self.get_resolutions()
 
     def wait_until_resolved(self, timeout_s: float = 60) -> list[Resolution]:
-        """Waits until no outcome is `unknown` or `pending`, or until the timeout."""
+        """Waits until no outcome is `unknown` or `pending`, or until the timeout. It then reads each `open_item`."""
         self._run_until(lambda: not self._unresolved, timeout_s)
-        return self.get_resolutions()
+        resolutions = self.get_resolutions()
+        identities = {item.trade.identity for item in resolutions if item.outcome in ("pending", "mismatch")}
+        if not identities or timeout_s <= 0:
+            return resolutions
+        try:
+            deadline = time.monotonic() + min(timeout_s, _OPEN_ITEMS_TIMEOUT_S)
+            items = self._reader.list_open_items(self._signer.name, deadline)
+        except UnavailableError as error:
+            self.last_error = error
+            return resolutions
+        open_items = {item.trade.identity: item for item in items if item.trade.identity in identities}
+        return [replace(item, open_item=open_items.get(item.trade.identity)) for item in resolutions]
 
     def list_unexecuted_trades(self) -> list[Trade]:
         """Returns the trades of the batches that may still execute."""
@@ -100,10 +113,7 @@ class Submission:
     def _run_until(self, is_done: Callable[[], bool], timeout_s: float) -> None:
         deadline = time.monotonic() + timeout_s
         while not is_done() and time.monotonic() < deadline:
-            try:
-                self._send_batches(min(deadline, time.monotonic() + _SEND_INTERVAL_S))
-            except UnavailableError as error:
-                self.last_error = error
+            self._send_batches(min(deadline, time.monotonic() + _SEND_INTERVAL_S))
             try:
                 next_height = self._header["height"] + 1
                 for block, _ in self._reader.get_feed_page(self._signer.name, next_height, deadline, self._parse_trade):
@@ -118,19 +128,30 @@ class Submission:
         return trade if trade and trade.to_json() == value else Trade.from_json(value)
 
     def _send_batches(self, deadline: float) -> None:
-        for batch in self._batches:
-            if batch.signed is None:
-                slot_count = max(1, _BATCH_LIFETIME_MS // self._chain.parameters["block_interval_ms"])
-                expiry_slot = self._header["slot"] + slot_count
-                batch.signed = self._signer.sign_batch(self._chain, batch.packed, secrets.token_bytes(16), expiry_slot)
-            if batch.producer is None:
-                send = functools.partial(self._send_batch, batch.signed)
-                batch.producer = self._producers.call_until_success(send, deadline)
-                batch.sent_height = self._reader.verified_height
+        """Sends the oldest batches, one per producer at a time, until none is left or no producer is available."""
+        while unsent := [batch for batch in self._batches if batch.producer is None]:
+            assigned = dict(zip(self._router.select_producers(), unsent, strict=False))
+            if not assigned:
+                return
+            errors = self._router.send_batches({name: self._sign_batch(batch).body for name, batch in assigned.items()})
+            for producer, batch in assigned.items():
+                if producer in errors:
+                    self.last_error = UnavailableError(f"{producer} did not accept a batch: {errors[producer]}")
+                    continue
+                batch.producer, batch.send_count = producer, batch.send_count + 1
+                doubling_count = max(batch.send_count + 1 - len(self._router.list_producers()), 0)
+                batch.resend_height = self._reader.verified_height + (_RESEND_AFTER_BLOCKS << doubling_count)
+            if time.monotonic() >= deadline:
+                return
 
-    def _send_batch(self, batch: SignedBatch, producer: str) -> str:
-        self._transport.send_batch(producer, batch.body)
-        return producer
+    def _sign_batch(self, batch: _OutstandingBatch) -> SignedBatch:
+        """A batch is signed only when it can leave, so that a backlog does not expire."""
+        if batch.signed is None:
+            slot_count = max(1, _BATCH_LIFETIME_MS // self._chain.parameters["block_interval_ms"])
+            expiry_slot = self._header["slot"] + slot_count
+            batch.signed = self._signer.sign_batch(self._chain, batch.packed, secrets.token_bytes(16), expiry_slot)
+            batch.send_count = 0
+        return batch.signed
 
     def _apply_block(self, block: ProvenResults) -> None:
         executed_ids = set(block.summary["batch_ids"])
@@ -216,12 +237,8 @@ class Submission:
         for batch in self._batches:
             if batch.signed and self._header["slot"] >= batch.signed.expiry_slot:
                 batch.signed = batch.producer = None
-            elif (
-                batch.producer
-                and not has_progress
-                and self._header["height"] >= batch.sent_height + _RESEND_AFTER_BLOCKS
-            ):
-                self._producers.demote_node(batch.producer)
+            elif batch.producer and not has_progress and self._header["height"] >= batch.resend_height:
+                self._router.avoid_producer(batch.producer)
                 batch.producer = None
 
     def _resolve_duplicates(self, deadline: float) -> None:
