@@ -10,7 +10,7 @@ Operators, auditors and the threshold were part of the chain id, so a departed o
 |---|---|
 | New fields in the directory | Changes every stored `state_root` |
 | A trailing optional field | A snapshot manifest embeds the directory, so its encoding must be self-delimiting |
-| A tagged list of the values that differ from genesis, behind an empty participant list as marker | Chosen. Without a change the bytes are the old ones, and a further setting is one more tag |
+| A tagged list of the values that differ from genesis, behind an empty participant list as marker | Chosen at first. The list then [moved out of the directory](changeable-settings.md), because released clients refused it |
 | One action that replaces a whole list | Of two concurrent proposals, the later would restore an operator that the earlier removed |
 
 The cached verdict of a batch assumed that operators' keys never change, and compared only the first signer's key.

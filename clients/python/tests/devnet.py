@@ -1,7 +1,8 @@
-"""A devnet of four validators, for the tests, the vector generator and the benchmark."""
+"""A small devnet, for the tests, the vector generator and the benchmark."""
 
 import json
 import os
+import signal
 import subprocess
 import tempfile
 import uuid
@@ -57,15 +58,29 @@ class Devnet:
     def apply_transaction(self, *action: object) -> None:
         run_command("transaction", "apply", "--dir", self.directory, *action)
 
+    def signal_nodes(self, signal_number: int, *names: str) -> None:
+        for node in self.read_json("devnet.json")["nodes"]:
+            if node["name"] in names:
+                os.kill(node["pid"], signal_number)
+
+    @contextmanager
+    def pause_nodes(self, *names: str) -> Iterator[None]:
+        self.signal_nodes(signal.SIGSTOP, *names)
+        try:
+            yield
+        finally:
+            self.signal_nodes(signal.SIGCONT, *names)
+
     def change_nodes(self, *arguments: str) -> None:
         run_command("devnet", "change", "--dir", self.directory, *arguments)
 
 
 @contextmanager
-def start_devnet(*arguments: object) -> Iterator[Devnet]:
+def start_devnet(*arguments: object, validator_count: int = 4) -> Iterator[Devnet]:
     with tempfile.TemporaryDirectory(prefix="hinterland-python-") as parent_directory:
         directory = Path(parent_directory) / "net"
-        run_command("devnet", "up", "--dir", directory, "--validators", 4, "--producers", 2, "--leaders", 1, *arguments)
+        node_counts = ["--validators", validator_count, "--producers", 2, "--leaders", 1]
+        run_command("devnet", "up", "--dir", directory, *node_counts, *arguments)
         try:
             yield Devnet(directory)
         finally:

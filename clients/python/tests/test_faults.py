@@ -52,6 +52,7 @@ def test_one_validator_cannot_hide_a_final_trade(create_client, proxy, status, c
 def test_receipt_of_another_trade_is_refused(create_client, proxy):
     client, trade = create_client("exchange", endpoints=proxy.endpoints, read_timeout_s=0), create_trade()
     [resolution] = create_client("exchange").submit([trade]).get_resolutions()
+    client.synchronize_height()
     proxy.intercept = lambda *_: (200, {"status": "settled", "receipt": resolution.result.create_receipt()})
     with pytest.raises(UnavailableError, match="identity"):
         client.find_trade(trade.buyer, trade.seller, "other")
@@ -66,7 +67,8 @@ def test_account_below_the_verified_height_is_refused(create_client, proxy):
 
     proxy.intercept = record_response
     old_height = create_client("exchange", endpoints=proxy.endpoints).get_account().height
-    proxy.intercept = lambda *_: responses[-1]
+    old_account = next(response for response in responses if "cash_balance" in response[1])
+    proxy.intercept = lambda node, path, forward: old_account if path.startswith("/v1/accounts") else forward()
     client = create_client("exchange", endpoints=proxy.endpoints, verified_height=old_height + 1, read_timeout_s=0)
     with pytest.raises(UnavailableError, match=f"height is {old_height}, expected at least"):
         client.get_account()
@@ -104,7 +106,7 @@ def test_altered_account_is_read_again_from_another_node(create_client, proxy, a
     nodes = alter_first_response(proxy, "/v1/accounts", alter)
     client = create_client("utility-000", endpoints=proxy.endpoints, verified_height=exchange.verified_height)
     account = client.get_account(with_positions=True)
-    assert len(nodes) == 2
+    assert len(nodes) >= 2
     assert account.cash_balance < 0
 
 
@@ -134,7 +136,7 @@ def test_feed_with_a_hidden_result_is_read_again_from_another_node(create_client
     nodes = alter_first_response(proxy, "/v1/feed", alter)
     client = create_client("exchange", endpoints=proxy.endpoints, verified_height=exchange.verified_height)
     assert next(client.read_feed(first.result.height - 1)).results == [first.result, second.result]
-    assert len(nodes) == 2
+    assert len(nodes) >= 2
 
 
 @pytest.mark.parametrize(

@@ -1,10 +1,11 @@
 //! The JSON bodies of the routes.
 
 use hinterland_types::{
-    Account, AccountProof, Amount, Batch, BatchContent, BatchId, BlockId, ChainId, DirectoryProof,
-    DirectoryState, FinalityProof, Hash, Height, Intent, Name, NodeId, NodeStatus, Outcome,
-    Position, Receipt, Signature, SignedHeader, SignedProposal, Slot, Timestamp, Trade, TradeId,
-    TransactionId, TransactionResult, Vote,
+    Account, AccountProof, Amount, Batch, BatchContent, BatchId, BlockHeader, BlockId, ChainId,
+    Directory, DirectoryProof, DirectoryState, FinalityProof, Genesis, Hash, Height, Intent, Name,
+    NodeId, NodeStatus, Outcome, Position, ProofError, Receipt, SettingsProof, Signature,
+    SignedHeader, SignedProposal, Slot, Timestamp, Trade, TradeId, TransactionId,
+    TransactionResult, Vote,
 };
 use serde::{Deserialize, Serialize};
 
@@ -255,7 +256,23 @@ pub struct DirectoryResponse {
     pub height: Height,
     pub directory: DirectoryState,
     pub proof: DirectoryProof,
+    /// Absent if the block is one of release 0.1.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settings: Option<SettingsProof>,
     pub finality_proof: FinalityProof,
+}
+
+impl DirectoryResponse {
+    /// Checks the response against `header`, which the caller has proven final. It refuses one without
+    /// `settings`, which would let a node conceal every change of them.
+    pub fn verify(&self, genesis: &Genesis, header: &BlockHeader) -> Result<Directory, ProofError> {
+        let Some(SettingsProof { overrides, secret_digest }) = self.settings.clone() else {
+            let (actual, expected) = ("absent".to_owned(), "a proof".to_owned());
+            return Err(ProofError::WrongField { field: "settings", actual, expected });
+        };
+        let directory = Directory::from_state(genesis, self.directory.clone(), overrides);
+        self.proof.verify(header, &directory, secret_digest).map(|()| directory)
+    }
 }
 
 /// The response of `GET /v1/clearing`, for an operator or an auditor. It has no proof.

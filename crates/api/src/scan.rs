@@ -148,5 +148,6 @@ pub async fn stream_scan(
         queued_bytes.send_modify(|bytes| *bytes -= chunk.len());
     });
     let body = Body::from_stream(chunks.map_err(|_| io::Error::other("the scan failed")));
-    Ok(([(header::CONTENT_TYPE, media_type)], body).into_response())
+    Ok(([(header::CONTENT_TYPE, media_type)], crate::routes::NO_PROXY_BUFFERING, body)
+        .into_response())
 }

@@ -2,6 +2,7 @@
 
 mod commands;
 mod diagnosis;
+mod environment;
 mod identity;
 mod mismatch_report;
 mod receipt_bundle;
@@ -12,7 +13,7 @@ mod trade_file;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -69,7 +70,10 @@ enum Command {
 
 fn main() -> ExitCode {
     hinterland_node::install_panic_policy();
-    let command = Cli::parse().command;
+    let arguments: Vec<_> = std::env::args_os().collect();
+    let matches =
+        environment::add_variables(Cli::command(), &arguments).get_matches_from(arguments);
+    let Cli { command } = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     // If this fails, the inherited limit stays, and an operation that exceeds it reports the error.
     hinterland_devnet::raise_open_file_limit().ok();
     let result = match command {

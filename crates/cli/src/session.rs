@@ -73,12 +73,14 @@ impl Session {
         }))
     }
 
-    /// Calls `attempt` with one node after another until it succeeds. A local I/O error ends the
+    /// Calls `attempt` with one responsive node after another until it succeeds. A local I/O error ends the
     /// search, because another node would not cure it.
     pub fn try_nodes<T>(&self, mut attempt: impl FnMut(NodeId) -> Result<T>) -> Result<T> {
         let is_local = |error: &io::Error| error.raw_os_error().is_some();
-        let nodes = self.reader.list_history_nodes();
-        for &node in &nodes {
+        let mut nodes = self.reader.list_history_nodes();
+        let node_count = nodes.len();
+        while let Some(node) = self.runtime.block_on(self.reader.find_responsive_node(&nodes)) {
+            nodes.retain(|&other| other != node);
             match attempt(node) {
                 Err(error) if !error.downcast_ref().is_some_and(is_local) => {
                     eprintln!("warning: {node}: {error:#}");
@@ -86,7 +88,7 @@ impl Session {
                 result => return result,
             }
         }
-        bail!("none of the {} nodes gave a verified answer", nodes.len())
+        bail!("none of the {node_count} nodes gave a verified answer")
     }
 }
 

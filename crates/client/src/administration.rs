@@ -98,6 +98,18 @@ impl ChainReader {
         }
     }
 
+    /// Reads the directory of `node`, and returns the latest verified one.
+    pub(crate) async fn fetch_node_directory(
+        &self,
+        node: NodeId,
+        min_height: Height,
+    ) -> Result<Arc<Directory>, NodeError> {
+        let (path, token) =
+            (format!("{DIRECTORY_PATH}?min_height={min_height}"), self.create_token());
+        let response = self.transport().get_json(node, &path, token.as_ref()).await?;
+        self.accept_directory(response, min_height).map(|()| self.get_directory())
+    }
+
     fn accept_directory(
         &self,
         response: DirectoryResponse,
@@ -105,8 +117,7 @@ impl ChainReader {
     ) -> Result<(), NodeError> {
         let header = self.verify_finality(&response.finality_proof)?;
         check_min_height(header.height, min_height)?;
-        response.proof.verify(header, &response.directory)?;
-        let directory = Directory::from_state(self.chain().genesis(), response.directory);
+        let directory = response.verify(self.chain().genesis(), header)?;
         self.update_directory(header.height, directory);
         Ok(())
     }

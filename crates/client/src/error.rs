@@ -1,8 +1,19 @@
 //! The errors of the public interface.
 
-use hinterland_api_types::CursorMismatch;
-use hinterland_api_types::ErrorResponse;
-use hinterland_types::{BatchError, Name, NodeId, TradeError};
+use std::path::PathBuf;
+
+use hinterland_api_types::{CursorMismatch, ErrorCode, ErrorResponse};
+use hinterland_types::{BatchError, GenesisError, Name, NodeId, TradeError};
+
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    #[error("cannot read {}: {source}", path.display())]
+    Io { path: PathBuf, source: std::io::Error },
+    #[error("{} is not {expected}: {source}", path.display())]
+    Malformed { path: PathBuf, expected: &'static str, source: serde_json::Error },
+    #[error("{} is not a valid genesis file: {source}", path.display())]
+    InvalidGenesis { path: PathBuf, source: Box<GenesisError> },
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -78,5 +89,17 @@ pub struct ReadError {
     pub path: String,
     /// The node that failed last.
     pub node: NodeId,
+    pub kind: ReadErrorKind,
     pub reason: String,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum ReadErrorKind {
+    /// f + 1 validators gave this refusal, or the one node of a download did. A retry gets it again.
+    Refused(ErrorCode),
+    /// The last response was malformed, too long, or did not verify.
+    InvalidResponse,
+    /// Too few nodes answered. A retry may succeed.
+    Unavailable,
 }

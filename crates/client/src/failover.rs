@@ -9,10 +9,11 @@ use futures_util::stream::FuturesUnordered;
 use hinterland_types::{NodeId, Role};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::ReadErrorKind;
 use crate::transport::NodeError;
 
 /// The time after which a further node is asked. The earlier requests continue.
-const HEDGE_DELAY: Duration = Duration::from_millis(250);
+pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// The pause after every node has failed.
 const ROUND_DELAY: Duration = Duration::from_millis(100);
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -72,6 +73,17 @@ pub(crate) async fn query_nodes<T, F: Future<Output = Result<T, NodeError>>>(
         sleep(ROUND_DELAY).await;
     }
     (last_failure.0, Err(last_failure.1))
+}
+
+/// Classifies the error that [`query_nodes`] has returned.
+pub(crate) fn get_error_kind(error: &NodeError) -> ReadErrorKind {
+    match error {
+        NodeError::Refused(response) if is_negative(error) => ReadErrorKind::Refused(response.code),
+        NodeError::Malformed(_) | NodeError::TooLong { .. } | NodeError::Proof(_) => {
+            ReadErrorKind::InvalidResponse
+        }
+        _ => ReadErrorKind::Unavailable,
+    }
 }
 
 fn is_negative(error: &NodeError) -> bool {

@@ -15,6 +15,7 @@ mod epochs;
 mod error;
 mod failover;
 mod feed;
+mod files;
 mod limits;
 #[cfg(test)]
 mod mock_node;
@@ -32,6 +33,7 @@ mod transport;
 
 pub use client::*;
 pub use error::*;
+pub use files::*;
 pub use hinterland_api_types as api;
 pub use limits::get_max_statement_frame_bytes;
 pub use open_items::{OpenItemChange, OpenItemWatcher};

@@ -6,8 +6,8 @@ mod tests;
 
 use hinterland_api_types::{
     AccountResponse, BlockResponse, Diagnosis, DirectoryResponse, EpochsResponse,
-    MAX_EPOCH_PROOFS_PER_RESPONSE, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES, PositionsResponse,
-    StatusResponse, TimingsResponse, TradeResponse, TransactionResponse,
+    MAX_EPOCH_PROOFS_PER_RESPONSE, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES, StatusResponse,
+    TimingsResponse, TradeResponse, TransactionResponse,
 };
 use hinterland_types::{BlockHeader, Chain, MAX_BLOCK_BYTES, MAX_PARTICIPANT_COUNT, TradeId};
 use serde::de::DeserializeOwned;
@@ -74,12 +74,10 @@ impl JsonResponse for StatusResponse {
     }
 }
 
-impl JsonResponse for PositionsResponse {
-    fn get_max_bytes(chain: &Chain) -> usize {
-        let horizon_days = chain.parameters().delivery_horizon_days as usize;
-        let period_count = (horizon_days + POSITION_DAYS_BEYOND_HORIZON) * QUARTER_HOURS_PER_DAY;
-        MAX_PROOF_BYTES + chain.genesis().zones.len() * period_count * MAX_POSITION_JSON_BYTES
-    }
+pub(crate) fn get_max_positions_bytes(chain: &Chain, zone_count: usize) -> usize {
+    let horizon_days = chain.parameters().delivery_horizon_days as usize;
+    let period_count = (horizon_days + POSITION_DAYS_BEYOND_HORIZON) * QUARTER_HOURS_PER_DAY;
+    MAX_PROOF_BYTES + zone_count * period_count * MAX_POSITION_JSON_BYTES
 }
 
 /// A receipt has the proof of every earlier epoch. A reader that refuses one for its length fetches

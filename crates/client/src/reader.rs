@@ -1,6 +1,7 @@
 //! Verified reads.
 
 mod current_height;
+mod download;
 mod history;
 mod monitoring;
 mod trades;
@@ -14,13 +15,15 @@ use hinterland_types::{
     Account, BlockHeader, Chain, Directory, EpochRegistry, FinalityProof, Height, Name, NodeId,
     Position, ProofError, ProvenResults, Role, SigningKey, Timestamp, Token, VerifiedResults,
 };
+use rand::seq::SliceRandom;
 use tokio::sync::{Notify, OnceCell};
 
+pub use self::download::*;
 pub use self::history::*;
 pub use self::trades::*;
 use crate::clock::{ChainClock, Now, get_slot_time};
-use crate::failover::{Answer, query_nodes};
-use crate::limits::{JsonResponse, get_max_results_bytes};
+use crate::failover::{Answer, get_error_kind, query_nodes};
+use crate::limits::{JsonResponse, get_max_positions_bytes, get_max_results_bytes};
 use crate::transport::{NodeError, Payload, Transport, read_body};
 use crate::{ClientOptions, ConfigError, ReadError};
 
@@ -117,17 +120,23 @@ impl ChainReader {
         &self,
         participant: Name,
     ) -> Result<Verified<Vec<Position>>, ReadError> {
-        let verify = |PositionsResponse { proven_account: response, positions }, min_height| {
+        let (min_height, token) = (self.select_min_height().await?, self.create_token());
+        let path = format!("/v1/accounts/{participant}/positions");
+        let query = async |node| {
+            // The directory names the zones, whose number also limits the response.
+            let directory = self.fetch_node_directory(node, min_height).await?;
+            let max_bytes = get_max_positions_bytes(&self.chain(), directory.zones().len());
+            let path = format!("{path}?min_height={min_height}");
+            let body =
+                self.transport().send_request(node, &path, token.as_ref(), Payload::None).await?;
+            let PositionsResponse { proven_account: response, positions } =
+                serde_json::from_slice(&read_body(body, max_bytes).await?)
+                    .map_err(NodeError::from_malformed)?;
             let header = self.verify_account_header(&response, participant, min_height)?;
-            response.proof.verify_positions(
-                &self.chain(),
-                header,
-                &response.account,
-                &positions,
-            )?;
+            response.proof.verify_positions(&directory, header, &response.account, &positions)?;
             Ok(Verified { height: header.height, value: positions })
         };
-        self.read_json(&format!("/v1/accounts/{participant}/positions"), verify).await
+        convert_answer(&path, self.query_read_nodes(query).await)
     }
 
     /// Returns the header of the final block at `height`.
@@ -263,10 +272,24 @@ impl ChainReader {
         query: impl Fn(NodeId) -> F,
     ) -> Answer<T> {
         let roles = [Role::Validator, Role::Archive, Role::Producer];
-        let first_index = self.0.preferred_index.load(Ordering::Relaxed);
+        let first_index = self.get_preferred_index();
         let answer = self.query_roles(&roles, first_index, self.read_timeout(), query).await;
         self.0.preferred_index.store(answer.0.index.into(), Ordering::Relaxed);
         answer
+    }
+
+    fn get_preferred_index(&self) -> usize {
+        self.0.preferred_index.load(Ordering::Relaxed)
+    }
+
+    /// Lists the nodes role by role, each starting at `first_index`. The rest are in random order,
+    /// because nodes with adjacent indexes share a host or a region, and so fail together.
+    fn list_nodes(&self, roles: &[Role], first_index: usize) -> Vec<NodeId> {
+        let mut nodes = self.transport().list_nodes(roles, first_index);
+        for role_nodes in nodes.chunk_by_mut(|a, b| a.role == b.role) {
+            role_nodes[1..].shuffle(&mut rand::rng());
+        }
+        nodes
     }
 
     pub(crate) fn read_timeout(&self) -> Duration {
@@ -281,10 +304,9 @@ impl ChainReader {
         total_timeout: Duration,
         query: impl Fn(NodeId) -> F,
     ) -> Answer<T> {
-        let transport = self.transport();
         loop {
             let (chain, epoch_change) = (self.chain(), Notify::new());
-            let nodes = transport.list_nodes(roles, first_index);
+            let nodes = self.list_nodes(roles, first_index);
             let query_node = async |node| {
                 let result = query(node).await;
                 if let Err(error) = &result {
@@ -350,5 +372,10 @@ pub(crate) fn check_min_height(height: Height, min_height: Height) -> Result<(),
 }
 
 pub(crate) fn convert_answer<T>(path: &str, (node, result): Answer<T>) -> Result<T, ReadError> {
-    result.map_err(|error| ReadError { path: path.to_owned(), node, reason: error.to_string() })
+    result.map_err(|error| ReadError {
+        path: path.to_owned(),
+        node,
+        kind: get_error_kind(&error),
+        reason: error.to_string(),
+    })
 }

@@ -220,7 +220,7 @@ impl Tracker {
                             && !entry.has_repeated_mismatch
                     }
                     // A suspension leaves a pending confirmation in place.
-                    Outcome::Suspended => entry.may_be_stored,
+                    Outcome::Suspended | Outcome::OutsideLimits => entry.may_be_stored,
                     _ => false,
                 };
                 let first_outcome = *first_outcomes.entry(key).or_insert(result.outcome);

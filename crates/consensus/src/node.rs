@@ -119,6 +119,11 @@ impl Node {
 
     /// Appends to `output`. Returns the next epoch if `event` has ended the current one.
     fn dispatch_event(&mut self, now: Time, event: Event, output: &mut Output) -> Option<Chain> {
+        if let Some(chain) =
+            self.chain.adopt_network_delay(self.components.replica.directory().settings())
+        {
+            (self.timing, self.chain) = (Timing::new(&chain), chain.into());
+        }
         self.data.set_time(now);
         let mut context = Context {
             topology: &self.topology,

@@ -47,13 +47,10 @@ impl InitialCreditLimits {
         }
         let output_directory = genesis_file.with_file_name(DIRECTORY_NAME);
         create_private_directory(&output_directory)?;
-        let Timestamp(start_ms) = Timestamp::now().max(chain.genesis().genesis_time_ms);
-        let expires_at = DateTime(Timestamp(start_ms - start_ms % 1_000) + PROPOSAL_LIFETIME);
+        let expires_at = get_proposal_expiry(chain);
         for action in self.0 {
             let participant = action.get_participant().expect("a credit limit has a participant");
-            let (chain_id, nonce) = (chain.id(), Nonce(rand::random()));
-            let signed =
-                SignedTransaction::new(Transaction { chain_id, nonce, expires_at, action });
+            let signed = create_proposal(chain, action, expires_at);
             create_json(
                 &output_directory.join(format!("{participant}.json")),
                 &signed,
@@ -66,4 +63,18 @@ impl InitialCreditLimits {
             output_directory.display()
         )))
     }
+}
+
+pub(crate) fn get_proposal_expiry(chain: &Chain) -> DateTime {
+    let Timestamp(start_ms) = Timestamp::now().max(chain.genesis().genesis_time_ms);
+    DateTime(Timestamp(start_ms - start_ms % 1_000) + PROPOSAL_LIFETIME)
+}
+
+pub(crate) fn create_proposal(
+    chain: &Chain,
+    action: AdminAction,
+    expires_at: DateTime,
+) -> SignedTransaction {
+    let (chain_id, nonce) = (chain.id(), Nonce(rand::random()));
+    SignedTransaction::new(Transaction { chain_id, nonce, expires_at, action })
 }

@@ -75,7 +75,7 @@ impl Host {
     }
 }
 
-fn list_configured_nodes(layout: &Layout) -> Result<Vec<NodeId>> {
+pub(crate) fn list_configured_nodes(layout: &Layout) -> Result<Vec<NodeId>> {
     let directory = layout.config_directory();
     let entries = directory.read_dir().and_then(Iterator::collect::<Result<Vec<_>, _>>);
     let entries = entries.with_context(|| format!("cannot list {}", directory.display()))?;

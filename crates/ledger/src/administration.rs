@@ -1,5 +1,6 @@
 //! The rules of administrative transactions. They execute after the confirmations of their block,
-//! so a change affects confirmations and signatures from the next block.
+//! so a change affects confirmations and signatures from the next block. Only a gate extension also
+//! covers its own block.
 
 use hinterland_types::TransactionOutcome as Outcome;
 use hinterland_types::{
@@ -64,10 +65,24 @@ impl Transition<'_> {
                 self.remove_reader(ReaderRole::Operator, operator)?;
             }
             AdminAction::SetOperatorThreshold { operator_threshold } => {
-                self.edit_settings(|settings| {
-                    settings.operator_threshold = operator_threshold;
-                    Ok(())
-                })?;
+                self.set_settings(|settings| settings.operator_threshold = operator_threshold)?;
+            }
+            AdminAction::AddZone { zone } => self.add_zone(zone)?,
+            AdminAction::SuspendZone { zone } => self.set_zone_suspension(zone, true)?,
+            AdminAction::ReinstateZone { zone } => self.set_zone_suspension(zone, false)?,
+            AdminAction::SetPriceLimit { price_limit } => self.set_settings(|settings| {
+                settings.price_limit = price_limit;
+                settings.peak_price_limit = settings.peak_price_limit.max(price_limit);
+            })?,
+            AdminAction::SetQuantityLimit { quantity_limit } => self.set_settings(|settings| {
+                settings.quantity_limit = quantity_limit;
+                settings.peak_quantity_limit = settings.peak_quantity_limit.max(quantity_limit);
+            })?,
+            AdminAction::SetPendingQuota { pending_quota } => {
+                self.set_settings(|settings| settings.pending_quota = pending_quota)?;
+            }
+            AdminAction::SetNetworkDelay { network_delay_ms } => {
+                self.set_settings(|settings| settings.network_delay_ms = network_delay_ms)?;
             }
             AdminAction::AddAuditor { auditor, public_key } => {
                 self.add_reader(ReaderRole::Auditor, auditor, public_key)?;
@@ -107,11 +122,10 @@ impl Transition<'_> {
         Ok(())
     }
 
-    /// A gate reopens only while its results are retained, or a trade could settle twice.
     fn extend_gate(&mut self, extension: GateExtension) -> ActionResult {
         let timestamp = self.chain.get_slot_start(self.slot);
-        require(extension.closes_at.0 > timestamp, Outcome::TooLate)?;
-        require(extension.first_delivery >= self.cutoffs().oldest_result, Outcome::TooLate)?;
+        require(self.cutoffs().allows_extension(&extension, timestamp), Outcome::TooLate)?;
+        let timestamp = self.chain.get_slot_start(self.expiry_hold.map_or(self.slot, |h| h.slot));
         let extensions = &mut self.directory.to_mut().gate_extensions;
         extensions.retain(|earlier| is_in_retention(earlier, timestamp));
         extensions.push(extension);

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use hinterland_types::{Chain, Directory, GateExtension, QuarterHour, Slot, Timestamp};
 
+use crate::expiry_hold::ExpiryHold;
+
 const QUARTER_HOURS_PER_DAY: u32 = 96;
 /// How long after its `delivery_start` a position stays in the state, in quarter-hours.
 const POSITION_RETENTION: u32 = 7 * QUARTER_HOURS_PER_DAY;
@@ -12,6 +14,8 @@ const POSITION_RETENTION: u32 = 7 * QUARTER_HOURS_PER_DAY;
 pub struct Cutoffs {
     /// The earliest delivery whose gate is open.
     pub first_open: QuarterHour,
+    /// The earliest delivery whose pending confirmations do not expire. It is at most `first_open`.
+    pub(crate) first_unexpired: QuarterHour,
     /// The latest delivery within the horizon.
     pub last_open: QuarterHour,
     /// The earliest delivery whose final results are retained.
@@ -29,19 +33,45 @@ impl Cutoffs {
         let first_open = QuarterHour::containing(timestamp + gate_closure).0.saturating_add(1);
         let mut cutoffs = Self {
             first_open: QuarterHour(first_open),
+            first_unexpired: QuarterHour(first_open),
             last_open: QuarterHour(current.saturating_add(horizon)),
             oldest_result: QuarterHour(first_open.saturating_sub(QuarterHour::RESULT_RETENTION)),
             oldest_position: QuarterHour(current.saturating_sub(POSITION_RETENTION - 1)),
         };
         for extension in &directory.state().gate_extensions {
             if timestamp < extension.closes_at.0 {
-                cutoffs.first_open = cutoffs.first_open.min(extension.first_delivery);
+                cutoffs.open_gates(extension.first_delivery);
             }
             if is_in_retention(extension, timestamp) {
                 cutoffs.oldest_result = cutoffs.oldest_result.min(extension.first_delivery);
             }
         }
         cutoffs
+    }
+
+    /// Like `new`, but expiry and retention stay at the slot of `hold`.
+    pub(crate) fn with_hold(
+        chain: &Chain,
+        directory: &Directory,
+        slot: Slot,
+        hold: Option<ExpiryHold>,
+    ) -> Self {
+        let current = Self::new(chain, directory, slot);
+        hold.map_or(current, |hold| {
+            let Self { first_unexpired, oldest_result, .. } =
+                Self::new(chain, directory, hold.slot);
+            Self { first_unexpired, oldest_result, ..current }
+        })
+    }
+
+    /// A gate reopens only while its results are retained, or a trade could settle twice.
+    pub(crate) fn allows_extension(&self, extension: &GateExtension, timestamp: Timestamp) -> bool {
+        extension.closes_at.0 > timestamp && extension.first_delivery >= self.oldest_result
+    }
+
+    pub(crate) fn open_gates(&mut self, first_delivery: QuarterHour) {
+        self.first_open = self.first_open.min(first_delivery);
+        self.first_unexpired = self.first_unexpired.min(first_delivery);
     }
 }
 

@@ -28,6 +28,10 @@ pub enum InvalidBlock {
     TooManyTransactions { authority: Authority, limit: usize },
     #[error("a batch has an intent, which rules version {rules_version} does not support")]
     UnsupportedIntent { rules_version: RulesVersion },
+    #[error(
+        "a transaction changes a setting, which rules version {rules_version} does not support"
+    )]
+    UnsupportedAction { rules_version: RulesVersion },
     #[error("the header has {field} {actual}; expected {expected}")]
     WrongHeaderField { field: &'static str, actual: String, expected: String },
     /// The values are omitted because they are private.

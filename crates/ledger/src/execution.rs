@@ -92,6 +92,11 @@ pub(crate) fn execute_block(
     {
         return Err(InvalidBlock::UnsupportedIntent { rules_version });
     }
+    if rules_version < RulesVersion::V2
+        && iter_transactions(batches).any(|transaction| transaction.action.changes_settings())
+    {
+        return Err(InvalidBlock::UnsupportedAction { rules_version });
+    }
     let chain = &find_child_epoch(chain, parent)?;
     let mut transition = Transition::begin(chain, parent, template.slot, rules_version, batches);
     let expired = &transition.entries().added;

@@ -1,7 +1,9 @@
-//! The rules of the transactions that change the operators, the auditors and the threshold.
+//! The rules of the transactions that change the settings.
 
 use hinterland_types::TransactionOutcome as Outcome;
-use hinterland_types::{Auditor, MAX_AUDITOR_COUNT, MAX_OPERATOR_COUNT, Name, PublicKey, Settings};
+use hinterland_types::{
+    Auditor, MAX_AUDITOR_COUNT, MAX_OPERATOR_COUNT, MAX_ZONE_COUNT, Name, PublicKey, Settings,
+};
 
 use crate::administration::{ActionResult, require};
 use crate::transition::Transition;
@@ -31,7 +33,7 @@ impl ReaderRole {
 impl Transition<'_> {
     /// Includes the changes of the block's earlier transactions.
     pub fn get_settings(&self) -> Settings {
-        Settings::new(self.chain.genesis(), &self.directory.settings)
+        Settings::new(self.chain.genesis(), &self.setting_overrides)
     }
 
     /// Applies `edit`, unless it leaves a threshold that the operators cannot reach.
@@ -43,8 +45,34 @@ impl Transition<'_> {
         edit(&mut settings)?;
         let is_reachable = settings.operator_threshold as usize <= settings.operators.len();
         require(is_reachable, Outcome::TooFewOperators)?;
-        self.directory.to_mut().settings = settings.list_overrides(self.chain.genesis());
+        self.setting_overrides = settings.list_overrides(self.chain.genesis()).into();
         Ok(())
+    }
+
+    /// Applies an `edit` that has no refusal of its own.
+    pub fn set_settings(&mut self, edit: impl FnOnce(&mut Settings)) -> ActionResult {
+        self.edit_settings(|settings| {
+            edit(settings);
+            Ok(())
+        })
+    }
+
+    pub fn add_zone(&mut self, zone: Name) -> ActionResult {
+        self.edit_settings(|Settings { zones, .. }| {
+            require(!zones.contains(&zone), Outcome::NameInUse)?;
+            require(zones.len() < MAX_ZONE_COUNT, Outcome::LimitReached)?;
+            zones.push(zone);
+            Ok(())
+        })
+    }
+
+    pub fn set_zone_suspension(&mut self, zone: Name, is_suspended: bool) -> ActionResult {
+        self.edit_settings(|Settings { zones, suspended_zones, .. }| {
+            require(zones.contains(&zone), Outcome::UnknownZone)?;
+            suspended_zones.retain(|&other| other != zone);
+            suspended_zones.extend(is_suspended.then_some(zone));
+            Ok(())
+        })
     }
 
     pub fn add_reader(

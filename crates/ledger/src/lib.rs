@@ -9,6 +9,7 @@ mod cutoffs;
 mod entries;
 mod error;
 mod execution;
+mod expiry_hold;
 mod governance;
 mod hash_chain;
 mod identity_table;

@@ -5,7 +5,7 @@
 
 use std::sync::OnceLock;
 
-use hinterland_types::{Chain, RulesVersion};
+use hinterland_types::RulesVersion;
 
 use crate::state::State;
 
@@ -26,8 +26,8 @@ pub(crate) struct PendingQuota<'a> {
 }
 
 impl<'a> PendingQuota<'a> {
-    pub fn new(chain: &Chain, parent: &'a State, rules_version: RulesVersion) -> Self {
-        let participant_limit = chain.parameters().pending_quota.into();
+    pub fn new(parent: &'a State, rules_version: RulesVersion) -> Self {
+        let participant_limit = parent.directory.settings().pending_quota.into();
         let fair_share = match rules_version {
             RulesVersion::V1 => participant_limit,
             _ => RESERVED_UNITS / parent.directory.participants().len() as u64,

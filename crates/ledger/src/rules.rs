@@ -10,9 +10,10 @@ use crate::transition::Transition;
 #[inline]
 pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outcome {
     let (trade, cutoffs) = (&request.trade, transition.cutoffs());
+    let directory = &*transition.parent.directory;
     let [buyer, seller, signer] =
         [request.indexes.buyer, request.indexes.seller, request.submitter]
-            .map(|index| &transition.parent.directory.participants()[index]);
+            .map(|index| &directory.participants()[index]);
 
     // 1. An agent has the authority of both parties. Without it, it learns nothing of the trade.
     let is_agent = request.is_from_agent();
@@ -47,9 +48,16 @@ pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outc
         };
     }
 
-    // 5. Nobody is suspended.
-    if buyer.is_suspended || seller.is_suspended || signer.is_suspended {
+    // 5. No participant and no zone is suspended, and the terms are within the current limits.
+    if buyer.is_suspended
+        || seller.is_suspended
+        || signer.is_suspended
+        || directory.is_zone_suspended(request.indexes.zone)
+    {
         return Outcome::Suspended;
+    }
+    if !directory.settings().is_within_limits(trade.quantity_mwh, trade.price_per_mwh) {
+        return Outcome::OutsideLimits;
     }
 
     // 6. Both parties agree.

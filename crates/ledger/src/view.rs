@@ -5,8 +5,8 @@ use std::sync::Arc;
 use hinterland_types::merkle::LeafHasher;
 use hinterland_types::{
     Account, AccountProof, Amount, BlockRef, Chain, Confirmation, Directory, DirectoryProof,
-    IdentityDigest, IndexEntry, Name, Position, ResultLocation, RulesVersion, TradeIdentity,
-    TradeIndex, TransactionId,
+    IdentityDigest, IndexEntry, Name, Position, ResultLocation, RulesVersion, SettingsProof,
+    TradeIdentity, TradeIndex, TransactionId,
 };
 
 use crate::records::get_transaction_key;
@@ -52,9 +52,14 @@ impl LedgerView {
         self.state.fixed_state.clearing_balance
     }
 
-    pub fn prove_directory(&self) -> DirectoryProof {
-        let private_digest = self.state.compute_private_digest(&mut LeafHasher::default());
-        DirectoryProof { accounts_root: self.state.accounts.root(), private_digest }
+    /// A state under rules version 1 has no settings.
+    pub fn prove_directory(&self) -> (DirectoryProof, Option<SettingsProof>) {
+        let (directory, rules_version) = (self.directory(), self.rules_version());
+        let secret_digest = self.state.compute_secret_digest(&mut LeafHasher::default());
+        let private_digest = directory.compute_private_digest(rules_version, secret_digest);
+        let settings = (rules_version >= RulesVersion::V2)
+            .then(|| SettingsProof { overrides: directory.overrides().to_vec(), secret_digest });
+        (DirectoryProof { accounts_root: self.state.accounts.root(), private_digest }, settings)
     }
 
     /// Returns the leaf of an executed transaction, for as long as its record is retained.

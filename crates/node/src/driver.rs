@@ -109,6 +109,9 @@ impl Driver {
         let start = Instant::now();
         let now = self.clock.read_time();
         self.dispatcher.block_timer.record_event(&event);
+        if let Event::Published { directory, .. } = &event {
+            self.dispatcher.epochs.adopt_network_delay(directory.settings());
+        }
         let is_vote = matches!(event, Event::MessageReceived { message: Message::Vote(_), .. });
         let output = self.protocol.handle_event(now, event);
         let has_sent = output.actions.iter().any(|action| matches!(action, Action::Send { .. }));

@@ -8,7 +8,9 @@ use hinterland_api::NodeHandle;
 use hinterland_consensus::Event;
 use hinterland_network::{Network, fetch_epoch_proof};
 use hinterland_storage::{StorageError, store_epochs};
-use hinterland_types::{Chain, EpochRegistry, Height, NodeId, NodeKeys, Parameters, Timestamp};
+use hinterland_types::{
+    Chain, EpochRegistry, Height, NodeId, NodeKeys, Parameters, Settings, Timestamp,
+};
 use rand::seq::IteratorRandom;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -82,6 +84,15 @@ impl EpochFollower {
             self.inbox.push_event(Event::KeysLoaded(Box::new(keys.clone())));
             self.keys = keys;
             self.writes.push_write(Write::Epoch(self.current.clone()));
+            self.connect_peers(self.keeps_departing);
+        }
+    }
+
+    /// Applies `network_delay_ms` to the timeouts of later connections.
+    pub fn adopt_network_delay(&mut self, settings: &Settings) {
+        if let Some(chain) = self.current.chain.adopt_network_delay(settings) {
+            tracing::info!(settings.network_delay_ms, "adopted a network delay");
+            self.current.chain = chain.into();
             self.connect_peers(self.keeps_departing);
         }
     }

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::merkle::{LeafHasher, LeafKind, compute_root_from_path, compute_state_root};
 use crate::{
-    Amount, BlockHeader, Chain, Hash, Name, Position, PositionChange, PositionRecord, ProofError,
-    Salt, compute_positions_root,
+    Amount, BlockHeader, Directory, Hash, Name, Position, PositionChange, PositionRecord,
+    ProofError, Salt, compute_positions_root,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -63,16 +63,17 @@ impl AccountProof {
     }
 
     /// Checks `account`, and that `positions`, in any order, are exactly its nonzero positions.
+    /// `directory` is of any height at which their zones exist.
     pub fn verify_positions(
         &self,
-        chain: &Chain,
+        directory: &Directory,
         header: &BlockHeader,
         account: &Account,
         positions: &[Position],
     ) -> Result<(), ProofError> {
         self.verify_account(header, account)?;
         let create_record = |&Position { zone, delivery_start, net_quantity_mwh }| {
-            let zone_index = chain.genesis_directory().find_zone_index(zone).ok_or_else(|| {
+            let zone_index = directory.find_zone_index(zone).ok_or_else(|| {
                 let (actual, expected) = (zone.to_string(), "a zone of the chain".to_owned());
                 ProofError::WrongField { field: "zone", actual, expected }
             })?;

@@ -65,7 +65,9 @@ impl Intent {
     pub fn may_cause_refusal(self, refusal: Outcome) -> bool {
         match refusal {
             Outcome::NotPending => self == Self::Withdraw,
-            Outcome::QuotaExceeded | Outcome::Suspended => self != Self::Withdraw,
+            Outcome::QuotaExceeded | Outcome::Suspended | Outcome::OutsideLimits => {
+                self != Self::Withdraw
+            }
             _ => true,
         }
     }

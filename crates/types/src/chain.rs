@@ -10,7 +10,7 @@ use std::sync::Arc;
 use crate::epoch::EpochState;
 use crate::{
     BlockId, BlockRef, ChainId, Directory, Epoch, Genesis, GenesisError, GenesisNode, Hash, Height,
-    NodeId, NodeSet, Parameters, PublicKey, Role, Signable, Signature, SignatureClaim,
+    NodeId, NodeSet, Parameters, PublicKey, Role, Settings, Signable, Signature, SignatureClaim,
     SignatureScheme, SignatureShare, SigningKey, Slot, StandardScheme, VotingKey,
 };
 
@@ -18,6 +18,7 @@ use crate::{
 pub struct Chain {
     pub(crate) id: ChainId,
     pub(crate) genesis: Arc<Genesis>,
+    pub(crate) parameters: Arc<Parameters>,
     pub(crate) directory: Arc<Directory>,
     pub(crate) current: Arc<EpochState>,
     /// Indexed by epoch. The entries after `current` belong to a later chain that shares the list.
@@ -65,7 +66,8 @@ impl Chain {
             start_proof: None,
         });
         let epochs = Arc::from([current.clone()]);
-        Ok(Self { id, genesis: Arc::new(genesis), directory, current, epochs })
+        let parameters = Arc::new(genesis.parameters.clone());
+        Ok(Self { id, genesis: Arc::new(genesis), parameters, directory, current, epochs })
     }
 
     pub fn id(&self) -> ChainId {
@@ -80,11 +82,22 @@ impl Chain {
         &self.genesis
     }
 
+    /// Those of the genesis file, apart from [`Chain::adopt_network_delay`]. The current limits and
+    /// quota are in the [`Settings`].
     pub fn parameters(&self) -> &Parameters {
-        &self.genesis.parameters
+        &self.parameters
     }
 
-    /// The directory at height 0. Its zones are permanent, but the current members are ledger state.
+    /// Returns this chain with the `network_delay_ms` of `settings`, unless it has that value.
+    pub fn adopt_network_delay(&self, settings: &Settings) -> Option<Self> {
+        let network_delay_ms = settings.network_delay_ms;
+        (network_delay_ms != self.parameters.network_delay_ms).then(|| {
+            let parameters = Arc::new(Parameters { network_delay_ms, ..*self.parameters });
+            Self { parameters, ..self.clone() }
+        })
+    }
+
+    /// The directory at height 0. The current members and settings are ledger state.
     pub fn genesis_directory(&self) -> &Arc<Directory> {
         &self.directory
     }
@@ -118,7 +131,7 @@ impl Chain {
 
     /// The number f of faulty validators that the protocol tolerates.
     pub fn fault_threshold(&self) -> usize {
-        (self.count_nodes(Role::Validator) - 1) / 3
+        crate::compute_fault_threshold(self.count_nodes(Role::Validator))
     }
 
     /// n − f.

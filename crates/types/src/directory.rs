@@ -1,16 +1,15 @@
 //! Participants, auditors, operators and zones by name. Transactions change the directory, so each
 //! height has its own.
 
-use std::io;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::merkle::hash_node;
 use crate::merkle::{compute_internal_digest, compute_state_root};
 use crate::{
-    Auditor, Authority, BlockHeader, DateTime, Genesis, Hash, Height, Name, Price, ProofError,
-    PublicKey, Quantity, QuarterHour, Setting, Settings,
+    Auditor, Authority, BlockHeader, DateTime, Genesis, Hash, Height, Name, ProofError, PublicKey,
+    QuarterHour, RulesVersion, Setting, Settings,
 };
 
 /// The number of agents, authorised or revoked, at which a participant can authorise no other.
@@ -54,37 +53,14 @@ pub struct GateExtension {
     pub closes_at: DateTime,
 }
 
-/// The part of a directory that transactions change. It is under `state_root`.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+/// The participants and the gate extensions. They are under `state_root`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct DirectoryState {
     /// In order of admission. No entry is ever removed, so an index is permanent.
     pub participants: Vec<DirectoryEntry>,
     pub gate_extensions: Vec<GateExtension>,
-    /// The values that differ from the genesis file.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub settings: Vec<Setting>,
-}
-
-/// An empty list of participants, which no directory has, marks the encoding with `settings`.
-impl BorshSerialize for DirectoryState {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        if !self.settings.is_empty() {
-            BorshSerialize::serialize(&(0u32, &self.settings), writer)?;
-        }
-        BorshSerialize::serialize(&(&self.participants, &self.gate_extensions), writer)
-    }
-}
-
-impl BorshDeserialize for DirectoryState {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (mut settings, mut participants) = (Vec::new(), Vec::deserialize_reader(reader)?);
-        if participants.is_empty() {
-            (settings, participants) = BorshDeserialize::deserialize_reader(reader)?;
-        }
-        Ok(Self { participants, gate_extensions: Vec::deserialize_reader(reader)?, settings })
-    }
 }
 
 impl DirectoryState {
@@ -103,16 +79,17 @@ pub struct DirectoryProof {
 }
 
 impl DirectoryProof {
-    /// Checks `state` against the `state_root` of `header`, which the caller has proven final.
-    pub fn verify(&self, header: &BlockHeader, state: &DirectoryState) -> Result<(), ProofError> {
-        // Without participants, the encoding could equal that of a directory with settings.
-        ProofError::check_field(
-            "the presence of participants",
-            !state.participants.is_empty(),
-            true,
-        )?;
-        let internal_digest =
-            compute_internal_digest(&state.compute_digest(), &self.private_digest);
+    /// Checks `directory` against the `state_root` of `header`, which the caller has proven final.
+    /// `secret_digest` is that of the [`crate::SettingsProof`].
+    pub fn verify(
+        &self,
+        header: &BlockHeader,
+        directory: &Directory,
+        secret_digest: Hash,
+    ) -> Result<(), ProofError> {
+        let private_digest = directory.compute_private_digest(RulesVersion::V2, secret_digest);
+        ProofError::check_root("private_digest", private_digest, self.private_digest)?;
+        let internal_digest = directory.compute_internal_digest(private_digest);
         let state_root = compute_state_root(&self.accounts_root, &internal_digest);
         ProofError::check_root("state_root", state_root, header.state_root)
     }
@@ -121,13 +98,15 @@ impl DirectoryProof {
 #[derive(Debug, Clone)]
 pub struct Directory {
     state: DirectoryState,
+    state_digest: Hash,
+    /// The settings that differ from the genesis file.
+    overrides: Vec<Setting>,
+    settings_digest: Hash,
     digest: Hash,
     settings: Settings,
-    zones: Vec<Name>,
     participant_indexes: HashMap<Name, usize>,
     zone_indexes: HashMap<Name, usize>,
-    pub(crate) price_limit: Price,
-    pub(crate) quantity_limit: Quantity,
+    is_zone_suspended: Vec<bool>,
 }
 
 impl Directory {
@@ -136,22 +115,44 @@ impl Directory {
             agents: participant.agents.clone(),
             ..DirectoryEntry::new(participant.name, participant.public_key, Height(0))
         });
-        let participants = participants.collect();
-        let (gate_extensions, settings) = Default::default();
-        Self::from_state(genesis, DirectoryState { participants, gate_extensions, settings })
+        let state =
+            DirectoryState { participants: participants.collect(), gate_extensions: Vec::new() };
+        Self::from_state(genesis, state, Vec::new())
     }
 
-    pub fn from_state(genesis: &Genesis, state: DirectoryState) -> Self {
+    pub fn from_state(genesis: &Genesis, state: DirectoryState, overrides: Vec<Setting>) -> Self {
+        let settings = Settings::new(genesis, &overrides);
+        let state_digest = state.compute_digest();
+        let settings_digest = Hash::of_value("hinterland/settings", &overrides);
+        let is_suspended = |zone| settings.suspended_zones.contains(zone);
         Self {
-            digest: state.compute_digest(),
-            settings: Settings::new(genesis, &state.settings),
-            zones: genesis.zones.clone(),
+            state_digest,
+            settings_digest,
+            digest: hash_node(&state_digest, &settings_digest),
             participant_indexes: state.participants.iter().map(|p| p.name).zip(0..).collect(),
-            zone_indexes: genesis.zones.iter().copied().zip(0..).collect(),
-            price_limit: genesis.parameters.price_limit,
-            quantity_limit: genesis.parameters.quantity_limit,
+            zone_indexes: settings.zones.iter().copied().zip(0..).collect(),
+            is_zone_suspended: settings.zones.iter().map(is_suspended).collect(),
+            settings,
+            overrides,
             state,
         }
+    }
+
+    /// Returns the `private_digest` of a state under `rules_version` that has this directory.
+    pub fn compute_private_digest(&self, rules_version: RulesVersion, secret_digest: Hash) -> Hash {
+        match rules_version {
+            RulesVersion::V1 => secret_digest,
+            _ => hash_node(&self.settings_digest, &secret_digest),
+        }
+    }
+
+    /// Returns the digest of all state other than the accounts.
+    pub fn compute_internal_digest(&self, private_digest: Hash) -> Hash {
+        compute_internal_digest(&self.state_digest, &private_digest)
+    }
+
+    pub fn overrides(&self) -> &[Setting] {
+        &self.overrides
     }
 
     pub fn state(&self) -> &DirectoryState {
@@ -170,6 +171,7 @@ impl Directory {
         }
     }
 
+    /// Identifies the directory with its settings.
     pub fn digest(&self) -> Hash {
         self.digest
     }
@@ -179,7 +181,12 @@ impl Directory {
     }
 
     pub fn zones(&self) -> &[Name] {
-        &self.zones
+        &self.settings.zones
+    }
+
+    #[inline]
+    pub fn is_zone_suspended(&self, zone_index: usize) -> bool {
+        self.is_zone_suspended[zone_index]
     }
 
     pub fn find_participant_index(&self, name: Name) -> Option<usize> {

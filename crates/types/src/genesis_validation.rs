@@ -5,8 +5,9 @@ use std::ops::RangeInclusive;
 
 use crate::{
     ChainId, GENESIS_FORMAT_VERSION, Genesis, GenesisNode, MAX_BATCH_CONFIRMATIONS,
-    MAX_BLOCK_CONFIRMATIONS, MAX_CREDIT_LIMIT, MAX_OPERATOR_COUNT, MAX_PARTICIPANT_COUNT, Name,
-    NodeId, NodePublicKeys, Parameters, Participant, PublicKey, Role,
+    MAX_BLOCK_CONFIRMATIONS, MAX_CREDIT_LIMIT, MAX_OPERATOR_COUNT, MAX_PARTICIPANT_COUNT,
+    MAX_ZONE_COUNT, Name, NodeId, NodePublicKeys, Parameters, Participant, Price, PublicKey,
+    Quantity, Role,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -46,21 +47,37 @@ fn check_range(
     }
 }
 
+pub(crate) fn check_network_delay(network_delay_ms: u64) -> Result<(), GenesisError> {
+    check_range("network_delay_ms", network_delay_ms, 1..=5_000)
+}
+
+pub(crate) fn check_price_limit(price_limit: Price) -> Result<(), GenesisError> {
+    check_range("price_limit in hundredths", price_limit.0, 0..=10i128.pow(12))
+}
+
+pub(crate) fn check_quantity_limit(quantity_limit: Quantity) -> Result<(), GenesisError> {
+    check_range("quantity_limit in kWh", quantity_limit.0, 1..=10i128.pow(10))
+}
+
+pub(crate) fn check_pending_quota(pending_quota: u32) -> Result<(), GenesisError> {
+    check_range("pending_quota", pending_quota, 1..=u32::MAX.into())
+}
+
 impl Parameters {
     fn validate(&self) -> Result<(), GenesisError> {
         let base_block_size = i128::from(self.base_block_size);
         let (batch_size, max_size) =
             (MAX_BATCH_CONFIRMATIONS as i128, MAX_BLOCK_CONFIRMATIONS.into());
         check_range("block_interval_ms", self.block_interval_ms, 10..=60_000)?;
-        check_range("network_delay_ms", self.network_delay_ms, 1..=5_000)?;
+        check_network_delay(self.network_delay_ms)?;
         check_range("base_block_size", base_block_size, batch_size..=max_size)?;
         check_range("max_block_size", self.max_block_size, base_block_size..=max_size)?;
-        check_range("price_limit in hundredths", self.price_limit.0, 0..=10i128.pow(12))?;
-        check_range("quantity_limit in kWh", self.quantity_limit.0, 1..=10i128.pow(10))?;
+        check_price_limit(self.price_limit)?;
+        check_quantity_limit(self.quantity_limit)?;
         check_range("gate_closure_min", self.gate_closure_min, 0..=24 * 60)?;
         check_range("delivery_horizon_days", self.delivery_horizon_days, 1..=366)?;
         check_range("relay_group_count", self.relay_group_count, 1..=u16::MAX.into())?;
-        check_range("pending_quota", self.pending_quota, 1..=u32::MAX.into())
+        check_pending_quota(self.pending_quota)
     }
 }
 
@@ -82,7 +99,7 @@ impl Genesis {
         check_range("the number of operators", operator_count, 0..=MAX_OPERATOR_COUNT as i128)?;
         let threshold_range = operator_count.min(1)..=operator_count;
         check_range("operator_threshold", self.operator_threshold, threshold_range)?;
-        check_range("the number of zones", self.zones.len() as u64, 1..=1_000)?;
+        check_range("the number of zones", self.zones.len() as u64, 1..=MAX_ZONE_COUNT as i128)?;
         self.parameters.validate()?;
         self.validate_members()?;
         self.validate_keys(self.iter_nodes())

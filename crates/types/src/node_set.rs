@@ -18,6 +18,11 @@ pub const MAX_CHANGED_NODE_COUNT: usize = 100;
 pub const MAX_INDEX_IN_ROLE: u16 = 9_999;
 const MAX_ADDRESS_LENGTH: usize = 255;
 
+/// Returns the number f of faulty validators that `validator_count` validators tolerate.
+pub fn compute_fault_threshold(validator_count: usize) -> usize {
+    validator_count.saturating_sub(1) / 3
+}
+
 /// A node that joins, or the new keys and addresses of one that stays.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

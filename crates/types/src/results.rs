@@ -86,12 +86,14 @@ pub enum Outcome {
     OutsideWindow,
     /// A party has revoked the signer's authority as its agent.
     Unauthorised,
-    /// The signer or a party is suspended.
+    /// The signer, a party or the zone is suspended.
     Suspended,
     /// The signer has withdrawn its pending confirmation, so the trade never settles.
     Withdrawn,
     /// The signer of a withdrawal has no pending confirmation with the identity.
     NotPending,
+    /// The operators have lowered `price_limit` or `quantity_limit` below the trade's terms.
+    OutsideLimits,
 }
 
 impl Outcome {

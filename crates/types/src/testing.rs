@@ -17,6 +17,8 @@ pub struct FixtureConfig {
     pub leader_count: u16,
     pub archive_count: u16,
     pub participant_count: u16,
+    /// Without operators the ledger has no expiry hold, so a test can skip slots to reach a gate.
+    pub has_operators: bool,
     pub credit_limit: Amount,
     pub genesis_time: Timestamp,
     pub parameters: Parameters,
@@ -31,6 +33,7 @@ impl Default for FixtureConfig {
             leader_count: 2,
             archive_count: 0,
             participant_count: 4,
+            has_operators: true,
             credit_limit: Amount(10i128.pow(14)),
             genesis_time: FIXTURE_GENESIS_TIME,
             parameters: Parameters::default(),
@@ -116,9 +119,11 @@ impl Fixture {
                 public_key: member_keys[&auditor].public_key(),
             }],
             operators: operators
+                .into_iter()
+                .filter(|_| config.has_operators)
                 .map(|name| Operator { name, public_key: member_keys[&name].public_key() })
-                .into(),
-            operator_threshold: 2,
+                .collect(),
+            operator_threshold: if config.has_operators { 2 } else { 0 },
             leaders,
             producers,
             validators,

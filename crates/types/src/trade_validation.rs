@@ -78,12 +78,13 @@ impl Directory {
         if ![15, 30, 60].contains(&duration_min) {
             return Err(TradeError::InvalidDuration { duration_min });
         }
-        if !(1..=self.quantity_limit.0).contains(&quantity_mwh.0) {
-            let limit = self.quantity_limit;
+        let limit = self.settings().peak_quantity_limit;
+        if !(1..=limit.0).contains(&quantity_mwh.0) {
             return Err(TradeError::InvalidQuantity { quantity: quantity_mwh, limit });
         }
-        if !(-self.price_limit.0..=self.price_limit.0).contains(&price_per_mwh.0) {
-            return Err(TradeError::InvalidPrice { price: price_per_mwh, limit: self.price_limit });
+        let limit = self.settings().peak_price_limit;
+        if !(-limit.0..=limit.0).contains(&price_per_mwh.0) {
+            return Err(TradeError::InvalidPrice { price: price_per_mwh, limit });
         }
         let is_agent = buyer.has_authorised_signer && seller.has_authorised_signer;
         if !(buyer.is_signer | seller.is_signer | is_agent) {

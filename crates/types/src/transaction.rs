@@ -7,10 +7,13 @@ use derive_more::Display;
 use hinterland_encoding::define_byte_string;
 use serde::{Deserialize, Serialize};
 
+use crate::genesis_validation::{
+    check_network_delay, check_pending_quota, check_price_limit, check_quantity_limit,
+};
 use crate::{
-    Amount, Chain, ChainId, DateTime, Directory, GateExtension, Hash, MAX_CREDIT_LIMIT, Name,
-    NodeChange, Nonce, PublicKey, Signable, Signature, SignatureClaim, SigningKey, Timestamp,
-    TradeId,
+    Amount, Chain, ChainId, DateTime, Directory, GateExtension, GenesisError, Hash,
+    MAX_CREDIT_LIMIT, Name, NodeChange, Nonce, Price, PublicKey, Quantity, Signable, Signature,
+    SignatureClaim, SigningKey, Timestamp, TradeId,
 };
 
 /// How far `expires_at` of a participant's transaction may be after the block that executes it.
@@ -101,6 +104,27 @@ pub enum AdminAction {
     RemoveAuditor {
         auditor: Name,
     },
+    AddZone {
+        zone: Name,
+    },
+    SuspendZone {
+        zone: Name,
+    },
+    ReinstateZone {
+        zone: Name,
+    },
+    SetPriceLimit {
+        price_limit: Price,
+    },
+    SetQuantityLimit {
+        quantity_limit: Quantity,
+    },
+    SetPendingQuota {
+        pending_quota: u32,
+    },
+    SetNetworkDelay {
+        network_delay_ms: u64,
+    },
 }
 
 /// Who signs an action.
@@ -134,14 +158,14 @@ impl AdminAction {
             | Self::RecordPayment { participant, .. }
             | Self::AuthoriseAgent { participant, .. }
             | Self::RevokeAgent { participant, .. } => Some(participant),
-            Self::ExtendGate(_)
-            | Self::ChangeNodes(_)
-            | Self::AddOperator { .. }
-            | Self::RemoveOperator { .. }
-            | Self::SetOperatorThreshold { .. }
-            | Self::AddAuditor { .. }
-            | Self::RemoveAuditor { .. } => None,
+            _ => None,
         }
+    }
+
+    /// Returns whether the action changes the [`crate::Settings`], which rules version 1 lacks.
+    pub fn changes_settings(&self) -> bool {
+        self.get_participant().is_none()
+            && !matches!(self, Self::ExtendGate(_) | Self::ChangeNodes(_))
     }
 
     /// Checks the values whose validity depends on no state.
@@ -175,6 +199,12 @@ impl AdminAction {
             Self::SetOperatorThreshold { operator_threshold: 0 } => Err(Error::ZeroThreshold),
             Self::AuthoriseAgent { participant, agent } if participant == agent => {
                 Err(Error::OwnAgent { agent })
+            }
+            Self::SetPriceLimit { price_limit } => Ok(check_price_limit(price_limit)?),
+            Self::SetQuantityLimit { quantity_limit } => Ok(check_quantity_limit(quantity_limit)?),
+            Self::SetPendingQuota { pending_quota } => Ok(check_pending_quota(pending_quota)?),
+            Self::SetNetworkDelay { network_delay_ms } => {
+                Ok(check_network_delay(network_delay_ms)?)
             }
             _ => Ok(()),
         }
@@ -259,8 +289,16 @@ pub enum TransactionError {
     OwnAgent { agent: Name },
     #[error("operator_threshold is 0; it must be at least 1")]
     ZeroThreshold,
+    #[error(transparent)]
+    InvalidSetting(Box<GenesisError>),
     #[error("the batch of a transaction has trades, a nonce, a signature or another signer")]
     MalformedBatch,
+}
+
+impl From<GenesisError> for TransactionError {
+    fn from(error: GenesisError) -> Self {
+        Self::InvalidSetting(Box::new(error))
+    }
 }
 
 impl SignedTransaction {
@@ -338,11 +376,11 @@ impl SignedTransaction {
 pub enum TransactionOutcome {
     Applied,
     UnknownParticipant,
-    /// A participant, an auditor or an operator has the name.
+    /// A participant, an auditor or an operator has the name, or the zone to add exists.
     NameInUse,
     /// A participant, an auditor or an operator has the key.
     KeyInUse,
-    /// The limit on participants, auditors or operators, or on one participant's agents, is reached.
+    /// The limit on participants, auditors, operators or zones, or on one participant's agents, is reached.
     LimitReached,
     /// A payment with the reference has been recorded.
     DuplicateReference,
@@ -358,4 +396,5 @@ pub enum TransactionOutcome {
     UnknownMember,
     /// There would be fewer operators than `operator_threshold`.
     TooFewOperators,
+    UnknownZone,
 }

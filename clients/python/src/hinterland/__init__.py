@@ -3,7 +3,16 @@
 from hinterland.accounts import Account, Position
 from hinterland.chain import Chain
 from hinterland.client import Client
-from hinterland.errors import AccessDeniedError, CursorMismatchError, UnavailableError, VerificationError
+from hinterland.errors import (
+    AccessDeniedError,
+    CursorMismatchError,
+    HinterlandError,
+    InvalidTradeError,
+    InvalidValueError,
+    KeyRefusedError,
+    UnavailableError,
+    VerificationError,
+)
 from hinterland.open_items import OpenItem
 from hinterland.reader import TradeStatus
 from hinterland.results import Confirmation, FeedBlock, FinalResult, verify_receipt
@@ -20,6 +29,10 @@ __all__ = [
     "CursorMismatchError",
     "FeedBlock",
     "FinalResult",
+    "HinterlandError",
+    "InvalidTradeError",
+    "InvalidValueError",
+    "KeyRefusedError",
     "OpenItem",
     "Position",
     "Resolution",

@@ -55,6 +55,15 @@ def verify_directory(header: Json, response: Json) -> dict[str, Json]:
     return {entry["name"]: entry for entry in response["directory"]["participants"]}
 
 
+def verify_settings(response: Json) -> dict[str, Json]:
+    """Returns the settings that differ from the genesis file, for a `response` that `verify_directory` has accepted."""
+    overrides = response["settings"]["overrides"]
+    settings_hash = formats.compute_hash("hinterland/settings", formats.encode_settings(overrides))
+    private_digest = hash_node(settings_hash, formats.encode_hash(response["settings"]["secret_digest"]))
+    require_equal("the computed private_digest", private_digest.hex(), response["proof"]["private_digest"])
+    return {name: value for setting in overrides for name, value in setting.items()}
+
+
 def verify_account(header: Json, response: Json, participant: str, positions: list[Position] | None) -> Account:
     """Checks that `response` is the account of `participant`. `positions` come from `verify_positions`."""
     proof = response["proof"]

@@ -6,6 +6,7 @@ from functools import lru_cache
 from itertools import pairwise
 from os import PathLike
 from pathlib import Path
+from threading import Lock
 from typing import Self
 
 from py_arkworks_bls12381 import GT, G1Point, G2Point
@@ -77,7 +78,10 @@ class Chain:
     """The root of trust: a genesis file, and the epoch proofs that have been verified from it."""
 
     def __init__(self, genesis: Json) -> None:
-        self.id = formats.compute_hash("hinterland/genesis", formats.encode_genesis(genesis))
+        try:
+            self.id = formats.compute_hash("hinterland/genesis", formats.encode_genesis(genesis))
+        except ValueError as error:
+            raise VerificationError(f"invalid genesis file: {error}") from error
         require_equal("format_version", genesis["format_version"], 1)
         self.zones: list[str] = genesis["zones"]
         self.parameters: dict[str, Json] = genesis["parameters"]
@@ -85,6 +89,7 @@ class Chain:
         self.node_sets = [NodeSet(nodes)]
         self.epoch_proof_texts: list[str] = []
         self._epoch_end_heights: list[int] = []
+        self._epoch_lock = Lock()
         # The receipts of a block share their proofs. The key is the JSON text, because `1 == 1.0 == True`.
         self._verify_finality_cached = lru_cache(maxsize=1024)(self._verify_finality_text)
         self._add_epoch_proof_cached = lru_cache(maxsize=1024)(self._add_epoch_proof_text)
@@ -94,7 +99,10 @@ class Chain:
 
     @classmethod
     def load(cls, genesis_file: str | PathLike[str]) -> Self:
-        return cls(json.loads(Path(genesis_file).read_bytes()))
+        try:
+            return cls(json.loads(Path(genesis_file).read_bytes()))
+        except ValueError as error:
+            raise VerificationError(f"{genesis_file}: {error}") from error
 
     def compute_digest(self, domain: str, message: bytes) -> bytes:
         return formats.compute_hash(domain, self.id + message)
@@ -137,9 +145,11 @@ class Chain:
         require_equal("change.epoch", change["epoch"], epoch)
         change_hash = formats.compute_hash("hinterland/node-change", formats.encode_node_change(change))
         require_equal("node_change", header.get("node_change"), change_hash.hex())
-        if epoch == len(self.epoch_proof_texts):
-            nodes = {name: node for name, node in self.node_sets[-1].nodes.items() if name not in change["removals"]}
-            self.node_sets.append(NodeSet(nodes | {update["node"]: update for update in change["updates"]}))
-            self.epoch_proof_texts.append(proof_text)
-            self._epoch_end_heights.append(header["height"])
+        with self._epoch_lock:
+            if epoch == len(self.epoch_proof_texts):
+                removals, updates = change["removals"], {update["node"]: update for update in change["updates"]}
+                nodes = {name: node for name, node in self.node_sets[-1].nodes.items() if name not in removals}
+                self._epoch_end_heights.append(header["height"])
+                self.node_sets.append(NodeSet(nodes | updates))
+                self.epoch_proof_texts.append(proof_text)
         return epoch

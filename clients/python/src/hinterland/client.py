@@ -10,7 +10,8 @@ from hinterland.accounts import Account
 from hinterland.chain import Chain
 from hinterland.cursor import FeedCursor
 from hinterland.encoding import Json, encode_name
-from hinterland.errors import UnavailableError
+from hinterland.errors import InvalidTradeError, InvalidValueError, KeyRefusedError, UnavailableError
+from hinterland.failover import SINGLE_ATTEMPT, logger
 from hinterland.open_items import OpenItem
 from hinterland.reader import Reader, TradeStatus
 from hinterland.results import FeedBlock
@@ -19,6 +20,8 @@ from hinterland.signing import Intent, Signer
 from hinterland.submission import Submission
 from hinterland.trade import Identity, Trade
 from hinterland.transport import Transport
+
+_FEED_RETRY_DELAY_S = 0.1
 
 
 class Client:
@@ -41,7 +44,7 @@ class Client:
         self._chain = chain
         self._signer = signer
         self._read_timeout_s = read_timeout_s
-        self._transport = Transport(chain, signer, endpoints or {}, ssl_context)
+        self._transport = Transport(chain, signer, {} if endpoints is None else endpoints, ssl_context)
         self._reader = Reader(chain, self._transport, verified_height)
         self._is_synchronized = False
         self._router = Router(chain, self._transport)
@@ -63,14 +66,13 @@ class Client:
 
     def synchronize_height(self) -> None:
         """Makes later reads include every block that is final now. The first read does this by itself."""
-        self._is_synchronized = self._reader.synchronize_height(time.monotonic() + self._read_timeout_s)
-        if not self._is_synchronized:
-            raise UnavailableError(f"no node serves reads after read_timeout_s {self._read_timeout_s}")
+        self._reader.synchronize_height(self._create_deadline())
+        self._is_synchronized = True
 
     def submit(self, trades: Iterable[Trade], timeout_s: float = 60, *, replace: bool = False) -> Submission:
         """Confirms `trades`, and waits until final blocks have executed them or `timeout_s` has passed.
 
-        If any trade is invalid, raises `ValueError` and sends nothing. Submitting a trade again is always safe.
+        If any trade is invalid, raises `InvalidTradeError` and sends nothing. Submitting a trade again is always safe.
         A trade whose terms differ from the signer's pending confirmation gets `mismatch`, unless `replace` is set.
         """
         return self._start_submission(trades, Intent.REPLACE if replace else Intent.CONFIRM, timeout_s)
@@ -124,10 +126,11 @@ class Client:
     ) -> Iterator[FeedBlock]:
         """Yields every block after `after_cursor` or `after_height`, up to the latest or, with `follow`, indefinitely.
 
+        Once it follows, it waits through stalls and outages.
         Raises `CursorMismatchError` if the chain does not contain the block of `after_cursor` or the last one yielded.
         """
         if after_cursor is not None and after_height:
-            raise ValueError("after_height and after_cursor exclude each other")
+            raise InvalidValueError("after_height and after_cursor exclude each other")
         cursor = FeedCursor(after_height) if after_cursor is None else FeedCursor.parse(after_cursor)
         header, directory = self._reader.check_directory(self._signer.name, self._check_signer, self._prepare_read())
         if cursor.block_id or cursor.height > header["height"]:
@@ -136,28 +139,37 @@ class Client:
         if cursor.height < directory[name]["admission_height"]:
             cursor = FeedCursor(directory[name]["admission_height"])
         while follow or cursor.height < header["height"]:
-            for proof, awaiting in self._reader.get_feed_page(name, cursor.height + 1, self._prepare_read()):
+            try:
+                page = self._reader.get_feed_page(name, cursor.height + 1, self._prepare_read())
+            except UnavailableError as error:
+                if not follow:
+                    raise
+                logger.warning("the feed is still waiting for height %d: %.1000s", cursor.height + 1, error)
+                time.sleep(_FEED_RETRY_DELAY_S)
+                continue
+            for proof, awaiting in page:
                 cursor.check_block(proof.header["parent_id"])
                 cursor = FeedCursor(cursor.height + 1, proof.block.id)
                 transactions = proof.summary["transactions"]
                 yield FeedBlock(cursor.height, proof.list_final_results(), transactions, awaiting, str(cursor))
 
+    def _create_deadline(self) -> float:
+        return time.monotonic() + self._read_timeout_s if self._read_timeout_s > 0 else SINGLE_ATTEMPT
+
     def _prepare_read(self) -> float:
-        """Synchronizes the height before the first read, and returns the read's deadline."""
+        """Synchronizes the height before the first read, and returns the deadline of both."""
+        deadline = self._create_deadline()
         if not self._is_synchronized:
-            try:
-                self.synchronize_height()
-            except UnavailableError:
-                # The timeout has passed. One attempt of the read itself reports the cause.
-                return time.monotonic()
-        return time.monotonic() + self._read_timeout_s
+            self._reader.synchronize_height(deadline)
+            self._is_synchronized = True
+        return deadline
 
     def _check_signer(self, header: Json, directory: dict[str, Json]) -> tuple[Json, dict[str, Json]]:
         name, public_key = self._signer.name, self._signer.public_key.hex()
         if name not in directory:
-            raise ValueError(f"signer {name} is not a participant at height {header['height']}")
+            raise InvalidValueError(f"signer {name} is not a participant at height {header['height']}")
         if directory[name]["public_key"] != public_key:
-            raise ValueError(
+            raise KeyRefusedError(
                 f"the public key of {name} is {directory[name]['public_key']}, not the signer's {public_key}"
             )
         return header, directory
@@ -166,9 +178,9 @@ class Client:
         """Applies the checks for which a producer would refuse a whole batch."""
         signer = self._signer.name
         principals = {name for name, entry in directory.items() if signer in entry["agents"] + entry["revoked_agents"]}
-        zones = set(self._chain.zones)
-        quantity_limit = Decimal(self._chain.parameters["quantity_limit"])
-        price_limit = Decimal(self._chain.parameters["price_limit"])
+        zones = set(self._reader.settings["zones"])
+        quantity_limit = Decimal(self._reader.settings["peak_quantity_limit"])
+        price_limit = Decimal(self._reader.settings["peak_price_limit"])
         distinct_trades: dict[Identity, Trade] = {}
         for index, trade in enumerate(trades):
             parties = {trade.buyer, trade.seller}
@@ -188,7 +200,7 @@ class Client:
                 reason = "an earlier trade has the same buyer, seller and trade_id with other terms"
             else:
                 continue
-            raise ValueError(f"trades[{index}] with trade_id {trade.trade_id!r}: {reason}")
+            raise InvalidTradeError(f"trades[{index}] with trade_id {trade.trade_id!r}: {reason}", index)
         return distinct_trades
 
     def _wait_for_earlier_terms(self, trades: dict[Identity, Trade], intent: Intent, timeout_s: float) -> None:

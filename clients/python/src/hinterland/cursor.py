@@ -4,7 +4,7 @@ import re
 from dataclasses import dataclass
 from typing import Self
 
-from hinterland.errors import CursorMismatchError
+from hinterland.errors import CursorMismatchError, InvalidValueError
 
 
 @dataclass(frozen=True, slots=True)
@@ -18,7 +18,7 @@ class FeedCursor:
     def parse(cls, text: str) -> Self:
         match = re.fullmatch("([0-9]+)(?::([0-9a-f]{64}))?", text)
         if not match or (match[2] and int(match[1]) == 0):
-            raise ValueError(f"cursor is {text!r}, expected HEIGHT:BLOCK_ID or a height")
+            raise InvalidValueError(f"cursor is {text!r}, expected HEIGHT:BLOCK_ID or a height")
         return cls(int(match[1]), match[2])
 
     def __str__(self) -> str:

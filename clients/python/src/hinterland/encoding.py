@@ -11,6 +11,8 @@ from decimal import Decimal
 from functools import lru_cache
 from typing import Any, TypeVar
 
+from hinterland.errors import InvalidValueError
+
 Json = Any
 Encoder = Callable[[Json], bytes]
 T = TypeVar("T")
@@ -26,24 +28,24 @@ _DECIMAL = re.compile(r"-?[0-9]{1,39}(\.[0-9]{1,39})?")
 def require_type(value: object, expected_type: type[T]) -> T:
     """Checks the exact type, because `bool` is a subclass of `int`."""
     if type(value) is not expected_type:
-        raise ValueError(f"{value!r:.80} has type {type(value).__name__}, expected {expected_type.__name__}")
+        raise InvalidValueError(f"{value!r:.80} has type {type(value).__name__}, expected {expected_type.__name__}")
     return value
 
 
 def parse_decimal(value: Json) -> Decimal:
     if not _DECIMAL.fullmatch(require_type(value, str)):
-        raise ValueError(f"{value!r:.80} is not a decimal string")
+        raise InvalidValueError(f"{value!r:.80} is not a decimal string")
     return Decimal(value)
 
 
 def convert_to_units(value: Decimal, scale: int) -> int:
     """Returns `value * 10**scale` exactly, independent of the decimal context."""
     if not require_type(value, Decimal).is_finite() or abs(value.adjusted()) > 39:
-        raise ValueError(f"{value} is out of range")
+        raise InvalidValueError(f"{value} is out of range")
     numerator, denominator = value.as_integer_ratio()
     units, remainder = divmod(numerator * 10**scale, denominator)
     if remainder:
-        raise ValueError(f"{value} has more than {scale} decimal places")
+        raise InvalidValueError(f"{value} has more than {scale} decimal places")
     return int(units)
 
 
@@ -54,10 +56,10 @@ def parse_time(value: Json) -> datetime:
 def count_intervals(time: datetime, interval: timedelta) -> int:
     """Returns the exact number of intervals from the Unix epoch to `time`."""
     if not isinstance(time, datetime) or time.utcoffset() is None:
-        raise ValueError(f"{time!r} is not a datetime with a time zone")
+        raise InvalidValueError(f"{time!r} is not a datetime with a time zone")
     count, remainder = divmod(time - UNIX_EPOCH, interval)
     if remainder:
-        raise ValueError(f"{time.isoformat()} is not a multiple of {interval}")
+        raise InvalidValueError(f"{time.isoformat()} is not a multiple of {interval}")
     return count
 
 
@@ -66,7 +68,7 @@ def create_integer_encoder(size: int, *, signed: bool = False) -> Encoder:
         try:
             return require_type(value, int).to_bytes(size, "little", signed=signed)
         except OverflowError:
-            raise ValueError(f"{value} is out of range for {'i' if signed else 'u'}{8 * size}") from None
+            raise InvalidValueError(f"{value} is out of range for {'i' if signed else 'u'}{8 * size}") from None
 
     return encode
 
@@ -107,14 +109,14 @@ def encode_name(value: Json) -> bytes:
 @lru_cache(maxsize=16384)
 def _encode_name(name: str) -> bytes:
     if not _NAME.fullmatch(name):
-        raise ValueError(f"name {name!r:.80} does not match {_NAME.pattern}")
+        raise InvalidValueError(f"name {name!r:.80} does not match {_NAME.pattern}")
     return bytes([len(name)]) + name.encode()
 
 
 def decode_hex(value: Json) -> bytes:
     data = bytes.fromhex(require_type(value, str))
     if data.hex() != value:
-        raise ValueError(f"{value!r:.80} is not lowercase hex")
+        raise InvalidValueError(f"{value!r:.80} is not lowercase hex")
     return data
 
 
@@ -139,7 +141,7 @@ def create_array_encoder(size: int) -> Encoder:
     def encode(value: Json) -> bytes:
         data = decode_hex(value)
         if len(data) != size:
-            raise ValueError(f"{value!r:.80} has {len(data)} bytes, expected {size}")
+            raise InvalidValueError(f"{value!r:.80} has {len(data)} bytes, expected {size}")
         return data
 
     return encode
@@ -148,7 +150,7 @@ def create_array_encoder(size: int) -> Encoder:
 def create_enum_encoder(*variants: str) -> Encoder:
     def encode(value: Json) -> bytes:
         if value not in variants:
-            raise ValueError(f"{value!r:.80} is not one of {variants}")
+            raise InvalidValueError(f"{value!r:.80} is not one of {variants}")
         return bytes([variants.index(value)])
 
     return encode
@@ -167,13 +169,13 @@ def create_struct_encoder(**fields: Encoder) -> Encoder:
 
     def encode(value: Json) -> bytes:
         if unknown_fields := require_type(value, dict).keys() - fields.keys():
-            raise ValueError(f"unknown fields {sorted(unknown_fields)!r:.200}")
+            raise InvalidValueError(f"unknown fields {sorted(unknown_fields)!r:.200}")
         parts = []
         for field_name, encode_field in fields.items():
             try:
                 parts.append(encode_field(value.get(field_name)))
             except ValueError as error:
-                raise ValueError(f"{field_name}: {error}") from None
+                raise InvalidValueError(f"{field_name}: {error}") from None
         return b"".join(parts)
 
     return encode

@@ -1,23 +1,45 @@
-"""Exceptions. An invalid argument raises a plain `ValueError`."""
+"""Exceptions. Every one derives from `HinterlandError`."""
+
+from collections.abc import Mapping
 
 
-class VerificationError(ValueError):
+class HinterlandError(Exception):
+    """The base of this package's exceptions."""
+
+
+class InvalidValueError(HinterlandError, ValueError):
+    """An argument, a key file or the signer is invalid. Nothing was sent."""
+
+
+class InvalidTradeError(InvalidValueError):
+    """A trade is malformed, or the directory does not allow it. `index` is its index in the call's `trades`."""
+
+    def __init__(self, message: str, index: int | None = None) -> None:
+        super().__init__(message)
+        self.index = index
+
+
+class VerificationError(HinterlandError, ValueError):
     """A receipt, a proof or a genesis file is malformed or does not verify."""
 
 
-class UnavailableError(Exception):
-    """No node returned a verified response before the timeout. The message lists the nodes' errors."""
+class UnavailableError(HinterlandError):
+    """No node returned a verified response before the timeout. `node_errors` has each node's latest error."""
+
+    def __init__(self, message: str, node_errors: Mapping[str, str] | None = None) -> None:
+        self.node_errors = dict(node_errors or {})
+        super().__init__("; ".join([message, *(f"{node}: {error}" for node, error in self.node_errors.items())]))
 
 
-class AccessDeniedError(Exception):
+class AccessDeniedError(HinterlandError):
     """A quorum of validators refused the signer's token, or the participant that the request names."""
 
 
-class KeyRefusedError(AccessDeniedError, ValueError):
-    """A quorum of validators refused the signer's token for the directory, which every member may read."""
+class KeyRefusedError(AccessDeniedError, InvalidValueError):
+    """The signer's key is not its current key in the directory."""
 
 
-class CursorMismatchError(Exception):
+class CursorMismatchError(HinterlandError):
     """A final header proves that the chain does not contain the block of a feed's cursor."""
 
 

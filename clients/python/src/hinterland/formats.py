@@ -45,7 +45,7 @@ encode_price = create_decimal_encoder(8, PRICE_SCALE)
 encode_amount = create_decimal_encoder(16, AMOUNT_SCALE)
 
 _encode_outcome_tag = create_enum_encoder(
-    "pending", *_SHARED_OUTCOMES, "duplicate", *_REFUSALS, "withdrawn", "not_pending"
+    "pending", *_SHARED_OUTCOMES, "duplicate", *_REFUSALS, "withdrawn", "not_pending", "outside_limits"
 )
 _encode_duplicate = create_struct_encoder(duplicate=create_struct_encoder(height=encode_u64, leaf_index=encode_u32))
 
@@ -165,7 +165,19 @@ encode_finality_proof = create_struct_encoder(
 encode_epoch_proof = create_struct_encoder(change=encode_node_change, finality_proof=encode_finality_proof)
 
 # In order of tag.
-_SETTING_ENCODERS = {"auditors": _encode_auditors, "operators": _encode_auditors, "operator_threshold": encode_u32}
+_SETTING_ENCODERS = {
+    "auditors": _encode_auditors,
+    "operators": _encode_auditors,
+    "operator_threshold": encode_u32,
+    "zones": encode_names,
+    "suspended_zones": encode_names,
+    "price_limit": encode_price,
+    "peak_price_limit": encode_price,
+    "quantity_limit": encode_quantity,
+    "peak_quantity_limit": encode_quantity,
+    "pending_quota": encode_u32,
+    "network_delay_ms": encode_u64,
+}
 _encode_setting_tag = create_enum_encoder(*_SETTING_ENCODERS)
 
 
@@ -174,16 +186,8 @@ def _encode_setting(value: Json) -> bytes:
     return _encode_setting_tag(name) + _SETTING_ENCODERS[name](content)
 
 
-def encode_directory(value: Json) -> bytes:
-    fields = dict(require_type(value, dict))
-    settings = fields.pop("settings", [])
-    prefix = encode_u32(0) + create_list_encoder(_encode_setting)(settings) if settings else b""
-    if not fields.get("participants"):
-        raise ValueError("participants is empty")
-    return prefix + _encode_directory_entries(fields)
-
-
-_encode_directory_entries = create_struct_encoder(
+encode_settings = create_list_encoder(_encode_setting)
+encode_directory = create_struct_encoder(
     participants=create_list_encoder(
         create_struct_encoder(
             name=encode_name,
@@ -226,6 +230,13 @@ _ACTION_ENCODERS = {
     "set_operator_threshold": create_struct_encoder(operator_threshold=encode_u32),
     "add_auditor": create_struct_encoder(auditor=encode_name, public_key=encode_key),
     "remove_auditor": create_struct_encoder(auditor=encode_name),
+    "add_zone": create_struct_encoder(zone=encode_name),
+    "suspend_zone": create_struct_encoder(zone=encode_name),
+    "reinstate_zone": create_struct_encoder(zone=encode_name),
+    "set_price_limit": create_struct_encoder(price_limit=encode_price),
+    "set_quantity_limit": create_struct_encoder(quantity_limit=encode_quantity),
+    "set_pending_quota": create_struct_encoder(pending_quota=encode_u32),
+    "set_network_delay": create_struct_encoder(network_delay_ms=encode_u64),
 }
 _encode_action_tag = create_enum_encoder(*_ACTION_ENCODERS)
 

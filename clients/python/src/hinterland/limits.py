@@ -42,10 +42,10 @@ def get_max_results_bytes(result_count: int) -> int:
     return MAX_PROOF_BYTES + result_count * _MAX_BYTES_PER_ISOLATED_LEAF
 
 
-def get_max_positions_bytes(chain: Chain) -> int:
+def get_max_positions_bytes(chain: Chain, zone_count: int) -> int:
     """Positions are retained for 7 days, and a trade can end after the delivery horizon."""
     period_count: int = (chain.parameters["delivery_horizon_days"] + 8) * 96
-    return MAX_PROOF_BYTES + len(chain.zones) * period_count * _MAX_POSITION_BYTES
+    return MAX_PROOF_BYTES + zone_count * period_count * _MAX_POSITION_BYTES
 
 
 def get_max_trade_bytes(chain: Chain) -> int:

@@ -1,4 +1,7 @@
-"""Verified reads at monotonic heights. Each `deadline` is a value of `time.monotonic`."""
+"""Verified reads at monotonic heights. Each `deadline` is a value of `time.monotonic`.
+
+The requests of one read run in several threads, and can outlast it.
+"""
 
 import re
 import time
@@ -6,24 +9,28 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
+from threading import Lock
 from typing import TypeVar
 from urllib.parse import quote
 
 from hinterland import limits
-from hinterland.accounts import Account, verify_account, verify_directory, verify_positions
+from hinterland.accounts import Account, verify_account, verify_directory, verify_positions, verify_settings
 from hinterland.chain import Chain, FinalBlock
 from hinterland.current_height import HeightSynchronizer
 from hinterland.encoding import Json, require_type
 from hinterland.errors import AccessDeniedError, KeyRefusedError, VerificationError, require_equal
+from hinterland.failover import Failover, Hedging
 from hinterland.open_items import OpenItem
 from hinterland.results import Confirmation, FinalResult, ProvenResults, TradeParser, verify_receipt
 from hinterland.trade import Identity, Trade
-from hinterland.transport import TOKEN_LIFETIME_S, Failover, NodeError, Transport
+from hinterland.transport import TOKEN_LIFETIME_S, NodeError, Transport
 
 T = TypeVar("T")
 
 # How long after its gate closure the ledger retains a final result.
 _RESULT_RETENTION = timedelta(hours=1)
+# Bounds the requests that wait for a block while the chain is stalled.
+_MAX_FEED_REQUEST_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -37,9 +44,17 @@ class TradeStatus:
 class Reader:
     def __init__(self, chain: Chain, transport: Transport, verified_height: int) -> None:
         self.verified_height = verified_height
+        self.settings: dict[str, Json] = {
+            "zones": chain.zones,
+            "peak_price_limit": chain.parameters["price_limit"],
+            "peak_quantity_limit": chain.parameters["quantity_limit"],
+        }
+        """The zones and the limits on a batch's trades, from the latest verified directory. They only grow."""
+        self._settings_height = 0
+        self._lock = Lock()
         self._chain = chain
         self._transport = transport
-        self._failover = Failover(chain, "validator", "archive")
+        self._failover = Failover(chain, "validator", "archive", "producer", "leader")
         self._archives = Failover(chain, "archive")
 
     def check_directory(self, signer_name: str, check: Callable[[Json, dict[str, Json]], T], deadline: float) -> T:
@@ -59,31 +74,28 @@ class Reader:
 
     def get_directory(self, deadline: float) -> tuple[Json, dict[str, Json]]:
         """Returns a final header, and the entries of its directory by name."""
+        return self._failover.call_until_success(self._read_directory, deadline)
 
-        def request(node: str) -> tuple[Json, dict[str, Json]]:
-            header, response = self._read_state(node, "/v1/directory", limits.MAX_DIRECTORY_BYTES)
-            return header, verify_directory(header, response)
-
-        return self._failover.call_until_success(request, deadline)
-
-    def synchronize_height(self, deadline: float) -> bool:
-        def verify_height(node: str, height: int) -> None:
+    def synchronize_height(self, deadline: float) -> None:
+        def verify_height(height: int, node: str) -> None:
             if height > self.verified_height:
                 self._record_header(node, self._fetch_block(node, height).header)
 
-        synchronizer = HeightSynchronizer(self._chain, self._transport, verify_height, self._fetch_epochs)
-        return synchronizer.synchronize_height(deadline)
+        HeightSynchronizer(self._chain, self._transport, verify_height, self._fetch_epochs, deadline).run()
 
     def get_account(self, participant: str, deadline: float, *, with_positions: bool) -> Account:
-        path = f"/v1/accounts/{participant}" + "/positions" * with_positions
-        max_bytes = limits.get_max_positions_bytes(self._chain) if with_positions else limits.MAX_PROOF_BYTES
+        def request_account(node: str) -> Account:
+            header, response = self._read_state(node, f"/v1/accounts/{participant}", limits.MAX_PROOF_BYTES)
+            return verify_account(header, response, participant, None)
 
-        def request(node: str) -> Account:
-            header, response = self._read_state(node, path, max_bytes)
-            positions = verify_positions(self._chain.zones, response) if with_positions else None
-            return verify_account(header, response, participant, positions)
+        def request_positions(node: str) -> Account:
+            self._read_directory(node)
+            zones = self.settings["zones"]
+            max_bytes = limits.get_max_positions_bytes(self._chain, len(zones))
+            header, response = self._read_state(node, f"/v1/accounts/{participant}/positions", max_bytes)
+            return verify_account(header, response, participant, verify_positions(zones, response))
 
-        return self._failover.call_until_success(request, deadline)
+        return self._failover.call_until_success(request_positions if with_positions else request_account, deadline)
 
     def get_block(self, height: int, deadline: float) -> FinalBlock:
         """Waits for `height`, and returns its block."""
@@ -114,9 +126,8 @@ class Reader:
                 # An archive may have been added since the latest known epoch.
                 self._update_epochs(node, self._fetch_epochs(node))
             confirmations[node] = status.pending
-            if not self._includes_honest_validator(
-                key for key in confirmations if confirmations[key] == status.pending
-            ):
+            agreeing_nodes = (key for key, pending in confirmations.copy().items() if pending == status.pending)
+            if not self._includes_honest_validator(agreeing_nodes):
                 raise NodeError(f"status {status.status} is not confirmed by f + 1 validators")
             return status if status.pending else None
 
@@ -126,9 +137,9 @@ class Reader:
 
         if status := self._failover.call_until_success(request, deadline):
             return status
-        if not self._includes_honest_validator(old_results):
+        if not self._includes_honest_validator(old_results.copy()):
             self._archives.call_every_node(request_archive, deadline)
-        latest = max(old_results.values(), key=lambda result: result.height, default=None)
+        latest = max(old_results.copy().values(), key=lambda result: result.height, default=None)
         return TradeStatus(latest.outcome, result=latest) if latest else TradeStatus("unknown")
 
     def list_open_items(self, participant: str, deadline: float) -> list[OpenItem]:
@@ -137,14 +148,14 @@ class Reader:
 
         def request(node: str) -> list[OpenItem]:
             items: dict[Identity, OpenItem] = {}
-            cursor = "0-0"
+            cursor, page_count = "0-0", 0
             while cursor is not None:
-                if time.monotonic() > deadline:
+                if page_count and time.monotonic() > deadline:
                     raise NodeError("the pages of open items did not end before the timeout")
                 options = {"cursor": require_type(cursor, str), "min_height": self.verified_height}
                 page = self._request_json(node, path, limits.MAX_OPEN_ITEMS_BYTES, **options)
                 items.update((item.trade.identity, item) for item in map(OpenItem.from_json, page["open_items"]))
-                cursor = page["next_cursor"]
+                cursor, page_count = page["next_cursor"], page_count + 1
             return [items[identity] for identity in sorted(items)]
 
         return self._failover.call_until_success(request, deadline)
@@ -190,7 +201,10 @@ class Reader:
                 raise VerificationError(f"the page from height {from_height} is empty despite min_height")
             return blocks
 
-        return self._failover.call_until_success(request, deadline)
+        # A node answers only when it has the block.
+        wait_s = self._chain.parameters["block_interval_ms"] / 1000 if from_height > self.verified_height else 0
+        hedging = Hedging(first_delay_s=Hedging.first_delay_s + wait_s, max_count=_MAX_FEED_REQUEST_COUNT)
+        return self._failover.call_until_success(request, deadline, hedging)
 
     def _includes_honest_validator(self, nodes: Iterable[str]) -> bool:
         node_set = self._chain.node_sets[-1]
@@ -234,12 +248,22 @@ class Reader:
 
     def _read_state(self, node: str, path: str, max_bytes: int) -> tuple[Json, Json]:
         """Returns the response with its final header, which is not older than `verified_height`."""
-        response = self._request_json(node, path, max_bytes, min_height=self.verified_height)
+        min_height = self.verified_height
+        response = self._request_json(node, path, max_bytes, min_height=min_height)
         header = self._verify_block(node, response).header
-        if header["height"] < self.verified_height:
-            raise VerificationError(f"height is {header['height']}, expected at least {self.verified_height}")
+        if header["height"] < min_height:
+            raise VerificationError(f"height is {header['height']}, expected at least {min_height}")
         self._record_header(node, header)
         return header, response
+
+    def _read_directory(self, node: str) -> tuple[Json, dict[str, Json]]:
+        header, response = self._read_state(node, "/v1/directory", limits.MAX_DIRECTORY_BYTES)
+        entries, overrides = verify_directory(header, response), verify_settings(response)
+        with self._lock:
+            if header["height"] > self._settings_height:
+                self._settings_height = header["height"]
+                self.settings = {name: overrides.get(name, value) for name, value in self.settings.items()}
+        return header, entries
 
     def _read_trade(self, node: str, identity: Identity) -> TradeStatus:
         # Dots are encoded too, because URL normalisation removes the segments "." and "..".
@@ -262,7 +286,7 @@ class Reader:
             return TradeStatus("pending", pending=confirmation)
         result = verify_receipt(self._chain, response["receipt"])
         require_equal("the trade's identity", result.trade.identity, identity)
-        self.verified_height = max(self.verified_height, result.height)
+        self._raise_verified_height(result.height)
         return TradeStatus(result.outcome, result=result)
 
     def _verify_results(self, node: str, value: Json, parse_trade: TradeParser) -> ProvenResults:
@@ -274,7 +298,11 @@ class Reader:
     def _record_header(self, node: str, header: Json) -> None:
         if header.get("node_change"):
             self._update_epochs(node, header["epoch"] + 1)
-        self.verified_height = max(self.verified_height, header["height"])
+        self._raise_verified_height(header["height"])
+
+    def _raise_verified_height(self, height: int) -> None:
+        with self._lock:
+            self.verified_height = max(self.verified_height, height)
 
     def _update_epochs(self, node: str, epoch: int) -> None:
         """Fetches and verifies epoch proofs until the node set of `epoch` is known."""

@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hinterland.chain import Chain
 from hinterland.encoding import encode_name, encode_u32, encode_u64, prefix_length
+from hinterland.errors import InvalidValueError
 from hinterland.trade import Trade
 
 _MAX_BATCH_TRADES = 1000
@@ -72,10 +73,13 @@ class Signer:
     @classmethod
     def load(cls, name: str, key_file: str | PathLike[str]) -> Self:
         """Reads a `.secret.json` file of `hinterland keygen`."""
-        content = json.loads(Path(key_file).read_bytes())
-        if "signing_key" not in content:
-            raise ValueError(f"key_file {key_file} has no signing_key; expected a member's .secret.json file")
-        return cls(name, bytes.fromhex(content["signing_key"]))
+        content = Path(key_file).read_bytes()
+        encode_name(name)
+        try:
+            return cls(name, bytes.fromhex(json.loads(content)["signing_key"]))
+        except (ValueError, LookupError, TypeError):
+            message = f"key_file {key_file} has no signing_key of 64 hex digits; expected a member's .secret.json file"
+            raise InvalidValueError(message) from None
 
     def create_token(self, chain: Chain, expiry_ms: int) -> str:
         claims = self._encoded_name + encode_u64(expiry_ms)

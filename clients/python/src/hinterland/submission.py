@@ -197,7 +197,7 @@ class Submission:
 
     def _is_for_other_intent(self, leaf: ResultLeaf) -> bool:
         if self.intent is Intent.WITHDRAW:
-            return leaf.outcome in ("quota_exceeded", "suspended")
+            return leaf.outcome in ("quota_exceeded", "suspended", "outside_limits")
         return bool(leaf.outcome == "not_pending")
 
     def _find_ambiguous(
@@ -228,7 +228,7 @@ class Submission:
                 self._possibly_stored.add(identity)
                 ambiguous.add(identity)
             # A suspension leaves a pending confirmation in place.
-            if outcome == "suspended" and identity in self._possibly_stored:
+            if outcome in ("suspended", "outside_limits") and identity in self._possibly_stored:
                 ambiguous.add(identity)
         return ambiguous
 

@@ -23,7 +23,7 @@ from hinterland.encoding import (
     parse_time,
     require_type,
 )
-from hinterland.errors import require_equal
+from hinterland.errors import InvalidTradeError, require_equal
 from hinterland.merkle import hash_keyed
 
 Identity = tuple[str, str, str]
@@ -85,7 +85,7 @@ class Trade:
             # A local time in the repeated hour of a daylight saving change is unequal to any time in another zone.
             object.__setattr__(self, "delivery_start", self.delivery_start.astimezone(UTC))
         except (ValueError, OverflowError, struct.error) as error:
-            raise ValueError(f"trade {self.trade_id!r:.120}: {field_name}: {error}") from None
+            raise InvalidTradeError(f"trade {self.trade_id!r:.120}: {field_name}: {error}") from None
 
     @property
     def identity(self) -> Identity:

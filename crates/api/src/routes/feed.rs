@@ -76,7 +76,7 @@ pub async fn open_feed(
         let frame = feed.wait_for_frame().await?;
         Some((Ok::<_, Infallible>(frame), feed))
     });
-    Ok(create_binary_response(Body::from_stream(frames)))
+    Ok(create_binary_response((super::NO_PROXY_BUFFERING, Body::from_stream(frames))))
 }
 
 /// Returns `from_height`, or the height after `after_cursor` once the chain is known to contain

@@ -82,6 +82,9 @@ async fn refuse_path(uri: Uri) -> ApiError {
     ApiError::new(ErrorCode::UnknownRoute, format_args!("path {} does not exist", uri.path()))
 }
 
+/// Tells nginx to forward each part of a streamed body at once, which it otherwise buffers.
+pub(crate) const NO_PROXY_BUFFERING: [(&str, &str); 1] = [("x-accel-buffering", "no")];
+
 fn create_binary_response(body: impl IntoResponse) -> Response {
     ([(header::CONTENT_TYPE, BINARY_MEDIA_TYPE)], body).into_response()
 }

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
 use hinterland_api_types::ErrorResponse;
+use serde_json::{Value, json};
 use utoipa::openapi::path::{Operation, ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{Content, OpenApi, Ref, Required, ResponseBuilder};
+use utoipa::openapi::{Content, OpenApi, Ref, RefOr, Required, ResponseBuilder};
 use utoipa::{OpenApi as _, PartialSchema, ToSchema};
 
 use super::JSON_MEDIA_TYPE;
@@ -31,11 +33,51 @@ pub fn create_router<S: Clone + Send + Sync + 'static>(routes: OpenApi) -> Route
         // OpenAPI has no syntax for a parameter that takes the rest of the path.
         description.paths.paths.insert(path.replace("{*", "{"), item);
     }
+    let mut description = json!(description);
+    restructure_outcome(&mut description["components"]["schemas"]);
+    restructure_setting(&mut description["components"]["schemas"]["Setting"]);
     let description = Arc::new(description);
     Router::new().route("/openapi.json", get(async move || Json(description)))
 }
 
+/// Replaces the derived schema, which has one alternative per variant, with one enumeration and one
+/// object. A generated Java client cannot tell several alternatives of type string apart.
+fn restructure_outcome(schemas: &mut Value) {
+    let variants = schemas["Outcome"]["oneOf"].take();
+    let variants = variants.as_array().expect("the derived schema lists the variants");
+    let names = Vec::from_iter(variants.iter().filter_map(|variant| variant["enum"].get(0)));
+    schemas["OutcomeName"] = json!({"type": "string", "enum": names});
+    schemas["DuplicateOutcome"] =
+        json!(variants.iter().find(|variant| variant["type"] == "object"));
+    schemas["Outcome"]["oneOf"] =
+        json!(["OutcomeName", "DuplicateOutcome"].map(Ref::from_schema_name));
+}
+
+/// Replaces the alternatives with one object that has exactly one of their properties. A generated
+/// Java client ignores `required`, so every alternative would match.
+fn restructure_setting(schema: &mut Value) {
+    let variants = schema["oneOf"].as_array().expect("the derived schema lists the variants");
+    let properties =
+        variants.iter().filter_map(|variant| variant["properties"].as_object().cloned());
+    let properties = serde_json::Map::from_iter(properties.flatten());
+    *schema = json!({
+        "type": "object",
+        "description": schema["description"],
+        "properties": properties,
+        "minProperties": 1,
+        "maxProperties": 1,
+    });
+}
+
 fn complete_operation(operation: &mut Operation, has_min_height: bool) {
+    // OpenAPI requires a description of every response.
+    for (status, response) in &mut operation.responses.responses {
+        if let (RefOr::T(response), Ok(status)) = (response, status.parse::<StatusCode>())
+            && response.description.is_empty()
+        {
+            response.description = status.to_string();
+        }
+    }
     let content = Content::new(Some(Ref::from_schema_name(ErrorResponse::name())));
     let error = ResponseBuilder::new().description("An error").content(JSON_MEDIA_TYPE, content);
     operation.responses.responses.insert("default".into(), error.into());

@@ -132,10 +132,12 @@ pub async fn get_directory(
     // Genesis has no header that a proof could lead to.
     let view = state.get_readable_view(query.min_height.max(Height(1))).await?;
     let height = view.block().height;
+    let (proof, settings) = view.prove_directory();
     Ok(Json(DirectoryResponse {
         height,
         directory: view.directory().state().clone(),
-        proof: view.prove_directory(),
+        proof,
+        settings,
         finality_proof: state.blocks.load_proof(height).await?,
     }))
 }

@@ -114,7 +114,15 @@ async fn account_and_positions_verify_against_the_final_header() {
     let answer = server.get("/v1/accounts/utility-000/positions", "utility-000").await;
     let PositionsResponse { proven_account, positions } = answer.parse();
     assert_eq!(positions.len(), 1);
-    assert_eq!(proven_account.proof.verify_positions(chain, header, &account, &positions), Ok(()));
+    assert_eq!(
+        proven_account.proof.verify_positions(
+            chain.genesis_directory(),
+            header,
+            &account,
+            &positions
+        ),
+        Ok(())
+    );
     server.get("/v1/accounts/nobody", "auditor").await.assert_error(
         404,
         "unknown_participant",

@@ -128,7 +128,7 @@ async fn an_admitted_participant_is_in_the_proven_directory_and_its_feed_starts_
     );
 
     let response: DirectoryResponse = server.get("/v1/directory", "newcomer").await.parse();
-    response.proof.verify(results.header(), &response.directory).unwrap();
+    response.verify(server.fixture.chain.genesis(), results.header()).unwrap();
     let entry = response.directory.participants.last().unwrap();
     assert_eq!((entry.name, entry.admission_height), (participant, Height(1)));
 }

@@ -4,6 +4,7 @@ use anyhow::Result;
 use clap::value_parser;
 use hinterland_devnet::DevnetOptions;
 use hinterland_devnet::deployment::{KeySource, create_deployment};
+use hinterland_types::Epoch;
 
 use crate::terminal::print_line;
 
@@ -28,16 +29,20 @@ With --generate-test-keys it needs only the hosts.
 /// Writes the genesis file, and each host's configuration and systemd units, from an inventory.
 ///
 /// Prints the chain id, and warns if losing one host or one region would cost the quorum or every
-/// producer.
+/// producer. Run again on the same output after adding hosts to the inventory, it keeps the chain,
+/// and writes their directories and the proposal that adds their nodes.
 #[derive(clap::Args)]
 #[command(after_help = INVENTORY_EXAMPLE)]
 pub struct Args {
     /// The TOML inventory
     #[arg(long, value_name = "FILE")]
     inventory: PathBuf,
-    /// The directory to create; it must not exist
+    /// The directory to create, or an earlier output to which hosts are added
     #[arg(long, value_name = "DIR")]
     output: PathBuf,
+    /// The current epoch, when adding hosts [default: the one after the output's latest proposal, or 0]
+    #[arg(long, value_name = "N")]
+    epoch: Option<u32>,
     /// Generates every secret key and TLS certificate in one directory, for a test network only
     #[arg(long)]
     generate_test_keys: bool,
@@ -53,7 +58,8 @@ pub fn run(args: Args) -> Result<()> {
         true => KeySource::Generated { participant_count: args.participants },
         false => KeySource::Inventory,
     };
-    let deployment = create_deployment(&args.inventory, &args.output, key_source)?;
+    let deployment =
+        create_deployment(&args.inventory, &args.output, key_source, args.epoch.map(Epoch))?;
     deployment.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     deployment.instruction.inspect(|instruction| eprintln!("{instruction}"));
     print_line(deployment.chain.id())

@@ -4,7 +4,7 @@ use serde_json::json;
 use crate::session::SessionArgs;
 use crate::terminal::print_line;
 
-/// Prints the verified participants, auditors, operators and threshold as JSON.
+/// Prints the verified participants, gate extensions and settings as JSON.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]

@@ -1,23 +1,18 @@
 use std::fs::File;
-use std::io::{self, BufRead, BufWriter, Seek, Write};
+use std::io::{self, BufWriter, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use borsh::BorshDeserialize;
-use hinterland_api_types::FeedFrame;
-use hinterland_client::{Verified, get_max_statement_frame_bytes};
+use hinterland_client::Verified;
 use hinterland_reports::{DeliveryDay, StatementFormat, StatementScope, StatementWriter};
 use hinterland_types::{BlockHeader, Chain, Height, Name, ProvenResults};
 use rayon::prelude::*;
 use tempfile::NamedTempFile;
 
 use super::UsageError;
+use super::statement_frames::FrameReader;
 use crate::session::SessionArgs;
 use crate::terminal::open_standard_output;
-
-/// The proofs of a group of blocks are verified in parallel.
-const MAX_GROUP_LENGTH: usize = 64;
-const MAX_GROUP_BYTES: usize = 2 * 1024 * 1024;
 
 /// Writes a member's settled trades, net positions and cash for one delivery day.
 ///
@@ -64,12 +59,9 @@ pub fn run(args: Args) -> Result<()> {
     let (summary, are_sums_proven) = session.try_nodes(|node| {
         let output = BufWriter::new(File::create(file.path())?);
         let mut writer = StatementWriter::new(&session.chain, scope.clone(), args.format, output)?;
-        add_proven_results(
-            &session.reader.chain(),
-            height,
-            session.download(node, &path)?,
-            &mut writer,
-        )?;
+        let (chain, body) = (session.reader.chain(), session.download(node, &path)?);
+        let frames = FrameReader::new(body, &chain, height, session.timeout);
+        add_proven_results(&chain, height, frames, &mut writer)?;
         let are_sums_proven = writer.check_positions(&positions)?;
         Ok((writer.finish()?, are_sums_proven))
     })?;
@@ -98,12 +90,15 @@ pub fn run(args: Args) -> Result<()> {
 fn add_proven_results(
     chain: &Chain,
     last_height: Height,
-    mut frames: impl BufRead,
+    mut frames: FrameReader<impl Read>,
     writer: &mut StatementWriter<impl io::Write>,
 ) -> Result<()> {
     let mut previous_height = Height(0);
-    while !frames.fill_buf()?.is_empty() {
-        let group = read_group(chain, &mut frames)?;
+    loop {
+        let group = frames.read_group()?;
+        if group.is_empty() {
+            return Ok(());
+        }
         let headers = Vec::from_iter(
             group.iter().map(|proven| proven.finality_proof.headers.last().cloned()),
         );
@@ -129,39 +124,5 @@ fn add_proven_results(
                 writer.add_result(height, result.as_result())?;
             }
         }
-    }
-    Ok(())
-}
-
-fn read_group(chain: &Chain, frames: &mut impl BufRead) -> Result<Vec<ProvenResults>> {
-    let (mut group, mut byte_count) = (Vec::new(), 0);
-    while group.len() < MAX_GROUP_LENGTH
-        && byte_count < MAX_GROUP_BYTES
-        && !frames.fill_buf()?.is_empty()
-    {
-        let length = u32::deserialize_reader(frames)? as usize;
-        let limit = get_max_statement_frame_bytes(chain);
-        ensure!(length <= limit, "frame length is {length}; the limit is {limit}");
-        let mut frame = vec![0; length];
-        frames.read_exact(&mut frame)?;
-        byte_count += frame.len();
-        if let FeedFrame::Results(proven) = borsh::from_slice(&frame)? {
-            group.push(*proven);
-        }
-    }
-    Ok(group)
-}
-
-#[cfg(test)]
-mod tests {
-    use hinterland_types::testing::Fixture;
-
-    use super::*;
-
-    #[test]
-    fn refuses_a_frame_that_no_block_can_fill_before_reading_it() {
-        let prefix = (256_u32 << 20).to_le_bytes();
-        let error = read_group(&Fixture::default().chain, &mut &prefix[..]).unwrap_err();
-        assert_eq!(error.to_string(), "frame length is 268435456; the limit is 190557440");
     }
 }

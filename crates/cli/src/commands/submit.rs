@@ -287,7 +287,10 @@ fn explain_outcome(outcome: Option<Outcome>) -> &'static str {
         }
         Some(Outcome::QuotaExceeded) => ": too many confirmations of this participant are pending",
         Some(Outcome::Unauthorised) => ": a party has revoked the signer as its agent",
-        Some(Outcome::Suspended) => ": the signer or a party is suspended",
+        Some(Outcome::Suspended) => ": the signer, a party or the zone is suspended",
+        Some(Outcome::OutsideLimits) => {
+            ": the price or the quantity exceeds the current limit; see `hinterland directory`"
+        }
         Some(Outcome::OutsideWindow) => ": the gate has closed, or delivery is too far ahead",
         Some(Outcome::Settled | Outcome::Duplicate(_) | Outcome::NotPending) => "",
     }

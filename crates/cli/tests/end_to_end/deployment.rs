@@ -36,9 +36,8 @@ impl TestNetwork {
     }
 
     fn control_hosts(&self, action: &str) {
-        for host in HOSTS {
-            self.0
-                .run_command(&format!("host {action} --dir out/hosts/{host} --data-root data"), 0);
+        for host in self.0.list_files("out/hosts") {
+            self.0.run_command(&format!("host {action} --dir {host} --data-root data"), 0);
         }
     }
 }
@@ -64,6 +63,67 @@ fn status_reports_a_stopped_node_and_host_start_starts_only_that_node() {
     // Without the root, no certificate verifies.
     let output = workspace.run_command("status --genesis out/genesis.json", 1);
     assert!(output.stderr.contains("8 of 8 nodes"), "{output:?}");
+}
+
+#[test]
+fn deploy_adds_a_host_to_a_running_chain() {
+    let TestNetwork(workspace) = &TestNetwork::start();
+    let addresses = reserve_addresses(&workspace.resolve_path("inventory.toml"), 16).unwrap();
+    let ports = addresses.windows(2).find(|pair| pair[1].port() == pair[0].port() + 1).unwrap();
+    // Listed first, it must not take the names of the running nodes.
+    let host = format!(
+        "[[hosts]]\nname = 'c'\nregion = 'east'\naddress = '127.0.0.1'\nlisten_ip = '127.0.0.1'\n\
+         first_port = {}\nvalidators = 1\n",
+        ports[0].port()
+    );
+    let inventory = fs::read_to_string(workspace.resolve_path("inventory.toml")).unwrap();
+    workspace.write_file("inventory.toml", &(host + &inventory));
+    let genesis = workspace.read_json("out/genesis.json");
+    workspace.run_command("deploy --inventory inventory.toml --output out --generate-test-keys", 0);
+    assert_eq!(workspace.read_json("out/hosts/c/genesis.json"), genesis);
+    for path in ["a/config/validator-0.toml", "c/config/validator-4.toml"] {
+        let config = fs::read_to_string(workspace.resolve_path(&format!("out/hosts/{path}")));
+        assert!(config.unwrap().contains("[regions]\neast = [\"validator-4\"]"), "{path}");
+    }
+
+    for action in ["init", "start"] {
+        workspace.run_command(&format!("host {action} --dir out/hosts/c --data-root data"), 0);
+    }
+    let proposal = "out/node-changes/epoch-0.json";
+    for name in ["operator-0", "operator-1"] {
+        let identity =
+            format!("--genesis out/genesis.json --key out/keys/{name}.secret.json --as {name}");
+        workspace.run_command(&format!("transaction sign {identity} {proposal}"), 0);
+    }
+    workspace.run_command(&format!("transaction submit {NETWORK} --receipts out {proposal}"), 0);
+    let output = workspace.run_command(&format!("status {NETWORK} --wait-s 60 --json"), 0);
+    assert_eq!(output.stdout.matches(r#""state":"active""#).count(), 9, "{output:?}");
+}
+
+#[test]
+fn deploy_extends_an_output_from_public_keys_and_undoes_a_failed_attempt() {
+    let workspace = Workspace::new();
+    workspace.run_command("keygen --role operator --output k/alice", 0);
+    let mut inventory = write_consortium_inventory(&workspace)
+        .replace("[genesis]\n", "[genesis]\noperator_threshold = 1\n");
+    inventory += "[[genesis.operators]]\nname = 'alice'\npublic_key_file = 'k/alice.public.json'\n";
+    let deploy = |inventory: &str, expected_status| {
+        workspace.write_file("inventory.toml", inventory);
+        workspace.run_command("deploy --inventory inventory.toml --output out", expected_status)
+    };
+    let chain_id = deploy(&inventory, 0).stdout;
+    assert!(deploy(&inventory.replace("leaders = 1", "leaders = 2"), 1).stderr.contains("host h3"));
+    for (epoch, index) in [(0, 4), (1, 5)] {
+        inventory += &format!("[[hosts]]\nname = 'h{index}'\nvalidators = 1\n");
+        assert!(deploy(&inventory, 1).stderr.contains(&format!("validator-{index}.public.json")));
+        assert_eq!(workspace.list_files("out/hosts").len(), index);
+        workspace.run_command(&format!("keygen --role validator --output k/validator-{index}"), 0);
+        assert_eq!(deploy(&inventory, 0).stdout, chain_id);
+        let proposal = workspace.read_json(&format!("out/node-changes/epoch-{epoch}.json"));
+        let action = &proposal["transaction"]["action"];
+        assert_eq!(action["epoch"], epoch);
+        assert_eq!(action["updates"][0]["node"], format!("validator-{index}"));
+    }
 }
 
 #[test]

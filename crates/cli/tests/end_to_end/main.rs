@@ -18,6 +18,7 @@ mod probes;
 mod receipt_bundle;
 mod security;
 mod separate_hosts;
+mod settings;
 mod submit;
 mod transactions;
 mod upgrade;

@@ -1,22 +1,18 @@
-//! Reads of many blocks: pages of a member's feed, and streamed responses.
+//! Reads of many blocks: pages of a member's feed.
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use borsh::BorshDeserialize;
-use bytes::Bytes;
 use hinterland_api_types::{FeedCursor, FeedPage, FeedPageBlock, MAX_PAGE_BLOCKS};
 use hinterland_types::{
-    BlockId, Confirmation, Height, Name, NodeId, ProofError, ProvenResult, Role, Transaction,
+    BlockId, Confirmation, Height, Name, NodeId, ProofError, ProvenResult, Transaction,
 };
-use http_body_util::BodyExt;
 use hyper::body::Incoming;
-use tokio::time::timeout;
 
 use super::{ChainReader, convert_answer};
+use crate::FeedError;
 use crate::limits::{BASE_PAGE_BYTES, get_max_page_bytes};
 use crate::transport::{NodeError, Payload, append_body};
-use crate::{FeedError, ReadError};
 
 /// What one final block holds for a member.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -36,26 +32,6 @@ impl BlockActivity {
     /// Returns the cursor at the end of this block.
     pub fn cursor(&self) -> FeedCursor {
         FeedCursor { height: self.height, block_id: Some(self.block_id) }
-    }
-}
-
-/// A response body from one node. The caller verifies its content.
-pub struct Download {
-    node: NodeId,
-    path: String,
-    body: Incoming,
-    silence_timeout: Duration,
-}
-
-impl Download {
-    /// Returns `None` at the end of a complete body.
-    pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, ReadError> {
-        let chunk = match timeout(self.silence_timeout, self.body.frame()).await {
-            Ok(frame) => frame.transpose().map_err(NodeError::from_transport),
-            Err(_) => Err(NodeError::Timeout),
-        };
-        let frame = convert_answer(&self.path, (self.node, chunk))?;
-        Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
     }
 }
 
@@ -163,25 +139,5 @@ impl ChainReader {
         }
         verified.reverse();
         Ok(verified)
-    }
-
-    /// Lists the nodes that serve old blocks, starting with those that do not vote.
-    pub fn list_history_nodes(&self) -> Vec<NodeId> {
-        let offset = self.0.preferred_index.load(Ordering::Relaxed);
-        self.transport().list_nodes(&[Role::Archive, Role::Validator, Role::Producer], offset)
-    }
-
-    /// Requests `path` from one of [`ChainReader::list_history_nodes`].
-    pub async fn start_download(
-        &self,
-        node: NodeId,
-        path: &str,
-        silence_timeout: Duration,
-    ) -> Result<Download, ReadError> {
-        let token = self.create_token();
-        let request = self.transport().send_request(node, path, token.as_ref(), Payload::None);
-        let body = timeout(silence_timeout, request).await.unwrap_or(Err(NodeError::Timeout));
-        let body = convert_answer(path, (node, body))?;
-        Ok(Download { node, path: path.to_owned(), body, silence_timeout })
     }
 }

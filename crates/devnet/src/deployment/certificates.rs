@@ -1,8 +1,11 @@
 //! The API certificates of a test network.
 
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 
 use crate::files::{PUBLIC_MODE, SECRET_MODE, create_file};
@@ -11,12 +14,16 @@ use crate::files::{PUBLIC_MODE, SECRET_MODE, create_file};
 pub(super) struct TestAuthority(CertifiedIssuer<'static, KeyPair>);
 
 impl TestAuthority {
+    /// Appends the new root to `root_file`, so that hosts can be added without an earlier root's key.
     pub fn generate(root_file: &Path) -> Result<Self> {
         let mut parameters = CertificateParams::default();
-        parameters.distinguished_name.push(DnType::CommonName, "Hinterland test root");
+        let name = format!("Hinterland test root {:08x}", rand::random::<u32>());
+        parameters.distinguished_name.push(DnType::CommonName, name);
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         let issuer = CertifiedIssuer::self_signed(parameters, KeyPair::generate()?)?;
-        create_file(root_file, &issuer.pem(), PUBLIC_MODE)?;
+        let file = File::options().create(true).append(true).mode(PUBLIC_MODE).open(root_file);
+        file.and_then(|mut file| file.write_all(issuer.pem().as_bytes()))
+            .with_context(|| format!("cannot write {}", root_file.display()))?;
         Ok(Self(issuer))
     }
 

@@ -2,22 +2,24 @@
 
 use std::collections::BTreeMap;
 
-use hinterland_types::{Chain, Role};
+use hinterland_types::{Role, compute_fault_threshold};
 
 use super::inventory::Placement;
 
-pub(super) fn list_warnings(chain: &Chain, placements: &[Placement]) -> Vec<String> {
+pub(super) fn list_warnings(placements: &[Placement]) -> Vec<String> {
     let mut domains = BTreeMap::<String, Vec<Role>>::new();
     for Placement { node, host, .. } in placements {
         domains.entry(format!("host {}", host.name)).or_default().push(node.role);
         let region = host.region.as_deref().unwrap_or("(unnamed)");
         domains.entry(format!("region {region}")).or_default().push(node.role);
     }
-    let (validator_count, quorum) = (chain.count_nodes(Role::Validator), chain.quorum_threshold());
+    let count_nodes = |role| placements.iter().filter(|p| p.node.role == role).count();
+    let validator_count = count_nodes(Role::Validator);
+    let quorum = validator_count - compute_fault_threshold(validator_count);
     let mut warnings = Vec::new();
     for (domain, roles) in domains {
         let count_remaining =
-            |role| chain.count_nodes(role) - roles.iter().filter(|&&other| other == role).count();
+            |role| count_nodes(role) - roles.iter().filter(|&&other| other == role).count();
         let remaining_count = count_remaining(Role::Validator);
         if remaining_count < quorum {
             warnings.push(format!(

@@ -1,6 +1,7 @@
 //! Turns an inventory into a genesis file and one directory per host.
 
 mod certificates;
+mod extension;
 mod failure_domains;
 mod inventory;
 mod systemd;
@@ -10,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hinterland_node::{ApiTlsConfig, HistoryConfig, NodeConfig};
-use hinterland_types::{Chain, Regions};
+use hinterland_types::{Chain, Epoch, Regions};
 use rayon::prelude::*;
 
 use self::certificates::TestAuthority;
@@ -37,18 +38,35 @@ pub struct Deployment {
     pub chain: Chain,
     /// Describes each host and region whose loss would stop the chain.
     pub warnings: Vec<String>,
-    /// Says how the operators set the credit limits, if the genesis file omits them.
+    /// Says which proposals the operators have to sign: credit limits, or the addition of nodes.
     pub instruction: Option<String>,
 }
 
-/// Creates `output_directory`, which must not exist, and removes it again on failure.
+/// Creates `output_directory`, and removes it again on failure. If it holds a deployment, adds the
+/// inventory's new hosts to that chain, with a proposal for `epoch`.
 pub fn create_deployment(
     inventory_file: &Path,
     output_directory: &Path,
     key_source: KeySource,
+    epoch: Option<Epoch>,
 ) -> Result<Deployment> {
     let inventory = Inventory::load(inventory_file)?;
     let base_directory = inventory_file.parent().unwrap_or(Path::new(""));
+    if (Layout { directory: output_directory.into() }).genesis_file().exists() {
+        let output = Layout::new(output_directory)?;
+        return extension::extend_deployment(
+            &inventory,
+            base_directory,
+            &output,
+            key_source,
+            epoch,
+        );
+    }
+    ensure!(
+        epoch.is_none(),
+        "--epoch is given, and {} holds no deployment",
+        output_directory.display()
+    );
     output_directory.parent().map(create_directory).transpose()?;
     fs::create_dir(output_directory)
         .with_context(|| format!("cannot create {}", output_directory.display()))?;
@@ -66,33 +84,20 @@ fn write_deployment(
 ) -> Result<Deployment> {
     let Inventory { public_key_directory, installation, genesis: mut manifest, hosts } = inventory;
     let placements = place_nodes(&hosts)?;
-    for host in &hosts {
-        get_host_layout(output, host).create_subdirectories(&["config", "keys", "systemd"])?;
+    if let KeySource::Generated { participant_count } = key_source {
+        let Manifest { zones, participants, auditors, operators, .. } = &manifest;
+        ensure!(
+            public_key_directory.is_none()
+                && zones.len() + participants.len() + auditors.len() + operators.len() == 0,
+            "an inventory for generated keys has no public_key_directory, zones, participants, \
+             auditors or operators"
+        );
+        let credit_limit = DevnetOptions::default().credit_limit;
+        manifest.generate_members(output, participant_count, credit_limit)?;
     }
-    let public_key_files: Vec<PathBuf> = match key_source {
-        KeySource::Inventory => {
-            let directory = public_key_directory.context("public_key_directory is missing")?;
-            let get_prefix = |placement: &Placement| directory.join(placement.node.to_string());
-            placements.iter().map(|p| KeyFiles::from_prefix(&get_prefix(p)).public_file).collect()
-        }
-        KeySource::Generated { participant_count } => {
-            let Manifest { zones, participants, auditors, operators, .. } = &manifest;
-            ensure!(
-                public_key_directory.is_none()
-                    && zones.len() + participants.len() + auditors.len() + operators.len() == 0,
-                "an inventory for generated keys has no public_key_directory, zones, participants, \
-                 auditors or operators"
-            );
-            let credit_limit = DevnetOptions::default().credit_limit;
-            manifest.generate_members(output, participant_count, credit_limit)?;
-            generate_certificates(output, &hosts)?;
-            placements.par_iter().map(|p| generate_keys(output, p)).collect::<Result<_>>()?
-        }
-    };
-    for (placement, public_key_file) in placements.iter().zip(public_key_files) {
-        let address = placement.host.format_authority(placement.peer_port);
-        let api_url = format!("https://{}", placement.host.format_authority(placement.api_port));
-        manifest.add_node(placement.node.role, NodeEntry { public_key_file, address, api_url });
+    let entries = prepare_hosts(output, public_key_directory.as_deref(), key_source, &placements)?;
+    for (placement, entry) in placements.iter().zip(entries) {
+        manifest.add_node(placement.node.role, entry);
     }
     let credit_limits = match key_source {
         KeySource::Inventory => manifest.take_credit_limits()?,
@@ -101,16 +106,52 @@ fn write_deployment(
     let chain = manifest.assemble_chain(base_directory)?;
     let instruction = credit_limits.write_proposals(&chain, &output.genesis_file())?;
     create_json(&output.genesis_file(), chain.genesis(), PUBLIC_MODE)?;
-    let regions: Regions =
-        placements.iter().filter_map(|p| Some((p.host.region.clone()?, p.node))).collect();
+    write_hosts(output, &chain, &installation, &collect_regions(&placements), &placements)?;
+    Ok(Deployment { warnings: failure_domains::list_warnings(&placements), instruction, chain })
+}
+
+fn collect_regions(placements: &[Placement]) -> Regions {
+    placements.iter().filter_map(|p| Some((p.host.region.clone()?, p.node))).collect()
+}
+
+/// Creates the directories of the hosts of `placements`, with any generated keys.
+fn prepare_hosts(
+    output: &Layout,
+    public_key_directory: Option<&Path>,
+    key_source: KeySource,
+    placements: &[Placement],
+) -> Result<Vec<NodeEntry>> {
+    let mut hosts: Vec<_> = placements.iter().map(|placement| placement.host).collect();
+    hosts.dedup_by(|a, b| a.name == b.name);
+    for host in &hosts {
+        get_host_layout(output, host).create_subdirectories(&["config", "keys", "systemd"])?;
+    }
+    if key_source != KeySource::Inventory {
+        generate_certificates(output, &hosts)?;
+    }
+    let create_entry = |placement @ &Placement { node, host, peer_port, api_port }| {
+        let public_key_file = match key_source {
+            KeySource::Inventory => {
+                let directory = public_key_directory.context("public_key_directory is missing")?;
+                KeyFiles::from_prefix(&directory.join(node.to_string())).public_file
+            }
+            KeySource::Generated { .. } => generate_keys(output, placement)?,
+        };
+        let api_url = format!("https://{}", host.format_authority(api_port));
+        Ok(NodeEntry { public_key_file, address: host.format_authority(peer_port), api_url })
+    };
+    placements.par_iter().map(create_entry).collect()
+}
+
+fn write_hosts(
+    output: &Layout,
+    chain: &Chain,
+    installation: &Installation,
+    regions: &Regions,
+    placements: &[Placement],
+) -> Result<()> {
     let host_placements = placements.par_chunk_by(|a, b| a.host.name == b.host.name);
-    host_placements
-        .try_for_each(|nodes| write_host(output, &chain, &installation, &regions, nodes))?;
-    Ok(Deployment {
-        warnings: failure_domains::list_warnings(&chain, &placements),
-        instruction,
-        chain,
-    })
+    host_placements.try_for_each(|nodes| write_host(output, chain, installation, regions, nodes))
 }
 
 fn get_host_layout(output: &Layout, host: &HostEntry) -> Layout {
@@ -123,7 +164,7 @@ fn generate_keys(output: &Layout, placement: &Placement) -> Result<PathBuf> {
     key_files.generate_node_keys(placement.node.role).map(|()| key_files.public_file)
 }
 
-fn generate_certificates(output: &Layout, hosts: &[HostEntry]) -> Result<()> {
+fn generate_certificates(output: &Layout, hosts: &[&HostEntry]) -> Result<()> {
     let authority = TestAuthority::generate(&output.directory.join("tls-root.pem"))?;
     hosts.par_iter().try_for_each(|host| {
         let directory = get_host_layout(output, host).directory;

@@ -447,7 +447,8 @@ impl Producer {
 /// Returns how long a partial chunk waits: half of the time that is left to reach a far primary before
 /// the next slot. Fewer chunks cost every node fewer signatures and packets.
 fn get_flush_delay(context: &Context) -> Duration {
-    let slack =
-        context.get_time_to_next_slot().saturating_sub(context.chain.parameters().network_delay());
+    let slack = context
+        .get_time_to_next_slot()
+        .saturating_sub(context.directory.settings().network_delay());
     (slack / 2).clamp(MIN_FLUSH_DELAY, MAX_FLUSH_DELAY)
 }

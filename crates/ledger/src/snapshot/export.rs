@@ -46,6 +46,8 @@ impl LedgerView {
             accumulators: self.state.accumulators.list_entries(),
             rules_version: self.state.rules_version,
             mismatches: export_trie(&self.state.mismatches, MISMATCHES_PER_CHUNK, write_chunk)?,
+            setting_overrides: self.state.directory.overrides().to_vec(),
+            expiry_hold: self.state.expiry_hold,
         }))
     }
 
@@ -69,7 +71,12 @@ impl LedgerView {
     /// Returns the earliest delivery whose entries a node at this view keeps. It keeps one more
     /// quarter-hour than the rules read, for views and snapshots of earlier heights.
     pub fn get_oldest_retained(&self) -> QuarterHour {
-        let cutoffs = Cutoffs::new(&self.chain, &self.state.directory, self.block.slot);
+        let cutoffs = Cutoffs::with_hold(
+            &self.chain,
+            &self.state.directory,
+            self.block.slot,
+            self.state.expiry_hold,
+        );
         QuarterHour(cutoffs.oldest_result.0.saturating_sub(1))
     }
 }

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use hinterland_types::merkle::{
-    LeafHasher, LeafKind, MerkleTree, compute_internal_digest, compute_state_root,
-};
+use hinterland_types::merkle::{LeafHasher, LeafKind, MerkleTree, compute_state_root};
 use hinterland_types::{
-    AccountLeaf, BlockHeader, BlockRef, Chain, Directory, Hash, Height, ResultLocation, TradeIndex,
+    AccountLeaf, BlockHeader, BlockRef, Chain, Directory, Hash, Height, ResultLocation,
+    RulesVersion, TradeIndex,
 };
 
 use super::{ChunkId, ChunkRoots, IndexChunk, MAX_CHUNK_BYTES, Manifest, SnapshotError};
@@ -54,6 +53,9 @@ impl SnapshotImporter {
         let manifest = Manifest::decode(manifest).filter(|manifest| {
             manifest.accounts.len() == manifest.directory.participants.len()
                 && !manifest.accounts.is_empty()
+                // A root of rules version 1 does not cover these fields.
+                && (manifest.rules_version >= RulesVersion::V2
+                    || (manifest.setting_overrides.is_empty() && manifest.expiry_hold.is_none()))
         });
         let manifest = manifest.ok_or(SnapshotError::MalformedManifest)?;
         let (mut hasher, mut state) = (LeafHasher::default(), State::for_genesis(&chain));
@@ -63,7 +65,12 @@ impl SnapshotImporter {
             chunk_roots.compute_root()
         };
 
-        state.directory = Arc::new(Directory::from_state(chain.genesis(), manifest.directory));
+        state.directory = Arc::new(Directory::from_state(
+            chain.genesis(),
+            manifest.directory,
+            manifest.setting_overrides,
+        ));
+        state.expiry_hold = manifest.expiry_hold;
         let (mut accounts, mut leaves) = (Vec::new(), Vec::new());
         for (participant, account) in state.directory.participants().iter().zip(&manifest.accounts)
         {
@@ -89,8 +96,8 @@ impl SnapshotImporter {
             expect_chunks(Destination::Records, &manifest.records)?,
             expect_chunks(Destination::Mismatches, &manifest.mismatches)?,
         ];
-        let private_digest = state.hash_private_state(&mut hasher, roots);
-        let internal_digest = compute_internal_digest(&state.directory.digest(), &private_digest);
+        let internal_digest =
+            state.hash_internal_state(state.hash_secret_state(&mut hasher, roots));
         let actual = compute_state_root(&MerkleTree::new(leaves).root(), &internal_digest);
         if actual != header.state_root {
             return Err(SnapshotError::WrongStateRoot { actual, expected: header.state_root });

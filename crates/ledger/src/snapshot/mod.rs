@@ -9,16 +9,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::hash_node;
 use hinterland_types::{
     Amount, DirectoryState, Hash, PositionChange, QuarterHour, ResultLocation, RulesVersion, Salt,
-    encode,
+    Setting, encode,
 };
 
 pub use chunk::IndexChunk;
 pub use import::SnapshotImporter;
 
+use crate::expiry_hold::ExpiryHold;
 use crate::state::{Accumulator, FixedState};
 
 const FORMAT_VERSION: u32 = 4;
-/// A manifest of this version ends before `rules_version`, which is then 1, and has no mismatches.
+/// A manifest of this version ends before `rules_version`, which is then 1, and the later
+/// fields are empty.
 const OLDEST_FORMAT_VERSION: u32 = 3;
 pub const MAX_CHUNK_BYTES: usize = 4 * 1024 * 1024;
 
@@ -56,6 +58,8 @@ struct Manifest {
     accumulators: Vec<Accumulator>,
     rules_version: RulesVersion,
     mismatches: ChunkRoots,
+    setting_overrides: Vec<Setting>,
+    expiry_hold: Option<ExpiryHold>,
 }
 
 impl Manifest {
@@ -63,7 +67,12 @@ impl Manifest {
         match u32::deserialize(&mut &*bytes).ok()? {
             FORMAT_VERSION => borsh::from_slice(bytes).ok(),
             OLDEST_FORMAT_VERSION => {
-                let later_fields = encode(&(RulesVersion::V1, ChunkRoots(Vec::new())));
+                let later_fields = encode(&(
+                    RulesVersion::V1,
+                    ChunkRoots(Vec::new()),
+                    Vec::<Setting>::new(),
+                    None::<ExpiryHold>,
+                ));
                 borsh::from_slice(&[bytes, &later_fields].concat()).ok()
             }
             _ => None,

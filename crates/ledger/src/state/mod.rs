@@ -5,12 +5,13 @@ mod trie_entries;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_types::merkle::{LeafHasher, LeafKind, compute_internal_digest, compute_state_root};
+use hinterland_types::merkle::{LeafHasher, LeafKind, compute_state_root};
 use hinterland_types::{
     Amount, Chain, Directory, Epoch, Hash, Height, RECENT_SIZE_COUNT, RulesVersion, Slot,
 };
 
 pub(crate) use self::trie_entries::{AccountEntry, Accumulator, BatchEntry};
+use crate::expiry_hold::ExpiryHold;
 use crate::mismatches::MismatchEntry;
 use crate::pending::PendingSet;
 use crate::records::Record;
@@ -22,6 +23,8 @@ pub(crate) struct State {
     /// The version under which the block executed.
     pub rules_version: RulesVersion,
     pub fixed_state: FixedState,
+    /// The hold that covered the block. Absent under rules version 1.
+    pub expiry_hold: Option<ExpiryHold>,
     pub directory: Arc<Directory>,
     pub accounts: Trie<AccountEntry>,
     pub pending: PendingSet,
@@ -62,6 +65,7 @@ impl State {
                 clearing_balance: Amount(0),
                 epoch: Epoch(0),
             },
+            expiry_hold: None,
             directory: chain.genesis_directory().clone(),
             accounts: Trie::from_sorted(&mut LeafHasher::default(), accounts.collect()),
             pending: PendingSet::new(Trie::EMPTY),
@@ -76,7 +80,7 @@ impl State {
         self.accounts.find_entry(participant_index as u128).expect("a participant has an account")
     }
 
-    pub fn compute_private_digest(&self, hasher: &mut LeafHasher) -> Hash {
+    pub fn compute_secret_digest(&self, hasher: &mut LeafHasher) -> Hash {
         let roots = [
             self.pending.trie().root(),
             self.batches.root(),
@@ -84,24 +88,31 @@ impl State {
             self.records.root(),
             self.mismatches.root(),
         ];
-        self.hash_private_state(hasher, roots)
+        self.hash_secret_state(hasher, roots)
     }
 
-    /// Returns the digest of all state other than the accounts and the directory, given the roots
-    /// of the pending confirmations, the batch ids, the accumulators, the records and the mismatches.
-    pub fn hash_private_state(&self, hasher: &mut LeafHasher, roots: [Hash; 5]) -> Hash {
+    /// Returns the digest of all state other than the accounts, the directory and the settings, given
+    /// the roots of the pending confirmations, the batch ids, the accumulators, the records and the mismatches.
+    pub fn hash_secret_state(&self, hasher: &mut LeafHasher, roots: [Hash; 5]) -> Hash {
         let [roots @ .., mismatches_root] = roots;
         let content = (&self.fixed_state, roots);
         match self.rules_version {
             RulesVersion::V1 => hasher.hash_leaf(LeafKind::InternalState, &content),
             version => {
-                hasher.hash_leaf(LeafKind::InternalState, &(content, version, mismatches_root))
+                let content = (content, version, mismatches_root, self.expiry_hold);
+                hasher.hash_leaf(LeafKind::InternalState, &content)
             }
         }
     }
 
     pub fn compute_internal_digest(&self, hasher: &mut LeafHasher) -> Hash {
-        compute_internal_digest(&self.directory.digest(), &self.compute_private_digest(hasher))
+        self.hash_internal_state(self.compute_secret_digest(hasher))
+    }
+
+    pub fn hash_internal_state(&self, secret_digest: Hash) -> Hash {
+        let private_digest =
+            self.directory.compute_private_digest(self.rules_version, secret_digest);
+        self.directory.compute_internal_digest(private_digest)
     }
 
     pub fn compute_root(&self, hasher: &mut LeafHasher) -> Hash {

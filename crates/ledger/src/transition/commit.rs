@@ -47,15 +47,20 @@ impl Transition<'_> {
         let state = State {
             rules_version: self.rules_version,
             fixed_state,
+            expiry_hold: self.expiry_hold,
             accounts,
             batches: self.commit_batches(batches),
             accumulators,
             records: self.commit_records(),
             pending,
             mismatches: self.mismatches.commit(&mut LeafHasher::default()),
-            directory: match self.directory {
-                Cow::Borrowed(_) => parent.directory.clone(),
-                Cow::Owned(state) => Arc::new(Directory::from_state(self.chain.genesis(), state)),
+            directory: match (self.directory, self.setting_overrides) {
+                (Cow::Borrowed(_), Cow::Borrowed(_)) => parent.directory.clone(),
+                (state, overrides) => Arc::new(Directory::from_state(
+                    self.chain.genesis(),
+                    state.into_owned(),
+                    overrides.into_owned(),
+                )),
             },
         };
         (state, tree, self.entries)

@@ -9,13 +9,14 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use hinterland_types::{
-    Amount, Batch, Chain, Confirmation, DirectoryState, Hash, IdentityDigest, IndexEntry, Outcome,
-    PositionChange, Quantity, QuarterHour, ResultLocation, RulesVersion, Slot, TransactionOutcome,
-    iter_transactions,
+    AdminAction, Amount, Batch, Chain, Confirmation, DirectoryState, Hash, IdentityDigest,
+    IndexEntry, Outcome, PositionChange, Quantity, QuarterHour, ResultLocation, RulesVersion,
+    Setting, Slot, TransactionOutcome, iter_transactions,
 };
 
 use crate::cutoffs::Cutoffs;
 use crate::entries::BlockEntries;
+use crate::expiry_hold::ExpiryHold;
 use crate::mismatches::MismatchDraft;
 use crate::pending::{PendingDraft, PendingRecord, count_quota_units};
 use crate::quota::PendingQuota;
@@ -47,6 +48,7 @@ pub(crate) struct Transition<'a> {
     /// A rule that differs between versions reads this, so that stored blocks keep their outcomes.
     pub rules_version: RulesVersion,
     cutoffs: Cutoffs,
+    pub expiry_hold: Option<ExpiryHold>,
     /// Indexed by participant.
     accounts: Vec<Option<AccountDraft>>,
     pending: PendingDraft<'a>,
@@ -58,6 +60,8 @@ pub(crate) struct Transition<'a> {
     outcomes: Vec<Outcome>,
     /// The directory after the block. Confirmations read the parent's.
     pub directory: Cow<'a, DirectoryState>,
+    /// The settings after the block that differ from the genesis file.
+    pub setting_overrides: Cow<'a, [Setting]>,
     pub clearing_balance: Amount,
     /// The digest of the change with which the block ends its epoch.
     pub node_change: Option<Hash>,
@@ -75,8 +79,18 @@ impl<'a> Transition<'a> {
         rules_version: RulesVersion,
         batches: &[Arc<Batch>],
     ) -> Self {
-        let cutoffs = Cutoffs::new(chain, &parent.directory, slot);
-        let expired = parent.pending.list_expired(cutoffs.first_open, MAX_EXPIRIES_PER_BLOCK);
+        let expiry_hold = ExpiryHold::find_for_child(chain, parent, slot, rules_version);
+        let mut cutoffs = Cutoffs::with_hold(chain, &parent.directory, slot, expiry_hold);
+        // From version 2, an extension also covers the expiries and confirmations of its own block.
+        for transaction in iter_transactions(batches) {
+            if let AdminAction::ExtendGate(extension) = &transaction.action
+                && rules_version >= RulesVersion::V2
+                && cutoffs.allows_extension(extension, chain.get_slot_start(slot))
+            {
+                cutoffs.open_gates(extension.first_delivery);
+            }
+        }
+        let expired = parent.pending.list_expired(cutoffs.first_unexpired, MAX_EXPIRIES_PER_BLOCK);
         let capacity = batches.iter().fold(expired.len(), |sum, batch| sum + batch.trade_count());
         let participant_count = parent.directory.participants().len();
         let leaf_index = hinterland_types::get_first_result_index(
@@ -90,15 +104,17 @@ impl<'a> Transition<'a> {
             slot,
             rules_version,
             cutoffs,
+            expiry_hold,
             accounts: vec![None; participant_count],
             pending: PendingDraft::new(&parent.pending, capacity),
             mismatches: MismatchDraft::new(&parent.mismatches),
-            quota: PendingQuota::new(chain, parent, rules_version),
+            quota: PendingQuota::new(parent, rules_version),
             entries: BlockEntries::with_capacity(capacity),
             next_location: ResultLocation { height, leaf_index },
             expired: Vec::new(),
             outcomes: Vec::with_capacity(capacity),
             directory: Cow::Borrowed(parent.directory.state()),
+            setting_overrides: Cow::Borrowed(parent.directory.overrides()),
             clearing_balance: parent.fixed_state.clearing_balance,
             node_change: None,
             records: Vec::new(),

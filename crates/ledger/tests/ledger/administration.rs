@@ -103,7 +103,10 @@ fn a_refused_action_changes_neither_the_directory_nor_an_account() {
         );
         let after = harness.get_view();
         assert_eq!(after.directory().state(), before.directory().state());
-        assert_eq!(after.prove_directory().accounts_root, before.prove_directory().accounts_root);
+        assert_eq!(
+            after.prove_directory().0.accounts_root,
+            before.prove_directory().0.accounts_root
+        );
     }
 }
 
@@ -141,10 +144,11 @@ fn an_admitted_participant_trades_from_the_next_block_and_old_trees_keep_their_r
     let (account, proof) = latest.view.prove_account(participant).unwrap();
     proof.verify_account(latest.block.header(), &account).unwrap();
     let (directory, proof) = (latest.view.directory(), latest.view.prove_directory());
-    proof.verify(latest.block.header(), directory.state()).unwrap();
+    let (proof, secret_digest) = (proof.0, proof.1.unwrap().secret_digest);
+    proof.verify(latest.block.header(), directory, secret_digest).unwrap();
     assert!(
         proof
-            .verify(latest.block.header(), harness.fixture.chain.genesis_directory().state())
+            .verify(latest.block.header(), harness.fixture.chain.genesis_directory(), secret_digest)
             .is_err()
     );
     let rebuilt = ResultTree::new(directory, old.block.batches(), old.tree.results().clone());
@@ -276,6 +280,7 @@ fn an_extension_delays_closure_expiry_and_the_end_of_retention() {
     // A shorter extension does not shorten an earlier one.
     assert_eq!(harness.submit_actions(3, &[harness.create_extension(GATE_SLOT + 1)]), [Applied]);
 
+    harness.run_until(closing_slot - 2);
     assert_eq!(harness.append_block(closing_slot - 2, &[]).tree.results().expired, []);
     let outcomes = harness.submit_confirmations(
         closing_slot - 1,
@@ -293,6 +298,7 @@ fn an_extension_delays_closure_expiry_and_the_end_of_retention() {
         (1, &[Outcome::OutsideWindow][..])
     );
     let retention_end = closing_slot + 4 * QUARTER_HOUR;
+    harness.run_until(retention_end - 1);
     let outcomes = harness.submit_confirmations(retention_end - 1, &[(AGENT, &early)]);
     assert!(matches!(outcomes[..], [Outcome::Duplicate(_)]), "{outcomes:?}");
     assert_eq!(
@@ -311,8 +317,9 @@ fn a_gate_reopens_only_while_its_results_are_retained_so_no_trade_settles_twice(
         let [old, new] = ["old", "new"].map(|id| harness.fixture.create_trade(id, 0, 1));
         harness.submit_confirmations(1, &[(AGENT, &old)]);
         let extension = harness.create_extension(slot + 9 * QUARTER_HOUR);
+        harness.run_until(slot);
         assert_eq!(harness.submit_actions(slot, &[extension]), [expected]);
-        harness.append_block(slot + 8 * QUARTER_HOUR, &[]);
+        harness.run_until(slot + 8 * QUARTER_HOUR + 1);
         harness.submit_confirmations(slot + 8 * QUARTER_HOUR + 1, &[(AGENT, &old), (AGENT, &new)]);
         assert_eq!(harness.get_balance(1), settled_count * TRADE_AMOUNT);
     }

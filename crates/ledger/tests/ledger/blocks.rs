@@ -165,7 +165,7 @@ fn replay_ignores_index_entries_above_the_finalized_height() {
 
 #[test]
 fn tampered_write_set_is_rejected() {
-    let mut harness = Harness::default();
+    let mut harness = Harness::without_operators(Parameters::default(), Amount(10i128.pow(14)));
     let expiring = harness.create_trades("old", 2);
     harness.append_block(1, &harness.sign_batches(0, 1, &expiring));
     let mut trades = harness.create_trades("t", 3);

@@ -204,7 +204,7 @@ fn refused_rotation_cancels_nothing() {
 
 #[test]
 fn mismatch_survives_a_snapshot_and_a_correction_and_ends_with_its_confirmation() {
-    let mut harness = Harness::default();
+    let mut harness = Harness::without_operators(Parameters::default(), Amount(10i128.pow(14)));
     let (wrong, right) = &create_variants(&harness);
     let Finalization { block, view, .. } =
         harness.execute_intents(1, &[(0, Confirm, wrong), (1, Confirm, right)]);

@@ -65,8 +65,6 @@ fn each_change_sees_the_earlier_ones_of_its_block() {
     assert_eq!(names, ["auditor", "operator-0", "operator-1", "dora"]);
     assert_eq!(settings.auditors[0].public_key, create_key(2).public_key());
     assert_eq!(settings.operator_threshold, 3);
-    let state = view.directory().state();
-    assert_eq!(&borsh::from_slice::<DirectoryState>(&encode(state)).unwrap(), state);
 }
 
 #[test]
@@ -93,8 +91,31 @@ fn signatures_count_under_the_current_operators_even_if_they_were_verified_befor
 }
 
 #[test]
-fn a_directory_without_changed_settings_has_the_encoding_of_the_first_release() {
-    let harness = Harness::default();
-    let state = harness.fixture.chain.genesis_directory().state();
-    assert_eq!(encode(state), encode(&(&state.participants, &state.gate_extensions)));
+fn a_directory_with_changed_settings_verifies_as_in_the_first_release() {
+    let mut harness = Harness::default();
+    let latest = harness.append_block(1, &harness.wrap_actions(1, &[add_auditor("dora", 1)]));
+    let (header, state) = (latest.block.header(), latest.view.directory().state());
+    let (proof, settings) = latest.view.prove_directory();
+    let digest =
+        Hash::of_value("hinterland/directory", &(&state.participants, &state.gate_extensions));
+    let internal_digest = merkle::hash_node(&digest, &proof.private_digest);
+    assert_eq!(merkle::hash_node(&proof.accounts_root, &internal_digest), header.state_root);
+
+    // A node cannot conceal the change from a current client.
+    let (genesis, settings) = (harness.fixture.chain.genesis(), settings.unwrap());
+    let verify = |settings| {
+        let finality_proof = harness.fixture.prove_finality(&latest.block);
+        let (height, directory) = (header.height, state.clone());
+        hinterland_api_types::DirectoryResponse {
+            height,
+            directory,
+            proof,
+            settings,
+            finality_proof,
+        }
+        .verify(genesis, header)
+    };
+    assert_eq!(verify(Some(settings.clone())).unwrap().settings().auditors.len(), 2);
+    assert!(verify(None).is_err());
+    assert!(verify(Some(SettingsProof { overrides: Vec::new(), ..settings })).is_err());
 }

@@ -11,6 +11,8 @@ use hinterland_types::*;
 pub const QUARTER_HOUR: u64 = 1_800;
 /// The slot at which the gate closes for the trades of `Fixture::create_trade`.
 pub const GATE_SLOT: u64 = 96 * QUARTER_HOUR;
+/// The number of blocks after an outage in which nothing expires.
+pub const HOLD_BLOCK_COUNT: u64 = 20;
 /// The signer index that stands for the exchange.
 pub const AGENT: u16 = u16::MAX;
 
@@ -62,8 +64,26 @@ impl Default for Harness {
 
 impl Harness {
     pub fn new(parameters: Parameters, credit_limit: Amount) -> Self {
-        let fixture =
-            Fixture::new(&FixtureConfig { parameters, credit_limit, ..Default::default() });
+        Self::from_config(&FixtureConfig { parameters, credit_limit, ..Default::default() })
+    }
+
+    /// On such a chain, skipped slots cause no expiry hold.
+    pub fn without_operators(parameters: Parameters, credit_limit: Amount) -> Self {
+        Self::from_config(&FixtureConfig {
+            parameters,
+            credit_limit,
+            has_operators: false,
+            ..Default::default()
+        })
+    }
+
+    /// Appends empty blocks up to the slot before `slot`, enough to end any expiry hold.
+    pub fn run_until(&mut self, slot: u64) {
+        (slot - HOLD_BLOCK_COUNT - 1..slot).for_each(|slot| drop(self.append_block(slot, &[])));
+    }
+
+    fn from_config(config: &FixtureConfig) -> Self {
+        let fixture = Fixture::new(config);
         let producer_index = Arc::new(MemoryIndex::default());
         Self {
             producer: Ledger::new(fixture.chain.clone(), producer_index.clone()),

@@ -12,5 +12,6 @@ mod payments;
 mod quota;
 mod rules;
 mod rules_versions;
+mod settings;
 mod snapshots;
 mod transactions;

@@ -144,7 +144,9 @@ impl Model {
         for &DirectoryEntry { name, .. } in chain.genesis_directory().participants() {
             let (account, proof) = view.prove_account(name).unwrap();
             let positions = view.list_positions(name).unwrap();
-            proof.verify_positions(chain, header, &account, &positions).unwrap();
+            proof
+                .verify_positions(chain.genesis_directory(), header, &account, &positions)
+                .unwrap();
             assert_eq!(account.cash_balance.0, self.cash.get(&name).copied().unwrap_or(0));
             cash_sum += account.cash_balance.0;
             for Position { zone, delivery_start, net_quantity_mwh } in positions {
@@ -203,7 +205,7 @@ pub fn run_traffic(seed: u64, block_count: usize) -> (Harness, BlockHeader, Vec<
         delivery_horizon_days: 1,
         ..Parameters::default()
     };
-    let mut harness = Harness::new(parameters, Amount(CREDIT_LIMIT));
+    let mut harness = Harness::without_operators(parameters, Amount(CREDIT_LIMIT));
     let (mut random, mut model) = (ChaCha8Rng::seed_from_u64(seed), Model::default());
     let (mut history, mut old_batches) = (Vec::new(), Vec::<Arc<Batch>>::new());
     let (mut tip, mut unfinalized) = (harness.get_view().block(), Vec::new());

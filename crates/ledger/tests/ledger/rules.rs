@@ -95,7 +95,7 @@ fn pending_confirmation_uses_one_quota_unit_per_40_bytes_of_its_trade_id() {
     let parameters = Parameters { pending_quota: 6, ..Parameters::default() };
     for (id_length, unit_count, accepted_count) in [(4, 1, 6), (40, 1, 6), (41, 2, 3), (400, 10, 1)]
     {
-        let mut harness = Harness::new(parameters.clone(), Amount(TRADE_AMOUNT));
+        let mut harness = Harness::without_operators(parameters.clone(), Amount(TRADE_AMOUNT));
         let trades: Vec<_> = (0..7).map(|i| harness.create_sized_trade(i, id_length)).collect();
         let confirmations: Vec<_> = trades.iter().map(|trade| (0, trade)).collect();
         let expected = [vec![Pending; accepted_count], vec![QuotaExceeded; 7 - accepted_count]];
@@ -118,7 +118,7 @@ fn pending_confirmation_uses_one_quota_unit_per_40_bytes_of_its_trade_id() {
 fn final_result_is_retained_until_one_hour_after_gate_closure() {
     for gate_closure_min in [0, 5, 60] {
         let parameters = Parameters { gate_closure_min, ..Parameters::default() };
-        let mut harness = Harness::new(parameters, Amount(10 * TRADE_AMOUNT));
+        let mut harness = Harness::without_operators(parameters, Amount(10 * TRADE_AMOUNT));
         let gate_slot = GATE_SLOT - u64::from(gate_closure_min) * 120;
         let [trade, late] = &harness.create_trades("t", 2)[..] else { unreachable!() };
         let reused = &shift_delivery(trade, 96);
@@ -136,7 +136,7 @@ fn final_result_is_retained_until_one_hour_after_gate_closure() {
 #[test]
 fn expiries_run_first_and_carry_over_beyond_the_cap() {
     let parameters = Parameters { base_block_size: 20_000, ..Parameters::default() };
-    let mut harness = Harness::new(parameters, Amount(TRADE_AMOUNT));
+    let mut harness = Harness::without_operators(parameters, Amount(TRADE_AMOUNT));
     let trades = harness.create_trades("t", 10_001);
     harness.append_block(1, &harness.sign_batches(0, 1, &trades));
     assert_eq!(harness.append_block(GATE_SLOT - 1, &[]).block.header().trade_count, 0);
@@ -149,8 +149,10 @@ fn expiries_run_first_and_carry_over_beyond_the_cap() {
     let carried = trades.iter().find(is_pending).unwrap();
     let expired = trades.iter().find(|trade| !is_pending(trade)).unwrap();
 
-    let mut harness =
-        Harness::new(harness.fixture.chain.parameters().clone(), Amount(TRADE_AMOUNT));
+    let mut harness = Harness::without_operators(
+        harness.fixture.chain.parameters().clone(),
+        Amount(TRADE_AMOUNT),
+    );
     harness.append_block(1, &harness.sign_batches(0, 1, &trades));
     let later = &shift_delivery(carried, 1);
     let confirmations = [(1, carried), (0, later), (AGENT, later), (1, expired)];
@@ -260,7 +262,14 @@ fn account_proof_rejects_any_other_account_or_positions() {
         let (mut account, mut proof, mut positions) =
             (account.clone(), proof.clone(), harness.list_positions(0));
         mutate(&mut account, &mut proof, &mut positions);
-        proof.verify_positions(&harness.fixture.chain, &header, &account, &positions).is_ok()
+        proof
+            .verify_positions(
+                harness.fixture.chain.genesis_directory(),
+                &header,
+                &account,
+                &positions,
+            )
+            .is_ok()
     };
     assert!(is_accepted(|_, _, _| {}));
     let mutations: &[Mutation] = &[

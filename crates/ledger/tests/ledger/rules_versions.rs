@@ -69,7 +69,8 @@ fn snapshot_keeps_its_version_and_a_manifest_of_format_3_has_version_1() {
     let next = harness.append_block(2, &[]);
     let convert_to_format_3 = |manifest: &mut Vec<u8>| {
         manifest[0] = 3;
-        manifest.truncate(manifest.len() - encode(&(RulesVersion::V1, Vec::<u8>::new())).len());
+        let later_fields = (RulesVersion::V1, Vec::<u8>::new(), Vec::<u8>::new(), None::<u8>);
+        manifest.truncate(manifest.len() - encode(&later_fields).len());
     };
     for _ in 0..2 {
         let mut ledger = import_snapshot(&harness, block.header(), &snapshot).unwrap();
@@ -84,4 +85,14 @@ fn snapshot_keeps_its_version_and_a_manifest_of_format_3_has_version_1() {
     convert_to_format_3(&mut snapshot[0]);
     let result = import_snapshot(&harness, next.block.header(), &snapshot);
     assert!(matches!(result, Err(SnapshotError::WrongStateRoot { .. })));
+}
+
+#[test]
+fn version_1_has_no_expiry_hold() {
+    let mut harness = Harness::default();
+    harness.producer.set_build_version(RulesVersion::V1);
+    harness.submit_confirmations(1, &[(0, &harness.fixture.create_trade("a", 0, 1))]);
+    let slot = crate::harness::GATE_SLOT;
+    let extension = harness.wrap_actions(slot, &[harness.create_extension(slot + 9)]);
+    assert_eq!(harness.append_block(slot, &extension).tree.results().expired.len(), 1);
 }

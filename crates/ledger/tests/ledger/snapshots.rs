@@ -102,7 +102,10 @@ fn imported_state_has_the_root_of_the_incrementally_updated_state() {
 /// the levels of the index merge. A ledger imported at any height must continue with the same roots.
 #[test]
 fn partly_matched_batches_survive_an_import_and_expire_in_order_of_execution() {
-    let (mut harness, mut random) = (Harness::default(), ChaCha8Rng::seed_from_u64(1));
+    let (mut harness, mut random) = (
+        Harness::without_operators(Parameters::default(), Amount(10i128.pow(14))),
+        ChaCha8Rng::seed_from_u64(1),
+    );
     let (mut pending, mut imported) = (Vec::<Trade>::new(), None::<Ledger>);
     let first_delivery = harness.fixture.create_trade("a", 0, 1).delivery_start.0;
     let open_blocks = (1..=20).map(|slot| (slot, 0));
@@ -137,7 +140,7 @@ fn partly_matched_batches_survive_an_import_and_expire_in_order_of_execution() {
 #[test]
 fn replay_apply_and_import_agree_on_the_quota_units_of_long_trade_ids() {
     let parameters = Parameters { pending_quota: 600, ..Parameters::default() };
-    let mut harness = Harness::new(parameters, Amount(10i128.pow(11)));
+    let mut harness = Harness::without_operators(parameters, Amount(10i128.pow(11)));
     let (mut random, mut imported) = (ChaCha8Rng::seed_from_u64(1), None::<Ledger>);
     let (mut pending, mut refused_count) = (Vec::<Trade>::new(), 0);
     let count_units = |trades: &[Trade]| -> u64 {

@@ -150,8 +150,9 @@ fn check_positions(
 ) {
     let AccountResponse { height, account, proof, finality_proof } = proven_account;
     let name = account.participant;
-    let verification = (finality_proof.verify_headers())
-        .and_then(|header| proof.verify_positions(&history.chain, header, account, positions));
+    let verification = (finality_proof.verify_headers()).and_then(|header| {
+        proof.verify_positions(history.chain.genesis_directory(), header, account, positions)
+    });
     if let Err(error) = verification {
         violations.add(Check::ValidProof, format!("positions of {name}: {error}"));
     }

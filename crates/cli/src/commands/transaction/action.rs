@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use hinterland_devnet::key_files::read_member_public_key;
 use hinterland_types::{
-    AdminAction, Amount, DateTime, GateExtension, Name, PaymentDirection, PaymentReference,
-    QuarterHour,
+    AdminAction, Amount, DateTime, GateExtension, Name, PaymentDirection, PaymentReference, Price,
+    Quantity, QuarterHour,
 };
 
 use super::node_change::NodeChangeArgs;
@@ -65,6 +65,20 @@ pub enum ActionArgs {
     AddAuditor(ReaderArgs),
     /// Removes an auditor, which voids its tokens
     RemoveAuditor { auditor: Name },
+    /// Adds a bidding zone
+    AddZone { zone: Name },
+    /// Refuses every new confirmation in a zone. Its positions and results stay
+    SuspendZone { zone: Name },
+    /// Ends the suspension of a zone
+    ReinstateZone { zone: Name },
+    /// Sets the largest absolute price per MWh of a new confirmation
+    SetPriceLimit { price_limit: Price },
+    /// Sets the largest quantity in MWh of a new confirmation
+    SetQuantityLimit { quantity_limit: Quantity },
+    /// Sets the number of unmatched confirmations that one participant may have
+    SetPendingQuota { pending_quota: u32 },
+    /// Sets the one-way delay that the nodes' timeouts allow for
+    SetNetworkDelay { network_delay_ms: u64 },
 }
 
 #[derive(clap::Args)]
@@ -124,6 +138,19 @@ impl ActionArgs {
                 public_key: read_member_public_key(&public_key)?,
             },
             Self::RemoveAuditor { auditor } => AdminAction::RemoveAuditor { auditor },
+            Self::AddZone { zone } => AdminAction::AddZone { zone },
+            Self::SuspendZone { zone } => AdminAction::SuspendZone { zone },
+            Self::ReinstateZone { zone } => AdminAction::ReinstateZone { zone },
+            Self::SetPriceLimit { price_limit } => AdminAction::SetPriceLimit { price_limit },
+            Self::SetQuantityLimit { quantity_limit } => {
+                AdminAction::SetQuantityLimit { quantity_limit }
+            }
+            Self::SetPendingQuota { pending_quota } => {
+                AdminAction::SetPendingQuota { pending_quota }
+            }
+            Self::SetNetworkDelay { network_delay_ms } => {
+                AdminAction::SetNetworkDelay { network_delay_ms }
+            }
             Self::PaymentFrom(payment) => payment.into_action(PaymentDirection::FromParticipant),
             Self::PaymentTo(payment) => payment.into_action(PaymentDirection::ToParticipant),
             Self::AuthoriseAgent { participant, agent } => {

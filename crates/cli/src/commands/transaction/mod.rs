@@ -25,7 +25,7 @@ const DEFAULT_OPERATOR_LIFETIME: Duration = Duration::from_hours(72);
 /// Below the ledger's limit of one hour, which leaves room for a clock that is ahead.
 const DEFAULT_PARTICIPANT_LIFETIME: Duration = Duration::from_mins(50);
 
-/// Changes participants, credit limits, keys, gates, agents, operators and auditors, and records payments.
+/// Changes members, credit limits, keys, gates, agents, zones, limits and nodes, and records payments.
 ///
 /// A transaction is proposed as a file, signed on any machines, and then submitted. It executes at
 /// most once, so submitting it again is safe.

@@ -70,7 +70,8 @@ fn an_unmatched_trade_expires_at_gate_closure() {
     let mut harness = Harness::new();
     harness.submit_trades(0..1);
     harness.execute_sent_batches(2, &[]);
-    harness.finalize_block(2 * 24 * 3_600, &[]);
+    // The skipped slots are an outage, after which nothing expires for 20 blocks.
+    (0..=20).for_each(|offset| harness.finalize_block(2 * 24 * 3_600 + offset, &[]));
     assert_eq!(harness.list_outcomes(), [(0, Expired)]);
 }
 

@@ -35,11 +35,18 @@ fn create_receipts(archive_count: u16) -> (Fixture, Vec<Receipt>, Ledger) {
         trade.delivery_start.0 += 96 * day;
         let slot = chain.get_slot_at(Timestamp(genesis_time.0 + u64::from(day) * day_ms)).next();
         let batch = fixture.sign_batch(parse_name("exchange"), slot, vec![trade]);
-        let (parent, producer) = (ledger.get_view().block(), chain.get_producer(slot, 0));
-        let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit: 9 };
-        let key = fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
-        let block = ledger.build_block(&template, &[batch], key).unwrap();
-        let tree = ledger.finalize_block(block.id()).tree;
+        let mut append_block = |slot, batches: &[_]| {
+            let (parent, producer) = (ledger.get_view().block(), chain.get_producer(slot, 0));
+            let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit: 9 };
+            let key = fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
+            let block = ledger.build_block(&template, batches, key).unwrap();
+            (ledger.finalize_block(block.id()).tree, block)
+        };
+        // The skipped slots are an outage, after which results are retained for 20 more blocks.
+        for earlier in slot.0.saturating_sub(20).max(1)..slot.0 {
+            append_block(hinterland_types::Slot(earlier), &[]);
+        }
+        let (tree, block) = append_block(slot, &[batch]);
         let proven = tree.prove_participant(0, fixture.prove_finality(&block));
         proven.verify(chain).unwrap().create_receipt(0)
     };

@@ -142,7 +142,7 @@ impl Builder {
                 results.participant_count += 1;
             }
         }
-        let directory = Directory::from_state(chain.genesis(), directory);
+        let directory = Directory::from_state(chain.genesis(), directory, Vec::new());
         let tree = ResultTree::new(&directory, &batches, results.into());
         let (state_root, account, proof, position) = self.commit_account(height, trade);
         let header = BlockHeader {

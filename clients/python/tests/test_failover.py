@@ -1,0 +1,129 @@
+"""Clients find a working node, and no node holds a call."""
+
+import itertools
+import json
+import signal
+import socketserver
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from unittest.mock import patch
+
+import pytest
+
+from devnet import BINARY, DELIVERY_START, create_trade, start_devnet
+from hinterland import UnavailableError
+
+
+@contextmanager
+def serve_endlessly(prefix: bytes, repeated: bytes):
+    """Yields the URL of a server that answers with `prefix`, and then with `repeated` every 10 ms."""
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self):
+            with suppress(OSError):
+                self.request.recv(65536)
+                for data in itertools.chain([prefix], itertools.repeat(repeated)):
+                    self.request.sendall(data)
+                    time.sleep(0.01)
+
+    # On exit it waits for its handlers, so the client must close every connection.
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_address[1]}"
+        finally:
+            server.shutdown()
+
+
+def run_statement(devnet, genesis_file, *arguments):
+    key_file = devnet.directory / "keys/utility-000.secret.json"
+    command = [BINARY, "statement", "--genesis", genesis_file, "--key", key_file, "--as", "utility-000", *arguments]
+    command += ["--day", str(DELIVERY_START.date()), "--time-zone", "UTC"]
+    return subprocess.run(command, check=True, capture_output=True, text=True, timeout=60)
+
+
+@pytest.fixture(scope="module")
+def archived_devnet():
+    with start_devnet("--archives", 1, "--block-interval-ms", 200, validator_count=10) as devnet:
+        with devnet.create_client("exchange") as client:
+            client.submit([create_trade(trade_id="known")])
+        yield devnet
+
+
+def test_lookup_passes_paused_validators_that_are_asked_first(archived_devnet):
+    """Asked one at a time, the three take 12 s."""
+    with (
+        archived_devnet.pause_nodes("validator-0", "validator-1", "validator-2"),
+        patch("random.sample", side_effect=lambda names, count: names),
+    ):
+        for trade_id, expected in [("known", "settled"), ("other", "unknown")]:
+            with archived_devnet.create_client("exchange", read_timeout_s=8) as client:
+                assert client.find_trade("utility-000", "utility-001", trade_id).status == expected
+
+
+def test_statement_passes_a_paused_archive(archived_devnet):
+    with archived_devnet.pause_nodes("archive-0"):
+        output = run_statement(archived_devnet, archived_devnet.directory / "genesis.json", "--timeout-s", "600")
+    assert '"known"' in output.stdout
+
+
+def test_statement_passes_an_archive_that_sends_only_keep_alive_frames(archived_devnet, tmp_path):
+    genesis, genesis_file = archived_devnet.read_json("genesis.json"), tmp_path / "genesis.json"
+    with serve_endlessly(b"HTTP/1.1 200 OK\r\n\r\n", b"\1\0\0\0\0" * 1000) as url:
+        genesis["archives"][0]["api_url"] = url
+        genesis_file.write_text(json.dumps(genesis))
+        output = run_statement(archived_devnet, genesis_file)
+    assert "archive-0: the statement has more frames than blocks" in output.stderr
+    assert '"known"' in output.stdout
+
+
+@pytest.mark.parametrize(
+    ("prefix", "repeated"),
+    [(b"", b"HTTP/1.1 102 Processing\r\n\r\n"), (b"HTTP/1.1 200 OK\r\nPadding: ", b"x")],
+    ids=["1xx", "endless header"],
+)
+def test_node_cannot_hold_a_call(devnet, prefix, repeated):
+    with serve_endlessly(prefix, repeated) as url:
+        endpoints = {}
+        with devnet.create_client("exchange", read_timeout_s=3, endpoints=endpoints) as client:
+            client.synchronize_height()
+            endpoints.update({"producer-0": url, "producer-1": url})
+            assert client.submit([create_trade()], timeout_s=1).get_resolutions()[0].outcome == "unknown"
+            endpoints.update(dict.fromkeys(devnet.load_chain().node_sets[0].nodes, url))
+            with pytest.raises(UnavailableError) as error:
+                client.get_account()
+    assert any(node.startswith("validator") for node in error.value.node_errors)
+
+
+def test_followed_feed_waits_through_a_stall(archived_devnet):
+    with archived_devnet.create_client("utility-000", read_timeout_s=2) as client, ThreadPoolExecutor() as executor:
+        feed = client.read_feed(follow=True)
+        next(feed)
+        with archived_devnet.pause_nodes("producer-0", "producer-1"):
+            results = executor.submit(next, (block.results for block in feed if is_new(block)))
+            time.sleep(5)
+            assert not results.done()
+        with archived_devnet.create_client("exchange") as exchange:
+            exchange.submit([create_trade(trade_id="after the stall")])
+        assert results.result(60)[0].outcome == "settled"
+
+
+def is_new(block):
+    return any(result.trade.trade_id == "after the stall" for result in block.results)
+
+
+def test_clients_continue_after_every_genesis_validator_is_replaced():
+    old_validators = [f"validator-{index}" for index in range(4)]
+    with start_devnet("--block-interval-ms", 200) as devnet, devnet.create_client("exchange") as running_client:
+        running_client.get_account()
+        devnet.change_nodes("--add", *(f"validator-{index}" for index in range(4, 8)))
+        devnet.change_nodes("--remove", *old_validators)
+        with devnet.create_client("exchange") as client:
+            client.submit([create_trade()])
+        devnet.signal_nodes(signal.SIGKILL, *old_validators)
+        with devnet.create_client("exchange") as new_client:
+            for client in (new_client, running_client):
+                assert client.submit([create_trade()]).get_resolutions()[0].outcome == "settled"

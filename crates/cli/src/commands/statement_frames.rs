@@ -1,0 +1,108 @@
+//! Reads the frames of a proven statement, within limits that keep a node from holding the command.
+
+use std::io::{self, BufRead, BufReader, Read};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use borsh::BorshDeserialize;
+use hinterland_api_types::FeedFrame;
+use hinterland_client::get_max_statement_frame_bytes;
+use hinterland_types::{Chain, Height, ProvenResults};
+
+/// The proofs of a group of blocks are verified in parallel.
+const MAX_GROUP_LENGTH: usize = 64;
+const MAX_GROUP_BYTES: usize = 2 * 1024 * 1024;
+/// The time that each frame and each byte add to the timeout: 50 blocks/s and 100 kB/s.
+const TIME_PER_FRAME: Duration = Duration::from_millis(20);
+const TIME_PER_BYTE: Duration = Duration::from_micros(10);
+
+struct DeadlineReader<R> {
+    source: R,
+    deadline: Instant,
+}
+
+impl<R: Read> Read for DeadlineReader<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if Instant::now() > self.deadline {
+            return Err(io::Error::other("the statement arrives too slowly for --timeout-s"));
+        }
+        let length = self.source.read(buffer)?;
+        self.deadline += TIME_PER_BYTE * length as u32;
+        Ok(length)
+    }
+}
+
+pub(super) struct FrameReader<R> {
+    input: BufReader<DeadlineReader<R>>,
+    max_frame_bytes: usize,
+    /// A node sends at most one frame per block.
+    remaining_frame_count: u64,
+}
+
+impl<R: Read> FrameReader<R> {
+    pub fn new(source: R, chain: &Chain, last_height: Height, timeout: Duration) -> Self {
+        Self {
+            input: BufReader::new(DeadlineReader { source, deadline: Instant::now() + timeout }),
+            max_frame_bytes: get_max_statement_frame_bytes(chain),
+            remaining_frame_count: last_height.0,
+        }
+    }
+
+    /// Returns an empty group at the end of the statement.
+    pub fn read_group(&mut self) -> Result<Vec<ProvenResults>> {
+        let (mut group, mut byte_count) = (Vec::new(), 0);
+        while group.len() < MAX_GROUP_LENGTH
+            && byte_count < MAX_GROUP_BYTES
+            && !self.input.fill_buf()?.is_empty()
+        {
+            let length = u32::deserialize_reader(&mut self.input)? as usize;
+            let limit = self.max_frame_bytes;
+            ensure!(length <= limit, "frame length is {length}; the limit is {limit}");
+            ensure!(self.remaining_frame_count > 0, "the statement has more frames than blocks");
+            self.remaining_frame_count -= 1;
+            self.input.get_mut().deadline += TIME_PER_FRAME;
+            let mut frame = vec![0; length];
+            self.input.read_exact(&mut frame)?;
+            if let FeedFrame::Results(proven) = borsh::from_slice(&frame)? {
+                byte_count += length;
+                group.push(*proven);
+            }
+        }
+        Ok(group)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hinterland_types::testing::Fixture;
+
+    use super::*;
+
+    fn read_error(source: impl Read, last_height: u64, timeout: Duration) -> String {
+        let mut frames =
+            FrameReader::new(source, &Fixture::default().chain, Height(last_height), timeout);
+        frames.read_group().unwrap_err().to_string()
+    }
+
+    #[test]
+    fn refuses_a_frame_that_no_block_can_fill_before_reading_it() {
+        let error = read_error(&(256_u32 << 20).to_le_bytes()[..], 1, Duration::from_secs(60));
+        assert_eq!(error, "frame length is 268435456; the limit is 190557440");
+    }
+
+    struct SlowKeepAlives;
+
+    impl Read for SlowKeepAlives {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            std::thread::sleep(TIME_PER_FRAME * 3);
+            (&FeedFrame::KeepAlive.encode_prefixed()[..]).read(buffer)
+        }
+    }
+
+    #[test]
+    fn slow_keep_alive_frames_do_not_extend_the_timeout_indefinitely() {
+        assert!(
+            read_error(SlowKeepAlives, u64::MAX, Duration::from_millis(100)).contains("too slowly")
+        );
+    }
+}

@@ -1,0 +1,53 @@
+//! Loads the two files that a client needs.
+
+use std::path::Path;
+
+use hinterland_types::{Chain, SigningKey};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use crate::LoadError;
+
+/// Reads a genesis file and validates it in full.
+pub fn load_chain(genesis_file: impl AsRef<Path>) -> Result<Chain, LoadError> {
+    let path = genesis_file.as_ref();
+    Chain::new(read_json(path, "a genesis file")?)
+        .map_err(|source| LoadError::InvalidGenesis { path: path.into(), source: source.into() })
+}
+
+/// Reads the `.secret.json` file of a participant, an auditor or an operator.
+pub fn load_signing_key(key_file: impl AsRef<Path>) -> Result<SigningKey, LoadError> {
+    #[derive(Deserialize)]
+    struct KeyFile {
+        signing_key: SigningKey,
+    }
+    read_json(key_file.as_ref(), "a member's .secret.json file")
+        .map(|file: KeyFile| file.signing_key)
+}
+
+fn read_json<T: DeserializeOwned>(path: &Path, expected: &'static str) -> Result<T, LoadError> {
+    let bytes =
+        std::fs::read(path).map_err(|source| LoadError::Io { path: path.into(), source })?;
+    serde_json::from_slice(&bytes).map_err(|source| LoadError::Malformed {
+        path: path.into(),
+        expected,
+        source,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn loads_a_secret_key_and_names_a_file_of_another_kind() {
+        let (directory, key) = (tempfile::tempdir().unwrap(), SigningKey::generate());
+        let path = directory.path().join("a.json");
+        assert!(matches!(load_signing_key(&path), Err(LoadError::Io { .. })));
+        std::fs::write(&path, serde_json::json!({"signing_key": key}).to_string()).unwrap();
+        assert_eq!(load_signing_key(&path).unwrap().public_key(), key.public_key());
+        assert!(
+            load_chain(&path).unwrap_err().to_string().contains("a.json is not a genesis file")
+        );
+    }
+}

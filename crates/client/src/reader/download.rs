@@ -1,0 +1,100 @@
+//! Streamed responses, and the choice of a node that serves them.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use hinterland_types::{NodeId, Role};
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use tokio::time::{sleep, timeout};
+
+use super::{ChainReader, convert_answer};
+use crate::ReadError;
+use crate::failover::{HEDGE_DELAY, REQUEST_TIMEOUT};
+use crate::transport::{NodeError, Payload};
+
+/// The silence after which a node's status is requested.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// The time for that request, in addition to two round trips.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A response body from one node. The caller verifies its content.
+pub struct Download {
+    reader: ChainReader,
+    node: NodeId,
+    path: String,
+    body: Incoming,
+    silence_timeout: Duration,
+}
+
+impl Download {
+    /// Returns `None` at the end of a complete body.
+    pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, ReadError> {
+        let frame =
+            async { self.body.frame().await.transpose().map_err(NodeError::from_transport) };
+        let frame = self.reader.wait_while_responsive(self.node, self.silence_timeout, frame).await;
+        let frame = convert_answer(&self.path, (self.node, frame))?;
+        Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
+    }
+}
+
+impl ChainReader {
+    /// Lists the nodes that serve old blocks, starting with those that do not vote.
+    pub fn list_history_nodes(&self) -> Vec<NodeId> {
+        self.list_nodes(
+            &[Role::Archive, Role::Validator, Role::Producer],
+            self.get_preferred_index(),
+        )
+    }
+
+    /// Returns the first of `nodes` whose status request succeeds or fails without a timeout. The
+    /// number of requests doubles every 250 ms.
+    pub async fn find_responsive_node(&self, nodes: &[NodeId]) -> Option<NodeId> {
+        let probe = |(index, &node): (usize, &NodeId)| async move {
+            sleep(HEDGE_DELAY * (index + 1).ilog2()).await;
+            let _status = self.fetch_status(node).await;
+            node
+        };
+        let mut probes: FuturesUnordered<_> = nodes.iter().enumerate().map(probe).collect();
+        timeout(self.read_timeout().max(REQUEST_TIMEOUT), probes.next()).await.ok().flatten()
+    }
+
+    /// Requests `path` from one of [`ChainReader::list_history_nodes`]. A silent download fails
+    /// after `silence_timeout`, or as soon as the node does not answer a status request either.
+    pub async fn start_download(
+        &self,
+        node: NodeId,
+        path: &str,
+        silence_timeout: Duration,
+    ) -> Result<Download, ReadError> {
+        let token = self.create_token();
+        let request = self.transport().send_request(node, path, token.as_ref(), Payload::None);
+        let body = self.wait_while_responsive(node, silence_timeout, request).await;
+        let body = convert_answer(path, (node, body))?;
+        Ok(Download { reader: self.clone(), node, path: path.to_owned(), body, silence_timeout })
+    }
+
+    async fn wait_while_responsive<T>(
+        &self,
+        node: NodeId,
+        silence_timeout: Duration,
+        operation: impl Future<Output = Result<T, NodeError>>,
+    ) -> Result<T, NodeError> {
+        let wait_until_unresponsive = async {
+            let probe_timeout = PROBE_TIMEOUT + 4 * self.get_directory().settings().network_delay();
+            loop {
+                sleep(PROBE_INTERVAL).await;
+                if timeout(probe_timeout, self.fetch_status(node)).await.is_err() {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = operation => result,
+            _ = timeout(silence_timeout, wait_until_unresponsive) => Err(NodeError::Timeout),
+        }
+    }
+}

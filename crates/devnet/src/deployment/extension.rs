@@ -1,0 +1,194 @@
+//! Adds the new hosts of an inventory to an existing deployment, whose chain id stays.
+
+use std::collections::{BTreeMap, HashSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use hinterland_node::NodeConfig;
+use hinterland_types::{AdminAction, Chain, Epoch, NodeChange, NodeId, NodeUpdate, Role};
+
+use super::inventory::{HostEntry, Inventory, Placement, place_nodes};
+use super::{
+    Deployment, KeySource, collect_regions, failure_domains, get_host_layout, prepare_hosts,
+    write_hosts,
+};
+use crate::credit_limits::{create_proposal, get_proposal_expiry};
+use crate::files::{SECRET_MODE, create_json, create_private_directory, read_json, read_toml};
+use crate::host::list_configured_nodes;
+use crate::layout::Layout;
+use crate::manifest::{NodeEntry, check_node_addresses};
+
+const PROPOSAL_DIRECTORY: &str = "node-changes";
+
+/// The nodes of each host directory, by host name.
+type DeployedHosts = BTreeMap<String, Vec<NodeId>>;
+
+/// Writes a directory for each host that has none, and the proposal that adds its nodes in `epoch`.
+/// The default epoch follows that of the latest proposal. A failure removes the new directories.
+pub(super) fn extend_deployment(
+    inventory: &Inventory,
+    base_directory: &Path,
+    output: &Layout,
+    key_source: KeySource,
+    epoch: Option<Epoch>,
+) -> Result<Deployment> {
+    let chain = Chain::new(read_json(&output.genesis_file())?)?;
+    let deployed = list_deployed_hosts(output)?;
+    let placements = renumber_nodes(&chain, &deployed, place_nodes(&inventory.hosts)?)?;
+    let (old, new): (Vec<_>, Vec<_>) =
+        placements.iter().partition(|placement| deployed.contains_key(&placement.host.name));
+    let new_hosts = inventory.hosts.iter().filter(|host| !deployed.contains_key(&host.name));
+    let new_hosts: Vec<&HostEntry> = new_hosts.collect();
+    let directory = output.directory.display();
+    ensure!(!new.is_empty(), "{directory} exists and has every host of the inventory");
+    ensure!(
+        !chain.genesis().operators.is_empty(),
+        "the chain has no operator, so it cannot add a node"
+    );
+    let mut addresses = HashSet::new();
+    for Placement { node, host, peer_port, api_port } in &placements {
+        for address in [peer_port, api_port].map(|&port| host.format_authority(port)) {
+            ensure!(
+                addresses.insert(address.clone()),
+                "the address {address} of {node} appears twice"
+            );
+        }
+    }
+
+    let regions = collect_regions(&placements);
+    let write_additions = || {
+        let key_directory = inventory.public_key_directory.as_deref();
+        let entries = prepare_hosts(output, key_directory, key_source, &new)?;
+        let change = create_change(&chain, base_directory, &new, entries)?;
+        write_hosts(output, &chain, &inventory.installation, &regions, &new)?;
+        write_proposal(output, &chain, change, epoch)
+    };
+    let mut instruction = write_additions().inspect_err(|_| {
+        for host in &new_hosts {
+            fs::remove_dir_all(get_host_layout(output, host).directory).ok();
+        }
+    })?;
+    let mut have_regions_changed = false;
+    for Placement { node, host, .. } in old {
+        let path = get_host_layout(output, host).get_config_file(node);
+        let config: NodeConfig = read_toml(&path)?;
+        if config.regions != regions {
+            NodeConfig { regions: regions.clone(), ..config }.save(&path)?;
+            have_regions_changed = true;
+        }
+    }
+    if have_regions_changed {
+        instruction += " [regions] has changed in every configuration file, so first copy these \
+                        files to the other hosts, and restart their nodes one host at a time.";
+    }
+    let mut warnings = failure_domains::list_warnings(&placements);
+    let is_omitted = |name: &&String| inventory.hosts.iter().all(|host| host.name != **name);
+    warnings.extend(deployed.keys().filter(is_omitted).map(|name| {
+        format!("the inventory omits host {name}; only `change-nodes --remove` removes its nodes")
+    }));
+    Ok(Deployment { chain, warnings, instruction: Some(instruction) })
+}
+
+fn list_entries(directory: &Path) -> Result<Vec<(String, PathBuf)>> {
+    let entries = directory.read_dir().and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let entries = entries.with_context(|| format!("cannot list {}", directory.display()))?;
+    Ok(entries
+        .iter()
+        .map(|entry| (entry.file_name().display().to_string(), entry.path()))
+        .collect())
+}
+
+fn list_deployed_hosts(output: &Layout) -> Result<DeployedHosts> {
+    let entries = list_entries(&output.directory.join("hosts"))?.into_iter();
+    let read_host = |(name, directory)| {
+        let mut nodes = list_configured_nodes(&Layout { directory })?;
+        nodes.sort_unstable();
+        Ok((name, nodes))
+    };
+    entries.filter(|(_, path)| path.is_dir()).map(read_host).collect()
+}
+
+/// Keeps the names of the deployed nodes wherever the inventory lists their host, and gives each new
+/// node an index above all earlier ones of its role.
+fn renumber_nodes<'a>(
+    chain: &Chain,
+    deployed: &DeployedHosts,
+    mut placements: Vec<Placement<'a>>,
+) -> Result<Vec<Placement<'a>>> {
+    let genesis_nodes = chain.nodes().iter().map(|(node, _)| node);
+    let mut next_indexes = [0; Role::ALL.len()];
+    for NodeId { role, index } in genesis_nodes.chain(deployed.values().flatten().copied()) {
+        next_indexes[role as usize] = index.saturating_add(1).max(next_indexes[role as usize]);
+    }
+    for host_placements in placements.chunk_by_mut(|a, b| a.host.name == b.host.name) {
+        let name = &host_placements[0].host.name;
+        if let Some(nodes) = deployed.get(name) {
+            ensure!(
+                host_placements.iter().map(|p| p.node.role).eq(nodes.iter().map(|node| node.role)),
+                "the node counts of host {name} differ from its directory; list further nodes as a \
+                 new host with another name and first_port"
+            );
+            host_placements
+                .iter_mut()
+                .zip(nodes)
+                .for_each(|(placement, &node)| placement.node = node);
+            continue;
+        }
+        for Placement { node, .. } in host_placements {
+            node.index = next_indexes[node.role as usize];
+            next_indexes[node.role as usize] = node.index.saturating_add(1);
+        }
+    }
+    Ok(placements)
+}
+
+/// Returns a change that is valid in epoch 0.
+fn create_change(
+    chain: &Chain,
+    base_directory: &Path,
+    placements: &[Placement],
+    entries: Vec<NodeEntry>,
+) -> Result<NodeChange> {
+    let read_update = |(&Placement { node, .. }, entry)| {
+        let NodeEntry { public_key_file, address, api_url } = entry;
+        check_node_addresses(node, &address, &api_url)?;
+        let keys = read_json(&base_directory.join(public_key_file))?;
+        Ok(NodeUpdate { node, address, api_url, keys })
+    };
+    let updates = placements.iter().zip(entries).map(read_update).collect::<Result<_>>()?;
+    let change = NodeChange { epoch: Epoch(0), removals: Vec::new(), updates };
+    chain.apply_node_change(&change)?;
+    Ok(change)
+}
+
+/// Returns what the operators have to do with the proposal.
+fn write_proposal(
+    output: &Layout,
+    chain: &Chain,
+    change: NodeChange,
+    epoch: Option<Epoch>,
+) -> Result<String> {
+    let directory = output.directory.join(PROPOSAL_DIRECTORY);
+    create_private_directory(&directory)?;
+    let parse_epoch = |(name, _): (String, _)| {
+        name.strip_prefix("epoch-")?.strip_suffix(".json")?.parse().ok().map(Epoch)
+    };
+    let latest_epoch = list_entries(&directory)?.into_iter().filter_map(parse_epoch).max();
+    let epoch = epoch.or(latest_epoch.map(Epoch::next)).unwrap_or(Epoch(0));
+    let nodes = Vec::from_iter(change.updates.iter().map(|update| update.node.to_string()));
+    let signed = create_proposal(
+        chain,
+        AdminAction::ChangeNodes(NodeChange { epoch, ..change }),
+        get_proposal_expiry(chain),
+    );
+    let path = directory.join(format!("epoch-{epoch}.json"));
+    create_json(&path, &signed, SECRET_MODE)?;
+    Ok(format!(
+        "Start the new nodes ({}). They join when the operators sign and submit {} with \
+         `hinterland transaction`, in epoch {epoch} and before {}.",
+        nodes.join(", "),
+        path.display(),
+        signed.transaction.expires_at
+    ))
+}
