@@ -192,9 +192,9 @@ export function renderSummary(overview, evidence, ageMs) {
   const staleNotice = `this node does not answer${overview ? ", so everything below is out of date" : ""}`;
   const problems = [
     ...(isStale ? [{ is_critical: true, message: staleNotice }] : []),
-    ...(offences.length ? [{ is_critical: true, message: `proven misbehaviour of ${offences.join(", ")}` }] : []),
     ...(overview?.diagnosis.problems ?? []),
-  ];
+    ...(offences.length ? [{ is_critical: true, message: `proven misbehaviour of ${offences.join(", ")}` }] : []),
+  ].toSorted((first, second) => +second.is_critical - +first.is_critical);
   const items = problems.map(({ is_critical, message }) => ({
     tag: "li",
     attributes: { "data-level": is_critical ? "critical" : "warning" },

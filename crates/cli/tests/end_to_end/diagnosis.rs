@@ -3,9 +3,10 @@
 
 use std::time::{Duration, Instant};
 
-use hinterland_api_types::ProblemKind;
+use hinterland_api_types::{BINARY_MEDIA_TYPE, ProblemKind};
 use hinterland_devnet::{Devnet, DevnetOptions, Signal};
-use hinterland_types::Timestamp;
+use hinterland_types::{Batch, BatchContent, Nonce, Timestamp, encode};
+use serde_json::Value;
 
 use crate::failed_fsync::compile_library;
 use crate::harness::{Workspace, wait_for_value};
@@ -23,6 +24,21 @@ impl Workspace {
         nodes.iter().for_each(|node| self.signal_node(node, Signal::SIGKILL));
         let mut start = self.create_command(&format!("devnet start --dir net {}", nodes.join(" ")));
         assert!(start.env("LD_PRELOAD", library).env(name, value).status().unwrap().success());
+    }
+
+    /// Posts a batch with the first trade of `trades.csv`, and returns the body of the response.
+    fn post_batch(&self, node: &str) -> Value {
+        let (devnet, signer) = (self.open_devnet(), "exchange".parse().unwrap());
+        let output = self.run_command("submit --dir net --as exchange --dry-run trades.csv", 0);
+        let trades = vec![serde_json::from_str(&output.stdout).unwrap()];
+        let expiry_slot = devnet.chain().get_slot_at(Timestamp::now());
+        let content = BatchContent { signer, nonce: Nonce(rand::random()), expiry_slot, trades };
+        let batch = Batch::sign(devnet.chain(), &devnet.read_member_key(signer).unwrap(), content);
+        let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
+        let request =
+            ureq::Agent::from(config.build()).post(self.get_node(node).api_url + "/v1/batches");
+        let mut response = request.content_type(BINARY_MEDIA_TYPE).send(encode(&batch)).unwrap();
+        serde_json::from_reader(response.body_mut().as_reader()).unwrap()
     }
 
     /// Asserts that `status` and an unanswered `submit` both print `expected_cause`.
@@ -62,6 +78,10 @@ fn killed_and_paused_validators_are_named_when_the_margin_and_the_quorum_are_los
                  (disconnected: validator-2; unresponsive: validator-3)";
     workspace.assert_commands_report(cause, 1);
     let refusal = workspace.read_body("producer-0", "/health/ready").unwrap();
+    assert!(refusal["message"].as_str().unwrap().contains(cause), "{refusal}");
+    let refusal = wait_for_value("a refused batch", || {
+        Some(workspace.post_batch("producer-0")).filter(|body| body["code"] == "stalled")
+    });
     assert!(refusal["message"].as_str().unwrap().contains(cause), "{refusal}");
     let series = r#"problem_node{kind="quorum_lost",subject="validator-3"}"#;
     assert_eq!(workspace.read_gauge("leader-0", series), Some(1.0));

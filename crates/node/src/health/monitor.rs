@@ -132,7 +132,8 @@ impl Monitor {
                 peer.session = None;
                 false
             }
-            PeerEvent::Heartbeat(heartbeat, _credit) => {
+            PeerEvent::Heartbeat(mut heartbeat, _credit) => {
+                heartbeat.survey.take_if(|_| !is_observer(id));
                 peer.record_heartbeat(heartbeat, now_ms);
                 let is_due = |session: &&mut Session| {
                     // One further exchange gives the observer a round trip, and so a clock reading.

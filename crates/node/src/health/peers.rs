@@ -82,3 +82,40 @@ impl Peer {
         Ok((session, report.ok_or(Unavailability::Unresponsive)?))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hinterland_types::Timestamp;
+
+    use super::*;
+
+    fn create_heartbeat(system_time_ms: u64, echo_ms: i64) -> Heartbeat {
+        Heartbeat {
+            report: SelfReport::default(),
+            system_time: Timestamp(system_time_ms),
+            sent_at_ms: echo_ms,
+            echo_ms: Some(echo_ms),
+            held_survey_version: None,
+            survey: None,
+        }
+    }
+
+    fn measure_clock(heartbeat: Heartbeat, now_ms: i64) -> Offset {
+        let mut peer = Peer { session: Some(Session::default()), ..Peer::default() };
+        peer.record_heartbeat(heartbeat, now_ms);
+        peer.session.unwrap().clock.unwrap()
+    }
+
+    #[test]
+    fn the_round_trip_bounds_the_clock_reading() {
+        let clock = measure_clock(create_heartbeat(9_000, 920), 1_000);
+        assert_eq!(clock, Offset { min_ms: 8_000, max_ms: 8_080 });
+    }
+
+    #[test]
+    fn extreme_times_do_not_overflow() {
+        let past = measure_clock(create_heartbeat(0, i64::MAX), 1_000);
+        let future = measure_clock(create_heartbeat(u64::MAX, i64::MIN), 1_000);
+        assert!(future.subtract(past).estimate_ms() > 0 && past.subtract(future).estimate_ms() < 0);
+    }
+}
