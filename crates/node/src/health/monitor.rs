@@ -222,7 +222,9 @@ impl Monitor {
     }
 
     fn update_diagnosis(&mut self) {
-        self.chain = self.registry.get_chain();
+        let chain = self.registry.get_chain();
+        self.chain =
+            chain.adopt_network_delay(self.api.get_directory().settings()).map_or(chain, Arc::new);
         let (now_ms, system_time) = (self.read_monotonic_ms(), Timestamp::now());
         let own_clock = Offset::from_exact(convert_timestamp(system_time) - now_ms);
         let clocks = self.list_reference_clocks(now_ms);
