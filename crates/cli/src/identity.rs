@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use hinterland_client::ClientOptions;
 use hinterland_devnet::Devnet;
-use hinterland_devnet::files::{read_file, read_json};
-use hinterland_devnet::key_files::read_member_secret_key;
+use hinterland_provisioning::files::{read_file, read_json};
+use hinterland_provisioning::key_files::read_member_secret_key;
 use hinterland_types::{Chain, Name, SigningKey};
 
 use crate::commands::UsageError;

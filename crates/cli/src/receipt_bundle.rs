@@ -13,7 +13,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_client::ResultHandle;
-use hinterland_devnet::files::SECRET_MODE;
+use hinterland_provisioning::files::SECRET_MODE;
 use hinterland_storage::sync_parent;
 use hinterland_types::{
     ChainId, Epoch, EpochProof, EpochRegistry, ProofError, ProvenResults, VerifiedResults, encode,

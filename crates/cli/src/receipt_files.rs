@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use anyhow::{Context, Result, ensure};
-use hinterland_devnet::files::SECRET_MODE;
+use hinterland_provisioning::files::SECRET_MODE;
 use hinterland_types::{
     Chain, CompressedSignature, EpochRegistry, Hash, Receipt, Signature, SignatureClaim,
     SignatureScheme, SignatureShare, SigningKey, Trade, TransactionReceipt, ValidatorIndex,

@@ -7,21 +7,22 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use hinterland_node::{HistoryConfig, NodeConfig, init_node_with_chain};
+use hinterland_provisioning::files::{
+    PUBLIC_MODE, acquire_lock, create_directory, create_json, replace_json,
+};
+use hinterland_provisioning::key_files::read_member_secret_key;
+use hinterland_provisioning::layout::Layout;
+use hinterland_provisioning::manifest::{Manifest, NodeEntry};
 use hinterland_types::{
-    Amount, Chain, MAX_DEVELOPMENT_AUDITOR_TOKEN_LIFETIME, Name, NodeId, Parameters, Role,
-    Timestamp, Token,
+    Amount, Chain, MAX_DEVELOPMENT_AUDITOR_TOKEN_LIFETIME, NodeId, Parameters, Role, Timestamp,
+    Token,
 };
 use rayon::prelude::*;
 
 use crate::devnet::Descriptor;
-use crate::files::{PUBLIC_MODE, acquire_lock, create_directory, create_json, replace_json};
-use crate::key_files::read_member_secret_key;
-use crate::layout::Layout;
-use crate::manifest::{AuditorEntry, Manifest, NodeEntry, ParticipantEntry};
 use crate::ports::reserve_addresses;
-use crate::{AGENT_NAME, AUDITOR_NAME, Devnet, DevnetNode};
+use crate::{AUDITOR_NAME, Devnet, DevnetNode};
 
-const ZONE_COUNT: usize = 8;
 /// The number of nodes that can share a core with the default `network_delay_ms`.
 const MAX_NODES_PER_CORE: u32 = 32;
 /// About the CPU time that a node takes for one round: it verifies a certificate, signs and syncs.
@@ -29,8 +30,6 @@ const ROUND_TIME_PER_NODE: Duration = Duration::from_millis(6);
 /// Twice the CPU time that a node takes to start, connect and recover.
 const START_TIME_PER_NODE: Duration = Duration::from_millis(220);
 const MAX_NETWORK_DELAY: Duration = Duration::from_secs(5);
-const OPERATOR_COUNT: usize = 3;
-const OPERATOR_THRESHOLD: u32 = 2;
 
 #[derive(Debug, Clone)]
 pub struct DevnetOptions {
@@ -56,7 +55,7 @@ impl Default for DevnetOptions {
             leader_count: 3,
             archive_count: 0,
             participant_count: 40,
-            credit_limit: "1000000000".parse().expect("the literal is an amount"),
+            credit_limit: hinterland_provisioning::test_members::get_default_credit_limit(),
             parameters: Parameters::default(),
             genesis_delay: Duration::ZERO,
             genesis_age: Duration::ZERO,
@@ -152,43 +151,6 @@ fn generate_manifest(
     manifest.genesis_time =
         Some(jiff::Timestamp::now() + options.genesis_delay - options.genesis_age);
     Ok(manifest)
-}
-
-impl Manifest {
-    /// Sets the zones, the participants, the auditor and the operators of a test network, and
-    /// generates their keys.
-    pub(crate) fn generate_members(
-        &mut self,
-        layout: &Layout,
-        participant_count: u16,
-        credit_limit: Amount,
-    ) -> Result<()> {
-        let (agent, auditor): (Name, Name) = (AGENT_NAME.parse()?, AUDITOR_NAME.parse()?);
-        let generate_member = |name: Name| {
-            let key_files = layout.get_key_files(name);
-            key_files.generate_member_key().map(|()| key_files.public_file)
-        };
-        let generate_participant = |name: Name| -> Result<ParticipantEntry> {
-            let agents = if name == agent { vec![] } else { vec![agent] };
-            let public_key_file = generate_member(name)?;
-            Ok(ParticipantEntry { name, public_key_file, credit_limit, agents })
-        };
-        let utilities = (0..participant_count).map(|index| format!("utility-{index:03}"));
-        let mut names = utilities.map(|name| name.parse()).collect::<Result<Vec<Name>, _>>()?;
-        names.push(agent);
-        let zones = (0..ZONE_COUNT).map(|index| format!("zone-{index}").parse());
-        self.zones = zones.collect::<Result<_, _>>()?;
-        self.participants =
-            names.into_par_iter().map(generate_participant).collect::<Result<_>>()?;
-        self.auditors =
-            vec![AuditorEntry { name: auditor, public_key_file: generate_member(auditor)? }];
-        for index in 0..OPERATOR_COUNT {
-            let name = format!("operator-{index}").parse()?;
-            self.operators.push(AuditorEntry { name, public_key_file: generate_member(name)? });
-        }
-        self.operator_threshold = OPERATOR_THRESHOLD;
-        Ok(())
-    }
 }
 
 impl Listeners {

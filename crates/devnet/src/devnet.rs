@@ -6,15 +6,15 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use hinterland_node::Fault;
+use hinterland_provisioning::files::{acquire_lock, read_json, replace_json};
+use hinterland_provisioning::key_files::read_member_secret_key;
+use hinterland_provisioning::layout::Layout;
 use hinterland_types::{
     Authority, Chain, ChainId, Name, NodeId, Role, SignedTransaction, SigningKey, Token,
 };
 use nix::sys::signal::Signal;
 use serde::{Deserialize, Serialize};
 
-use crate::files::{acquire_lock, read_json, replace_json};
-use crate::key_files::read_member_secret_key;
-use crate::layout::Layout;
 use crate::process::{
     EXIT_TIMEOUT, check_startup, is_running, send_signal, spawn_node, stop_nodes, wait_for_exit,
 };

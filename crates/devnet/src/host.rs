@@ -5,12 +5,12 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use hinterland_node::{NodeConfig, init_node_with_chain};
+use hinterland_provisioning::files::{acquire_lock, read_json};
+use hinterland_provisioning::layout::{Layout, list_configured_nodes};
 use hinterland_types::{Chain, NodeId};
 
-use crate::files::{acquire_lock, read_json};
-use crate::layout::Layout;
 use crate::process::{check_startup, is_running, spawn_node, stop_nodes};
 
 /// A selection of the nodes in a host directory. Dropping it leaves the nodes running.
@@ -73,14 +73,4 @@ impl Host {
         self.layout.create_subdirectories(&["logs", "run"])?;
         acquire_lock(&self.layout.lock_file())
     }
-}
-
-pub(crate) fn list_configured_nodes(layout: &Layout) -> Result<Vec<NodeId>> {
-    let directory = layout.config_directory();
-    let entries = directory.read_dir().and_then(Iterator::collect::<Result<Vec<_>, _>>);
-    let entries = entries.with_context(|| format!("cannot list {}", directory.display()))?;
-    let parse_name = |name: OsString| name.to_str()?.strip_suffix(".toml")?.parse().ok();
-    let nodes: Vec<_> = entries.iter().filter_map(|entry| parse_name(entry.file_name())).collect();
-    ensure!(!nodes.is_empty(), "{} has no NODE.toml file", directory.display());
-    Ok(nodes)
 }

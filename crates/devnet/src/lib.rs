@@ -1,16 +1,9 @@
-//! Sets up networks: key files and genesis manifests for any network, and on top of those the
-//! deployment to separate hosts and the devnet, a cluster of node processes on one machine.
+//! Runs node processes on one machine: a devnet, or the nodes of one host of a deployment.
 
 mod create;
-pub mod credit_limits;
-pub mod deployment;
 mod devnet;
-pub mod files;
 mod host;
-pub mod key_files;
 mod launch;
-mod layout;
-pub mod manifest;
 mod node_change;
 mod ports;
 mod process;
@@ -19,13 +12,9 @@ mod status;
 pub use create::DevnetOptions;
 pub use devnet::{Devnet, DevnetNode};
 pub use hinterland_node::Fault;
+pub use hinterland_provisioning::test_members::{AGENT_NAME, AUDITOR_NAME};
 pub use host::Host;
 pub use nix::sys::signal::Signal;
 pub use ports::reserve_addresses;
 pub use process::raise_open_file_limit;
 pub use status::Health;
-
-/// The participant that every other participant of a devnet has authorised as its agent.
-pub const AGENT_NAME: &str = "exchange";
-/// The auditor of a devnet.
-pub const AUDITOR_NAME: &str = "auditor";

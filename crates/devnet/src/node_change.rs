@@ -5,12 +5,14 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use hinterland_node::NodeConfig;
+use hinterland_provisioning::files::{
+    SECRET_MODE, acquire_lock, create_json, read_json, replace_json,
+};
 use hinterland_types::{NodeId, NodeKeys, NodeUpdate};
 
 use crate::Devnet;
 use crate::create::{Listeners, init_node};
 use crate::devnet::Descriptor;
-use crate::files::{SECRET_MODE, acquire_lock, create_json, read_json, replace_json};
 use crate::ports::reserve_addresses;
 
 impl Devnet {

@@ -12,9 +12,8 @@ use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
 use anyhow::{Result, ensure};
+use hinterland_provisioning::files::acquire_lock;
 use serde::{Deserialize, Serialize};
-
-use crate::files::acquire_lock;
 
 const FIRST_PORT: u16 = 10_000;
 const DEFAULT_EPHEMERAL_START: u16 = 32_768;

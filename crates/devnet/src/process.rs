@@ -16,14 +16,13 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use anyhow::{Context, Result, anyhow};
+use hinterland_provisioning::files::{acquire_lock, open_lock_file};
+use hinterland_provisioning::layout::Layout;
 use hinterland_types::NodeId;
 use nix::errno::Errno;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-
-use crate::files::{acquire_lock, open_lock_file};
-use crate::layout::Layout;
 
 /// How long a node may take to exit after SIGTERM or SIGKILL.
 pub(crate) const EXIT_TIMEOUT: Duration = Duration::from_secs(10);

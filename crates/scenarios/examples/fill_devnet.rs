@@ -11,10 +11,10 @@ use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::{Context, Result};
-use hinterland_devnet::files::read_json;
 use hinterland_devnet::{AGENT_NAME, Devnet, DevnetOptions};
 use hinterland_ledger::{BlockTemplate, Finalization, Ledger};
 use hinterland_node::{HistoryConfig, NodeConfig};
+use hinterland_provisioning::files::read_json;
 use hinterland_storage::{StateDirectory, Store};
 use hinterland_types::testing::{Fixture, parse_name};
 use hinterland_types::*;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
 use hinterland_api_types::{AccountResponse, ErrorCode, PositionsResponse, TradeResponse};
-use hinterland_devnet::files::read_json;
+use hinterland_provisioning::files::read_json;
 use hinterland_types::{
     BlockId, Chain, EpochProof, FinalityProof, Height, Name, NodeId, NodeStatus, Outcome,
     ProvenResults, PublicKey, Role, Timestamp, Trade, TradeId, TransactionReceipt,

@@ -10,10 +10,10 @@ use std::{env, fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use clap::{CommandFactory, Parser, error::ErrorKind, value_parser};
-use hinterland_devnet::files::{create_directory, read_file, read_json};
-use hinterland_devnet::key_files::read_member_secret_key;
 use hinterland_devnet::{DevnetOptions, Fault, raise_open_file_limit};
 use hinterland_emulator::enter_private_namespace;
+use hinterland_provisioning::files::{create_directory, read_file, read_json};
+use hinterland_provisioning::key_files::read_member_secret_key;
 use hinterland_scenarios::catalog::list_scenarios;
 use hinterland_scenarios::check::check_history;
 use hinterland_scenarios::history::History;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use hinterland_bench::{Event, Options, Report, Signing, Workload, parse_workload, run_bench};
 use hinterland_devnet::Devnet;
-use hinterland_devnet::key_files::{KeyFiles, read_member_secret_key};
+use hinterland_provisioning::key_files::{KeyFiles, read_member_secret_key};
 use hinterland_types::{Chain, Name, SigningKey, Timestamp};
 
 use crate::identity::{TlsArgs, load_chain};

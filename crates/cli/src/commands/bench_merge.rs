@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use hinterland_bench::Report;
-use hinterland_devnet::files::read_json;
+use hinterland_provisioning::files::read_json;
 
 use super::bench::{create_report_file, publish_report};
 

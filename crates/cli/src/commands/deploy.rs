@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::value_parser;
 use hinterland_devnet::DevnetOptions;
-use hinterland_devnet::deployment::{KeySource, create_deployment};
+use hinterland_provisioning::deployment::{KeySource, create_deployment};
 use hinterland_types::Epoch;
 
 use crate::terminal::print_line;

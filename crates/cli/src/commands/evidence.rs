@@ -5,8 +5,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, stream};
 use hinterland_api_types::{EvidenceDetail, EvidenceRecord, EvidenceResponse};
-use hinterland_devnet::files::{create_json, read_json};
 use hinterland_ledger::ExecutionError;
+use hinterland_provisioning::files::{create_json, read_json};
 use hinterland_types::{BlockId, Chain, ChainId, EpochProof, Evidence, Hash, NodeId, ProofError};
 use serde::{Deserialize, Serialize};
 

@@ -2,8 +2,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use hinterland_devnet::files::{PUBLIC_MODE, create_json};
-use hinterland_devnet::manifest::Manifest;
+use hinterland_provisioning::files::{PUBLIC_MODE, create_json};
+use hinterland_provisioning::manifest::Manifest;
 
 use crate::terminal::print_line;
 

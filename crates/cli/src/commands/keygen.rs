@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use hinterland_devnet::key_files::KeyFiles;
+use hinterland_provisioning::key_files::KeyFiles;
 use hinterland_types::Role;
 
 use crate::terminal::print_line;

@@ -7,8 +7,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use hinterland_devnet::files::create_private_directory;
 use hinterland_ledger::{Finalization, Ledger};
+use hinterland_provisioning::files::create_private_directory;
 use hinterland_reports::{AuditSummary, read_export_header, replay_chain, skip_records};
 use hinterland_storage::{
     RestoredState, StateDirectory, load_epochs, open_trade_index, store_epochs,

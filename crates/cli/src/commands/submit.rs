@@ -8,8 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use hinterland_client::{
     ChainReader, Client, ClientOptions, ConfigError, Credentials, Resolution, ResultHandle, Updates,
 };
-use hinterland_devnet::files::create_private_directory;
 use hinterland_ledger::Cutoffs;
+use hinterland_provisioning::files::create_private_directory;
 use hinterland_types::{Directory, Height, Intent, Outcome, Timestamp, Trade};
 use rayon::prelude::*;
 use tokio::sync::mpsc;

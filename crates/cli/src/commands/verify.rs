@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use hinterland_devnet::files::create_private_directory;
+use hinterland_provisioning::files::create_private_directory;
 use hinterland_types::{Height, Outcome, Trade};
 use rayon::prelude::*;
 

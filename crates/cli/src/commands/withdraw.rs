@@ -3,7 +3,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 use hinterland_client::{Client, Resolution, Submission, TradeLookup};
-use hinterland_devnet::files::create_private_directory;
+use hinterland_provisioning::files::create_private_directory;
 use hinterland_types::{Name, Outcome, Receipt, TradeId, TradeIdentity};
 use tokio::time::timeout;
 

@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use hinterland_bench::{BlockReport, Percentiles, Report};
-use hinterland_devnet::files::read_json;
 use hinterland_devnet::{DevnetOptions, Fault};
+use hinterland_provisioning::files::read_json;
 use hinterland_types::{NodeId, NodeStatus, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 

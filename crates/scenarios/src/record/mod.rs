@@ -14,7 +14,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use hinterland_devnet::files::{PUBLIC_MODE, create_directory, create_json};
+use hinterland_provisioning::files::{PUBLIC_MODE, create_directory, create_json};
 use hinterland_types::{EpochRegistry, Name, SigningKey, Timestamp, Token, Trade};
 use rayon::prelude::*;
 use ureq::tls::TlsConfig;

@@ -16,8 +16,8 @@ use std::time::{Duration, Instant};
 use std::{fmt, fs};
 
 use anyhow::Result;
-use hinterland_devnet::files::{PUBLIC_MODE, create_json};
 use hinterland_devnet::{AGENT_NAME, DevnetOptions};
+use hinterland_provisioning::files::{PUBLIC_MODE, create_json};
 use hinterland_types::{EpochRegistry, Name, Timestamp};
 
 use self::cluster::Cluster;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use hinterland_client::{ChainReader, ClientOptions, Credentials};
 use hinterland_devnet::Devnet;
-use hinterland_devnet::files::{PUBLIC_MODE, create_directory, create_json};
+use hinterland_provisioning::files::{PUBLIC_MODE, create_directory, create_json};
 use hinterland_types::{
     AdminAction, DateTime, Epoch, Height, NodeChange, NodeId, Nonce, SignedTransaction, Timestamp,
     Transaction, TransactionOutcome, TransactionReceipt,

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hinterland_devnet::Devnet;
-use hinterland_devnet::files::{PUBLIC_MODE, create_json};
 use hinterland_node::NodeConfig;
+use hinterland_provisioning::files::{PUBLIC_MODE, create_json};
 use hinterland_types::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};

@@ -21,9 +21,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use hinterland_bench::Report;
-use hinterland_devnet::files::{create_directory, read_json};
 use hinterland_devnet::{AGENT_NAME, Devnet, DevnetOptions};
 use hinterland_node::NodeConfig;
+use hinterland_provisioning::files::{create_directory, read_json};
 use hinterland_types::{EpochRegistry, Role, Timestamp};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use hinterland_devnet::key_files::read_member_public_key;
+use hinterland_provisioning::key_files::read_member_public_key;
 use hinterland_types::{
     AdminAction, Amount, DateTime, GateExtension, Name, PaymentDirection, PaymentReference, Price,
     Quantity, QuarterHour,

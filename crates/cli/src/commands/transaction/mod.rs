@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use hinterland_client::{ChainReader, ClientOptions, Credentials};
 use hinterland_devnet::Devnet;
-use hinterland_devnet::files::{
+use hinterland_provisioning::files::{
     SECRET_MODE, create_json, create_private_directory, read_json, replace_json,
 };
 use hinterland_types::{

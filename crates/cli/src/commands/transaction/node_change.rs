@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use anyhow::{Result, bail};
-use hinterland_devnet::files::read_json;
-use hinterland_devnet::manifest::check_node_addresses;
+use hinterland_provisioning::files::read_json;
+use hinterland_provisioning::manifest::check_node_addresses;
 use hinterland_types::{Epoch, NodeChange, NodeId, NodeUpdate};
 
 use crate::commands::UsageError;

@@ -16,12 +16,12 @@ use rayon::prelude::*;
 
 use self::certificates::TestAuthority;
 use self::inventory::{HostEntry, Installation, Inventory, Placement, place_nodes};
-use crate::DevnetOptions;
 use crate::credit_limits::InitialCreditLimits;
 use crate::files::{PUBLIC_MODE, create_directory, create_json};
 use crate::key_files::KeyFiles;
 use crate::layout::Layout;
 use crate::manifest::{Manifest, NodeEntry};
+use crate::test_members::get_default_credit_limit;
 
 const API_CERTIFICATE_FILE: &str = "keys/api.crt";
 const API_KEY_FILE: &str = "keys/api.key";
@@ -92,7 +92,7 @@ fn write_deployment(
             "an inventory for generated keys has no public_key_directory, zones, participants, \
              auditors or operators"
         );
-        let credit_limit = DevnetOptions::default().credit_limit;
+        let credit_limit = get_default_credit_limit();
         manifest.generate_members(output, participant_count, credit_limit)?;
     }
     let entries = prepare_hosts(output, public_key_directory.as_deref(), key_source, &placements)?;

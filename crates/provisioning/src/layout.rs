@@ -1,17 +1,18 @@
 //! The paths inside a devnet directory or a host directory. Keys, configuration and logs are
 //! outside the data directories, so that a data directory can be deleted or replaced.
 
+use std::ffi::OsString;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use hinterland_types::NodeId;
 
 use crate::files::create_directory;
 use crate::key_files::KeyFiles;
 
 #[derive(Debug, Clone)]
-pub(crate) struct Layout {
+pub struct Layout {
     pub directory: PathBuf,
 }
 
@@ -66,4 +67,14 @@ impl Layout {
     pub fn get_pid_file(&self, node: NodeId) -> PathBuf {
         self.directory.join(format!("run/{node}.pid"))
     }
+}
+
+pub fn list_configured_nodes(layout: &Layout) -> Result<Vec<NodeId>> {
+    let directory = layout.config_directory();
+    let entries = directory.read_dir().and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let entries = entries.with_context(|| format!("cannot list {}", directory.display()))?;
+    let parse_name = |name: OsString| name.to_str()?.strip_suffix(".toml")?.parse().ok();
+    let nodes: Vec<_> = entries.iter().filter_map(|entry| parse_name(entry.file_name())).collect();
+    ensure!(!nodes.is_empty(), "{} has no NODE.toml file", directory.display());
+    Ok(nodes)
 }

@@ -61,7 +61,7 @@ pub fn replace_json(path: &Path, value: &impl Serialize) -> Result<()> {
 }
 
 /// Opens a lock file, which is created if it is absent and must not be a symbolic link.
-pub(crate) fn open_lock_file(path: &Path) -> Result<File> {
+pub fn open_lock_file(path: &Path) -> Result<File> {
     let mut options = OpenOptions::new();
     options.read(true).write(true).create(true).truncate(false);
     let file = options.mode(SECRET_MODE).custom_flags(nix::libc::O_NOFOLLOW).open(path);
@@ -69,7 +69,7 @@ pub(crate) fn open_lock_file(path: &Path) -> Result<File> {
 }
 
 /// Waits for the exclusive lock on `path`, which lasts until the returned file is closed.
-pub(crate) fn acquire_lock(path: &Path) -> Result<File> {
+pub fn acquire_lock(path: &Path) -> Result<File> {
     let file = open_lock_file(path)?;
     file.lock().with_context(|| format!("cannot lock {}", path.display()))?;
     Ok(file)

@@ -67,7 +67,7 @@ impl Manifest {
     }
 
     /// Appends the next node of `role`.
-    pub(crate) fn add_node(&mut self, role: Role, entry: NodeEntry) {
+    pub fn add_node(&mut self, role: Role, entry: NodeEntry) {
         match role {
             Role::Leader => self.leaders.push(entry),
             Role::Producer => self.producers.push(entry),

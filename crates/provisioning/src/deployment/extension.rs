@@ -15,8 +15,7 @@ use super::{
 };
 use crate::credit_limits::{create_proposal, get_proposal_expiry};
 use crate::files::{SECRET_MODE, create_json, create_private_directory, read_json, read_toml};
-use crate::host::list_configured_nodes;
-use crate::layout::Layout;
+use crate::layout::{Layout, list_configured_nodes};
 use crate::manifest::{NodeEntry, check_node_addresses};
 
 const PROPOSAL_DIRECTORY: &str = "node-changes";
