@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use hinterland_api_types::FeedFrame;
 use hinterland_consensus::{ArchiveStatus, Fault, Message};
+use hinterland_dissemination::{DataMessage, Item};
+use hinterland_fuzz::data_path::create_valid_steps;
 use hinterland_fuzz::{BLOCKS, FIXTURE, iter_compact_results, iter_proven_results};
 use hinterland_simulator::{Cluster, ClusterConfig};
-use hinterland_types::{Epoch, NodeId, Role, Signature, Term, Timestamp, encode};
+use hinterland_types::{Epoch, NodeId, Role, SessionId, Signature, Term, Timestamp, encode};
 
 fn write_seed(target: &str, name: &str, bytes: &[u8]) {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target);
@@ -68,13 +70,38 @@ fn write_message_seeds() {
         Message::Complaint { term: Term(1) },
         Message::ArchiveStatus(status, Signature::ZERO),
         Message::EpochRequest(Epoch(0)),
-        Message::Backlog(block.batches()[0].clone()),
-        Message::BatchRequest { height, block_id, indexes: [0, 2].into() },
+        Message::Data(DataMessage::Batches(
+            Item::Batches((height, block_id), vec![0]),
+            block.batches().to_vec(),
+        )),
     ];
     messages.iter().for_each(write_message_seed);
 }
 
+/// The request targets of every route with a parameter.
+fn write_http_seeds() {
+    let (id, account) = ("0".repeat(64), "/v1/accounts/utility-000");
+    let targets = [
+        format!("{account}?min_height=1"),
+        format!("{account}/positions"),
+        format!("{account}/open-items?cursor={id}"),
+        format!("{account}/statements/2030-01-02?time_zone=Europe/Berlin&format=csv"),
+        format!("{account}/statements/2011-12-30?time_zone=Pacific/Apia&format=proven&height=1"),
+        format!("/v1/transactions/{id}?wait=true"),
+        format!("/v1/feed?from_height=1&session={}&complete=true", SessionId::ZERO),
+        format!("/v1/feed/page?after_cursor=1:{id}"),
+        "/v1/trades/utility-000/utility-001/settled?from_height=1".into(),
+        "/v1/epochs?first_epoch=1".into(),
+        "/v1/blocks/1".into(),
+    ];
+    for (index, target) in targets.iter().enumerate() {
+        write_seed("http_parameters", &format!("target-{index}"), target.as_bytes());
+    }
+}
+
 fn main() {
+    write_seed("data_path", "steps", &Vec::from_iter(create_valid_steps().iter().flat_map(encode)));
+    write_http_seeds();
     write_result_seeds();
     write_message_seeds();
 }

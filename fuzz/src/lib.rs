@@ -1,5 +1,7 @@
 //! The valid chain that the fuzz targets and their seeds start from.
 
+pub mod data_path;
+
 use std::sync::{Arc, LazyLock};
 
 use hinterland_ledger::{BlockTemplate, Ledger, MemoryIndex};

@@ -1,0 +1,42 @@
+//! The input is the path and query of a member's request to a server in this process.
+#![no_main]
+
+#[expect(dead_code)]
+#[path = "../../crates/api/tests/http/harness.rs"]
+mod harness;
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use axum::body::Body;
+use harness::{TestServer, create_config, send_request};
+use tokio::net::TcpStream;
+use tokio::runtime::{Builder, Runtime};
+
+static SERVER: LazyLock<(Runtime, TestServer)> = LazyLock::new(|| {
+    let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+    let config = create_config(|limits| {
+        (limits.read_timeout, limits.batch_timeout) = (Duration::ZERO, Duration::ZERO);
+        limits.cpu_time_us.per_second = 1_000_000_000;
+    });
+    let server = runtime.block_on(async {
+        let mut server = TestServer::start_with(config).await;
+        server.confirm_trade("exchange", "settled");
+        server.confirm_trade("utility-000", "pending");
+        server
+    });
+    (runtime, server)
+});
+
+libfuzzer_sys::fuzz_target!(|target: &str| {
+    let (runtime, server) = &*SERVER;
+    if let Ok(request) = server.create_request("GET", target, "utility-000").body(Body::empty()) {
+        let status = runtime.block_on(async {
+            let stream = TcpStream::connect(server.address).await.unwrap();
+            // Sockets in TIME_WAIT would exhaust the ports.
+            stream.set_zero_linger().unwrap();
+            send_request(stream, request).await.status()
+        });
+        assert_ne!(status, 500);
+    }
+});
