@@ -11,6 +11,8 @@ use super::ClientEvent;
 use crate::config::LOAD_PARTICIPANT_COUNT;
 use crate::{Cluster, Load};
 
+/// Short, so that batches expire during a schedule.
+const BATCH_LIFETIME_SLOTS: u64 = 20;
 const RESEND_TIMEOUT: Duration = Duration::from_millis(1_200);
 pub(super) const REFUSAL_BACKOFF: Duration = Duration::from_millis(300);
 
@@ -39,7 +41,7 @@ impl Cluster {
                 false => vec![parse_name("exchange")],
             };
             for signer in signers {
-                let batch = self.sign_trades(signer, &trade_indexes);
+                let batch = self.sign_trades(signer, &trade_indexes, BATCH_LIFETIME_SLOTS);
                 let producer_count = self.config.count_hosts(Role::Producer);
                 let producer = ProducerIndex(self.random.random_range(0..producer_count));
                 let trade_indexes = trade_indexes.clone();
@@ -57,7 +59,7 @@ impl Cluster {
             return;
         }
         if batch.expiry_slot() <= self.get_current_slot() || self.random.random_ratio(1, 8) {
-            *batch = self.sign_trades(batch.signer(), trade_indexes);
+            *batch = self.sign_trades(batch.signer(), trade_indexes, BATCH_LIFETIME_SLOTS);
         }
         producer.0 = producer.next().0 % self.config.count_hosts(Role::Producer);
         self.send_submission(submission);

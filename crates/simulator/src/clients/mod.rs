@@ -27,8 +27,6 @@ use crate::Load;
 use crate::cluster::{Cluster, Scheduled};
 use crate::host::Input;
 
-const BATCH_LIFETIME_SLOTS: u64 = 20;
-
 #[derive(Debug, Clone, Default)]
 pub struct ClientStatistics {
     pub trade_count: usize,
@@ -223,10 +221,15 @@ impl Cluster {
         self.clients.trades.len() - 1
     }
 
-    fn sign_trades(&mut self, signer: Name, trade_indexes: &[usize]) -> Arc<Batch> {
+    fn sign_trades(
+        &mut self,
+        signer: Name,
+        trade_indexes: &[usize],
+        lifetime_slots: u64,
+    ) -> Arc<Batch> {
         let to_trade = |&index: &usize| self.clients.trades[index].to_trade(self.fixture, index);
         let trades = trade_indexes.iter().map(to_trade).collect();
-        let expiry_slot = Slot(self.get_current_slot().0 + BATCH_LIFETIME_SLOTS);
+        let expiry_slot = Slot(self.get_current_slot().0 + lifetime_slots);
         let content =
             BatchContent { signer, nonce: Nonce(self.random.random()), expiry_slot, trades };
         Arc::new(Batch::sign(&self.fixture.chain, &self.fixture.member_keys[&signer], content))

@@ -12,6 +12,7 @@ use rand::seq::IndexedRandom;
 use super::ClientEvent;
 use crate::Cluster;
 
+const BATCH_LIFETIME_SLOTS: u64 = 60;
 const FLUSH_PERIOD: Duration = Duration::from_millis(100);
 /// How long before a slot a client flushes to its primary, if that is near.
 const LAST_FLUSH_LEAD: Duration = Duration::from_millis(10);
@@ -76,7 +77,7 @@ pub(super) struct Participant {
     profile: ClientProfile,
     /// The indexes of the trades that are in no batch yet.
     backlog: VecDeque<usize>,
-    /// The batches to send again, before any new one.
+    /// The batches to send again, oldest first and before any new one.
     retries: VecDeque<SignedTrades>,
     connections: BTreeMap<ProducerIndex, Connection>,
     request_count: usize,
@@ -88,6 +89,11 @@ pub(super) struct Participant {
 }
 
 impl Participant {
+    fn insert_retry(&mut self, trades: SignedTrades) {
+        let is_older = |other: &SignedTrades| other.trade_indexes < trades.trade_indexes;
+        self.retries.insert(self.retries.partition_point(is_older), trades);
+    }
+
     fn has_backlog(&self) -> bool {
         !self.retries.is_empty() || self.backlog.len() >= self.profile.max_batch_size
     }
@@ -173,7 +179,7 @@ impl Cluster {
             Some(retry) => (retry.trade_indexes, retry.failed_producers),
         };
         let signer = if is_agent { parse_name("exchange") } else { get_utility_name(participant) };
-        let batch = self.sign_trades(signer, &trade_indexes);
+        let batch = self.sign_trades(signer, &trade_indexes, BATCH_LIFETIME_SLOTS);
         self.clients.unexecuted_batches.insert(batch.id());
         Some(SignedTrades { batch, trade_indexes, failed_producers })
     }
@@ -245,7 +251,7 @@ impl Cluster {
             if !matches!(result, Err(SubmissionError::Overloaded { .. })) {
                 request.trades.record_failure(request.producer);
             }
-            client.retries.push_back(request.trades);
+            client.insert_retry(request.trades);
             if now >= client.backoff_until {
                 client.backoff = (client.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
                 let backoff = client.backoff;
@@ -271,7 +277,9 @@ impl Cluster {
             client.connections.entry(producer).or_default().avoided_until = now + AVOIDANCE_TIME;
         }
         trades.record_failure(producer);
-        client.retries.extend(is_unexecuted.then_some(trades));
+        if is_unexecuted {
+            client.insert_retry(trades);
+        }
         self.flush_backlog(participant, false);
     }
 }
