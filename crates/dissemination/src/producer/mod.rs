@@ -355,9 +355,11 @@ impl Producer {
     fn get_inclusion_limit(&self, context: &Context, id: StreamId, stream: &Stream) -> u64 {
         let position = self.quorum.get_position(id);
         match self.outcomes.get_reliance(context.now()) {
+            Reliance::None if id != self.stream.id => 0,
+            // The next producer needs the whole block, so each block would be later than the last.
+            _ if self.quorum.is_congested(context, id, stream) => position,
             _ if id == self.stream.id => u64::MAX,
-            Reliance::None => 0,
-            Reliance::QuorumPosition => position,
+            Reliance::None | Reliance::QuorumPosition => position,
             Reliance::Window => {
                 let mut remaining_bytes = self.quorum.get_window_bytes(context, id);
                 let mut chunks = stream.chunks.range(position..);
@@ -390,8 +392,7 @@ impl Producer {
             let end_index = self.get_inclusion_limit(context, id, stream);
             let is_suspect = verifier.is_suspect(context.now(), id.producer);
             let runs = self.pool.iter_stream(id, stream.first_needed);
-            for (&location, candidate) in runs.take_while(|(_, c)| c.run_indexes.start < end_index)
-            {
+            for (&location, candidate) in runs.take_while(|(_, c)| c.run_indexes.end <= end_index) {
                 if (candidate.is_verified || !is_suspect)
                     && !included.contains(&candidate.batch.id())
                     && candidate.batch.check_expiry(&context.chain, slot).is_ok()

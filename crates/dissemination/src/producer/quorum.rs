@@ -151,13 +151,28 @@ impl QuorumTracker {
     /// Returns how far beyond its quorum position a stream may be sent or included. The rate sustains
     /// itself while a chunk is acknowledged within 4δ and one period, and falls when queues grow.
     pub fn get_window_bytes(&self, context: &Context, id: StreamId) -> usize {
-        let delay = context.get_network_delay() * 4 + context.get_acknowledgement_period();
+        let delay = get_round_trip(context);
         BASE_WINDOW_BYTES + self.get_bytes_per_s(id) * delay.as_millis() as usize / 1_000
+    }
+
+    /// Returns whether the chunks beyond the quorum position are waiting in queues. Validators
+    /// acknowledge less than half of a base window late, so that proves nothing.
+    pub fn is_congested(&self, context: &Context, id: StreamId, stream: &Stream) -> bool {
+        let position = self.get_position(id);
+        let oldest = stream.chunks.range(position..).next();
+        oldest
+            .is_some_and(|(_, stored)| context.now() > stored.arrived_at + get_round_trip(context))
+            && stream.count_bytes(position..u64::MAX) >= BASE_WINDOW_BYTES / 2
     }
 
     pub fn replay_capacity(&self) -> Option<u32> {
         self.replay_capacity
     }
+}
+
+/// Returns the time within which a chunk is acknowledged, unless it waits in a queue.
+fn get_round_trip(context: &Context) -> Duration {
+    context.get_network_delay() * 4 + context.get_acknowledgement_period()
 }
 
 /// Returns the greatest value that a quorum of the epoch's validators has reached.
