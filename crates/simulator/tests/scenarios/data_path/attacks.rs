@@ -22,6 +22,57 @@ fn create_streams() -> Vec<ScriptedStream> {
     (0..6).map(|index| ScriptedStream::new(ProducerIndex(index), 0)).collect()
 }
 
+unmet_test!(producers_that_ignore_their_windows_leave_the_honest_stream_its_share, TWO_FULL_GROUPS);
+
+/// Each sends 10 Mbit/s to every node, and asks every validator to forward it. Two send invalid
+/// batches, two send copies of the honest stream, and two begin a new stream every 10 ms.
+fn producers_that_ignore_their_windows_leave_the_honest_stream_its_share(size: Size) -> TestResult {
+    let mut cluster = start_attacked_cluster(size, 0)?;
+    let log = record_streams(&mut cluster, |envelope| {
+        DELIVER.filter(|_| !is_faulty_producer(envelope.sender))
+    });
+    let (recipients, mut streams) =
+        (list_nodes(0..3, 6..7, 0..size.validator_count), create_streams());
+    let (start, mut max_store_bytes) = (cluster.now(), 0);
+    // 5,100 two-sided trades/s are 10 Mbit/s.
+    cluster.add_market(Market::new(0..16, 5_100));
+    for step in 0..1_500 {
+        let forged = forge_batch(&cluster, 0, &step.to_string());
+        let latest_run = log.borrow().chunks.values().rev().find_map(|(_, chunk)| {
+            let is_honest = HONEST_PRODUCER == chunk.id().stream.producer.into();
+            borsh::BorshDeserialize::deserialize(&mut chunk.payload.as_slice())
+                .ok()
+                .filter(|_| is_honest)
+        });
+        let copy: Arc<Batch> = latest_run.unwrap_or(forged.clone());
+        for (index, stream) in (0..).zip(&mut streams) {
+            if index >= 4 || step % 50 == 0 {
+                inject_status(&mut cluster, stream, &recipients);
+            }
+            let batch = if index / 2 == 1 { copy.clone() } else { forged.clone() };
+            inject_run(&mut cluster, stream, batch, (&recipients, RelayDuty::Forward));
+            if index >= 4 {
+                *stream = ScriptedStream::new(ProducerIndex(index), step + 1);
+                inject_status(&mut cluster, stream, &recipients);
+            }
+        }
+        cluster.run_for_ms(10)?;
+        max_store_bytes = max_store_bytes.max(get_statistics(&cluster, validator(0)).store_bytes);
+    }
+    let mbit_per_s =
+        log.borrow().count_bytes(HONEST_PRODUCER, start + 5 * SECOND) as f64 * 8.0 / 10e6;
+    let get_latency = |t: &TradeRecord| t.settled_at.unwrap_or(cluster.now()) - t.created_at;
+    let max_latency = cluster.trade_records().iter().map(get_latency).max().unwrap();
+    let summary = format!("{mbit_per_s:.1} Mbit/s, {max_latency:.1?}, {max_store_bytes} bytes");
+    println!("{summary}, gap {:?}", cluster.get_longest_gap(start));
+    assert!(cluster.link_statistics().dropped_frame_count > 0, "the links are not saturated");
+    assert!(
+        mbit_per_s >= 10.0 && max_latency < 10 * SECOND && max_store_bytes <= 256_000_000,
+        "{summary}"
+    );
+    converge_in_first_term(&mut cluster)
+}
+
 test_at_both_sizes!(two_versions_of_each_stream_cost_at_most_every_second_block, TWO_REGIONS);
 
 /// One version goes to the honest producer, f + 1 honest validators and the f Byzantine ones, which

@@ -15,6 +15,8 @@ pub use crate::support::*;
 pub const PARTICIPANT_COUNT: u16 = 48;
 pub const TWO_REGIONS: Size = Size { validator_count: 16, region_count: 2 };
 pub const FOUR_REGIONS: Size = Size { validator_count: 16, region_count: 4 };
+/// In a smaller group, the second relay's copy and the members that relay nothing weigh much more.
+pub const TWO_FULL_GROUPS: Size = Size { validator_count: 50, region_count: 2 };
 /// An interceptor's verdict on a message that it leaves alone.
 pub const DELIVER: Option<Duration> = Some(Duration::ZERO);
 
@@ -31,6 +33,10 @@ pub struct Size {
 impl Size {
     pub fn get_fault_threshold(self) -> u16 {
         (self.validator_count - 1) / 3
+    }
+
+    pub fn list_validators(self) -> Vec<NodeId> {
+        list_nodes(0..0, 0..0, 0..self.validator_count)
     }
 
     pub fn list_all_nodes(self) -> Vec<NodeId> {
