@@ -126,6 +126,8 @@ test_at_both_sizes!(each_valid_batch_of_an_abandoned_block_executes_once, TWO_RE
 
 /// Nothing is sent again: each batch is offered once.
 fn each_valid_batch_of_an_abandoned_block_executes_once(size: Size) -> TestResult {
+    // With one subscriber, `tracing` disables a warning that another test's thread reaches first.
+    let _outer_guard = tracing_subscriber::fmt().with_env_filter("off").set_default();
     let warnings = Arc::new(WarningLog::default());
     let subscriber =
         tracing_subscriber::fmt().with_env_filter("warn").with_writer(warnings.clone());
