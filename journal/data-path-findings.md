@@ -20,13 +20,17 @@ Each cell has the executed confirmations per second, and the median time from a 
 | Variant | 40 Mbit/s | 20 Mbit/s | Last term |
 |---|---|---|---|
 | Before | 20,036; 1,118 ms | 6,650; 2,031 ms | 69 |
-| A: a block stops at a congested stream's quorum position, and takes only runs that end within its limit | 19,530; 228 ms | 9,250; 323 ms | 51 |
+| A, chosen: a block stops at a congested stream's quorum position, and takes only runs that end within its limit | 19,530; 228 ms | 9,250; 323 ms | 51 |
 | A, and B: the distance between the two relays varies | 21,550; 221 ms | 10,450; 325 ms | 2 |
 | A, and C: a needless repair lengthens the repair delay by 1/5, not 1/8 | 19,869; 275 ms | 10,700; 359 ms | 1 |
-| A, B and C, chosen | 21,327; 211 ms | 11,150; 279 ms | 0 |
+| A, B and C | 21,327; 211 ms | 11,150; 279 ms | 0 |
 
 The reason for B: relays i and i + n/2 were each other's second relay, so when one was slow the other served the group's repairs and became
 slow too. C also lowered the copies per node under slow forwarding from 1.22 to 1.16.
+
+B and C are in the history, in "Vary the second relay, and back off faster from needless repairs", and are withdrawn until two failures are
+understood. With B, `snapshot_and_backfill_come_from_the_own_region` takes one index chunk from another region, after many peers have refused
+it. With C and without B, `block_that_reached_only_some_regions_causes_no_stall` has a gap of 1.35 s against its limit of 1.25 s.
 
 What did not help:
 - A without the rule for the ends of runs. Seven runs of 100 KB beyond the limits still gave term changes.
@@ -52,4 +56,14 @@ producers censor and two withhold. The client model needs up to 22 s to reach th
 - The `data_path` fuzz target first required an assembled block to equal the signed one, and found a manifest with another header signature.
   Consensus checks that signature, so the target now compares the header and the batches.
 
-The [simulation manual](../docs/simulation.md#data-path) lists the targets that are still missed.
+## Missed targets
+
+| [Scenario](../docs/simulation.md#data-path) | With A and C | With A, B and C |
+|---|---|---|
+| Six flooding producers | 5.5 Mbit/s and 10.6 s | 5.4 Mbit/s and 10.2 s |
+| Slow forwarding | Met. Without C it is missed | Met |
+| Deceiving relays | p99 1.27 s | p99 1.42 s |
+| Saturated links that are halved | Term 12 | One term; goodput 87%, then 73% |
+| Zipf-distributed overload | 7% of the last 15 s stay pending | Pending is flat after 30 s; p99 2.8 s |
+
+Without A, and with relays selected by the time of their last acknowledgement, the first row had 7.4 Mbit/s and 5.8 s.

@@ -84,10 +84,10 @@ impl Fetcher {
         self.repair_delay = (self.repair_delay * 63 / 64).max(MIN_REPAIR_DELAY);
     }
 
-    /// Lengthens it by 1/5 for a requested chunk that has arrived twice. The two balance when about
-    /// a twelfth of the chunks do, so repairs cannot add more than that to a congested link.
+    /// Lengthens it by 1/8 for a requested chunk that has arrived twice. The two balance when about
+    /// an eighth of the chunks do, so repairs cannot add more than that to a congested link.
     pub fn record_needless_repair(&mut self) {
-        self.repair_delay = (self.repair_delay * 6 / 5).min(MAX_REPAIR_DELAY);
+        self.repair_delay = (self.repair_delay * 9 / 8).min(MAX_REPAIR_DELAY);
     }
 
     pub fn is_missing(&self, item: &Item) -> bool {

@@ -106,12 +106,10 @@ impl OwnStream {
                 others.extend(group.iter_members());
                 continue;
             }
-            // Each stream starts at another member. The second relay serves the group when the first is
-            // slow, so in a fixed pair each would keep the other overloaded.
+            // Each stream starts at another member, and the two relays are far apart in the group.
             let turn = chunk.id().index as usize + usize::from(self.id.producer.0) * 7;
-            let distance = 1 + turn % (relays.len() - 1);
             first_relays.push(relays[turn % relays.len()]);
-            second_relays.push(relays[(turn + distance) % relays.len()]);
+            second_relays.push(relays[(turn + relays.len() / 2) % relays.len()]);
         }
         let duties = [RelayDuty::Forward, RelayDuty::None, RelayDuty::Announce];
         for (recipients, duty) in [first_relays, others, second_relays].into_iter().zip(duties) {

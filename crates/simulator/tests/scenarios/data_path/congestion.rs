@@ -15,7 +15,7 @@ fn assert_few_copies(cluster: &Cluster, nodes: &[NodeId]) {
     assert!(copy_count <= 1.2, "a node has received {copy_count:.2} copies of each chunk");
 }
 
-test_at_both_sizes!(slow_forwarding_causes_few_repairs, TWO_FULL_GROUPS);
+unmet_test!(slow_forwarding_causes_few_repairs, TWO_FULL_GROUPS);
 
 /// At 20 Mbit/s a relay takes 130 ms to send a full chunk to its group.
 fn slow_forwarding_causes_few_repairs(size: Size) -> TestResult {
