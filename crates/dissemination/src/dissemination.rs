@@ -122,7 +122,7 @@ impl Dissemination {
             DataMessage::Announcement(signed) => self.handle_announcement(sender, &signed)?,
             DataMessage::Acknowledgement(acknowledgement) => {
                 if let (Some(producer), Role::Validator) = (&mut self.producer, sender.role) {
-                    producer.handle_acknowledgement(store, sender, &acknowledgement);
+                    producer.handle_acknowledgement(now, store, sender, &acknowledgement);
                 }
             }
             DataMessage::Manifest(manifest) => {
@@ -160,29 +160,27 @@ impl Dissemination {
     ) -> Result<(), DataError> {
         let (id, item) = (chunk.id(), Item::Chunk(chunk.id()));
         let Some(stream) = self.store.streams.get(&id.stream) else { return Ok(()) };
-        if let Some(stored) = self.store.find_chunk(id) {
-            self.context.counters.duplicate_chunk_count += 1;
-            if stored.chunk.signed != chunk.signed {
+        let was_requested = self.fetcher.was_requested(&item);
+        match stream.chunks.get(&id.index) {
+            Some(stored) => {
+                self.context.counters.duplicate_chunk_count += 1;
+                if stored.chunk.signed != chunk.signed {
+                    return Ok(());
+                }
+            }
+            None if id.index < stream.first_needed && !self.fetcher.is_missing(&item) => {
                 return Ok(());
             }
-        } else if id.index < stream.first_needed && !self.fetcher.is_missing(&item) {
-            return Ok(());
-        } else if !chunk.verify(&self.context.chain) {
-            return Err(DataError::for_chunk(id));
-        } else {
-            self.store_chunk(chunk);
-            let Some(stored) = self.store.find_chunk_mut(id) else { return Ok(()) };
-            stored.was_requested = self.fetcher.was_requested(&item);
-            let delay = self.fetcher.repair_delay() * 3 / 4;
-            self.relay.handle_copy(&mut self.context, stored, (sender, duty), delay);
-            return Ok(());
+            None if chunk.verify(&self.context.chain) => self.store_chunk(chunk),
+            None => return Err(DataError::for_chunk(id)),
         }
-        let stored = self.store.find_chunk_mut(id).expect("the chunk is a further copy");
-        if std::mem::take(&mut stored.was_requested) {
+        let Some(stored) = self.store.find_chunk_mut(id) else { return Ok(()) };
+        // The fetcher forgets a chunk once it has arrived, so only the first copy sets this.
+        if std::mem::replace(&mut stored.was_requested, was_requested) {
             self.fetcher.record_needless_repair();
         }
-        let delay = self.fetcher.repair_delay() * 3 / 4;
-        self.relay.handle_copy(&mut self.context, stored, (sender, duty), delay);
+        let announcement_delay = self.fetcher.repair_delay() * 3 / 4;
+        self.relay.handle_copy(&mut self.context, stored, (sender, duty), announcement_delay);
         Ok(())
     }
 

@@ -79,13 +79,13 @@ impl Fetcher {
         self.repair_delay
     }
 
-    /// Shortens the repair delay by 1/64 for a chunk that has arrived.
+    /// Shortens the repair delay by 1/256 for a chunk that has arrived.
     pub fn record_chunk(&mut self) {
-        self.repair_delay = (self.repair_delay * 63 / 64).max(MIN_REPAIR_DELAY);
+        self.repair_delay = (self.repair_delay * 255 / 256).max(MIN_REPAIR_DELAY);
     }
 
     /// Lengthens it by 1/8 for a requested chunk that has arrived twice. The two balance when about
-    /// an eighth of the chunks do, so repairs cannot add more than that to a congested link.
+    /// 3% of the chunks do, so repairs cannot add more than that to a congested link.
     pub fn record_needless_repair(&mut self) {
         self.repair_delay = (self.repair_delay * 9 / 8).min(MAX_REPAIR_DELAY);
     }

@@ -213,8 +213,7 @@ impl Endpoint {
         let group_size = self.topology.find_group(peer)?.validators.len();
         let byte_count =
             if self.config.node.role == Role::Producer { 64 * 1024 } else { 32 * 1024 };
-        let factor: usize = std::env::var("INFLIGHT").map_or(4, |v| v.parse().unwrap());
-        (group_size >= MIN_GROUP_SIZE && factor > 0).then_some(byte_count * factor / 4)
+        (group_size >= MIN_GROUP_SIZE).then_some(byte_count)
     }
 
     fn get_network_delay(&self) -> Duration {

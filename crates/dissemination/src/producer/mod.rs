@@ -145,11 +145,12 @@ impl Producer {
 
     pub fn handle_acknowledgement(
         &mut self,
+        now: Instant,
         store: &ChunkStore,
         validator: NodeId,
         acknowledgement: &Acknowledgement,
     ) {
-        self.quorum.handle_acknowledgement(store, validator, acknowledgement);
+        self.quorum.handle_acknowledgement(now, store, validator, acknowledgement);
     }
 
     pub fn record_request(&mut self, item: &Item) {
@@ -361,7 +362,7 @@ impl Producer {
             _ if id == self.stream.id => u64::MAX,
             Reliance::None | Reliance::QuorumPosition => position,
             Reliance::Window => {
-                let mut remaining_bytes = self.quorum.get_window_bytes(context, id);
+                let mut remaining_bytes = self.quorum.get_inclusion_bytes(context, id);
                 let mut chunks = stream.chunks.range(position..);
                 let first_excess = chunks.find(|(_, stored)| {
                     let is_excess = remaining_bytes == 0;

@@ -21,7 +21,7 @@ const MAX_RESTRICTED_BLOCKS: u32 = 8;
 /// How much of the other producers' streams a block may include.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Reliance {
-    /// Up to one window beyond each quorum position.
+    /// Up to the inclusion window beyond each quorum position.
     Window,
     QuorumPosition,
     None,
@@ -57,7 +57,8 @@ impl OwnBlock {
 #[derive(Default)]
 pub(super) struct Outcomes {
     undecided_blocks: VecDeque<OwnBlock>,
-    /// Half of the latest full block that was late or abandoned, plus a quarter for each timely one.
+    /// Half of the latest full block that was late or abandoned, or a quarter more than the largest
+    /// final block since then.
     size_limit: Option<usize>,
     /// When a block was last abandoned after requests for foreign data, and for how many blocks
     /// that has restricted this producer to its own stream.
@@ -105,6 +106,9 @@ impl Outcomes {
         let (decided, undecided): (Vec<_>, Vec<_>) =
             self.undecided_blocks.drain(..).partition(|own| own.header().height <= height);
         self.undecided_blocks = undecided.into();
+        // Any producer's final block shows what the validators can take.
+        let size = block.header().confirmation_count as usize;
+        self.size_limit = self.size_limit.map(|limit| limit.max(size + size / 4));
         let final_block = decided.iter().find(|own| own.header() == block.header());
         let Some(own) = final_block.or(decided.first()) else { return };
         let is_late = now > own.built_at + context.get_slot_budget() * 2;
@@ -112,8 +116,6 @@ impl Outcomes {
             let base_block_size = context.chain.parameters().base_block_size;
             self.size_limit =
                 Some(base_block_size.max(own.header().confirmation_count / 2) as usize);
-        } else if final_block.is_some() {
-            self.size_limit = self.size_limit.and_then(|limit| limit.checked_add(limit / 4));
         }
         if final_block.is_none() && decided.iter().any(|own| own.has_foreign_request) {
             let previous =

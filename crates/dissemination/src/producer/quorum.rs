@@ -14,6 +14,9 @@ use crate::{Acknowledgement, Position, StreamId};
 pub(crate) const BASE_WINDOW_BYTES: usize = 128 * 1024;
 /// The time over which the rate of a stream is measured.
 const RATE_PERIOD: Duration = Duration::from_secs(1);
+/// How long a chunk may queue before its stream slows down. A quorum position waits for the slowest
+/// chunk, so this allows for a retransmission timeout and a replay. See `journal/flow-control.md`.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(400);
 /// The positions are recomputed this many times per acknowledgement period at most.
 const UPDATES_PER_PERIOD: u32 = 10;
 
@@ -68,7 +71,8 @@ impl Progress {
 #[derive(Default)]
 pub(super) struct QuorumTracker {
     streams: BTreeMap<StreamId, Progress>,
-    replay_capacities: BTreeMap<NodeId, u32>,
+    /// The time and the replay capacity of each validator's latest acknowledgement.
+    latest_reports: BTreeMap<NodeId, (Instant, u32)>,
     /// The capacity of the slowest validator of the fastest quorum, once a quorum has reported.
     replay_capacity: Option<u32>,
     has_changed: bool,
@@ -78,11 +82,12 @@ pub(super) struct QuorumTracker {
 impl QuorumTracker {
     pub fn handle_acknowledgement(
         &mut self,
+        now: Instant,
         store: &ChunkStore,
         validator: NodeId,
         acknowledgement: &Acknowledgement,
     ) {
-        self.replay_capacities.insert(validator, acknowledgement.replay_capacity);
+        self.latest_reports.insert(validator, (now, acknowledgement.replay_capacity));
         for &(id, position) in acknowledgement.positions.iter().take(2 * store.streams.len()) {
             if let Some(stream) = store.streams.get(&id) {
                 let progress = self.streams.entry(id).or_default();
@@ -129,7 +134,7 @@ impl QuorumTracker {
                 progress.bytes_per_s -= byte_count;
             }
         }
-        let capacities = self.replay_capacities.iter().map(|(&node, &capacity)| (node, capacity));
+        let capacities = self.latest_reports.iter().map(|(&node, &(_, capacity))| (node, capacity));
         self.replay_capacity =
             find_quorum_value(context, capacities.filter(|&(node, _)| context.is_connected(node)));
     }
@@ -138,21 +143,29 @@ impl QuorumTracker {
         self.streams.get(&id).map_or(0, |progress| progress.position)
     }
 
-    /// Returns how many chunks of the stream `validator` has acknowledged.
-    pub fn get_reported_count(&self, id: StreamId, validator: NodeId) -> u64 {
-        let report = self.streams.get(&id).and_then(|progress| progress.reports.get(&validator));
-        report.map_or(0, |report| report.matched_count)
+    /// Returns when `validator` last acknowledged anything.
+    pub fn get_report_time(&self, validator: NodeId) -> Instant {
+        self.latest_reports.get(&validator).map(|&(reported_at, _)| reported_at).unwrap_or_default()
     }
 
     pub fn get_bytes_per_s(&self, id: StreamId) -> usize {
         self.streams.get(&id).map_or(0, |progress| progress.bytes_per_s)
     }
 
-    /// Returns how far beyond its quorum position a stream may be sent or included. The rate sustains
-    /// itself while a chunk is acknowledged within 4δ and one period, and falls when queues grow.
+    /// Returns how far beyond its quorum position a stream may be sent. The rate sustains itself while
+    /// a chunk queues for less than `MAX_QUEUE_DELAY`, and falls otherwise.
     pub fn get_window_bytes(&self, context: &Context, id: StreamId) -> usize {
-        let delay = get_round_trip(context);
-        BASE_WINDOW_BYTES + self.get_bytes_per_s(id) * delay.as_millis() as usize / 1_000
+        self.get_inclusion_bytes(context, id) + self.count_bytes_in(id, MAX_QUEUE_DELAY)
+    }
+
+    /// Returns how far beyond its quorum position a block may include a stream: about what has been
+    /// delivered since the acknowledgements were sent, or will be before the block.
+    pub fn get_inclusion_bytes(&self, context: &Context, id: StreamId) -> usize {
+        BASE_WINDOW_BYTES + self.count_bytes_in(id, get_round_trip(context))
+    }
+
+    fn count_bytes_in(&self, id: StreamId, duration: Duration) -> usize {
+        self.get_bytes_per_s(id) * duration.as_millis() as usize / 1_000
     }
 
     /// Returns whether the chunks beyond the quorum position are waiting in queues. Validators

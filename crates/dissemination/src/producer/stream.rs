@@ -1,6 +1,5 @@
 //! Sends each chunk of the producer's stream to two relays per group.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,14 +14,12 @@ use crate::store::{ChunkStore, Run};
 use crate::{Chunk, DataMessage, RelayDuty, StreamId, StreamStatus};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
-/// A group with fewer responsive validators gains little from relays, so each member gets a copy.
+/// A group with fewer connected validators gains little from relays, so each member gets a copy.
 const MIN_RELAY_COUNT: usize = 4;
 
 pub(super) struct OwnStream {
     pub id: StreamId,
     writer: ChunkWriter,
-    /// When each chunk was sent whose acknowledgement is not yet due.
-    send_times: VecDeque<Instant>,
     /// The `chunk_count` at the latest periodic status, and at the one before.
     status_counts: [u64; 2],
     pub next_status_at: Instant,
@@ -31,13 +28,7 @@ pub(super) struct OwnStream {
 impl OwnStream {
     pub fn new(producer: ProducerIndex, key: SigningKey) -> Self {
         let writer = ChunkWriter::new(producer, key);
-        Self {
-            id: writer.id,
-            writer,
-            send_times: VecDeque::new(),
-            status_counts: [0; 2],
-            next_status_at: Instant::default(),
-        }
+        Self { id: writer.id, writer, status_counts: [0; 2], next_status_at: Instant::default() }
     }
 
     /// With `None`, no chunk so far is needed.
@@ -75,32 +66,27 @@ impl OwnStream {
         chunks.last_mut().expect("a run has a chunk").batches = batches.into();
         for chunk in chunks.into_iter().map(Arc::new) {
             self.send_chunk(context, quorum, &chunk);
-            self.send_times.push_back(context.now());
             run = store.insert_chunk(context, chunk);
         }
         run.expect("the last chunk completes the run")
     }
 
-    /// Selects the relays in rotation, among the validators that acknowledge in time. If too few of
-    /// a group do, its link is congested or this producer has just started, and all take turns.
-    fn send_chunk(&mut self, context: &mut Context, quorum: &QuorumTracker, chunk: &Arc<Chunk>) {
-        let acknowledgement_delay =
-            context.get_acknowledgement_period().max(MAX_ACKNOWLEDGEMENT_DELAY);
-        let due_by = context.now() - acknowledgement_delay - context.get_network_delay() * 4;
-        while self.send_times.pop_front_if(|sent_at| *sent_at < due_by).is_some() {}
-        let due_count =
-            (chunk.id().index - self.send_times.len() as u64).min(quorum.get_position(self.id));
-
+    /// Selects the relays in rotation, among the validators that have acknowledged about as recently as
+    /// the rest of their group. How far they have got does not count: preferring those that are ahead
+    /// would overload them.
+    fn send_chunk(&self, context: &mut Context, quorum: &QuorumTracker, chunk: &Arc<Chunk>) {
+        let max_silence = context.get_acknowledgement_period().max(MAX_ACKNOWLEDGEMENT_DELAY)
+            + context.get_network_delay();
         let [mut first_relays, mut second_relays, mut others]: [Vec<NodeId>; 3] =
             Default::default();
         for group in context.topology.groups() {
             let mut relays = group.validators.clone();
             relays.retain(|&validator| context.is_connected(validator));
-            let is_responsive =
-                |&validator: &NodeId| quorum.get_reported_count(self.id, validator) >= due_count;
-            if relays.iter().filter(|validator| is_responsive(validator)).count() >= MIN_RELAY_COUNT
-            {
-                relays.retain(is_responsive);
+            let mut times: Vec<_> =
+                relays.iter().map(|&relay| quorum.get_report_time(relay)).collect();
+            if let Some(index) = times.len().checked_sub(MIN_RELAY_COUNT.max(times.len() / 4)) {
+                let min_time = *times.select_nth_unstable(index).1 - max_silence;
+                relays.retain(|&relay| quorum.get_report_time(relay) >= min_time);
             }
             if relays.len() < MIN_RELAY_COUNT {
                 others.extend(group.iter_members());
