@@ -157,7 +157,7 @@ groups:
           runbook: docs/monitoring.md#producermissingslots
 
       - alert: LeaderUnstable
-        expr: quantile(0.5, delta(hinterland_term[10m])) > 3
+        expr: quantile(0.5, changes(hinterland_term[10m])) > 3
         labels: {severity: ticket}
         annotations:
           summary: The leader changed more than 3 times in 10 min

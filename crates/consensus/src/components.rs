@@ -6,6 +6,7 @@ use hinterland_dissemination::{self as data, DataMessage};
 use hinterland_types::{Block, EpochProof, NodeId, Role, SubmissionError};
 
 use crate::context::{Context, PeerError};
+use crate::fallback::Fallback;
 use crate::leader::Leader;
 use crate::producer::{Producer, handle_submission};
 use crate::replica::{Archives, Replica};
@@ -16,6 +17,7 @@ use crate::{Action, Event, Message, epochs};
 pub(crate) struct Components {
     pub replica: Replica,
     pub archives: Archives,
+    pub fallback: Fallback,
     pub validator: Option<Validator>,
     pub leader: Option<Leader>,
     pub producer: Option<Producer>,
@@ -36,14 +38,15 @@ impl Components {
             Event::PeerConnected(peer) => {
                 epochs::send_start_proof(context, context.chain, peer);
                 context.data.handle_connection(peer);
+                self.fallback.handle_connection(context, replica, peer);
                 if let Some(leader) = &mut self.leader {
                     leader.handle_connection(context, replica, peer);
                 }
                 if let Some(producer) = &self.producer {
                     producer.repeat_fallback_block(context, replica, peer);
                 }
-                if let Some(validator) = &mut self.validator {
-                    validator.handle_connection(peer);
+                if let Some(validator) = &self.validator {
+                    validator.handle_connection(context, replica, peer);
                 }
             }
             Event::MessageReceived { sender, message } => {
@@ -92,7 +95,7 @@ impl Components {
         if !epochs::filter_message(context, sender, &message)? {
             return Ok(());
         }
-        let Self { replica, archives, validator, leader, producer } = self;
+        let Self { replica, archives, fallback, validator, leader, producer } = self;
         let is_from_leader = matches!(sender.role, Role::Leader | Role::Producer);
         let validator = validator.as_mut().filter(|_| is_from_leader);
         let signer = sender.as_validator();
@@ -109,6 +112,8 @@ impl Components {
                     replica.handle_fallback_block(context, &signed)?;
                 }
             }
+            Message::Item(item) => fallback.handle_item(context, replica, &item)?,
+            Message::Resume => fallback.handle_resume(context, sender),
             Message::BuildRequest(request) => {
                 if let Some(producer) = producer {
                     producer.handle_build_request(context, replica, sender, request);
@@ -116,7 +121,7 @@ impl Components {
             }
             Message::Proposal(proposal) => {
                 // The leader's signature does not cover `justify`.
-                if sender == context.chain.get_leader(proposal.signed.data.view.term) {
+                if context.chain.is_leader(sender, proposal.signed.data.view.term) {
                     if let Some(validator) = validator {
                         validator.handle_proposal(context, replica, &proposal);
                     }
@@ -136,7 +141,10 @@ impl Components {
                     leader.handle_lock(context, replica, &lock)?;
                 }
             }
-            Message::Progress(progress) => replica.merge_progress(context.chain, &progress)?,
+            Message::Progress(progress) => {
+                replica.merge_progress(context.chain, &progress)?;
+                fallback.handle_progress(replica, sender);
+            }
             Message::ProgressRequest { finalized_height } => {
                 if replica.certificates().final_block().height > finalized_height {
                     replica.send_progress(context, sender);
@@ -150,9 +158,9 @@ impl Components {
                     leader.handle_heartbeat(context, sender);
                 }
             }
-            Message::LeaderHeartbeat { term, handover_term } => {
+            Message::LeaderHeartbeat { term, handback_term } => {
                 if let Some(validator) = validator {
-                    validator.handle_heartbeat(context, sender, term, handover_term);
+                    validator.handle_heartbeat(context, sender, term, handback_term);
                 }
             }
             Message::Timeout(timeout) => {
@@ -162,13 +170,12 @@ impl Components {
             }
             Message::TimeoutJoin(certificate) => {
                 if let Some(validator) = validator {
-                    validator.handle_join(context, &certificate)?;
+                    validator.handle_join(context, replica, &certificate)?;
                 }
             }
-            Message::Complaint { term } => {
-                if let Some(validator) = validator.filter(|_| term == replica.certificates().term())
-                {
-                    validator.handle_complaint(context, sender);
+            Message::Complaint => {
+                if let Some(validator) = validator {
+                    validator.handle_complaint(context, replica, sender);
                 }
             }
             Message::RecoveryRequest(nonce) => {
@@ -258,7 +265,7 @@ impl Components {
 
     /// Lets every component act on the current state, in the order in which a block passes them.
     pub fn advance(&mut self, context: &mut Context) {
-        let Self { replica, validator, leader, producer, .. } = self;
+        let Self { replica, fallback, validator, leader, producer, .. } = self;
         if let Some(leader) = leader {
             leader.aggregate_signatures(context, replica);
         }
@@ -279,10 +286,16 @@ impl Components {
         if context.next_chain.is_some() {
             return;
         }
+        fallback.advance(context, replica);
         let mut required_blocks = Vec::new();
+        if fallback.attempt().is_some() {
+            required_blocks.extend(replica.iter_fallback_blocks().map(|block| block.to_ref()));
+        }
         required_blocks.extend(leader.as_mut().and_then(|l| l.advance(context, replica)));
         required_blocks.extend(producer.as_mut().and_then(|p| p.advance(context, replica)));
-        required_blocks.extend(validator.as_mut().and_then(|v| v.advance(context, replica)));
+        if let Some(validator) = validator {
+            validator.advance(context, replica, fallback);
+        }
         replica.execute_blocks(context, &required_blocks);
     }
 }

@@ -15,10 +15,13 @@ pub enum TimeoutReason {
     Handback,
     /// f + 1 validators have timed out.
     Joined,
+    /// No block has become final for the stall timeout.
     Stall,
     /// A fallback attempt has closed without a block to vote for.
     AttemptWithoutChoice,
     AttemptExpired,
+    /// A standby has asked to end a lengthened attempt.
+    AttemptSkipped,
     /// A fallback attempt has finalized a block, so a regular term can start.
     Handover,
 }
@@ -54,8 +57,18 @@ pub enum ReplacementReason {
     ParentSuperseded,
 }
 
+/// What a node does because finality is late.
+#[derive(Debug, Display, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[display(rename_all = "snake_case")]
+pub enum FallbackStep {
+    BlockBuilt,
+    AttemptStarted,
+    ResumeSent,
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Decision {
+    Fallback(FallbackStep),
     Timeout(TimeoutReason),
     BackupRequest(BackupReason),
     Replacement(ReplacementReason),
@@ -64,6 +77,7 @@ pub enum Decision {
 impl Decision {
     pub fn get_kind(self) -> &'static str {
         match self {
+            Self::Fallback(_) => "fallback",
             Self::Timeout(_) => "timeout",
             Self::BackupRequest(_) => "backup_request",
             Self::Replacement(_) => "replacement",
@@ -72,6 +86,7 @@ impl Decision {
 
     pub fn format_reason(self) -> String {
         match self {
+            Self::Fallback(step) => step.to_string(),
             Self::Timeout(reason) => reason.to_string(),
             Self::BackupRequest(reason) => reason.to_string(),
             Self::Replacement(reason) => reason.to_string(),

@@ -24,14 +24,16 @@ fn find_message_epoch(message: &Message) -> Option<Epoch> {
         Message::RecoveryCertificate(certificate) => certificate.progress.high_qc.data.epoch,
         Message::Evidence(evidence) => evidence.get_epoch(),
         Message::FallbackBlock(signed) => signed.header.epoch,
+        Message::Item(item) => item.get_epoch(),
         Message::Lock(qc) => qc.data.epoch,
         Message::LeaderHeartbeat { .. }
         | Message::Heartbeat
+        | Message::Resume
         | Message::Data(_)
         | Message::BuildRequest(_)
         | Message::ProposedBlock { .. }
         | Message::ProgressRequest { .. }
-        | Message::Complaint { .. }
+        | Message::Complaint
         | Message::RecoveryRequest(_)
         | Message::StatusRequest { .. }
         | Message::SyncRequest { .. }

@@ -6,10 +6,11 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `safety_rules` | Decides whether to vote. Safety depends on nothing else |
+//! | `voter` | Owns the voting key and the lock, applies the safety rules, and persists a vote before it leaves |
 //! | `replica` | What every role does: follow certificates, execute, finalize, catch up, recover |
 //! | `validator` | Votes, and times out on a leader |
 //! | `leader` | Assigns slots, proposes, and aggregates signatures |
+//! | `fallback` | Forwards certificates, and agrees on a block without a leader during a stall |
 //! | `producer` | Checks submissions and builds blocks |
 //! | `epochs` | Passes epoch proofs on, and drops the messages of other epochs |
 //! | `node` | Passes each event to the modules above and to the data path, `hinterland-dissemination` |
@@ -18,11 +19,11 @@
 //! | `fault` | Faulty behaviour for tests |
 //!
 //! A trade passes through `producer::admission`, the data path, `leader::scheduler`,
-//! `producer`, `leader::selection`, `validator`, `leader::proposer` and `replica::execution`.
+//! `producer`, `validator::rounds`, `voter`, `leader::votes` and `replica::execution`.
 //!
-//! A message handler only records what it has learned. After every event each component's
-//! `advance` method compares that state with the clock and acts, so no behaviour depends on the
-//! order in which messages arrive.
+//! A message handler verifies and records a message, and may answer it or pass it on. After every
+//! event each component's `advance` method compares its state with the clock, and proposes, votes or
+//! times out. Only a method named `poll_*` or `set_timer` arms a timer.
 //!
 //! The protocol differs from the HotStuff paper in three ways. It finalizes after two phases, as
 //! Jolteon and HotStuff-2 do. A round may certify the previous block again instead of a new one.
@@ -35,9 +36,11 @@ mod context;
 mod decision;
 mod epochs;
 mod executor;
+mod fallback;
 mod fault;
 mod history;
 mod interface;
+mod item;
 mod leader;
 mod message;
 mod node;
@@ -56,6 +59,7 @@ pub use fault::{Fault, FaultError, create_node};
 pub use hinterland_types::clock::{Instant, Time};
 pub use history::*;
 pub use interface::*;
+pub use item::*;
 pub use message::*;
 pub use node::Node;
 pub use replica::{SyncItem, SyncProgress, SyncStatus};

@@ -11,10 +11,10 @@ use hinterland_types::{
     TimeoutCertificate, Timestamp, View, Vote,
 };
 
-use crate::{SnapshotPart, SnapshotRequest, SyncItem, SyncProgress, SyncStatus};
+use crate::{EndorsedItem, SnapshotPart, SnapshotRequest, SyncItem, SyncProgress, SyncStatus};
 
 /// Changes whenever nodes of the previous version could not decode a [`Message`].
-pub const PROTOCOL_VERSION: u32 = 5;
+pub const PROTOCOL_VERSION: u32 = 6;
 /// The size at which a [`Message::FinalizedBlocks`] takes no further block.
 pub const SYNC_RESPONSE_BYTES: usize = 4 * 1024 * 1024;
 pub const MAX_CONTROL_MESSAGE_BYTES: usize = 256 * 1024;
@@ -27,7 +27,7 @@ pub enum Message {
     /// leader names that leader's term.
     LeaderHeartbeat {
         term: Term,
-        handover_term: Option<Term>,
+        handback_term: Option<Term>,
     },
     /// From a producer or a dedicated leader that has caught up, to every leader.
     Heartbeat,
@@ -60,10 +60,8 @@ pub enum Message {
     Timeout(Arc<Timeout>),
     /// From any leader to the validators: f + 1 timeouts, which they join.
     TimeoutJoin(Arc<TimeoutCertificate>),
-    /// From a producer whose blocks the leader of `term` keeps omitting, to the validators.
-    Complaint {
-        term: Term,
-    },
+    /// From a producer whose blocks the leader keeps omitting, to the validators.
+    Complaint,
     /// From a starting node to every leader.
     RecoveryRequest(Nonce),
     /// From any leader to the validators, with the Merkle root of the nonces that it has received
@@ -96,6 +94,10 @@ pub enum Message {
     SyncProgress(SyncItem, SyncProgress),
     /// From a node that is catching up to the peers of its region, and `None` once it has caught up.
     SyncStatus(Option<Arc<SyncStatus>>),
+    /// In an attempt, from a validator to the standbys and from a standby to the validators.
+    Item(Arc<EndorsedItem>),
+    /// From a standby to the validators: a lengthened attempt is no longer needed.
+    Resume,
 }
 
 impl Message {
@@ -118,7 +120,9 @@ impl Message {
             | Self::ProgressRequest { .. }
             | Self::Timeout(_)
             | Self::TimeoutJoin(_)
-            | Self::Complaint { .. }
+            | Self::Complaint
+            | Self::Item(_)
+            | Self::Resume
             | Self::RecoveryRequest(_)
             | Self::StatusRequest { .. }
             | Self::Status(_)

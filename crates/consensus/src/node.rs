@@ -8,6 +8,7 @@ use hinterland_types::{Chain, NodeId, NodeKeys, NodeStatus, Nonce, Regions, Topo
 
 use crate::components::Components;
 use crate::context::Context;
+use crate::fallback::Fallback;
 use crate::leader::Leader;
 use crate::producer::Producer;
 use crate::replica::{Archives, Replica};
@@ -70,6 +71,7 @@ impl Node {
             components: Components {
                 replica,
                 archives,
+                fallback: Fallback::default(),
                 validator: None,
                 leader: None,
                 producer: None,
@@ -81,7 +83,7 @@ impl Node {
 
     /// Creates the roles that the node's keys have in its epoch.
     fn start_roles(&mut self, now: Time) {
-        let Components { validator, leader, producer, .. } = &mut self.components;
+        let Components { fallback, validator, leader, producer, .. } = &mut self.components;
         if let Some(validator) = validator.take() {
             self.voting_state = validator.into_voting_state();
         }
@@ -90,6 +92,7 @@ impl Node {
         *validator = (keys.and_then(|keys| keys.voting_key.clone()))
             .and_then(|key| Voter::new(&self.chain, key, self.voting_state.clone()))
             .map(Validator::new);
+        *fallback = Fallback::new(keys.and_then(|keys| keys.leader_key.clone()));
         *leader = keys.and_then(|keys| Some(Leader::new(keys.leader_key.clone()?)));
         *producer = member.and(self.id.as_producer()).map(|index| {
             let create_producer = || Producer::new(index, self.recovery_nonce, now.monotonic);
@@ -207,7 +210,7 @@ impl Protocol for Node {
             role: self.id.role,
             state: replica.get_state(&self.chain, &self.timing, now),
             term,
-            leader: self.chain.get_leader(term),
+            leader: self.chain.get_leader(replica.certificates().regular_term()),
             finalized_height: replica.published_height(),
             known_height: replica.certificates().final_block().height,
             certified_height: replica.certificates().high_qc().block().height,

@@ -29,18 +29,33 @@ pub struct Timing {
     pub fallback_build_delay: Duration,
     /// 1.1 s without a new final block make the leader propose a fallback block.
     pub fallback_proposal_delay: Duration,
-    /// 1.5 s without a new final block make validators turn to the standby leaders.
+    /// 900 ms instead, for a leader without a certificate of its term. Its first block holds the
+    /// backlog of a failure, which validators may have to fetch.
+    pub first_fallback_proposal_delay: Duration,
+    /// 1.5 s without a new final block make validators time out for an attempt.
     pub stall_timeout: Duration,
+    /// 4δ + 10 ms for an item to pass from one validator through a standby to all others, whose
+    /// clocks differ by up to 2δ.
+    pub attempt_step: Duration,
+    /// An attempt accepts items for one step per producer.
+    pub open_step_count: u32,
+    /// 400 ms for the replay of a block.
+    pub replay_budget: Duration,
+    /// 500 ms to finalize a block after a replay that has exceeded `replay_budget`.
+    pub overrun_allowance: Duration,
+    /// A finality proof is forwarded once it has been the latest for 10 ms. Where blocks are at most
+    /// 100 ms apart it is 200 ms, so that a healthy chain forwards none.
+    pub forwarding_delay: Duration,
+    /// A stall counts against a leader that has led for 1 s.
+    pub min_leader_tenure: Duration,
+    /// A validator times out for 1.5 s after late certificates or a complaint.
+    pub suspicion_duration: Duration,
     /// 500 ms for a started node to connect and recover, which count towards `stall_timeout`.
     pub recovery_time: Duration,
     /// 2δ + 50 ms for the answer to a message.
     pub reply_timeout: Duration,
-    /// 6δ + 80 ms for a leader that starts during a stall to finalize a block.
-    pub first_finality_timeout: Duration,
     /// A certificate is late 250 ms after the validator's own vote.
     pub late_certificate_delay: Duration,
-    /// A final block is late 1.25 s after the previous one.
-    pub late_block_gap: Duration,
     /// 7 s without a final block of its own let a producer complain about the leader.
     pub omission_timeout: Duration,
     /// 5 s without a new final block make producers refuse writes.
@@ -68,6 +83,11 @@ impl Timing {
     /// The `clock_skew_allowance` of a chain whose δ is at most 50 ms.
     pub const MIN_CLOCK_SKEW_ALLOWANCE: Duration = ms(100);
 
+    /// The steps that an attempt lasts after it has closed.
+    pub const CLOSED_STEP_COUNT: u32 = 4;
+    /// The most producers with which a stall ends within `write_refusal_timeout`.
+    const MAX_PROMISED_PRODUCER_COUNT: usize = 7;
+
     pub fn new(chain: &Chain) -> Self {
         let (parameters, producer_count) = (chain.parameters(), chain.count_nodes(Role::Producer));
         let delay = parameters.network_delay();
@@ -75,7 +95,8 @@ impl Timing {
         // The failure timeouts allow for at least the default delay.
         let margin = delay.max(ms(50));
         let turn_count = (200 / parameters.block_interval_ms).max(1);
-        Self {
+        let announcement_delay = (parameters.block_interval() / 50).min(ms(10));
+        let timing = Self {
             network_delay: delay,
             heartbeat_interval: ms(50),
             heartbeat_timeout: 2 * margin + ms(150),
@@ -83,12 +104,18 @@ impl Timing {
             producer_timeout: parameters.get_producer_timeout(),
             fallback_build_delay: interval + 2 * margin,
             fallback_proposal_delay: 2 * interval + 2 * margin,
+            first_fallback_proposal_delay: interval + 8 * margin,
             stall_timeout: 2 * interval + 10 * margin,
             recovery_time: 10 * margin,
             reply_timeout: 2 * margin + ms(50),
-            first_finality_timeout: 6 * margin + ms(80),
+            attempt_step: 4 * margin + ms(10),
+            open_step_count: producer_count as u32,
+            replay_budget: ms(400),
+            overrun_allowance: 10 * margin,
+            forwarding_delay: if turn_count > 1 { ms(200) } else { announcement_delay },
+            min_leader_tenure: interval + 10 * margin,
+            suspicion_duration: 30 * margin,
             late_certificate_delay: 2 * margin + ms(150),
-            late_block_gap: 2 * interval + 5 * margin,
             omission_timeout: 2 * interval * producer_count.max(7) as u32,
             write_refusal_timeout: 2 * interval + 80 * margin,
             clock_skew_allowance: Self::MIN_CLOCK_SKEW_ALLOWANCE.max(2 * delay),
@@ -96,10 +123,37 @@ impl Timing {
             progress_poll_age: interval + 10 * margin,
             build_interval: parameters.block_interval() / 2,
             vote_interval: parameters.block_interval() / 8,
-            announcement_delay: (parameters.block_interval() / 50).min(ms(10)),
+            announcement_delay,
             announcement_turn_count: turn_count,
             max_unfinalized_heights: turn_count + 1,
-        }
+        };
+        let max_gap = timing.compute_max_gap().max(timing.compute_max_gap_after_partition());
+        assert!(
+            max_gap < timing.write_refusal_timeout
+                || producer_count > Self::MAX_PROMISED_PRODUCER_COUNT,
+            "max_gap {max_gap:?} must be below write_refusal_timeout"
+        );
+        timing
+    }
+
+    /// Returns the longest time between two final blocks on a timely network: the previous proof
+    /// spreads, validators time out, the certificate forms, and attempt 0 succeeds.
+    pub fn compute_max_gap(&self) -> Duration {
+        let timeout_at = self.forwarding_delay + 2 * self.network_delay + self.stall_timeout;
+        timeout_at + self.attempt_step + self.compute_successful_attempt_time()
+    }
+
+    /// Returns the longest time from the end of a partition to a final block: certificates spread, an
+    /// attempt 0 whose clocks differ expires, and the next one succeeds.
+    pub fn compute_max_gap_after_partition(&self) -> Duration {
+        let step_count = 1 + self.open_step_count + Self::CLOSED_STEP_COUNT;
+        let timeout_at = 2 * self.network_delay + self.attempt_step * step_count;
+        timeout_at + self.compute_successful_attempt_time()
+    }
+
+    /// The timeout certificate, the open steps, the replay of a withheld block, and two rounds.
+    fn compute_successful_attempt_time(&self) -> Duration {
+        2 * self.network_delay + self.attempt_step * (self.open_step_count + 1) + self.replay_budget
     }
 
     /// Returns how long a node waits for `confirmation_count` confirmations that are probably on their

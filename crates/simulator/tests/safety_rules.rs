@@ -130,7 +130,7 @@ impl Adversary {
         }
     }
 
-    /// Runs the confirmation round after `qc`, and shows its certificate to the first of `voters`.
+    /// Runs the commit round after `qc`, and shows its certificate to the first of `voters`.
     /// Returns whether that certificate formed.
     fn finalize_block(
         &mut self,

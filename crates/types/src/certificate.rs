@@ -22,7 +22,7 @@ fn check_epoch(chain: &Chain, epoch: Epoch) -> Result<(), CertificateError> {
 pub struct VoteData {
     pub epoch: Epoch,
     pub view: View,
-    /// A child of `justify_block`, or `justify_block` itself in a confirmation round.
+    /// A child of `justify_block`, or `justify_block` itself in a commit round.
     pub block: BlockRef,
     pub justify_view: View,
     pub justify_block: BlockRef,

@@ -2,7 +2,41 @@
 
 use std::time::Duration;
 
-use crate::{BlockHeader, Chain, NodeId, ProducerIndex, PublicKey, Role, Slot, Term, Timestamp};
+use crate::{
+    BlockHeader, Chain, Height, NodeId, ProducerIndex, PublicKey, Role, Slot, Term, Timestamp,
+};
+
+/// Each height has a range of terms. The lower half are *regular* terms, which have a leader and
+/// continue over later heights. The upper half are *attempts* to finalize the next block without one.
+impl Term {
+    const COUNT_PER_HEIGHT: u64 = 1 << 18;
+    pub const FIRST_ATTEMPT_OFFSET: u64 = Self::COUNT_PER_HEIGHT / 2;
+
+    pub fn from_offset(height: Height, offset: u64) -> Self {
+        Self(height.0 * Self::COUNT_PER_HEIGHT + offset)
+    }
+
+    pub fn for_first_attempt(height: Height) -> Self {
+        Self::from_offset(height, Self::FIRST_ATTEMPT_OFFSET)
+    }
+
+    pub fn get_height(self) -> Height {
+        Height(self.0 / Self::COUNT_PER_HEIGHT)
+    }
+
+    pub fn get_offset(self) -> u64 {
+        self.0 % Self::COUNT_PER_HEIGHT
+    }
+
+    /// Returns `None` for a regular term.
+    pub fn find_attempt_number(self) -> Option<u32> {
+        self.get_offset().checked_sub(Self::FIRST_ATTEMPT_OFFSET).map(|number| number as u32)
+    }
+
+    pub fn is_attempt(self) -> bool {
+        self.find_attempt_number().is_some()
+    }
+}
 
 impl Chain {
     /// Returns the start of `slot`, which is the timestamp of its block.
@@ -41,9 +75,14 @@ impl Chain {
         (self.count_nodes(Role::Leader) + self.count_nodes(Role::Producer)) as u64
     }
 
-    /// Returns the node that leads `term`: a dedicated leader, or a producer as a standby.
+    /// No node leads an attempt.
+    pub fn is_leader(&self, node: NodeId, term: Term) -> bool {
+        !term.is_attempt() && node == self.get_leader(term)
+    }
+
+    /// Returns the node that leads the regular `term`: a dedicated leader, or a producer as a standby.
     pub fn get_leader(&self, term: Term) -> NodeId {
-        let offset = term.0 % self.rotation_length();
+        let offset = term.get_offset() % self.rotation_length();
         match offset.checked_sub(self.count_nodes(Role::Leader) as u64) {
             Some(standby_offset) => self.get_node_id(Role::Producer, standby_offset),
             None => self.get_node_id(Role::Leader, offset),

@@ -214,7 +214,7 @@ impl Fixture {
         QuorumCertificate { data, votes: self.sign_aggregate(&data, self.chain.quorum_threshold()) }
     }
 
-    /// Proves `block` final with the certificate of a confirmation round.
+    /// Proves `block` final with the certificate of a commit round.
     pub fn prove_finality(&self, block: &Block) -> FinalityProof {
         let create_view = |round| View { term: Term(0), round: Round(round) };
         let certificate = self.certify(VoteData {

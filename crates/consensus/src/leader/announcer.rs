@@ -20,6 +20,10 @@ pub(super) struct Announcer {
 
 impl Announcer {
     pub fn announce_qc(&mut self, context: &mut Context, replica: &Replica, qc: &VerifiedQc) {
+        // `fallback::forwarder` sends every certificate of an attempt.
+        if replica.certificates().term().is_attempt() {
+            return;
+        }
         if qc.get_finalized_block().is_some() {
             context.send_to_leaders(replica.create_progress_message());
             self.due_at.get_or_insert(context.now.monotonic + context.timing.announcement_delay);
@@ -46,7 +50,7 @@ impl Announcer {
 }
 
 fn list_served_validators(context: &Context, replica: &Replica) -> Vec<NodeId> {
-    let serves_all = context.chain.get_leader(replica.certificates().term()) == context.node;
+    let serves_all = context.chain.is_leader(context.node, replica.certificates().term());
     let validators = context.chain.iter_node_ids(Role::Validator);
     validators.filter(|&node| serves_all || context.share_region(context.node, node)).collect()
 }

@@ -4,7 +4,7 @@
 mod announcer;
 mod collector;
 mod failure_detector;
-mod handover;
+mod handback;
 mod proposer;
 mod scheduler;
 mod statuses;
@@ -20,7 +20,7 @@ use hinterland_types::{
 use self::announcer::Announcer;
 use self::collector::Suspects;
 use self::failure_detector::FailureDetector;
-use self::handover::Handover;
+use self::handback::Handback;
 use self::proposer::Proposer;
 use self::statuses::StatusAggregator;
 use self::timeouts::TimeoutAggregator;
@@ -34,7 +34,7 @@ pub(crate) struct Leader {
     /// Present while this node leads the current term.
     proposer: Option<Proposer>,
     detector: FailureDetector,
-    handover: Handover,
+    handback: Handback,
     votes: VoteAggregator,
     timeouts: TimeoutAggregator,
     statuses: StatusAggregator,
@@ -52,7 +52,7 @@ impl Leader {
             leader_key,
             proposer: None,
             detector: FailureDetector::default(),
-            handover: Handover::default(),
+            handback: Handback::default(),
             votes: VoteAggregator::default(),
             timeouts: TimeoutAggregator::default(),
             statuses: StatusAggregator::default(),
@@ -149,14 +149,17 @@ impl Leader {
         required_block
     }
 
-    fn follow_term(&mut self, context: &mut Context, replica: &Replica) {
+    fn follow_term(&mut self, context: &Context, replica: &Replica) {
         let term = replica.certificates().term();
-        self.handover.observe_term(context, term, replica.certificates().final_block().slot);
+        self.handback.observe_term(
+            context,
+            replica.certificates().regular_term(),
+            replica.certificates().final_block().slot,
+        );
         self.proposer.take_if(|proposer| proposer.term != term);
-        if self.proposer.is_none() && context.chain.get_leader(term) == context.node {
+        if self.proposer.is_none() && context.chain.is_leader(context.node, term) {
             self.proposer = Some(Proposer::new(term, self.leader_key.clone()));
             self.leader_heartbeat = Ticker::default();
-            context.broadcast(replica.create_progress_message());
         }
     }
 
@@ -165,8 +168,8 @@ impl Leader {
         if let Some(Proposer { term, .. }) = self.proposer
             && self.leader_heartbeat.poll_tick(context, interval)
         {
-            let handover_term = self.handover.choose_term(context, &self.detector);
-            context.send_to_role(Role::Validator, Message::LeaderHeartbeat { term, handover_term });
+            let handback_term = self.handback.choose_term(context, &self.detector);
+            context.send_to_role(Role::Validator, Message::LeaderHeartbeat { term, handback_term });
         }
         if replica.is_caught_up(context.chain, context.timing)
             && self.node_heartbeat.poll_tick(context, interval)

@@ -217,7 +217,11 @@ impl Proposer {
     ) -> Option<(ReplacementReason, Phase)> {
         let open = self.open.as_ref()?;
         let (phase, view, parent) = (open.phase, open.view(), open.justify.block());
-        let fallback_at = replica.progress_at() + context.timing.fallback_proposal_delay;
+        let fallback_at = replica.progress_at()
+            + match open.justify.view().term < self.term {
+                true => context.timing.first_fallback_proposal_delay,
+                false => context.timing.fallback_proposal_delay,
+            };
         if !matches!(phase, Phase::Fallback(_))
             && parent == replica.certificates().final_block()
             && context.poll_deadline(fallback_at)

@@ -1,14 +1,17 @@
 //! Aggregates timeouts. Every leader does so in every term, so one honest leader suffices.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use hinterland_types::{Role, Term, TimeoutCertificate, TimeoutData, ValidatorIndex};
+use hinterland_types::{Chain, Role, Term, TimeoutCertificate, TimeoutData, ValidatorIndex};
 
 use super::collector::{SignatureCollector, Suspects};
 use crate::context::{Context, PeerError, Ticker};
 use crate::replica::Replica;
 use crate::{Instant, Message, Timeout};
+
+/// An honest validator asks for at most this many terms at once, besides those of dedicated leaders.
+const MAX_OTHER_TARGET_COUNT: usize = 6;
 
 /// The timeouts for one term.
 struct TimeoutSet {
@@ -21,7 +24,18 @@ struct TimeoutSet {
 
 #[derive(Default)]
 pub(super) struct TimeoutAggregator {
-    sets: BTreeMap<Term, TimeoutSet>,
+    sets: BTreeMap<Term, Box<TimeoutSet>>,
+    /// Each validator's latest targets, oldest first. `sets` holds the shares of no others.
+    recent_terms: BTreeMap<ValidatorIndex, VecDeque<Term>>,
+}
+
+/// Returns whether an honest validator with the certificates of `replica` may ask for `term`.
+fn is_needed(chain: &Chain, replica: &Replica, term: Term) -> bool {
+    let current = replica.certificates().term();
+    let height = replica.certificates().final_block().height.max(current.get_height());
+    let is_handover = current.is_attempt() && !term.is_attempt() && term.get_height() <= height;
+    let is_near = term.0 <= current.0 + 2 * chain.rotation_length();
+    term > current && (is_near || is_handover || term == Term::for_first_attempt(height))
 }
 
 impl TimeoutAggregator {
@@ -39,17 +53,25 @@ impl TimeoutAggregator {
             replica.send_progress(context, sender.into());
         }
 
-        let current_term = replica.certificates().term();
-        let last_term = Term(current_term.0 + 2 * chain.rotation_length());
-        if timeout.term > current_term && timeout.term <= last_term {
+        if is_needed(chain, replica, timeout.term) {
+            let recent = self.recent_terms.entry(sender).or_default();
+            recent.retain(|&term| term != timeout.term);
+            recent.push_back(timeout.term);
+            if recent.len() > chain.count_nodes(Role::Leader) + MAX_OTHER_TARGET_COUNT
+                && let Some(oldest) = recent.pop_front()
+            {
+                self.sets.retain(|&term, set| term != oldest || set.collector.remove_share(sender));
+            }
             let now = context.now.monotonic;
             let data = TimeoutData { epoch: chain.epoch(), term: timeout.term };
-            let set = self.sets.entry(timeout.term).or_insert_with(|| TimeoutSet {
-                collector: SignatureCollector::new(chain, &data),
-                updated_at: now,
-                join_certificate: None,
-                join_resend: Ticker::default(),
-                suspect_check: Ticker::starting_at(now + context.timing.resend_interval),
+            let set = self.sets.entry(timeout.term).or_insert_with(|| {
+                Box::new(TimeoutSet {
+                    collector: SignatureCollector::new(chain, &data),
+                    updated_at: now,
+                    join_certificate: None,
+                    join_resend: Ticker::default(),
+                    suspect_check: Ticker::starting_at(now + context.timing.resend_interval),
+                })
             });
             set.updated_at = now;
             set.collector.insert_share(sender, timeout.share, suspects);
@@ -65,8 +87,9 @@ impl TimeoutAggregator {
     ) {
         let (chain, interval) = (context.chain, context.timing.resend_interval);
         // Validators repeat a timeout while its cause lasts, so an idle set is obsolete.
-        let (current_term, now) = (replica.certificates().term(), context.now.monotonic);
-        self.sets.retain(|&term, set| term > current_term && now < set.updated_at + interval * 4);
+        self.sets.retain(|&term, set| {
+            is_needed(chain, replica, term) && !context.is_due(set.updated_at + interval * 4)
+        });
 
         for (&term, set) in self.sets.iter_mut().rev() {
             let data = TimeoutData { epoch: chain.epoch(), term };
@@ -79,10 +102,9 @@ impl TimeoutAggregator {
             };
             if let Some(certificate) = aggregate(chain.quorum_threshold()) {
                 let result = replica.insert_timeout_certificate(chain, &certificate);
-                result.expect("the collector has verified the certificate");
-                return context.broadcast(replica.create_progress_message());
+                return result.expect("the collector has verified the certificate");
             }
-            if set.join_certificate.is_none() {
+            if set.join_certificate.is_none() && !term.is_attempt() {
                 set.join_certificate = aggregate(chain.fault_threshold() + 1).map(Arc::new);
             }
             if let Some(certificate) = &set.join_certificate

@@ -7,7 +7,7 @@ use hinterland_types::{Block, BlockHeader, BlockRef, NodeId, ProducerIndex, Sign
 
 use crate::context::Context;
 use crate::replica::Replica;
-use crate::{Action, Message, Task};
+use crate::{Action, Decision, FallbackStep, Message, Task};
 
 #[derive(Default)]
 pub(super) struct FallbackBuilder {
@@ -38,6 +38,8 @@ impl FallbackBuilder {
             && context.poll_deadline(replica.progress_at() + context.timing.fallback_build_delay)
         {
             self.parent = Some(parent);
+            let detail = format_args!("final height {}", parent.height);
+            context.record_decision(Decision::Fallback(FallbackStep::BlockBuilt), detail);
             let (slot, attempt) = (parent.slot.next(), BlockHeader::FALLBACK_ATTEMPT);
             let template = BlockTemplate { parent, slot, producer, attempt, size_limit: 0 };
             context.emit(Action::Execute(Task::Build { template, candidates: Vec::new() }));

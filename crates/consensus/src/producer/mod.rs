@@ -26,8 +26,8 @@ pub(crate) struct Producer {
     /// The `attempt` of the latest build. It starts at a random value, so that a producer that
     /// restarts does not repeat one, whatever its clock and its disk hold.
     attempt: u32,
-    /// The current term, and when it started or last finalized a regular block of this producer.
-    inclusion: (Term, Instant),
+    /// The leader, and when it started or last finalized a regular block of this producer.
+    inclusion: (Option<NodeId>, Instant),
     complaint: Ticker,
 }
 
@@ -40,7 +40,7 @@ impl Producer {
             fallback: FallbackBuilder::default(),
             request_limiter: RateLimiter::default(),
             attempt: u32::from_le_bytes(nonce.0.as_chunks().0[0]),
-            inclusion: (Term::default(), now),
+            inclusion: (None, now),
             complaint: Ticker::default(),
         }
     }
@@ -53,7 +53,7 @@ impl Producer {
         request: BuildRequest,
     ) {
         if request.term == replica.certificates().term()
-            && sender == context.chain.get_leader(request.term)
+            && context.chain.is_leader(sender, request.term)
             && request.slot > request.parent.slot
         {
             self.request = Some(request);
@@ -145,9 +145,10 @@ impl Producer {
     /// Asks the validators for another leader if a batch has waited for the omission timeout while
     /// no block of this producer became final.
     fn complain_if_omitted(&mut self, context: &mut Context, replica: &Replica) {
-        let (term, now) = (replica.certificates().term(), context.now.monotonic);
-        if term != self.inclusion.0 {
-            self.inclusion = (term, now);
+        let now = context.now.monotonic;
+        let leader = Some(context.chain.get_leader(replica.certificates().regular_term()));
+        if leader != self.inclusion.0 {
+            self.inclusion = (leader, now);
         }
         let timeout = context.timing.omission_timeout;
         if now >= self.inclusion.1 + timeout
@@ -157,7 +158,7 @@ impl Producer {
                 .is_some_and(|admitted_at| now >= admitted_at + timeout)
             && self.complaint.poll_tick(context, context.timing.resend_interval * 2)
         {
-            context.send_to_role(Role::Validator, Message::Complaint { term });
+            context.send_to_role(Role::Validator, Message::Complaint);
         }
     }
 }

@@ -83,11 +83,12 @@ impl Replica {
             .flat_map(|tip| self.tree.iter_ancestors(get_key(tip)));
         let required_ids: BTreeSet<_> = (certified_entries.map(|entry| entry.block.id()))
             .chain(self.uncertified_blocks.iter().map(|block| block.id))
+            .chain(self.iter_fallback_blocks().map(|block| block.id()))
             .collect();
         let high_view = self.certificates.high_qc().view();
         let evicted = self.tree.remove_branches(|Entry { block, state, voted_view }| {
             let is_old = get_slot_distance(context, block) > 2 * context.timing.max_block_age;
-            let may_be_in_task = self.running_task_count > 0
+            let may_be_in_task = !self.tasks.is_idle()
                 && matches!(state, BlockState::Executing | BlockState::Executed);
             (is_old || excess_producer == Some(block.header().producer))
                 && !may_be_in_task

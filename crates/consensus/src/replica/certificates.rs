@@ -31,13 +31,20 @@ pub(crate) struct Certificates {
     final_block: BlockRef,
     finalizing_qc: Option<VerifiedQc>,
     timeout_certificate: Option<TimeoutCertificate>,
+    /// The latest regular term, and what proves it. It decides who leads after an attempt.
+    regular_term: (Term, Progress),
     cache: VecDeque<VerifiedQc>,
 }
 
 impl Certificates {
     pub fn new(chain: &Chain) -> Self {
+        let high_qc = QuorumCertificate::for_genesis(chain);
         Self {
-            high_qc: VerifiedQc(Arc::new(QuorumCertificate::for_genesis(chain))),
+            high_qc: VerifiedQc(Arc::new(high_qc.clone())),
+            regular_term: (
+                Term(0),
+                Progress { high_qc, finalizing_qc: None, timeout_certificate: None },
+            ),
             final_block: chain.start_block(),
             finalizing_qc: None,
             timeout_certificate: None,
@@ -61,6 +68,18 @@ impl Certificates {
     pub fn term(&self) -> Term {
         let started_term = self.timeout_certificate.as_ref().map(|tc| tc.data.term);
         self.high_qc.view().term.max(started_term.unwrap_or_default())
+    }
+
+    pub fn regular_term(&self) -> Term {
+        self.regular_term.0
+    }
+
+    pub fn create_regular_term_proof(&self) -> Progress {
+        self.regular_term.1.clone()
+    }
+
+    fn is_new_regular_term(&self, term: Term) -> bool {
+        !term.is_attempt() && term > self.regular_term()
     }
 
     /// The certificate that started the current term, unless `high_qc` proves that term.
@@ -111,6 +130,10 @@ impl Certificates {
         if let Some(block) = self.find_new_final_block(&qc) {
             (self.final_block, self.finalizing_qc) = (block, Some(qc.clone()));
         }
+        if self.is_new_regular_term(qc.view().term) {
+            self.regular_term.0 = qc.view().term;
+            self.regular_term.1.high_qc = QuorumCertificate::clone(&qc);
+        }
         self.cache.truncate(CACHE_SIZE - 1);
         self.cache.push_front(qc.clone());
         qc
@@ -121,9 +144,16 @@ impl Certificates {
         chain: &Chain,
         certificate: &TimeoutCertificate,
     ) -> Result<(), CertificateError> {
-        if certificate.data.term > self.term() {
+        let term = certificate.data.term;
+        if term > self.term() || self.is_new_regular_term(term) {
             certificate.verify(chain, chain.quorum_threshold())?;
+        }
+        if term > self.term() {
             self.timeout_certificate = Some(certificate.clone());
+        }
+        if self.is_new_regular_term(term) {
+            self.regular_term.0 = term;
+            self.regular_term.1.timeout_certificate = Some(certificate.clone());
         }
         Ok(())
     }
@@ -131,7 +161,10 @@ impl Certificates {
     /// Verifies and keeps those certificates of `progress` that are higher than those held.
     pub fn merge(&mut self, chain: &Chain, progress: &Progress) -> Result<(), CertificateError> {
         for qc in [&progress.high_qc].into_iter().chain(&progress.finalizing_qc) {
-            if qc.view() > self.high_qc.view() || self.find_new_final_block(qc).is_some() {
+            if qc.view() > self.high_qc.view()
+                || self.find_new_final_block(qc).is_some()
+                || self.is_new_regular_term(qc.view().term)
+            {
                 self.insert_qc(chain, qc)?;
             }
         }

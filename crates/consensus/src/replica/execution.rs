@@ -62,7 +62,7 @@ impl Replica {
     }
 
     fn can_start_task(&self) -> bool {
-        self.running_task_count == 0
+        self.tasks.is_idle()
             && self.tree.finalized().height.0 < self.published_height.0 + MAX_UNPUBLISHED_HEIGHTS
     }
 
@@ -79,8 +79,7 @@ impl Replica {
     }
 
     fn start_task(&mut self, context: &mut Context, task: Task) {
-        self.running_task_count += 1;
-        self.task_started_at = context.now.monotonic;
+        self.tasks.start_task(context, matches!(task, Task::Replay(_)));
         context.emit(Action::Execute(task));
     }
 
@@ -89,12 +88,16 @@ impl Replica {
         if report.is_fallback_build() {
             return;
         }
-        self.running_task_count = self.running_task_count.saturating_sub(1);
-        match report {
-            ExecutionReport::Replayed { block, result: Ok(()) } => {
-                let duration = context.now.monotonic.duration_since(self.task_started_at);
+        self.tasks.finish_task();
+        if let ExecutionReport::Replayed { block, result } = report {
+            let duration = self.tasks.finish_replay(context, block);
+            if result.is_ok() {
                 context.data.record_replay(block, duration);
                 self.catch_up.record_replay(context, duration);
+            }
+        }
+        match report {
+            ExecutionReport::Replayed { block, result: Ok(()) } => {
                 self.tree.set_state(block, BlockState::Executed);
             }
             ExecutionReport::Built { result: Ok(block), .. } => {
@@ -146,6 +149,7 @@ impl Replica {
         let certified_tips = self.iter_certified_blocks().map(|tip| (tip, true));
         let uncertified_tips = self.uncertified_blocks.iter().map(|&tip| (tip, false));
         let (mut missing_blocks, mut next_block) = (Vec::new(), None);
+        let is_fallback_due = self.is_fallback_due(context);
         for (tip, is_certified) in certified_tips.chain(uncertified_tips) {
             match self.tree.get_branch(tip) {
                 // A faulty leader can name a block with any number of uncertified ancestors.
@@ -155,12 +159,18 @@ impl Replica {
                 }
                 Branch::Complete(branch) if next_block.is_none() => {
                     let lowest = branch.into_iter().rfind(|e| e.state != BlockState::Executed);
-                    next_block = lowest.filter(|entry| entry.state == BlockState::Received);
+                    next_block = lowest.filter(|entry| {
+                        entry.state == BlockState::Received
+                            && (is_certified
+                                || !is_fallback_due
+                                || entry.block.batches().is_empty())
+                    });
                 }
                 _ => {}
             }
         }
-        let next_block = next_block.or_else(|| self.find_speculative_block(context));
+        let next_block = next_block
+            .or_else(|| self.find_speculative_block(context).filter(|_| !is_fallback_due));
         // After a restart of every node, blocks can be final although no node has published them.
         if let Some(Entry { block, .. }) = next_block
             && self.can_start_task()
@@ -171,7 +181,7 @@ impl Replica {
             self.store_early(context, &block);
             self.tree.set_state(&block, BlockState::Executing);
         }
-        let leader = context.chain.get_leader(self.certificates.term());
+        let leader = context.chain.get_leader(self.certificates.regular_term());
         context.data.set_required_blocks(&missing_blocks, leader);
         self.missing_blocks = missing_blocks;
     }

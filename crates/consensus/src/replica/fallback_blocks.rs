@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use hinterland_types::{Block, BlockRef, SignedHeader};
 
-use super::Replica;
+use super::{BlockState, Replica};
 use crate::context::{Context, PeerError};
 
 /// Two blocks prove that their producer is faulty.
@@ -49,6 +49,42 @@ impl Replica {
             self.handle_block(context, header.producer.into(), block.clone())?;
         }
         Ok(Some(block))
+    }
+
+    /// Holds `block`, which an attempt has accepted, instead of the oldest one of its producer.
+    pub fn keep_fallback_block(&mut self, block: &Arc<Block>) {
+        self.fallback_blocks.retain(|held| held.id() != block.id());
+        let is_sibling = |held: &Arc<Block>| held.header().producer == block.header().producer;
+        if self.fallback_blocks.iter().filter(|held| is_sibling(held)).count()
+            == MAX_FALLBACK_BLOCKS_PER_PRODUCER
+        {
+            self.fallback_blocks.extract_if(.., |held| is_sibling(held)).next();
+        }
+        self.fallback_blocks.push(block.clone());
+    }
+
+    /// Forgets the fallback blocks that have failed replay. They would otherwise disqualify their
+    /// producer in every attempt, even after its repair.
+    pub fn remove_invalid_fallback_blocks(&mut self) {
+        self.fallback_blocks.retain(|block| !self.tree.is_invalid(block.to_ref()));
+        self.tree.remove_branches(|entry| {
+            entry.state == BlockState::Invalid && entry.block.header().is_fallback()
+        });
+    }
+
+    pub fn chosen_block(&self) -> Option<BlockRef> {
+        self.chosen_block
+    }
+
+    pub fn set_chosen_block(&mut self, block: Option<BlockRef>) {
+        self.chosen_block = block;
+    }
+
+    /// Returns whether the leader has turned to a fallback block. No other uncertified block is then
+    /// replayed, because it would delay that one.
+    pub(super) fn is_fallback_due(&self, context: &Context) -> bool {
+        context.is_due(self.progress_at() + context.timing.fallback_proposal_delay)
+            && self.iter_fallback_blocks().any(|block| !self.tree.is_invalid(block.to_ref()))
     }
 
     /// Adds to the tree those of the `required` blocks that the node holds as fallback blocks.

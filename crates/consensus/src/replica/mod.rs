@@ -13,6 +13,7 @@ mod penalties;
 mod proposals;
 mod recovery;
 mod sync;
+mod tasks;
 
 use std::sync::Arc;
 
@@ -20,6 +21,7 @@ pub(crate) use archives::Archives;
 pub(crate) use block_tree::{BlockState, BlockTree, ExecutedBlock, get_key};
 pub use catch_up::{SyncItem, SyncProgress, SyncStatus};
 pub(crate) use certificates::{Certificates, VerifiedQc};
+pub(crate) use fallback_blocks::MAX_FALLBACK_BLOCKS_PER_PRODUCER;
 use hinterland_dissemination::BlockKey;
 use hinterland_types::{
     Block, BlockRef, Chain, Directory, Evidence, FinalityProof, Height, NodeId, NodeState, Nonce,
@@ -32,6 +34,7 @@ use self::evidence::EvidenceLog;
 use self::penalties::Penalties;
 use self::proposals::VerifiedProposal;
 use self::recovery::Recovery;
+use self::tasks::TaskTracker;
 use crate::context::{Context, PeerError, Ticker};
 use crate::{Instant, Message, NodeSetup, Progress, RecoveryCertificate, Time, Timing};
 
@@ -47,6 +50,8 @@ pub(crate) struct Replica {
     directory: Arc<Directory>,
     proposal: Option<VerifiedProposal>,
     fallback_blocks: Vec<Arc<Block>>,
+    /// The block that the current attempt has chosen.
+    chosen_block: Option<BlockRef>,
     recovery: Recovery,
     /// The node answers reads once it has published this height, which covers any height that it has
     /// reported before its start. `None` until its first recovery. A new epoch does not reset it.
@@ -57,8 +62,7 @@ pub(crate) struct Replica {
     progress_poll: Ticker,
     /// The blocks that the node is working towards on a leader's word, in order of priority.
     uncertified_blocks: Vec<BlockRef>,
-    running_task_count: usize,
-    task_started_at: Instant,
+    tasks: TaskTracker,
     /// The sender and the proof of the write set that the executor is applying.
     applying: Option<(NodeId, FinalityProof)>,
     new_final_blocks: Vec<Arc<Block>>,
@@ -112,8 +116,8 @@ impl Replica {
             catch_up: CatchUp::new(setup.snapshot_threshold),
             progress_poll: Ticker::default(),
             uncertified_blocks: Vec::new(),
-            running_task_count: 0,
-            task_started_at: now.monotonic,
+            tasks: TaskTracker::default(),
+            chosen_block: None,
             applying: None,
             new_final_blocks: Vec::new(),
             finalized_block_size: 0,
@@ -149,11 +153,13 @@ impl Replica {
         self.evidence.is_offender(node)
     }
 
-    /// Iterates over the certified blocks that the node is working towards, in order of priority.
+    /// Iterates over the final, chosen and certified blocks, in order of priority.
     fn iter_certified_blocks(&self) -> impl Iterator<Item = BlockRef> + use<> {
         let justify_block = self.get_proposal().map(|proposal| proposal.justify.block());
-        [self.certificates.final_block(), self.certificates.high_qc().block()]
+        [self.certificates.final_block()]
             .into_iter()
+            .chain(self.chosen_block)
+            .chain([self.certificates.high_qc().block()])
             .chain(justify_block)
     }
 
@@ -166,13 +172,16 @@ impl Replica {
         self.progress.1
     }
 
-    /// Returns when a stall starts, unless a new block becomes final before then.
-    pub fn get_stall_start(&self, timing: &Timing) -> Instant {
-        self.progress_at() + timing.stall_timeout
+    /// Returns when a stall starts, unless a new block becomes final before then. No term would end
+    /// the wait for this node's own executor, so a replay beyond its budget defers it.
+    pub fn find_stall_start(&self, context: &Context) -> Option<Instant> {
+        let ready_at = self.tasks.find_overrun_end(context)? + context.timing.overrun_allowance;
+        Some(ready_at.max(self.progress_at() + context.timing.stall_timeout))
     }
 
-    pub fn is_stalled(&self, context: &Context) -> bool {
-        context.now.monotonic >= self.get_stall_start(context.timing)
+    /// When the replay of a block within `base_block_size` last exceeded its budget.
+    pub fn overload_at(&self) -> Instant {
+        self.tasks.overload_at()
     }
 
     /// Returns whether a quorum's statuses have arrived, so that `high_qc` covers every lock.

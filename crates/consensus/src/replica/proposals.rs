@@ -91,7 +91,7 @@ impl Replica {
     ) {
         if let Some(proposal) = &mut self.proposal
             && proposal.data().view == view
-            && sender == context.chain.get_leader(view.term)
+            && context.chain.is_leader(sender, view.term)
         {
             proposal.leader_block.get_or_insert(block);
         }

@@ -1,5 +1,7 @@
 //! A validator: it votes, answers status requests and runs the pacemaker.
 
+mod attempt_rounds;
+mod leader_monitor;
 mod pacemaker;
 mod rounds;
 mod suspicion;
@@ -8,11 +10,14 @@ mod terms;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use hinterland_types::{Block, BlockRef, Hash, NodeId, Term, TimeoutCertificate, View, Vote};
+use hinterland_types::{Block, Hash, NodeId, Role, Term, TimeoutCertificate, View, Vote};
 
+use self::attempt_rounds::vote_in_attempt;
+use self::leader_monitor::LeaderMonitor;
 use self::pacemaker::Pacemaker;
 use self::rounds::Rounds;
 use crate::context::{Context, PeerError};
+use crate::fallback::Fallback;
 use crate::replica::Replica;
 use crate::voter::{Voter, VotingState};
 use crate::{Instant, Message, Proposal, Status, StatusData};
@@ -23,6 +28,7 @@ const RECENT_VOTE_COUNT: usize = 2;
 pub(crate) struct Validator {
     voter: Voter,
     pacemaker: Pacemaker,
+    monitor: LeaderMonitor,
     rounds: Rounds,
     /// The latest votes that have been sent, oldest first.
     recent_votes: VecDeque<Arc<Vote>>,
@@ -35,6 +41,7 @@ impl Validator {
         Self {
             voter,
             pacemaker: Pacemaker::default(),
+            monitor: LeaderMonitor::default(),
             rounds: Rounds::default(),
             recent_votes: VecDeque::new(),
             next_status_times: BTreeMap::new(),
@@ -49,15 +56,19 @@ impl Validator {
         self.voter.handle_persisted(sequence);
     }
 
-    pub fn handle_connection(&mut self, peer: NodeId) {
-        if peer.as_producer().is_some() {
-            self.pacemaker.reset_backoff();
+    /// Repeats what a leader may have missed.
+    pub fn handle_connection(&self, context: &mut Context, replica: &Replica, peer: NodeId) {
+        if matches!(peer.role, Role::Leader | Role::Producer) {
+            self.pacemaker.repeat_timeouts(context, replica, peer);
+            for vote in &self.recent_votes {
+                context.send(peer, Message::Vote(vote.clone()));
+            }
         }
     }
 
     pub fn handle_final_block(&mut self, context: &Context, block: &Block) {
         if !block.header().is_fallback() {
-            self.pacemaker.suspicion.record_final_block(context, block.header().producer);
+            self.monitor.suspicion.record_final_block(context, block.header().producer);
         }
     }
 
@@ -78,22 +89,23 @@ impl Validator {
         context: &Context,
         sender: NodeId,
         term: Term,
-        handover_term: Option<Term>,
+        handback_term: Option<Term>,
     ) {
-        self.pacemaker.handle_heartbeat(context, sender, term, handover_term);
+        self.monitor.handle_heartbeat(context, sender, term, handback_term);
     }
 
     pub fn handle_join(
         &mut self,
         context: &Context,
+        replica: &Replica,
         certificate: &TimeoutCertificate,
     ) -> Result<(), PeerError> {
-        self.pacemaker.handle_join(context, certificate)
+        self.pacemaker.handle_join(context, replica, certificate)
     }
 
-    pub fn handle_complaint(&mut self, context: &Context, sender: NodeId) {
+    pub fn handle_complaint(&mut self, context: &Context, replica: &Replica, sender: NodeId) {
         if let Some(producer) = sender.as_producer() {
-            self.pacemaker.suspicion.handle_complaint(context, producer);
+            self.monitor.suspicion.handle_complaint(context, producer, replica.overload_at());
         }
     }
 
@@ -118,32 +130,40 @@ impl Validator {
         }
     }
 
-    /// Returns the block that the validator needs executed next, besides the proposed one.
-    pub fn advance(&mut self, context: &mut Context, replica: &mut Replica) -> Option<BlockRef> {
+    pub fn advance(&mut self, context: &mut Context, replica: &mut Replica, fallback: &Fallback) {
         if !self.voter.recover_lock(context, replica) {
-            return None;
+            return;
         }
         if let Some(vote) = self.voter.take_durable_vote().map(Arc::new) {
             send_vote(context, &vote);
-            self.pacemaker.suspicion.record_vote(context, &vote.data);
+            self.monitor.suspicion.record_vote(context, &vote.data);
             if self.recent_votes.len() == RECENT_VOTE_COUNT {
                 self.recent_votes.pop_front();
             }
             self.recent_votes.push_back(vote);
         }
-        self.pacemaker.advance(context, replica, &self.voter);
-        self.rounds.advance(context, replica, &mut self.voter);
-        None
+        self.monitor.observe_chain(context, replica);
+        self.pacemaker.advance(context, replica, fallback, &mut self.monitor, &self.voter);
+        match fallback.attempt() {
+            Some(attempt) => vote_in_attempt(context, replica, &mut self.voter, attempt),
+            None => self.rounds.advance(context, replica, &mut self.voter),
+        }
     }
 }
 
 /// Sends `vote` to the leader of its term, and to one reachable leader or standby in each other
-/// region. The certificate then forms in every region at once.
+/// region. The certificate then forms in every region at once. A standby shares its host with a
+/// producer, so the dedicated leaders collect for it too. In an attempt all of them collect.
 fn send_vote(context: &mut Context, vote: &Arc<Vote>) {
-    let leader = context.chain.get_leader(vote.data.view.term);
+    let term = vote.data.view.term;
+    let leader = context.chain.get_leader(term);
     let mut collectors = vec![leader];
-    for node in context.iter_leaders().filter(|&node| context.is_reachable(node)) {
-        if !collectors.iter().any(|&collector| context.share_region(collector, node)) {
+    for node in context.iter_leaders().filter(|&node| node != leader && context.is_reachable(node))
+    {
+        if term.is_attempt()
+            || (leader.role, node.role) == (Role::Producer, Role::Leader)
+            || !collectors.iter().any(|&collector| context.share_region(collector, node))
+        {
             collectors.push(node);
         }
     }

@@ -1,186 +1,160 @@
-//! Decides when a validator asks for another leader. It affects liveness only: a timeout does not
-//! stop the validator from voting in the current term.
+//! Decides which terms a validator asks for. It affects liveness only: a timeout does not stop the
+//! validator from voting in the current term.
+//!
+//! | State | The term is | The validator times out for |
+//! |---|---|---|
+//! | `Following` | Regular | A later leader if this one fails, and attempt 0 if finality stalls |
+//! | `Attempting` | An attempt at the final height | The next attempt, if this one fails |
+//! | `HandingOver` | An attempt at an earlier height | A standby, and attempt 0 if finality stalls |
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
-use hinterland_types::{Height, NodeId, Role, SignatureShare, Slot, Term, TimeoutCertificate};
+use hinterland_types::{NodeId, SignatureShare, Term, TimeoutCertificate};
 
-use super::suspicion::Suspicion;
-use super::terms::{get_next_leader_term, get_next_retry_term, get_next_standby_term};
+use super::leader_monitor::LeaderMonitor;
+use super::terms::get_handover_term;
 use crate::context::{Context, PeerError, Ticker};
+use crate::fallback::{AttemptPhase, Fallback};
 use crate::replica::Replica;
 use crate::voter::Voter;
-use crate::{Instant, Message, Timeout};
+use crate::{Decision, Message, Timeout, TimeoutReason};
 
-/// A new leader's timeouts double after each rotation without a final block, up to this factor.
-const MAX_TIMEOUT_FACTOR: u32 = 4;
+/// A term to time out for.
+pub(super) type Target = (Term, TimeoutReason);
 
-/// What the validator has observed in one term.
-#[derive(Default)]
-struct TermState {
-    term: Term,
-    started_at: Instant,
-    heartbeat_at: Instant,
-    has_proposal: bool,
-    /// Since when the latest proposal has been known to be invalid. An honest leader withdraws it.
-    invalid_since: Option<Instant>,
-    /// The term that the leader, a standby, asks to hand back to.
-    handover_term: Option<Term>,
+#[derive(Debug, Clone, Copy)]
+enum State {
+    Following { replacement: Option<Target>, is_stalled: bool },
+    Attempting { phase: AttemptPhase, has_choice: bool, is_skipped: bool },
+    HandingOver { standby_term: Term, is_stalled: bool },
+}
+
+impl State {
+    /// `first_attempt` is attempt 0 at the final height.
+    fn list_targets(self, term: Term, first_attempt: Term) -> Vec<Target> {
+        let (target, is_stalled) = match self {
+            // Once the regular terms of a height are used up, an attempt moves on to a later height.
+            Self::Following { replacement: Some((target, reason)), .. } if target.is_attempt() => {
+                (Some((first_attempt, reason)), false)
+            }
+            Self::Following { replacement, is_stalled } => (replacement, is_stalled),
+            Self::HandingOver { standby_term, is_stalled } => {
+                (Some((standby_term, TimeoutReason::Handover)), is_stalled)
+            }
+            Self::Attempting { phase, has_choice, is_skipped } => {
+                let reason = match (phase, has_choice) {
+                    _ if is_skipped => Some(TimeoutReason::AttemptSkipped),
+                    (AttemptPhase::Open, _) | (AttemptPhase::Closed, true) => None,
+                    (_, false) => Some(TimeoutReason::AttemptWithoutChoice),
+                    (AttemptPhase::Expired, true) => Some(TimeoutReason::AttemptExpired),
+                };
+                (reason.map(|reason| (term.next(), reason)), false)
+            }
+        };
+        let stall = is_stalled.then_some((first_attempt, TimeoutReason::Stall));
+        target.into_iter().chain(stall).collect()
+    }
 }
 
 #[derive(Default)]
-pub(crate) struct Pacemaker {
-    pub suspicion: Suspicion,
-    /// When the timers started, which is once recovery has the statuses.
-    started_at: Option<Instant>,
-    current: TermState,
-    /// The greatest height known to be final, and when it became known.
-    progress: (Height, Instant),
-    /// The number of terms that have started since then.
-    failed_term_count: u32,
-    /// The number of those that were a standby's, started during a stall and followed the last turn
-    /// of a dedicated leader.
-    failed_standby_count: usize,
-    /// The later terms that f + 1 validators have asked for.
+pub(super) struct Pacemaker {
+    /// The later regular terms that f + 1 validators have asked for.
     joined_terms: BTreeSet<Term>,
     /// The timeouts that are being repeated.
     timeouts: BTreeMap<Term, (SignatureShare, Ticker)>,
 }
 
 impl Pacemaker {
-    pub fn handle_heartbeat(
-        &mut self,
-        context: &Context,
-        sender: NodeId,
-        term: Term,
-        handover_term: Option<Term>,
-    ) {
-        let chain = context.chain;
-        if term == self.current.term && sender == chain.get_leader(term) {
-            self.current.heartbeat_at = context.now.monotonic;
-            self.current.handover_term = handover_term.filter(|&target| {
-                sender.role == Role::Producer
-                    && chain.get_leader(target).role == Role::Leader
-                    && target.0 / chain.rotation_length() == term.0 / chain.rotation_length() + 1
-            });
-        }
-    }
-
-    /// Returns to the shortest timeouts, with which a producer that has just become reachable gets
-    /// its term within 5 s.
-    pub fn reset_backoff(&mut self) {
-        (self.failed_term_count, self.failed_standby_count) = (0, 0);
-    }
-
-    /// Joins f + 1 timeouts: an honest validator is among their signers.
+    /// Joins f + 1 timeouts: an honest validator is among their signers. A timeout for an attempt is
+    /// never joined, or one validator whose clock is ahead could end the attempt for all.
     pub fn handle_join(
         &mut self,
         context: &Context,
+        replica: &Replica,
         certificate: &TimeoutCertificate,
     ) -> Result<(), PeerError> {
         let term = certificate.data.term;
-        if term > self.current.term && !self.joined_terms.contains(&term) {
+        if term > replica.certificates().term()
+            && !term.is_attempt()
+            && !self.joined_terms.contains(&term)
+        {
             certificate.verify(context.chain, context.chain.fault_threshold() + 1)?;
             self.joined_terms.insert(term);
         }
         Ok(())
     }
 
-    pub fn advance(&mut self, context: &mut Context, replica: &Replica, voter: &Voter) {
-        self.observe_chain(context, replica);
+    pub fn repeat_timeouts(&self, context: &mut Context, replica: &Replica, leader: NodeId) {
+        for (&term, &(share, _)) in &self.timeouts {
+            context.send(leader, create_timeout(replica, term, share));
+        }
+    }
+
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        fallback: &Fallback,
+        monitor: &mut LeaderMonitor,
+        voter: &Voter,
+    ) {
+        let term = replica.certificates().term();
+        let height = replica.certificates().final_block().height.max(term.get_height());
         // A faulty leader may show a join request to only some validators, so none of these terms
         // replaces another: the honest validators could then split between two of them for good.
-        let mut terms = self.joined_terms.clone();
-        terms.extend(self.choose_timeout_term(context, replica));
-        self.timeouts.retain(|term, _| terms.contains(term));
-        for term in terms {
-            let (share, resend) = self
-                .timeouts
-                .entry(term)
-                .or_insert_with(|| (voter.sign_timeout(context.chain, term), Ticker::default()));
+        self.joined_terms.retain(|&joined_term| joined_term > term);
+        let joined = self.joined_terms.iter().map(|&term| (term, TimeoutReason::Joined));
+        let state = poll_state(context, replica, fallback, monitor);
+        let own = state.list_targets(term, Term::for_first_attempt(height));
+        let targets = BTreeMap::from_iter(joined.chain(own));
+        self.timeouts.retain(|target, _| targets.contains_key(target));
+        for (target, reason) in targets {
+            let (share, resend) = self.timeouts.entry(target).or_insert_with(|| {
+                let detail = format_args!("from term {term} to term {target}");
+                context.record_decision(Decision::Timeout(reason), detail);
+                monitor.record_timeout(context, (target, reason));
+                (voter.sign_timeout(context.chain, target), Ticker::default())
+            });
             if resend.poll_tick(context, context.timing.resend_interval) {
-                let progress = replica.certificates().create_progress();
-                let timeout = Timeout { term, share: *share, progress };
-                context.send_to_leaders(Message::Timeout(Arc::new(timeout)));
+                context.send_to_leaders(create_timeout(replica, target, *share));
             }
         }
     }
+}
 
-    fn observe_chain(&mut self, context: &mut Context, replica: &Replica) {
-        let (now, term) = (context.now.monotonic, replica.certificates().term());
-        if self.started_at.is_none() || term != self.current.term {
-            self.started_at.get_or_insert(now);
-            // A shorter term was no turn: validators that had counted fewer standbys ended it.
-            if context.chain.get_leader(self.current.term).role == Role::Leader
-                && now >= self.current.started_at + context.timing.reply_timeout
-            {
-                self.failed_standby_count = 0;
-            }
-            self.current =
-                TermState { term, started_at: now, heartbeat_at: now, ..Default::default() };
-            self.failed_term_count = self.failed_term_count.saturating_add(1);
-            let is_standby = context.chain.get_leader(term).role == Role::Producer;
-            self.failed_standby_count += usize::from(is_standby && replica.is_stalled(context));
-            self.joined_terms.retain(|&joined_term| joined_term > term);
-            self.suspicion.start_term(context);
-            // The leader may not know yet that its term has started.
-            replica.send_progress(context, context.chain.get_leader(term));
-        }
-        if let Some(proposal) = replica.get_proposal() {
-            self.current.has_proposal = true;
-            let is_invalid = replica.tree().is_invalid(proposal.data().block);
-            self.current.invalid_since =
-                is_invalid.then(|| self.current.invalid_since.unwrap_or(now));
-        }
-        self.suspicion.record_certificate(context, replica.certificates().high_qc().view());
-        let final_height = replica.certificates().final_block().height;
-        if final_height > self.progress.0 {
-            let previous_at = self.progress.1.max(self.current.started_at);
-            self.suspicion.record_block_gap(context, now.duration_since(previous_at));
-            self.progress = (final_height, now);
-            self.reset_backoff();
-        }
+/// Returns the current state, and sets the timers at which it can change.
+fn poll_state(
+    context: &mut Context,
+    replica: &Replica,
+    fallback: &Fallback,
+    monitor: &LeaderMonitor,
+) -> State {
+    if let Some(attempt) = fallback.attempt() {
+        let (phase, ends_at) = attempt.get_phase(context.now.monotonic);
+        ends_at.into_iter().for_each(|deadline| context.set_timer(deadline));
+        let has_choice = replica.chosen_block().is_some();
+        return State::Attempting { phase, has_choice, is_skipped: fallback.is_attempt_skipped() };
     }
-
-    fn choose_timeout_term(&self, context: &mut Context, replica: &Replica) -> Option<Term> {
-        let (chain, timing, current) = (context.chain, context.timing, &self.current);
-        // Until genesis and after this node's start, the leader gets time to connect.
-        let connected_by = self.started_at.unwrap_or_default() + timing.heartbeat_timeout * 2;
-        let is_leader_dead = context.poll_deadline(connected_by)
-            && context.poll_deadline(context.get_slot_deadline(Slot(0), Duration::ZERO))
-            && (!context.is_reachable(chain.get_leader(current.term))
-                || context.poll_deadline(current.heartbeat_at + timing.heartbeat_timeout));
-
-        if context.poll_deadline(replica.get_stall_start(timing)) {
-            let rotation_count = self.failed_term_count / (chain.rotation_length() as u32 + 1);
-            let factor = 2u32.saturating_pow(rotation_count).min(MAX_TIMEOUT_FACTOR);
-            let is_retry = self.failed_standby_count >= chain.count_nodes(Role::Producer);
-            let timeout = match (chain.get_leader(current.term).role, current.has_proposal) {
-                // The 5 s allow for seven standbys only.
-                (Role::Leader, _) if !is_retry => Duration::ZERO,
-                (Role::Leader, _) => timing.first_finality_timeout + timing.producer_timeout,
-                (_, false) => timing.reply_timeout * factor,
-                (_, true) => timing.first_finality_timeout * factor,
-            };
-            let has_failed = is_leader_dead
-                || current.invalid_since.is_some()
-                || context.poll_deadline(current.started_at + timeout);
-            let retry_term = Some(get_next_retry_term(chain, current.term))
-                .filter(|&term| is_retry && context.is_reachable(chain.get_leader(term)));
-            has_failed.then(|| retry_term.unwrap_or(get_next_standby_term(chain, current.term)))
-        } else if is_leader_dead
-            || current
-                .invalid_since
-                .is_some_and(|at| context.poll_deadline(at + timing.heartbeat_timeout))
-            || self.suspicion.is_leader_suspect(context)
-        {
-            Some(get_next_leader_term(chain, current.term))
-        } else {
-            current.handover_term.filter(|&term| context.is_reachable(chain.get_leader(term)))
-        }
+    // Without a fallback block no producer is reachable, and no other term would help.
+    let is_stalled = replica.iter_fallback_blocks().next().is_some()
+        && replica.find_stall_start(context).is_some_and(|start| context.poll_deadline(start));
+    let certificates = replica.certificates();
+    if !certificates.term().is_attempt() {
+        return State::Following { replacement: monitor.poll_replacement(context), is_stalled };
     }
+    let standby_term = get_handover_term(
+        context.chain,
+        certificates.regular_term(),
+        certificates.final_block().height,
+        monitor.is_leader_suspected(),
+    );
+    State::HandingOver { standby_term, is_stalled }
+}
+
+fn create_timeout(replica: &Replica, term: Term, share: SignatureShare) -> Message {
+    let progress = replica.certificates().create_progress();
+    Message::Timeout(Arc::new(Timeout { term, share, progress }))
 }
 
 #[cfg(test)]

@@ -1,12 +1,11 @@
 //! Detects a leader that finalizes blocks, but late or without an honest producer's.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use hinterland_types::{ProducerIndex, View, VoteData};
 
-use crate::Instant;
 use crate::context::Context;
+use crate::{Instant, TimeoutReason};
 
 /// The number of late events in a row that first make a leader suspect.
 const INITIAL_LATE_LIMIT: u32 = 3;
@@ -53,25 +52,25 @@ struct ProducerRecord {
 
 #[derive(Default)]
 pub(crate) struct Suspicion {
-    term_started_at: Instant,
-    /// The leader is suspect until this instant.
-    expiry: Instant,
+    leader_since: Instant,
+    /// Why the leader should be replaced, and until when.
+    verdict: Option<(TimeoutReason, Instant)>,
     /// The view and the time of the vote whose certificate is awaited.
     awaited_vote: Option<(View, Instant)>,
     certificates: LatenessCounter,
-    final_blocks: LatenessCounter,
     producers: BTreeMap<ProducerIndex, ProducerRecord>,
 }
 
 impl Suspicion {
-    pub fn is_leader_suspect(&self, context: &Context) -> bool {
-        context.now.monotonic < self.expiry
+    pub fn find_reason(&self, context: &Context) -> Option<TimeoutReason> {
+        self.verdict.filter(|&(_, expiry)| !context.is_due(expiry)).map(|(reason, _)| reason)
     }
 
-    pub fn start_term(&mut self, context: &Context) {
-        self.term_started_at = context.now.monotonic;
-        (self.expiry, self.awaited_vote) = (Instant::default(), None);
-        (self.certificates.late_count, self.final_blocks.late_count) = (0, 0);
+    pub fn start_leader(&mut self, context: &Context) {
+        self.leader_since = context.now.monotonic;
+        self.verdict = None;
+        self.awaited_vote = None;
+        self.certificates.late_count = 0;
         for record in self.producers.values_mut() {
             record.complaint_count += u64::from(std::mem::take(&mut record.has_complained_in_term));
         }
@@ -79,7 +78,7 @@ impl Suspicion {
 
     /// Only commit rounds count, because a first round also waits for data and for replay.
     pub fn record_vote(&mut self, context: &Context, vote: &VoteData) {
-        if vote.get_finalized_block().is_some() {
+        if vote.get_finalized_block().is_some() && !vote.view.term.is_attempt() {
             self.awaited_vote.get_or_insert((vote.view, context.now.monotonic));
         }
     }
@@ -88,15 +87,8 @@ impl Suspicion {
         if let Some((_, voted_at)) = self.awaited_vote.take_if(|(view, _)| *view <= high_view) {
             let is_late = context.now.monotonic > voted_at + context.timing.late_certificate_delay;
             if self.certificates.record_event(is_late) {
-                self.suspect_leader(context);
+                self.suspect_leader(context, TimeoutReason::LateCertificates);
             }
-        }
-    }
-
-    /// Records the time between the last two final blocks.
-    pub fn record_block_gap(&mut self, context: &Context, gap: Duration) {
-        if self.final_blocks.record_event(gap > context.timing.late_block_gap) {
-            self.suspect_leader(context);
         }
     }
 
@@ -107,19 +99,24 @@ impl Suspicion {
 
     /// Accepts the complaint of a producer that has had no final block for the omission timeout.
     /// An honest producer reaches its own standby within one rotation of complaints, so the timeout
-    /// doubles with each further rotation.
-    pub fn handle_complaint(&mut self, context: &Context, producer: ProducerIndex) {
+    /// doubles with each further rotation. It restarts at `overload_at`, which no leader can remedy.
+    pub fn handle_complaint(
+        &mut self,
+        context: &Context,
+        producer: ProducerIndex,
+        overload_at: Instant,
+    ) {
         let record = self.producers.entry(producer).or_default();
         let rotation_count = record.complaint_count / context.chain.rotation_length();
         let backoff = 1 << rotation_count.min(MAX_BACKOFF_EXPONENT.into());
-        let omitted_since = record.last_block_at.max(self.term_started_at);
+        let omitted_since = record.last_block_at.max(self.leader_since).max(overload_at);
         if context.now.monotonic >= omitted_since + context.timing.omission_timeout * backoff {
             record.has_complained_in_term = true;
-            self.suspect_leader(context);
+            self.suspect_leader(context, TimeoutReason::ProducerComplaint);
         }
     }
 
-    fn suspect_leader(&mut self, context: &Context) {
-        self.expiry = context.now.monotonic + context.timing.stall_timeout;
+    fn suspect_leader(&mut self, context: &Context, reason: TimeoutReason) {
+        self.verdict = Some((reason, context.now.monotonic + context.timing.suspicion_duration));
     }
 }

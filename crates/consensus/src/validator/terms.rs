@@ -6,15 +6,16 @@
 //! timeout certificate and reveals it later, and at most six faulty ones of seven precede an honest
 //! one.
 
-use hinterland_types::{Chain, Role, Term};
+use hinterland_types::{Chain, Height, Role, Term};
 
 /// Returns the term of the standby that follows `term`.
 pub(super) fn get_next_standby_term(chain: &Chain, term: Term) -> Term {
     let is_standby = chain.get_leader(term).role == Role::Producer;
-    let rotation = term.0 / chain.rotation_length() + u64::from(is_standby);
+    let rotation = term.get_offset() / chain.rotation_length() + u64::from(is_standby);
     let dedicated_count = chain.count_nodes(Role::Leader) as u64;
     let standby_index = rotation % chain.count_nodes(Role::Producer) as u64;
-    Term(rotation * chain.rotation_length() + dedicated_count + standby_index)
+    let offset = rotation * chain.rotation_length() + dedicated_count + standby_index;
+    Term::from_offset(term.get_height(), offset)
 }
 
 /// Returns the term of the next dedicated leader, or of a standby after the last of them.
@@ -25,16 +26,22 @@ pub(super) fn get_next_leader_term(chain: &Chain, term: Term) -> Term {
     }
 }
 
-/// Returns the term that follows `term` once every standby has failed. A dedicated leader then gets
-/// a turn, because it may be the only leader that is not overloaded. Which one changes with each
-/// cycle of the standbys.
-pub(super) fn get_next_retry_term(chain: &Chain, term: Term) -> Term {
-    if chain.get_leader(term).role == Role::Leader {
-        return get_next_standby_term(chain, term);
+/// Returns the standby's term that follows an attempt. It is in the range of `final_height`, and
+/// continues the rotation from `regular_term`. A standby that is not suspected leads again.
+pub(super) fn get_handover_term(
+    chain: &Chain,
+    regular_term: Term,
+    final_height: Height,
+    is_leader_suspected: bool,
+) -> Term {
+    // A multiple of the cycle of standbys that leaves about half of the regular terms unused.
+    let cycle_length = chain.rotation_length() * chain.count_nodes(Role::Producer) as u64;
+    let modulus = (Term::FIRST_ATTEMPT_OFFSET / 2).next_multiple_of(cycle_length);
+    let term = Term::from_offset(final_height, regular_term.get_offset() % modulus);
+    match chain.get_leader(term).role {
+        Role::Producer if !is_leader_suspected => term,
+        _ => get_next_standby_term(chain, term),
     }
-    let rotation = term.0 / chain.rotation_length() + 1;
-    let cycle = rotation / chain.count_nodes(Role::Producer) as u64;
-    Term(rotation * chain.rotation_length() + cycle % chain.count_nodes(Role::Leader) as u64)
 }
 
 #[cfg(test)]

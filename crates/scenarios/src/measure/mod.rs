@@ -53,7 +53,7 @@ pub struct Measurement {
     pub seal_to_final_ms: Percentiles,
     #[serde(flatten)]
     pub blocks: BlockReport,
-    /// The increase of the nodes' median term.
+    /// The increase of the nodes' median term. A fallback attempt adds at least 2¹⁷.
     pub term_increase: u64,
     /// The greatest number of final blocks that a reachable node lacks after the run.
     pub final_max_lag: u64,

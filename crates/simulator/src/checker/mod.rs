@@ -183,7 +183,7 @@ impl Checker {
         if justify_view < lock {
             return Err(Violation::LockViolated { node, view, justify_view, lock });
         }
-        // A confirmation round may name a final block, which an earlier quorum has stored.
+        // A commit round may name a final block, which an earlier quorum has stored.
         let is_final = block.height <= history.final_height;
         let is_replayed = history.replayed.contains(&block.id);
         if !is_replayed && !is_final {

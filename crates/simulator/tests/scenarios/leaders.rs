@@ -125,7 +125,7 @@ fn leader_that_finalizes_only_rare_empty_blocks_is_replaced() -> TestResult {
     Ok(())
 }
 
-/// Makes the validators certify 30 confirmation rounds of `leader-0` that all have one `justify`.
+/// Makes the validators certify 30 commit rounds of `leader-0` that all have one `justify`.
 fn collect_withheld_certificates(
     cluster: &mut Cluster,
 ) -> Result<Vec<QuorumCertificate>, Violation> {

@@ -1,10 +1,12 @@
 //! Fault scenarios in virtual time. The cluster checks every promise after each event, so a test
 //! asserts only what its scenario adds. `SIMULATOR_TRACE=1` with `--nocapture` prints the events.
 
+mod attacks;
 mod catch_up;
 mod checker;
 mod data_path;
 mod epochs;
+mod fallback;
 mod leaders;
 mod memory;
 mod overload;
@@ -12,6 +14,7 @@ mod partitions;
 mod producers;
 mod recovery;
 mod regions;
+mod regressions;
 mod relays;
 mod replay_lag;
 mod snapshots;

@@ -1,4 +1,4 @@
-//! Dedicated leaders that avert or end a stall which no standby could end.
+//! Slow producers, and the fallback blocks with which a leader averts a stall.
 
 use crate::support::*;
 
@@ -41,7 +41,7 @@ fn most_trades_settle_through_a_slow_producer_to_which_the_others_stream_alone()
         let mut cluster =
             start_with_withheld_streams(config.with_fault([producer(6)], SLOW_BLOCKS))?;
         cluster.run_for_ms(30_000)?;
-        assert_steady_progress(&cluster, Duration::ZERO);
+        assert_steady_progress(&cluster);
     }
     Ok(())
 }
@@ -54,27 +54,25 @@ fn most_trades_settle_through_a_slow_producer_while_the_others_send_invalid_bloc
     let config = config.with_fault([0, 1, 2, 3, 4, 6].map(producer), Fault::Invalid);
     let mut cluster = start_cluster(config.with_fault([producer(5)], SLOW_BLOCKS))?;
     cluster.run_for_ms(30_000)?;
-    // By then the leader has evidence against all six.
-    assert_steady_progress(&cluster, 6 * SECOND);
+    assert_steady_progress(&cluster);
     Ok(())
 }
 
-/// Asserts that 90% of 33 s of `HIGH_LOAD` has settled, with no stall since `start`.
+/// Asserts that 90% of 33 s of `HIGH_LOAD` has settled, with no stall.
 #[track_caller]
-fn assert_steady_progress(cluster: &Cluster, start: Duration) {
+fn assert_steady_progress(cluster: &Cluster) {
     let headers = cluster.final_blocks().iter().map(|entry| entry.block.header());
     let trade_count: u32 = headers.map(|header| header.trade_count).sum();
     assert!(trade_count > 33 * 9_000, "trade_count is {trade_count}");
-    let gaps = [Duration::ZERO, start].map(|start| cluster.get_longest_gap(start));
-    assert!(gaps[0] < MAX_FINALITY_GAP && gaps[1] < SECOND * 3 / 2, "gaps are {gaps:?}");
+    let gap = cluster.get_longest_gap(Duration::ZERO);
+    assert!(gap < SECOND * 3 / 2, "gap is {gap:?}");
 }
 
 /// The validators cannot fetch that block, and the leader does not know that in advance.
 #[test]
 fn leader_keeps_its_term_when_a_large_proposed_block_gets_no_votes() -> TestResult {
     let config = ClusterConfig { load: HIGH_LOAD, ..create_config(4) };
-    // The fault only tells the checker that a slot may be missed.
-    let mut cluster = start_cluster(config.with_fault([leader(0)], Fault::Slow(Duration::ZERO)))?;
+    let mut cluster = start_cluster(config)?;
     cluster.set_interceptor(|Envelope { recipient, message, .. }| {
         let Some(header) = message.find_block_header() else { return Some(Duration::ZERO) };
         (header.slot != Slot(8) || recipient.role != Role::Validator).then_some(Duration::ZERO)
@@ -86,14 +84,13 @@ fn leader_keeps_its_term_when_a_large_proposed_block_gets_no_votes() -> TestResu
     cluster.run_until_converged()
 }
 
-/// Their standbys need 450 ms per certificate too, so none of them ends a stall in its first term.
+/// Their standbys need 450 ms per certificate too.
 #[test]
 fn stall_ends_although_every_standby_is_slow() -> TestResult {
-    for (has_earlier_terms, timeout_ms) in [(false, 4_000), (true, 6_000)] {
+    for has_earlier_terms in [false, true] {
         let config = create_config(4).with_fault((0..7).map(producer), SLOW_BLOCKS);
         let mut cluster = start_cluster(config)?;
-        // The stall then starts with another standby. The paused validators also miss a final block,
-        // and so count three failed standbys fewer than the others.
+        // The stall then starts with another standby. The paused validators also miss a final block.
         if has_earlier_terms {
             (0..3).for_each(|index| cluster.kill_process(leader(index)));
             cluster.run_for_ms(500)?;
@@ -104,7 +101,7 @@ fn stall_ends_although_every_standby_is_slow() -> TestResult {
         cluster.run_for_ms(1_600)?;
         let height = cluster.get_final_height();
         cluster.heal_cluster();
-        cluster.run_for_ms(timeout_ms)?;
+        cluster.run_for_ms(4_000)?;
         assert!(cluster.get_final_height() > height, "has_earlier_terms is {has_earlier_terms}");
         cluster.run_until_converged()?;
     }

@@ -145,17 +145,19 @@ fn collect_handover_certificates(cluster: &mut Cluster) -> Result<[Message; 3], 
         (sender.role != Role::Leader).then_some(Duration::ZERO)
     });
     cluster.run_for_ms(5_000)?;
-    let (term, handover_terms) = (Term(3), [10, 11, 12].map(Term));
+    let term = get_status(cluster, producer(6)).term;
+    assert_eq!(term.get_offset(), 3);
+    let handback_terms = [10, 11, 12].map(|offset| Term::from_offset(term.get_height(), offset));
     for node in (0..3).map(validator) {
-        for handover_term in handover_terms.map(Some) {
-            let request = Message::LeaderHeartbeat { term, handover_term };
+        for handback_term in handback_terms.map(Some) {
+            let request = Message::LeaderHeartbeat { term, handback_term };
             cluster.inject_message(producer(0), node, request);
         }
         cluster.run_for_ms(1_500)?;
     }
     assert_eq!(get_status(cluster, producer(6)).term, term);
     let (chain, timeouts) = (cluster.chain(), Vec::from_iter(timeouts.try_iter()));
-    Ok(handover_terms.map(|term| {
+    Ok(handback_terms.map(|term| {
         let (signers, shares): (Vec<_>, Vec<_>) = (timeouts.iter())
             .filter(|(_, timeout)| timeout.term == term)
             .map(|(signer, timeout)| (ValidatorIndex(signer.index), timeout.share))

@@ -1,8 +1,50 @@
-use super::get_next_standby_term;
+use super::{AttemptPhase, State};
 use crate::tests::harness::*;
 
 #[test]
-fn validator_that_joined_a_later_term_still_asks_for_the_next_standby() {
+fn each_state_has_its_targets_and_reasons() {
+    use AttemptPhase::*;
+    use TimeoutReason::*;
+    let first = Term::for_first_attempt(Height(1));
+    let (stall, next) = ((first, Stall), first.next());
+    let failure = (Term(1), HeartbeatMissing);
+    let last_failure = (Term(Term::FIRST_ATTEMPT_OFFSET), HeartbeatMissing);
+    let following = |replacement, is_stalled| State::Following { replacement, is_stalled };
+    let attempting =
+        |phase, has_choice, is_skipped| State::Attempting { phase, has_choice, is_skipped };
+    let handing_over = |is_stalled| State::HandingOver { standby_term: Term(2), is_stalled };
+    let cases = [
+        (following(None, false), vec![]),
+        (following(None, true), vec![stall]),
+        (following(Some(failure), true), vec![failure, stall]),
+        (following(Some(last_failure), false), vec![(first, HeartbeatMissing)]),
+        (attempting(Open, false, false), vec![]),
+        (attempting(Open, true, true), vec![(next, AttemptSkipped)]),
+        (attempting(Closed, true, false), vec![]),
+        (attempting(Closed, false, false), vec![(next, AttemptWithoutChoice)]),
+        (attempting(Expired, true, false), vec![(next, AttemptExpired)]),
+        (handing_over(false), vec![(Term(2), Handover)]),
+        (handing_over(true), vec![(Term(2), Handover), stall]),
+    ];
+    for (state, expected) in cases {
+        assert_eq!(state.list_targets(first, first), expected, "{state:?}");
+    }
+}
+
+#[test]
+fn validator_times_out_for_an_attempt_only_once_it_holds_a_fallback_block() {
+    let is_for_attempt =
+        |message: &_| matches!(message, Message::Timeout(t) if t.term.is_attempt());
+    let mut validator = TestNode::start_recovered(VALIDATOR);
+    validator.advance_time_ms(10_000);
+    assert_eq!(validator.count_sent(is_for_attempt), 0);
+    let header = build_block(BlockHeader::FALLBACK_ATTEMPT).signed_header().clone();
+    validator.deliver_message(PRODUCER, Message::FallbackBlock(header.into()));
+    assert_eq!(validator.count_sent(is_for_attempt), 1);
+}
+
+#[test]
+fn validator_that_joined_a_later_term_still_asks_for_the_next_leader() {
     let (chain, joined_term) = (&FIXTURE.chain, Term(5));
     let data = TimeoutData { epoch: Epoch(0), term: joined_term };
     let shares = [1, 2].map(|index| chain.sign_share(get_voting_key(index), &data));
@@ -15,7 +57,7 @@ fn validator_that_joined_a_later_term_still_asks_for_the_next_standby() {
     validator.deliver_message(LEADER, request);
     validator.sent_messages.clear();
     validator.advance_time_ms(2_000);
-    for term in [get_next_standby_term(chain, Term(0)), joined_term] {
+    for term in [Term(1), joined_term] {
         let is_timeout = |message: &_| matches!(message, Message::Timeout(t) if t.term == term);
         assert_eq!(validator.count_sent(is_timeout), 1, "timeouts for term {term}");
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::iter::successors;
 
-use super::{get_next_leader_term, get_next_retry_term, get_next_standby_term};
+use super::{get_handover_term, get_next_leader_term, get_next_standby_term};
 use crate::tests::harness::*;
 
 fn list_terms(first: u64, count: usize, get_next_term: fn(&Chain, Term) -> Term) -> Vec<Term> {
@@ -43,6 +43,12 @@ fn dead_leaders_are_followed_by_the_dedicated_leaders_then_the_standbys() {
 }
 
 #[test]
-fn retry_gives_each_dedicated_leader_a_term_and_skips_no_standby() {
-    assert_eq!(list_terms(2, 8, get_next_retry_term), [5, 8, 10, 14, 16, 17, 21, 23].map(Term));
+fn handover_continues_the_rotation_in_the_range_of_the_final_height() {
+    // The last offset is 17 beyond a multiple of the cycle of 15 terms.
+    let cases = [(0, false, 2), (1, true, 2), (2, false, 2), (2, true, 8), (65_567, false, 17)];
+    for (offset, is_suspected, expected) in cases {
+        let term = Term::from_offset(Height(3), offset);
+        let target = get_handover_term(&FIXTURE.chain, term, Height(9), is_suspected);
+        assert_eq!(target, Term::from_offset(Height(9), expected), "offset {offset}");
+    }
 }

@@ -14,45 +14,47 @@ const MAX_BACKOFF_EXPONENT: u32 = 8;
 const STABLE_TERM_DURATION: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
-pub(super) struct Handover {
+pub(super) struct Handback {
     term: Term,
-    term_started_at: Instant,
+    leader_since: Instant,
     backoff_exponent: u32,
     /// The slot in which this node started.
     first_slot: Option<Slot>,
 }
 
-impl Handover {
+impl Handback {
     /// Until a block of this node's lifetime is final, the whole network may be starting. A term
     /// that ends then says nothing about its leader.
     pub fn observe_term(&mut self, context: &Context, term: Term, final_slot: Slot) {
         let first_slot =
             *self.first_slot.get_or_insert(context.chain.get_slot_at(context.now.wall));
-        if term == self.term {
+        let previous_leader = context.chain.get_leader(std::mem::replace(&mut self.term, term));
+        if previous_leader == context.chain.get_leader(term) {
             return;
         }
         let now = context.now.monotonic;
-        if final_slot > first_slot && context.chain.get_leader(self.term).role == Role::Leader {
-            self.backoff_exponent = match now >= self.term_started_at + STABLE_TERM_DURATION {
+        if final_slot > first_slot && previous_leader.role == Role::Leader {
+            self.backoff_exponent = match now >= self.leader_since + STABLE_TERM_DURATION {
                 true => 0,
                 false => (self.backoff_exponent + 1).min(MAX_BACKOFF_EXPONENT),
             };
         }
-        (self.term, self.term_started_at) = (term, now);
+        self.leader_since = now;
     }
 
     /// Returns the term of a live dedicated leader in the next rotation, once the delay has passed.
     /// Each rotation tries another leader first, because the one that failed may still be alive.
     pub fn choose_term(&self, context: &Context, detector: &FailureDetector) -> Option<Term> {
         let chain = context.chain;
-        let due_at = self.term_started_at + INITIAL_DELAY * (1 << self.backoff_exponent);
+        let due_at = self.leader_since + INITIAL_DELAY * (1 << self.backoff_exponent);
         if context.node.role != Role::Producer || context.now.monotonic < due_at {
             return None;
         }
-        let rotation = self.term.0 / chain.rotation_length() + 1;
+        let rotation = self.term.get_offset() / chain.rotation_length() + 1;
         let leader_count = chain.count_nodes(Role::Leader) as u64;
         (rotation..rotation + leader_count)
-            .map(|index| Term(rotation * chain.rotation_length() + index % leader_count))
+            .map(|index| rotation * chain.rotation_length() + index % leader_count)
+            .map(|offset| Term::from_offset(self.term.get_height(), offset))
             .find(|&term| detector.is_alive(context, chain.get_leader(term)))
     }
 }

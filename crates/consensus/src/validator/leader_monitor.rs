@@ -1,0 +1,134 @@
+//! Decides whether the leader of the latest regular term should be replaced, and by whom.
+
+use std::time::Duration;
+
+use hinterland_types::{NodeId, Role, Slot, Term};
+
+use super::pacemaker::Target;
+use super::suspicion::Suspicion;
+use super::terms::{get_next_leader_term, get_next_standby_term};
+use crate::context::Context;
+use crate::replica::Replica;
+use crate::{Instant, TimeoutReason};
+
+/// What the validator has observed in one term.
+#[derive(Default)]
+struct TermState {
+    term: Term,
+    heartbeat_at: Instant,
+    /// Since when the latest proposal has been known to be invalid.
+    invalid_since: Option<Instant>,
+    /// The term that the leader, a standby, asks to hand back to.
+    handback_term: Option<Term>,
+}
+
+#[derive(Default)]
+pub(super) struct LeaderMonitor {
+    pub suspicion: Suspicion,
+    /// When the timers started, which is once recovery has the statuses.
+    started_at: Option<Instant>,
+    current: TermState,
+    /// Since when the leader has led. It may have had several terms, with attempts between them.
+    leader_since: Instant,
+    is_leader_suspected: bool,
+}
+
+impl LeaderMonitor {
+    pub fn is_leader_suspected(&self) -> bool {
+        self.is_leader_suspected
+    }
+
+    pub fn handle_heartbeat(
+        &mut self,
+        context: &Context,
+        sender: NodeId,
+        term: Term,
+        handback_term: Option<Term>,
+    ) {
+        let chain = context.chain;
+        if term == self.current.term && chain.is_leader(sender, term) {
+            self.current.heartbeat_at = context.now.monotonic;
+            self.current.handback_term = handback_term.filter(|&target| {
+                sender.role == Role::Producer
+                    && chain.get_leader(target).role == Role::Leader
+                    && (term..get_next_standby_term(chain, term)).contains(&target)
+            });
+        }
+    }
+
+    /// A leader that started shortly before a stall is not its cause, and keeps its turn.
+    pub fn record_timeout(&mut self, context: &Context, (target, reason): Target) {
+        self.is_leader_suspected |= match reason {
+            TimeoutReason::Stall => {
+                context.is_due(self.leader_since + context.timing.min_leader_tenure)
+            }
+            TimeoutReason::Joined => target.get_offset() > self.current.term.get_offset(),
+            TimeoutReason::LeaderDisconnected
+            | TimeoutReason::HeartbeatMissing
+            | TimeoutReason::InvalidProposal
+            | TimeoutReason::LateCertificates
+            | TimeoutReason::ProducerComplaint
+            | TimeoutReason::Handback => true,
+            TimeoutReason::AttemptWithoutChoice
+            | TimeoutReason::AttemptExpired
+            | TimeoutReason::AttemptSkipped
+            | TimeoutReason::Handover => false,
+        };
+    }
+
+    pub fn observe_chain(&mut self, context: &Context, replica: &Replica) {
+        let now = context.now.monotonic;
+        let term = replica.certificates().regular_term();
+        let is_first = self.started_at.is_none();
+        self.started_at.get_or_insert(now);
+        if is_first || context.chain.get_leader(term) != context.chain.get_leader(self.current.term)
+        {
+            self.leader_since = now;
+            self.is_leader_suspected = false;
+            self.suspicion.start_leader(context);
+        }
+        if is_first || term != self.current.term {
+            self.current = TermState { term, heartbeat_at: now, ..Default::default() };
+        }
+        if let Some(proposal) = replica.get_proposal() {
+            let is_invalid = replica.tree().is_invalid(proposal.data().block);
+            self.current.invalid_since =
+                is_invalid.then(|| self.current.invalid_since.unwrap_or(now));
+        }
+        self.suspicion.record_certificate(context, replica.certificates().high_qc().view());
+    }
+
+    /// Returns the term that should follow, and sets the timers at which that can change.
+    pub fn poll_replacement(&self, context: &mut Context) -> Option<Target> {
+        let chain = context.chain;
+        let TermState { term, handback_term, .. } = self.current;
+        match self.poll_failure(context).or(self.suspicion.find_reason(context)) {
+            Some(reason @ TimeoutReason::ProducerComplaint) => {
+                Some((get_next_standby_term(chain, term), reason))
+            }
+            Some(reason) => Some((get_next_leader_term(chain, term), reason)),
+            None => handback_term
+                .filter(|&target| context.is_reachable(chain.get_leader(target)))
+                .map(|target| (target, TimeoutReason::Handback)),
+        }
+    }
+
+    fn poll_failure(&self, context: &mut Context) -> Option<TimeoutReason> {
+        let timeout = context.timing.heartbeat_timeout;
+        let TermState { term, heartbeat_at, invalid_since, .. } = self.current;
+        // Until genesis and after this node's start, the leader gets time to connect.
+        if !context.poll_deadline(self.started_at? + context.timing.recovery_time)
+            || !context.poll_deadline(context.get_slot_deadline(Slot(0), Duration::ZERO))
+        {
+            None
+        } else if !context.is_reachable(context.chain.get_leader(term)) {
+            Some(TimeoutReason::LeaderDisconnected)
+        } else if context.poll_deadline(heartbeat_at + timeout) {
+            Some(TimeoutReason::HeartbeatMissing)
+        } else {
+            context
+                .poll_deadline(invalid_since? + timeout)
+                .then_some(TimeoutReason::InvalidProposal)
+        }
+    }
+}

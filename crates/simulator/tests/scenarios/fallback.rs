@@ -1,0 +1,217 @@
+//! Stalls that combine several faults, and the time to the next final block.
+
+use crate::support::*;
+
+fn create_slow_config() -> ClusterConfig {
+    create_config(4).with_fault((0..7).map(producer), SLOW_BLOCKS)
+}
+
+#[track_caller]
+fn assert_gap(name: &str, cluster: &Cluster, start: Duration, limit: Duration) {
+    let gap = cluster.get_longest_gap(start);
+    println!("{name}: longest gap {gap:.3?}");
+    assert!(gap < limit, "{name}: gap is {gap:?}");
+}
+
+/// Returns the time at which the quorum is back.
+fn pause_quorum(cluster: &mut Cluster, duration_ms: u64) -> Result<Duration, Violation> {
+    (0..2).for_each(|index| cluster.pause_process(validator(index)));
+    cluster.run_for_ms(duration_ms)?;
+    (0..2).for_each(|index| cluster.restore_process(validator(index)));
+    Ok(cluster.now())
+}
+
+#[test]
+fn stall_ends_while_slow_producers_keep_restarting() -> TestResult {
+    for restarted_count in [1, 7] {
+        let mut cluster = start_cluster(create_slow_config())?;
+        let start = pause_quorum(&mut cluster, 2_000)?;
+        for index in 0..60 {
+            cluster.kill_process(producer(index % restarted_count));
+            cluster.restore_process(producer(index % restarted_count));
+            cluster.run_for_ms(500)?;
+        }
+        assert_gap("restarting producers", &cluster, start, MAX_FINALITY_GAP);
+        cluster.run_until_converged()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn stall_of_slow_producers_ends_while_an_idle_leader_is_dead() -> TestResult {
+    for index in [1, 2] {
+        let mut cluster = start_cluster(create_slow_config())?;
+        cluster.kill_process(leader(index));
+        let start = pause_quorum(&mut cluster, 2_000)?;
+        cluster.run_for_ms(15_000)?;
+        assert_gap("idle leader dead", &cluster, start, MAX_FINALITY_GAP);
+        cluster.run_until_converged()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn slow_producers_finalize_while_the_leaders_keep_pausing() -> TestResult {
+    for pause_ms in (200..=600).step_by(100) {
+        let mut cluster = start_cluster(create_slow_config())?;
+        for _ in 0..30 {
+            (0..3).for_each(|index| cluster.pause_process(leader(index)));
+            cluster.run_for_ms(pause_ms)?;
+            cluster.heal_cluster();
+            cluster.run_for_ms(400)?;
+        }
+        assert_gap("pausing leaders", &cluster, Duration::ZERO, MAX_FINALITY_GAP);
+        cluster.run_until_converged()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn one_slow_producer_finalizes_without_any_other_leader() -> TestResult {
+    for delay_ms in [2, 50] {
+        let link = LinkQuality::with_delay_ms(delay_ms, delay_ms);
+        let config = create_slow_config().with_fault((0..6).map(producer), Fault::Mute);
+        let mut cluster = start_cluster(ClusterConfig { link, ..config })?;
+        (0..3).for_each(|index| cluster.kill_process(leader(index)));
+        cluster.run_for_ms(40_000)?;
+        assert_gap("one slow producer", &cluster, Duration::ZERO, MAX_FINALITY_GAP);
+    }
+    Ok(())
+}
+
+/// The other leaders and standbys start attempts, and aggregate no vote.
+#[test]
+fn honest_producer_that_returns_after_many_failed_attempts_ends_the_stall() -> TestResult {
+    let disruptions: [fn(&mut Cluster, NodeId); 2] =
+        [Cluster::kill_process, Cluster::pause_process];
+    for (absence_ms, disrupt) in
+        (60_000..75_000).step_by(2_500).zip(disruptions.into_iter().cycle())
+    {
+        let link = LinkQuality::with_delay_ms(50, 50);
+        let scripted_nodes = list_nodes(0..3, 0..6, 0..0);
+        let mut cluster =
+            start_cluster(ClusterConfig { link, scripted_nodes, ..create_config(4) })?;
+        cluster.set_interceptor(|Envelope { recipient, message, .. }| {
+            (recipient == producer(6) || !matches!(message, Message::Vote(_)))
+                .then_some(Duration::ZERO)
+        });
+        disrupt(&mut cluster, producer(6));
+        cluster.run_for_ms(absence_ms)?;
+        let attempt_number = get_status(&cluster, validator(0)).term.find_attempt_number();
+        assert!(attempt_number > Some(8), "attempt_number is {attempt_number:?}");
+        cluster.heal_cluster();
+        let start = cluster.now();
+        cluster.run_for_ms(6_000)?;
+        assert_gap("returning producer", &cluster, start, MAX_FINALITY_GAP);
+    }
+    Ok(())
+}
+
+#[test]
+fn quorum_that_returns_at_any_point_of_an_attempt_ends_the_stall() -> TestResult {
+    for offset_ms in (0..2_000).step_by(100) {
+        let link = LinkQuality::with_delay_ms(50, 50);
+        let config = create_config(4).with_fault(list_nodes(0..3, 0..6, 3..4), Fault::Mute);
+        let mut cluster = start_cluster(ClusterConfig { link, ..config })?;
+        cluster.run_for_ms(offset_ms)?;
+        let side = vec![validator(0).into()];
+        cluster.add_partition(&Partition { side, is_one_way: false, detection_time: Some(SECOND) });
+        cluster.run_for_ms(8_000)?;
+        cluster.heal_cluster();
+        let start = cluster.now();
+        cluster.run_for_ms(6_000)?;
+        assert_gap("returning quorum", &cluster, start, MAX_FINALITY_GAP);
+    }
+    Ok(())
+}
+
+#[test]
+fn term_stays_while_every_producer_is_dead() -> TestResult {
+    let mut cluster = start_cluster(create_config(4))?;
+    (0..7).for_each(|index| cluster.kill_process(producer(index)));
+    cluster.run_for_ms(16_000)?;
+    assert_eq!(get_status(&cluster, validator(0)).term, Term(0));
+    cluster.heal_cluster();
+    cluster.run_until_converged()
+}
+
+#[test]
+fn gap_stays_under_2_s_while_nine_leaders_are_dead_paused_or_mute() -> TestResult {
+    let nodes = list_nodes(0..3, 0..6, 0..0);
+    let config = ClusterConfig { link: LinkQuality::with_delay_ms(50, 50), ..create_config(4) };
+    let kill: fn(&mut Cluster, NodeId) = Cluster::kill_process;
+    for (name, disrupt) in [("nine dead", kill), ("nine paused", Cluster::pause_process)] {
+        for offset_ms in (0..500).step_by(100) {
+            let mut cluster = start_cluster(config.clone())?;
+            cluster.run_for_ms(offset_ms)?;
+            nodes.iter().for_each(|&node| disrupt(&mut cluster, node));
+            cluster.run_for_ms(10_000)?;
+            assert_gap(name, &cluster, 2 * SECOND, 2 * SECOND);
+            cluster.run_until_converged()?;
+        }
+    }
+    let mut cluster = start_cluster(config.with_fault(nodes, Fault::Mute))?;
+    cluster.run_for_ms(30_000)?;
+    assert_gap("nine mute", &cluster, 2 * SECOND, 2 * SECOND);
+    cluster.run_until_converged()
+}
+
+#[test]
+fn replay_of_up_to_3_s_ends_no_term() -> TestResult {
+    // The largest block holds 3,000 trades, and takes twice `replay_ms`.
+    for replay_ms in [450, 900, 1_500] {
+        let fault = Fault::SlowReplay(Duration::from_millis(replay_ms));
+        let config = ClusterConfig { load: FULL_LOAD, ..create_config(4) };
+        let mut cluster = start_cluster(config.with_fault((0..4).map(validator), fault))?;
+        cluster.run_for_ms(25_000)?;
+        assert_eq!(get_status(&cluster, validator(0)).term, Term(0), "replay_ms {replay_ms}");
+    }
+    Ok(())
+}
+
+#[test]
+fn lengthened_attempts_finalize_on_a_network_far_slower_than_assumed() -> TestResult {
+    for delay_ms in [200, 1_000] {
+        let mut cluster =
+            start_cluster(create_config(4).with_fault(list_nodes(0..3, 0..6, 3..4), Fault::Mute))?;
+        cluster.set_link_quality(LinkQuality::with_delay_ms(delay_ms, delay_ms));
+        cluster.run_for_ms(60_000)?;
+        assert_gap("slow network", &cluster, Duration::ZERO, 10 * SECOND);
+    }
+    Ok(())
+}
+
+#[test]
+fn nodes_answer_reads_in_a_stall_that_starts_with_an_epoch() -> TestResult {
+    let mut cluster = start_cluster(create_config(7))?;
+    (0..2).for_each(|index| cluster.kill_process(validator(index)));
+    cluster.submit_node_change(Epoch(0), &[validator(6)], &[]);
+    cluster.run_for_ms(8_000)?;
+    assert_eq!(cluster.get_current_epoch().epoch(), Epoch(1));
+    for node in list_nodes(0..3, 0..7, 2..6) {
+        assert_eq!(get_status(&cluster, node).state, NodeState::Stalled, "{node}");
+    }
+    cluster.heal_cluster();
+    cluster.run_until_converged()
+}
+
+/// Earlier versions numbered terms consecutively, so a stored one can be in any range.
+#[test]
+fn chain_continues_from_any_term() -> TestResult {
+    for term in [760, 200_001, 3_000_000].map(Term) {
+        let mut cluster = start_cluster(create_config(4))?;
+        let data = TimeoutData { epoch: Epoch(0), term };
+        let timeouts = cluster.fixture().sign_aggregate(&data, 3);
+        let progress = hinterland_consensus::Progress {
+            high_qc: QuorumCertificate::for_genesis(cluster.chain()),
+            finalizing_qc: None,
+            timeout_certificate: Some(TimeoutCertificate { data, timeouts }),
+        };
+        cluster.inject_message(leader(1), validator(0), Message::Progress(progress.into()));
+        cluster.run_for_ms(2_000)?;
+        assert_eq!(get_status(&cluster, validator(1)).term == term, !term.is_attempt());
+        pause_quorum(&mut cluster, 2_000)?;
+        cluster.run_until_converged()?;
+    }
+    Ok(())
+}

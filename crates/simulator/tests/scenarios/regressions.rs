@@ -1,0 +1,89 @@
+//! Faults that random schedules once found, as scripts that assert that they reach the fault.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use crate::support::*;
+
+#[test]
+fn leader_that_restarts_with_its_clock_at_a_used_round_does_not_equivocate() -> TestResult {
+    let mut cluster = start_cluster(create_config(4))?;
+    let log = record_messages(&mut cluster);
+    cluster.run_for_ms(700)?;
+    let used_view = log.take().proposals.last().expect("leader-0 has proposed").signed.data.view;
+    cluster.kill_process(leader(0));
+    // After its recovery, its clock passes through the rounds that it has used.
+    let offset_ms = used_view.round.0 as i64 - 200 - cluster.now().as_millis() as i64;
+    cluster.set_clock_offset(leader(0), offset_ms);
+    cluster.restore_process(leader(0));
+    let first_view = Rc::new(Cell::new(None));
+    let shared_view = first_view.clone();
+    cluster.set_interceptor(move |Envelope { message, .. }| {
+        if let Message::Proposal(proposal) = message {
+            shared_view.set(shared_view.get().or(Some(proposal.signed.data.view)));
+        }
+        (!matches!(message, Message::Timeout(_))).then_some(Duration::ZERO)
+    });
+    cluster.run_for_ms(1_000)?;
+    let view = first_view.get().expect("leader-0 has proposed again");
+    assert!(view.term == used_view.term && view > used_view, "{view} follows {used_view}");
+    cluster.set_interceptor(|_| Some(Duration::ZERO));
+    cluster.heal_cluster();
+    cluster.run_until_converged()
+}
+
+#[test]
+fn stall_ends_although_the_locked_block_was_withheld_from_the_honest_standby() -> TestResult {
+    let faulty = list_nodes(0..3, 0..6, 0..0);
+    let link = LinkQuality::with_delay_ms(50, 50);
+    let config = ClusterConfig { link, scripted_nodes: faulty.clone(), ..create_config(6) };
+    let mut cluster = start_cluster(config)?;
+    cluster.run_for_ms(400)?;
+    let height = cluster.get_final_height().next();
+    cluster.set_interceptor(move |Envelope { sender, recipient, message, .. }| {
+        let is_commit =
+            matches!(message, Message::Vote(vote) if vote.data.get_finalized_block().is_some());
+        let is_dropped = (faulty.contains(&sender) && recipient == producer(6))
+            || (faulty.contains(&recipient) && is_commit);
+        (!is_dropped).then_some(Duration::ZERO)
+    });
+    cluster.run_for_ms(400)?;
+    let heights =
+        [validator(0), producer(6)].map(|node| get_status(&cluster, node).certified_height);
+    assert!(heights[0] == height && heights[1] < height, "certified heights are {heights:?}");
+    assert!(cluster.run_until(3 * SECOND, |cluster| cluster.get_final_height() >= height)?);
+    Ok(())
+}
+
+#[test]
+fn checker_follows_a_block_that_a_faulty_producer_finalizes_first() -> TestResult {
+    let mut cluster = start_cluster(create_config(4).with_fault([producer(0)], Fault::Censor))?;
+    let is_ahead = |cluster: &Cluster| {
+        get_status(cluster, producer(0)).finalized_height > cluster.get_final_height()
+    };
+    assert!(cluster.run_until(60 * SECOND, is_ahead)?);
+    cluster.remove_fault(producer(0));
+    cluster.run_until_converged()
+}
+
+#[test]
+fn only_honest_producer_ends_a_stall_although_it_asks_mute_peers_for_a_snapshot() -> TestResult {
+    let mute_nodes = list_nodes(0..3, 0..6, 3..4);
+    let config = ClusterConfig { snapshot_threshold: Some(8), ..create_config(4) };
+    let mut cluster = start_cluster(config.with_fault(mute_nodes.clone(), Fault::Mute))?;
+    cluster.run_for_ms(27_000)?;
+    let has_asked = Rc::new(Cell::new(false));
+    let shared_flag = has_asked.clone();
+    cluster.set_interceptor(move |Envelope { recipient, message, .. }| {
+        let is_request = matches!(message, Message::SnapshotRequest(_));
+        shared_flag.set(shared_flag.get() || (is_request && mute_nodes.contains(&recipient)));
+        Some(Duration::ZERO)
+    });
+    cluster.wipe_disk(producer(6));
+    cluster.run_for_ms(3_000)?;
+    cluster.restore_process(producer(6));
+    let height = cluster.get_final_height();
+    assert!(cluster.run_until(MAX_FINALITY_GAP, |cluster| cluster.get_final_height() > height)?);
+    assert!(has_asked.get(), "no mute peer was asked");
+    Ok(())
+}
