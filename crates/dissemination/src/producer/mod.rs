@@ -26,7 +26,7 @@ use self::pool::Pool;
 use self::queue::{Queue, QueuedBatch};
 pub(crate) use self::quorum::BASE_WINDOW_BYTES;
 use self::quorum::QuorumTracker;
-use self::selection::{Selection, create_manifest, reduce_to_limit};
+use self::selection::{Selection, create_manifest, limit_signers, reduce_to_limit};
 use self::stream::OwnStream;
 use self::surplus::Surpluses;
 use crate::acknowledgement::MIN_SIZE_LIMIT;
@@ -44,6 +44,9 @@ const MIN_FLUSH_DELAY: Duration = Duration::from_millis(3);
 const MAX_FLUSH_DELAY: Duration = Duration::from_millis(100);
 /// The streams together hold this many blocks of unexecuted batches.
 const BACKLOG_BLOCK_COUNT: usize = 3;
+/// One signer gets this fraction of what a quorum replays in time, because all others in the block wait
+/// for its build and its replay (`journal/bursts.md`).
+const SIGNER_SHARE_DIVISOR: u32 = 4;
 /// A batch is not sent while another stream's unacknowledged copy is younger than this.
 const COPY_TIMEOUT: Duration = Duration::from_millis(500);
 const DEFERRAL_TIME: Duration = Duration::from_millis(50);
@@ -403,7 +406,10 @@ impl Producer {
                 }
             }
         }
-        let is_full = reduce_to_limit(&mut candidates, self.get_size_limit(context, ancestors));
+        let replay_share = self.quorum.replay_capacity().unwrap_or(0) / SIGNER_SHARE_DIVISOR;
+        let signer_limit = replay_share.max(context.chain.parameters().base_block_size);
+        let is_full = limit_signers(&mut candidates, signer_limit as usize)
+            | reduce_to_limit(&mut candidates, self.get_size_limit(context, ancestors));
         // The first stream rotates by slot, so that no producer's clients always execute first.
         candidates.sort_by_cached_key(|((id, _), _)| {
             context.chain.get_producer_rank(slot, id.stream.producer)

@@ -1,6 +1,6 @@
 //! Selects the batches of a block from its candidates, and describes them as ranges of chunks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hinterland_types::{Block, MAX_BLOCK_BYTES, Name};
 
@@ -11,6 +11,26 @@ use crate::{ChunkRange, Manifest};
 const MAX_MANIFEST_BYTES: usize = 200_000;
 
 pub(super) type Selection = Vec<(Location, Candidate)>;
+
+/// Omits each signer's newest batches beyond `signer_limit`, if another signer has less waiting and
+/// would be delayed by their replay. Returns whether it has omitted any.
+pub(super) fn limit_signers(candidates: &mut Selection, signer_limit: usize) -> bool {
+    let mut by_age = Vec::from_iter(candidates.iter());
+    by_age.sort_by_key(|(_, candidate)| candidate.arrived_at);
+    let (mut signer_sizes, mut excess) = (BTreeMap::<Name, usize>::new(), BTreeSet::new());
+    for (location, Candidate { batch, .. }) in by_age {
+        let size = signer_sizes.entry(batch.signer()).or_default();
+        if *size >= signer_limit && batch.transaction().is_none() {
+            excess.insert(*location);
+        }
+        *size += get_size(batch);
+    }
+    if signer_sizes.values().all(|&size| size >= signer_limit) {
+        return false;
+    }
+    candidates.retain(|(location, _)| !excess.contains(location));
+    !excess.is_empty()
+}
 
 /// Reduces `candidates` to `size_limit`, and keeps their order. Returns whether it has omitted any.
 ///
@@ -84,4 +104,48 @@ pub(super) fn create_manifest(selection: &Selection, block: &Block) -> Option<Ma
         ranges.clear();
     }
     Some(Manifest { header: block.signed_header().clone(), ranges })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use hinterland_types::testing::{Fixture, get_utility_name};
+    use hinterland_types::{Batch, BatchContent, Nonce, ProducerIndex, Slot};
+
+    use super::super::{Instant, OwnStream};
+    use super::*;
+    use crate::ChunkId;
+
+    /// Returns the indexes of the batches that remain, of one trade each. Later ones are older.
+    fn list_remaining(signers: &[u16], signer_limit: usize) -> Vec<u64> {
+        let fixture = Fixture::default();
+        let key = &fixture.member_keys[&get_utility_name(0)];
+        let stream = OwnStream::new(ProducerIndex(0), key.clone()).id;
+        let create_candidate = |(&utility, index): (&u16, u64)| {
+            let (signer, trades) =
+                (get_utility_name(utility), vec![fixture.create_trade("t", 0, 1)]);
+            let content = BatchContent { signer, nonce: Nonce::ZERO, expiry_slot: Slot(1), trades };
+            let candidate = Candidate {
+                batch: Arc::new(Batch::sign(&fixture.chain, key, content)),
+                arrived_at: Instant::default() + Duration::from_millis(100 - index),
+                is_verified: true,
+                run_indexes: index..index + 1,
+                run_length: 1,
+            };
+            ((ChunkId { stream, index }, 0), candidate)
+        };
+        let mut candidates = signers.iter().zip(0..).map(create_candidate).collect();
+        let has_omitted = limit_signers(&mut candidates, signer_limit);
+        assert_eq!(has_omitted, candidates.len() < signers.len());
+        candidates.iter().map(|((id, _), _)| id.index).collect()
+    }
+
+    #[test]
+    fn burst_keeps_its_oldest_batches_and_is_limited_only_while_a_small_signer_waits() {
+        assert_eq!(list_remaining(&[1, 0, 0, 0, 0], 2), [0, 3, 4]);
+        assert_eq!(list_remaining(&[0, 0, 0], 2), [0, 1, 2]);
+        assert_eq!(list_remaining(&[0, 0, 0, 1, 1, 1], 2), [0, 1, 2, 3, 4, 5]);
+    }
 }
