@@ -14,16 +14,22 @@ use serde_json::Value;
 
 use crate::harness::Workspace;
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/release-0.1.0.tar.gz");
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const MEMBERS: &str =
     "leader-0 producer-0 producer-1 validator-0 validator-1 validator-2 validator-3 archive-0";
 
+fn unpack_archive(name: &str) -> Workspace {
+    let (workspace, path) = (Workspace::new(), format!("{FIXTURE_DIRECTORY}/{name}.tar.gz"));
+    let status =
+        Command::new("tar").args(["-xzf", &path]).current_dir(workspace.resolve_path("")).status();
+    assert!(status.unwrap().success());
+    workspace
+}
+
 /// Unpacks the fixture, and replaces its paths and ports.
 fn unpack_fixture() -> Workspace {
-    let workspace = Workspace::new();
+    let workspace = unpack_archive("release-0.1.0");
     let root = workspace.resolve_path("");
-    let status = Command::new("tar").args(["-xzf", FIXTURE]).current_dir(&root).status();
-    assert!(status.unwrap().success());
     let mut names = workspace.list_files("net/config");
     names.extend(["net/genesis.json", "net/devnet.json"].map(String::from));
     let texts: Vec<_> = names.iter().map(|name| read_text(&workspace, name)).collect();
@@ -97,4 +103,21 @@ fn chain_and_files_of_release_0_1_0_continue_to_work() {
     workspace.run_command("bench --dir net --rate 200 --duration-s 2", 0);
     workspace.run_command("audit export --dir net --as auditor --output chain.export", 0);
     workspace.run_command("audit replay --genesis net/genesis.json chain.export", 0);
+}
+
+/// That release exported the evidence and the chain from a devnet with four faulty nodes.
+#[test]
+fn evidence_of_release_0_1_0_proves_every_kind_of_offence() {
+    let workspace = unpack_archive("evidence-0.1.0");
+    let verify = "evidence verify --genesis genesis.json --chain chain.export evidence.json";
+    let verdicts = workspace.run_command(verify, 0).stdout;
+    assert_eq!(verdicts.lines().filter(|line| line.starts_with("proven")).count(), 11);
+    for offence in [
+        "leader-0\tsigned two proposals",
+        "producer-1\tsigned an invalid block",
+        "producer-2\tsigned two blocks",
+        "validator-3\tsigned two votes",
+    ] {
+        assert!(verdicts.contains(offence), "{verdicts}");
+    }
 }
