@@ -19,6 +19,7 @@ fn assert_promises_hold(name: &str) {
     let options = Options {
         executable: env!("CARGO_BIN_EXE_hinterland").into(),
         devnet,
+        network: None,
         rate: 50,
         duration_scale: 0.25,
         seed: 0,

@@ -1,7 +1,7 @@
 //! Creates a devnet directory with the code behind `keygen`, `genesis` and `init`.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::time::Duration;
 
@@ -14,14 +14,14 @@ use hinterland_provisioning::key_files::read_member_secret_key;
 use hinterland_provisioning::layout::Layout;
 use hinterland_provisioning::manifest::{Manifest, NodeEntry};
 use hinterland_types::{
-    Amount, Chain, MAX_DEVELOPMENT_AUDITOR_TOKEN_LIFETIME, NodeId, Parameters, Role, Timestamp,
-    Token,
+    Amount, Chain, MAX_DEVELOPMENT_AUDITOR_TOKEN_LIFETIME, NodeId, Parameters, Regions, Role,
+    Timestamp, Token,
 };
 use rayon::prelude::*;
 
 use crate::devnet::Descriptor;
 use crate::ports::reserve_addresses;
-use crate::{AUDITOR_NAME, Devnet, DevnetNode};
+use crate::{AUDITOR_NAME, Devnet, DevnetNode, Placement};
 
 /// The number of nodes that can share a core with the default `network_delay_ms`.
 const MAX_NODES_PER_CORE: u32 = 32;
@@ -45,6 +45,8 @@ pub struct DevnetOptions {
     pub genesis_delay: Duration,
     /// Moves genesis into the past, for a chain whose first blocks are built offline.
     pub genesis_age: Duration,
+    pub regions: Regions,
+    pub placement: Placement,
 }
 
 impl Default for DevnetOptions {
@@ -59,6 +61,8 @@ impl Default for DevnetOptions {
             parameters: Parameters::default(),
             genesis_delay: Duration::ZERO,
             genesis_age: Duration::ZERO,
+            regions: Regions::default(),
+            placement: Placement::default(),
         }
     }
 }
@@ -107,16 +111,19 @@ impl Devnet {
 
         let nodes = options.list_nodes();
         let addresses = reserve_addresses(&layout.lock_file(), 2 * nodes.len())?;
-        let address_pairs = addresses.as_chunks().0.iter();
-        let listeners = address_pairs
-            .map(|&[peer_address, api_address]| Listeners { peer_address, api_address });
-        let listeners: BTreeMap<NodeId, Listeners> = nodes.into_iter().zip(listeners).collect();
+        let listeners = nodes
+            .into_iter()
+            .zip(addresses.as_chunks().0)
+            .map(|(node, &pair)| (node, Listeners::new(options.placement.get_address(node), pair)));
+        let listeners: BTreeMap<NodeId, Listeners> = listeners.collect();
 
         let manifest = generate_manifest(&layout, options, &listeners)?;
         let chain = manifest.assemble_chain(&layout.directory)?;
         create_json(&layout.genesis_file(), chain.genesis(), PUBLIC_MODE)?;
         let nodes = listeners.par_iter();
-        let nodes = nodes.map(|(&node, listeners)| init_node(&layout, &chain, node, listeners));
+        let nodes = nodes.map(|(&node, listeners)| {
+            init_node(&layout, &chain, node, listeners, &options.regions)
+        });
         let descriptor = Descriptor {
             format_version: Descriptor::FORMAT_VERSION,
             chain_id: chain.id(),
@@ -125,7 +132,9 @@ impl Devnet {
             nodes: nodes.collect::<Result<_>>()?,
         };
         replace_json(&layout.descriptor_file(), &descriptor)?;
-        Self::open(directory)
+        let mut devnet = Self::open(directory)?;
+        devnet.placement = options.placement.clone();
+        Ok(devnet)
     }
 }
 
@@ -154,6 +163,13 @@ fn generate_manifest(
 }
 
 impl Listeners {
+    /// Takes the ports of `reserved_addresses`.
+    pub fn new(ip: Ipv4Addr, reserved_addresses: [SocketAddr; 2]) -> Self {
+        let [peer_address, api_address] =
+            reserved_addresses.map(|address| (ip, address.port()).into());
+        Self { peer_address, api_address }
+    }
+
     fn format_api_url(&self) -> String {
         format!("http://{}", self.api_address)
     }
@@ -164,6 +180,7 @@ pub(crate) fn init_node(
     chain: &Chain,
     node: NodeId,
     listeners: &Listeners,
+    regions: &Regions,
 ) -> Result<DevnetNode> {
     let config = NodeConfig {
         node,
@@ -176,7 +193,7 @@ pub(crate) fn init_node(
         fault: None,
         api_tls: None,
         history: HistoryConfig::with_all_archives(chain, node),
-        regions: Default::default(),
+        regions: regions.clone(),
     };
     config.save(&layout.get_config_file(node))?;
     init_node_with_chain(&config, chain)?;

@@ -15,6 +15,7 @@ use hinterland_types::{
 use nix::sys::signal::Signal;
 use serde::{Deserialize, Serialize};
 
+use crate::Placement;
 use crate::process::{
     EXIT_TIMEOUT, check_startup, is_running, send_signal, spawn_node, stop_nodes, wait_for_exit,
 };
@@ -58,7 +59,9 @@ pub struct DevnetNode {
 /// An opened devnet directory. Dropping it leaves the nodes running.
 pub struct Devnet {
     pub(crate) layout: Layout,
-    descriptor: Descriptor,
+    /// It is not stored, since a namespace lasts only as long as the process that created it.
+    pub(crate) placement: Placement,
+    pub(crate) descriptor: Descriptor,
     chain: Arc<Chain>,
 }
 
@@ -67,7 +70,7 @@ impl Devnet {
         let layout = Layout::new(directory)?;
         let descriptor = Descriptor::load(&layout)?;
         let chain = Chain::from_validated(read_json(&layout.genesis_file())?, descriptor.chain_id)?;
-        Ok(Self { layout, descriptor, chain: Arc::new(chain) })
+        Ok(Self { layout, placement: Placement::default(), descriptor, chain: Arc::new(chain) })
     }
 
     pub fn chain(&self) -> &Arc<Chain> {
@@ -179,7 +182,8 @@ impl Devnet {
                 Some(&(name, _)) if is_running(&self.layout, name)? => skipped_nodes.push(name),
                 Some(&(name, fault)) => {
                     let option = fault.map(|fault| format!("--fault={fault}").into());
-                    node.pid = Some(spawn_node(&self.layout, executable, name, option)?);
+                    let command = self.placement.create_command(name, executable);
+                    node.pid = Some(spawn_node(&self.layout, command, name, option)?);
                     node.fault = fault;
                 }
                 None => {}

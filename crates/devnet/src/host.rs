@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::File;
 use std::path::Path;
+use std::process::Command;
 
 use anyhow::Result;
 use hinterland_node::{NodeConfig, init_node_with_chain};
@@ -54,7 +55,7 @@ impl Host {
             if !is_running(&self.layout, node)? {
                 let mut option = OsString::from("--data-directory=");
                 option.push(&config.data_directory);
-                spawn_node(&self.layout, executable, node, Some(option))?;
+                spawn_node(&self.layout, Command::new(executable), node, Some(option))?;
                 listeners.push((node, config.api_listen_address));
             }
         }

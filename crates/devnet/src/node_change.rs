@@ -22,16 +22,19 @@ impl Devnet {
         let key_files = self.layout.get_key_files(node);
         key_files.generate_node_keys(node.role)?;
         let addresses = reserve_addresses(&key_files.public_file, 2)?;
-        let listeners = Listeners { peer_address: addresses[0], api_address: addresses[1] };
-        let entry = init_node(&self.layout, self.chain(), node, &listeners)?;
+        let listeners =
+            Listeners::new(self.placement.get_address(node), [addresses[0], addresses[1]]);
+        // Every node needs the same table, so the new node has no region.
+        let regions = NodeConfig::load(&self.nodes()[0].config_file)?.regions;
+        let entry = init_node(&self.layout, self.chain(), node, &listeners, &regions)?;
         {
             let _lock = acquire_lock(&self.layout.lock_file())?;
             let mut descriptor = Descriptor::load(&self.layout)?;
             descriptor.nodes.push(entry);
             descriptor.nodes.sort_by_key(|node| node.name);
             replace_json(&self.layout.descriptor_file(), &descriptor)?;
+            self.descriptor = descriptor;
         }
-        *self = Self::open(&self.layout.directory)?;
         self.start_nodes(executable, &[(node, None)])?;
         self.create_update(node, &key_files.secret_file)
     }

@@ -10,7 +10,6 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -42,14 +41,14 @@ pub fn raise_open_file_limit() -> nix::Result<()> {
 /// The caller holds the directory's lock.
 pub(crate) fn spawn_node(
     layout: &Layout,
-    executable: &Path,
+    mut command: Command,
     node: NodeId,
     option: Option<OsString>,
 ) -> Result<u32> {
     let pid_file = acquire_lock(&layout.get_pid_file(node))?;
     pid_file.set_len(0)?;
     let log_file = OpenOptions::new().create(true).append(true).open(layout.get_log_file(node))?;
-    let child = Command::new(executable)
+    let child = command
         .args(["run", "--config"])
         .arg(layout.get_config_file(node))
         .args(option)
@@ -58,7 +57,7 @@ pub(crate) fn spawn_node(
         .stderr(log_file)
         .process_group(0)
         .spawn()
-        .with_context(|| format!("cannot run {} for {node}", executable.display()))?;
+        .with_context(|| format!("cannot run {} for {node}", command.get_program().display()))?;
     pid_file.write_all_at(format!("{}\n", child.id()).as_bytes(), 0)?;
     Ok(child.id())
 }

@@ -17,11 +17,12 @@ use hinterland_provisioning::key_files::read_member_secret_key;
 use hinterland_scenarios::catalog::list_scenarios;
 use hinterland_scenarios::check::check_history;
 use hinterland_scenarios::history::History;
+use hinterland_scenarios::measure::benchmarks::list_benchmarks;
 use hinterland_scenarios::measure::event::{Event, parse_fault};
-use hinterland_scenarios::measure::{MeasureOptions, measure_network};
+use hinterland_scenarios::measure::{MeasureOptions, Measurement, measure_network};
 use hinterland_scenarios::network::Profile;
 use hinterland_scenarios::record::Recorder;
-use hinterland_scenarios::run::{Options, run_scenario};
+use hinterland_scenarios::run::{Options, format_status, run_scenario};
 use hinterland_scenarios::scenario::{Nodes, Topology};
 use hinterland_scenarios::soak::{SoakOptions, run_soak};
 use hinterland_scenarios::workload::{LoadPhase, write_workload};
@@ -40,6 +41,7 @@ enum Command {
     List,
     Run(RunArgs),
     Measure(MeasureArgs),
+    Benchmark(BenchmarkArgs),
     Soak(SoakArgs),
     Record(RecordArgs),
     /// Checks a recorded history against the promises, offline.
@@ -72,6 +74,9 @@ struct RunArgs {
     /// Runs every scenario.
     #[arg(long)]
     all: bool,
+    /// Runs on the emulated network instead of loopback, which requires root.
+    #[arg(long, value_name = "PROFILE")]
+    network: Option<Profile>,
     /// Selects the traffic and the validators that fail.
     #[arg(long, value_name = "N", default_value_t = 0)]
     seed: u64,
@@ -101,6 +106,45 @@ struct RunArgs {
 struct MeasureArgs {
     #[arg(long, value_name = "PROFILE", default_value_t = Profile::Ordinary)]
     network: Profile,
+    #[command(flatten)]
+    deployment: DeploymentArgs,
+    /// Launches nodes with a fault, such as leader-0,validator-3..5=invalid.
+    #[arg(long = "fault", value_name = "NODES=MODE", value_parser = parse_fault)]
+    faults: Vec<(Nodes, Fault)>,
+    /// Acts at a time after the start of the load. The actions are kill, wipe, start, pause and
+    /// resume, each with :NODES, and rate:NODES:MBIT_S, loss:PERCENT, isolate:REGION, heal and
+    /// count-lagging.
+    #[arg(long = "event", value_name = "OFFSET_S:ACTION")]
+    events: Vec<Event>,
+    /// The arguments of `hinterland bench`, such as --rate 3000 --duration-s 60.
+    #[arg(last = true, required = true, value_name = "BENCH_ARGUMENT")]
+    bench_arguments: Vec<String>,
+}
+
+/// Runs measurements that have limits on latency, throughput and traffic. It requires root.
+#[derive(clap::Args)]
+struct BenchmarkArgs {
+    /// The benchmarks, as --list prints them.
+    #[arg(required_unless_present_any = ["all", "list"], conflicts_with = "all")]
+    names: Vec<String>,
+    /// Runs every benchmark.
+    #[arg(long)]
+    all: bool,
+    /// Prints each benchmark with its network, its load and its limits.
+    #[arg(long)]
+    list: bool,
+    /// The trades per second of `peak-rate`, to which the overloads and their limits are relative.
+    #[arg(long, value_name = "N", default_value_t = 65_000, value_parser = value_parser!(u32).range(100..=10_000_000))]
+    peak_rate: u32,
+    /// The duration of each load.
+    #[arg(long, value_name = "N", default_value_t = 64, value_parser = value_parser!(u32).range(20..))]
+    duration_s: u32,
+    #[command(flatten)]
+    deployment: DeploymentArgs,
+}
+
+#[derive(clap::Args)]
+struct DeploymentArgs {
     #[arg(long, value_name = "N", default_value_t = 100, value_parser = value_parser!(u16).range(1..=10_000))]
     validators: u16,
     #[arg(long, value_name = "N", default_value_t = 40, value_parser = value_parser!(u16).range(2..))]
@@ -108,13 +152,6 @@ struct MeasureArgs {
     /// Sets a genesis parameter.
     #[arg(long = "parameter", value_name = "NAME=VALUE")]
     parameters: Vec<String>,
-    /// Launches nodes with a fault, such as leader-0,validator-3..5=invalid.
-    #[arg(long = "fault", value_name = "NODES=MODE", value_parser = parse_fault)]
-    faults: Vec<(Nodes, Fault)>,
-    /// Acts at a time after the start of the load. The actions are kill, wipe, start, pause and
-    /// resume, each with :NODES, and rate:NODES:MBIT_S, loss:PERCENT, isolate:REGION and heal.
-    #[arg(long = "event", value_name = "OFFSET_S:ACTION")]
-    events: Vec<Event>,
     /// The `hinterland` binary. The default is the one beside this binary.
     #[arg(long, value_name = "FILE")]
     executable: Option<PathBuf>,
@@ -125,9 +162,6 @@ struct MeasureArgs {
     /// Gets the nodes' logs and the report of `bench`.
     #[arg(long, value_name = "DIR")]
     output_directory: Option<PathBuf>,
-    /// The arguments of `hinterland bench`, such as --rate 3000 --duration-s 60.
-    #[arg(last = true, required = true, value_name = "BENCH_ARGUMENT")]
-    bench_arguments: Vec<String>,
 }
 
 /// Runs 4 validators and two archives under load and random faults, and then joins an empty validator.
@@ -195,6 +229,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         }
         Command::Run(args) => return run_scenarios(args),
         Command::Measure(args) => return run_measurement(args),
+        Command::Benchmark(args) => return run_benchmarks(args),
         Command::Soak(args) => return run_soak_command(args),
         Command::Record(args) => record_network(args)?,
         Command::Check { directory } => {
@@ -246,36 +281,109 @@ fn exit_with_usage_error(message: String) -> ! {
     Command::command().error(ErrorKind::InvalidValue, message).exit()
 }
 
-fn run_measurement(args: MeasureArgs) -> Result<ExitCode> {
-    let devnet = DevnetOptions {
-        validator_count: args.validators,
-        participant_count: args.participants,
-        ..DevnetOptions::default()
-    };
-    let faults = args.faults.iter().flat_map(|(nodes, fault)| nodes.iter().map(|&n| (n, *fault)));
-    let faults: BTreeMap<_, _> = faults.collect();
-    let (nodes, event_nodes) = (devnet.list_nodes(), args.events.iter().flat_map(Event::nodes));
-    if let Some(node) = faults.keys().chain(event_nodes).find(|node| !nodes.contains(node)) {
-        exit_with_usage_error(format!("the network has no {node}"));
+impl DeploymentArgs {
+    fn create_options(&self) -> Result<MeasureOptions> {
+        Ok(MeasureOptions {
+            executable: locate_executable(self.executable.clone())?.canonicalize()?,
+            profile: Profile::Ordinary,
+            devnet: DevnetOptions {
+                validator_count: self.validators,
+                participant_count: self.participants,
+                ..DevnetOptions::default()
+            },
+            parameters: self.parameters.clone(),
+            faults: BTreeMap::new(),
+            events: Vec::new(),
+            bench_arguments: Vec::new(),
+            side_load: None,
+            is_interrupted: register_interrupt()?,
+        })
     }
+
+    /// Writes the logs to `subdirectory` of the output directory.
+    fn measure_network(&self, options: &MeasureOptions, subdirectory: &str) -> Result<Measurement> {
+        let directory = tempfile::TempDir::with_prefix_in("hinterland-", &self.data_directory)?;
+        let log_directory =
+            self.output_directory.as_deref().unwrap_or(directory.path()).join(subdirectory);
+        create_directory(&log_directory)?;
+        measure_network(options, &directory.path().canonicalize()?, &log_directory)
+    }
+}
+
+fn run_measurement(args: MeasureArgs) -> Result<ExitCode> {
+    let faults = args.faults.iter().flat_map(|(nodes, fault)| nodes.iter().map(|&n| (n, *fault)));
     let options = MeasureOptions {
-        executable: locate_executable(args.executable)?.canonicalize()?,
         profile: args.network,
-        devnet,
-        parameters: args.parameters,
-        faults,
+        faults: faults.collect(),
         events: args.events,
         bench_arguments: args.bench_arguments,
-        is_interrupted: register_interrupt()?,
+        ..args.deployment.create_options()?
     };
+    let (nodes, event_nodes) =
+        (options.devnet.list_nodes(), options.events.iter().flat_map(Event::nodes));
+    if let Some(node) = options.faults.keys().chain(event_nodes).find(|node| !nodes.contains(node))
+    {
+        exit_with_usage_error(format!("the network has no {node}"));
+    }
     enter_private_namespace()?;
-    let directory = tempfile::TempDir::with_prefix_in("hinterland-", args.data_directory)?;
-    let log_directory = args.output_directory.unwrap_or_else(|| directory.path().into());
-    create_directory(&log_directory)?;
-    let measurement = measure_network(&options, &directory.path().canonicalize()?, &log_directory)?;
+    let measurement = args.deployment.measure_network(&options, "")?;
     println!("{}", serde_json::to_string(&measurement)?);
     let has_passed = measurement.failures.is_empty() && measurement.exited_nodes.is_empty();
     Ok(get_exit_code(!has_passed, false))
+}
+
+fn run_benchmarks(args: BenchmarkArgs) -> Result<ExitCode> {
+    let options = args.deployment.create_options()?;
+    let catalog = list_benchmarks(&options, args.peak_rate, args.duration_s);
+    let benchmarks =
+        select_by_name(&catalog, &args.names, |benchmark| benchmark.name, "benchmark --list");
+    if args.list {
+        benchmarks.iter().for_each(|benchmark| println!("{benchmark}"));
+        return Ok(ExitCode::SUCCESS);
+    }
+    enter_private_namespace()?;
+    let (mut has_failure, mut has_miss) = (false, false);
+    for benchmark in benchmarks {
+        match args.deployment.measure_network(&benchmark.options, benchmark.name) {
+            Ok(measurement) => {
+                let (failures, misses) =
+                    (benchmark.list_failures(&measurement), benchmark.list_misses(&measurement));
+                let status = format_status(!failures.is_empty(), !misses.is_empty());
+                println!(
+                    "{status:8} {:26} {}",
+                    benchmark.name,
+                    serde_json::to_string(&measurement)?
+                );
+                failures.iter().for_each(|failure| println!("  FAILED {failure}"));
+                misses.iter().for_each(|miss| println!("  TARGET {miss}"));
+                has_failure |= !failures.is_empty();
+                has_miss |= !misses.is_empty();
+            }
+            Err(error) => {
+                println!("ERROR    {:26} {error:#}", benchmark.name);
+                has_failure = true;
+            }
+        }
+        ensure!(!options.is_interrupted.load(Ordering::Relaxed), "interrupted by a signal");
+    }
+    Ok(get_exit_code(has_failure, has_miss))
+}
+
+/// Returns the whole `catalog` if `names` is empty.
+fn select_by_name<'a, T>(
+    catalog: &'a [T],
+    names: &[String],
+    get_name: fn(&T) -> &str,
+    list_command: &str,
+) -> Vec<&'a T> {
+    let find_entry = |name: &String| {
+        catalog.iter().find(|entry| get_name(entry) == name).unwrap_or_else(|| {
+            exit_with_usage_error(format!(
+                "there is no {name:?}; `{list_command}` prints the names"
+            ))
+        })
+    };
+    if names.is_empty() { catalog.iter().collect() } else { names.iter().map(find_entry).collect() }
 }
 
 fn run_soak_command(args: SoakArgs) -> Result<ExitCode> {
@@ -301,21 +409,19 @@ fn run_scenarios(args: RunArgs) -> Result<ExitCode> {
     let options = Options {
         executable,
         devnet: DevnetOptions { validator_count: args.validators, ..DevnetOptions::default() },
+        network: args.network,
         rate: args.rate,
         duration_scale: f64::from(args.duration_percent) / 100.0,
         seed: args.seed,
         is_interrupted: register_interrupt()?,
     };
     let catalog = list_scenarios(&Topology::new(&options.devnet, args.seed));
-    let find_scenario = |name: &String| {
-        catalog.iter().find(|scenario| scenario.name == *name).unwrap_or_else(|| {
-            exit_with_usage_error(format!("there is no scenario {name:?}; `list` prints the names"))
-        })
-    };
-    let named_scenarios = args.names.iter().map(find_scenario).collect();
-    let scenarios: Vec<_> = if args.all { catalog.iter().collect() } else { named_scenarios };
+    let scenarios = select_by_name(&catalog, &args.names, |scenario| &scenario.name, "list");
     let output_directory = args.output_directory.unwrap_or_else(env::temp_dir);
     create_directory(&output_directory)?;
+    if args.network.is_some() {
+        enter_private_namespace()?;
+    }
 
     let mut has_failure = false;
     let mut has_miss = false;

@@ -1,13 +1,12 @@
 //! The emulated wide-area network of a devnet or a deployment: four regions 80 ms apart.
 
-use std::net::Ipv4Addr;
-use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use derive_more::Display;
+use hinterland_devnet::Placement;
 use hinterland_emulator::{Counters, Emulator, HostOptions, PathOptions};
-use hinterland_types::{NodeId, Role};
+use hinterland_types::{NodeId, Regions, Role};
 use serde::Serialize;
 
 use crate::scenario::Blocked;
@@ -21,6 +20,9 @@ const UNLIMITED_MBIT_S: u32 = 10_000;
 
 #[derive(Debug, Display, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Profile {
+    /// One region, and 10 Gbit/s for every node.
+    #[display("one-site")]
+    OneSite,
     /// No loss, and 10 Gbit/s for every node.
     #[display("ideal")]
     Ideal,
@@ -33,9 +35,30 @@ pub enum Profile {
 }
 
 impl Profile {
+    /// Returns how far the latency targets of a scenario exceed those on loopback.
+    pub fn get_latency_allowance_ms(self) -> u64 {
+        if self == Self::OneSite { 0 } else { 250 }
+    }
+
+    pub fn get_region_index(self, node: NodeId) -> usize {
+        if self == Self::OneSite {
+            CLIENT_REGION_INDEX
+        } else {
+            usize::from(node.index) % REGION_COUNT
+        }
+    }
+
+    pub fn format_region(self, node: NodeId) -> String {
+        format!("region-{}", self.get_region_index(node))
+    }
+
+    pub fn create_regions(self, nodes: &[NodeId]) -> Regions {
+        nodes.iter().map(|&node| (self.format_region(node), node)).collect()
+    }
+
     fn get_loss_percent(self) -> f64 {
         match self {
-            Self::Ideal => 0.0,
+            Self::OneSite | Self::Ideal => 0.0,
             Self::Ordinary => 0.1,
             Self::Poor => 0.5,
         }
@@ -43,20 +66,18 @@ impl Profile {
 
     fn get_mbit_s(self, role: Role) -> u32 {
         match (self, role) {
-            (Self::Ideal, _) => UNLIMITED_MBIT_S,
+            (Self::OneSite | Self::Ideal, _) => UNLIMITED_MBIT_S,
             (Self::Ordinary, Role::Leader | Role::Producer) => 1_000,
             (Self::Ordinary | Self::Poor, _) => 100,
         }
     }
 }
 
-pub fn get_region_index(node: NodeId) -> usize {
-    usize::from(node.index) % REGION_COUNT
-}
-
 /// Each node has a host of its own. Dropping this ends all traffic.
 pub struct Network {
     emulator: Emulator,
+    pub profile: Profile,
+    pub placement: Placement,
     /// The node of each host after the client's.
     nodes: Vec<NodeId>,
 }
@@ -85,12 +106,20 @@ impl Network {
     pub fn start(profile: Profile, nodes: Vec<NodeId>) -> Result<Self> {
         let client = HostOptions { region_index: CLIENT_REGION_INDEX, mbit_s: UNLIMITED_MBIT_S };
         let create_host = |&node: &NodeId| HostOptions {
-            region_index: get_region_index(node),
+            region_index: profile.get_region_index(node),
             mbit_s: profile.get_mbit_s(node.role),
         };
         let hosts: Vec<_> = [client].into_iter().chain(nodes.iter().map(create_host)).collect();
         let path = PathOptions { round_trip: ROUND_TRIP, loss_percent: profile.get_loss_percent() };
-        Ok(Self { emulator: Emulator::start(&hosts, path)?, nodes })
+        let (emulator, mut placement) = (Emulator::start(&hosts, path)?, Placement::default());
+        for (&node, index) in nodes.iter().zip(1..) {
+            placement.insert_node(
+                node,
+                Emulator::get_address(index),
+                emulator.get_namespace_file(index),
+            );
+        }
+        Ok(Self { emulator, profile, placement, nodes })
     }
 
     pub fn nodes(&self) -> &[NodeId] {
@@ -103,14 +132,6 @@ impl Network {
 
     fn find_node(&self, host_index: usize) -> Option<NodeId> {
         (host_index != CLIENT_HOST_INDEX).then(|| self.nodes[host_index - 1])
-    }
-
-    pub fn get_address(&self, node: NodeId) -> Ipv4Addr {
-        Emulator::get_address(self.get_host_index(node))
-    }
-
-    pub fn get_namespace_file(&self, node: NodeId) -> PathBuf {
-        self.emulator.get_namespace_file(self.get_host_index(node))
     }
 
     pub fn set_loss(&self, loss_percent: f64) {
@@ -142,7 +163,9 @@ impl Network {
     /// Blocks all packets into and out of a region, those of the clients too.
     pub fn isolate_region(&self, region_index: usize) {
         let is_inside = |index| {
-            self.find_node(index).map_or(CLIENT_REGION_INDEX, get_region_index) == region_index
+            self.find_node(index)
+                .map_or(CLIENT_REGION_INDEX, |node| self.profile.get_region_index(node))
+                == region_index
         };
         self.emulator
             .set_partition(|source, destination| is_inside(source) != is_inside(destination));

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use hinterland_devnet::{DevnetOptions, Fault};
 use hinterland_node::HistoryConfig;
-use hinterland_types::{AdminAction, NodeId, Parameters, Role};
+use hinterland_types::{AdminAction, NodeId, Parameters, Regions, Role};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
@@ -136,13 +136,15 @@ pub struct Scenario {
     pub name: String,
     /// Replaces the parameters of the devnet's options.
     pub parameters: Parameters,
+    /// The regions on loopback. The emulated network has its own.
+    pub regions: Regions,
     /// Replaces the archive count of the devnet's options.
     pub archive_count: u16,
     /// Replaces each node's settings, except its `archives`, and makes the recorder look up trades.
     pub history: Option<HistoryConfig>,
     /// The faults with which nodes are launched.
     pub faults: Vec<(NodeId, Fault)>,
-    /// The nodes whose links to all the others pass through relays.
+    /// One side of the partition.
     pub isolated_nodes: Nodes,
     pub steps: Vec<Step>,
     pub liveness: Liveness,
@@ -152,6 +154,13 @@ pub struct Scenario {
 impl Scenario {
     pub fn new(name: impl Into<String>, steps: impl IntoIterator<Item = Step>) -> Self {
         Self { name: name.into(), steps: steps.into_iter().collect(), ..Self::default() }
+    }
+
+    pub fn iter_added_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.steps.iter().flat_map(|step| match step {
+            Step::ChangeNodes { additions, .. } => additions.clone(),
+            _ => Vec::new(),
+        })
     }
 
     pub fn with_faults(self, faults: Vec<(NodeId, Fault)>) -> Self {

@@ -71,6 +71,33 @@ pub fn write_workload(path: &Path, chain: &Chain, phases: &[LoadPhase], seed: u6
     Ok(writer.flush()?)
 }
 
+/// Writes `trade_count` trades between two parties. All are submitted at each of `offsets_s`.
+pub fn write_burst(
+    path: &Path,
+    chain: &Chain,
+    [buyer, seller]: [Name; 2],
+    trade_count: u32,
+    offsets_s: &[u32],
+) -> Result<()> {
+    let mut writer = csv::Writer::from_path(path)?;
+    for &offset_s in offsets_s {
+        for index in 0..trade_count {
+            writer.serialize(Row {
+                offset_ms: f64::from(offset_s) * 1e3,
+                trade_id: format!("burst-{index:030}").parse()?,
+                buyer,
+                seller,
+                zone: chain.genesis_directory().zones()[0],
+                delivery_offset_min: 600,
+                duration_min: 15,
+                quantity_mwh: "1".parse()?,
+                price_per_mwh: "50".parse()?,
+            })?;
+        }
+    }
+    Ok(writer.flush()?)
+}
+
 /// Returns the trades that a run from `start` submits for the file at `path`.
 pub fn read_workload(path: &Path, start: Timestamp) -> Result<Vec<Trade>> {
     let create_trade = |row: Row| Trade {

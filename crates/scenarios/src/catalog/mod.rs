@@ -7,11 +7,12 @@ mod random;
 use std::time::Duration;
 
 use hinterland_devnet::Fault::{self, *};
-use hinterland_types::{NodeId, Parameters};
+use hinterland_types::{NodeId, Parameters, Regions};
 
 use self::history::list_history_scenarios;
 use self::operator::list_operator_scenarios;
 use self::random::create_random_scenario;
+use crate::network::Profile;
 use crate::scenario::Liveness::{FilledSlots, FinalityGap, NotPromised, PrimarySlots};
 use crate::scenario::Step::{self, *};
 use crate::scenario::Target::{self, *};
@@ -25,7 +26,6 @@ const ONE_WAY_PARTITIONS: [(&str, Blocked); 2] = [
     ("inbound", Blocked { inbound: true, outbound: false }),
     ("outbound", Blocked { inbound: false, outbound: true }),
 ];
-const RELAY_GROUP_SIZE: usize = 4;
 const VARIANT_NAMES: [&str; 3] = ["validators-invalid", "worst-case-paused", "random"];
 
 pub fn list_scenarios(topology: &Topology) -> Vec<Scenario> {
@@ -46,19 +46,24 @@ pub fn list_scenarios(topology: &Topology) -> Vec<Scenario> {
     [scenarios, variants].concat()
 }
 
-/// Repeats the `scenarios` of `VARIANT_NAMES` with other genesis parameters. Their targets are for
-/// the default parameters, so a variant checks only P1 to P5.
+/// Repeats the `scenarios` of `VARIANT_NAMES` in four regions, and with short blocks. Their targets
+/// are for the default settings, so a variant checks only P1 to P5.
 fn list_variants(topology: &Topology, scenarios: &[Scenario]) -> Vec<Scenario> {
-    let relay_group_count = topology.validators.len().div_ceil(RELAY_GROUP_SIZE) as u16;
+    let regions = Profile::Ideal.create_regions(&topology.list_nodes());
     let variants = [
-        ("relayed", Parameters { relay_group_count, ..Parameters::default() }),
-        ("short-blocks", Parameters { block_interval_ms: 60, ..Parameters::default() }),
+        ("relayed", Parameters::default(), regions),
+        (
+            "short-blocks",
+            Parameters { block_interval_ms: 60, ..Parameters::default() },
+            Regions::default(),
+        ),
     ];
     let originals = scenarios.iter().filter(|s| VARIANT_NAMES.contains(&s.name.as_str()));
     let create_variants = |original: &Scenario| {
-        variants.clone().map(|(prefix, parameters)| Scenario {
+        variants.clone().map(|(prefix, parameters, regions)| Scenario {
             name: format!("{prefix}-{}", original.name),
             parameters,
+            regions,
             liveness: original.liveness.min(FinalityGap),
             targets: Vec::new(),
             ..original.clone()

@@ -12,9 +12,9 @@ use hinterland_types::NodeId;
 use nix::sys::signal::kill;
 use nix::unistd::Pid;
 
-use super::MeasureOptions;
 use super::event::{Action, NodeAction};
-use crate::network::{Network, get_region_index};
+use super::{MeasureOptions, read_status};
+use crate::network::Network;
 use crate::process::Process;
 use crate::scenario::{Blocked, Nodes};
 
@@ -22,6 +22,8 @@ use crate::scenario::{Blocked, Nodes};
 pub struct Deployment<'a> {
     processes: BTreeMap<NodeId, Process>,
     pub network: Network,
+    /// The result of the latest [`Action::CountLagging`].
+    pub lagging_node_count: Option<usize>,
     executable: &'a Path,
     directory: &'a Path,
     log_directory: &'a Path,
@@ -35,8 +37,14 @@ impl<'a> Deployment<'a> {
     ) -> Result<Self> {
         let MeasureOptions { executable, devnet, profile, faults, .. } = options;
         let network = Network::start(*profile, devnet.list_nodes())?;
-        let mut deployment =
-            Self { processes: BTreeMap::new(), network, executable, directory, log_directory };
+        let mut deployment = Self {
+            processes: BTreeMap::new(),
+            network,
+            lagging_node_count: None,
+            executable,
+            directory,
+            log_directory,
+        };
         let inventory_file = directory.join("inventory.toml");
         fs::write(&inventory_file, deployment.format_inventory(&options.parameters)?)?;
         run_command(
@@ -65,10 +73,10 @@ impl<'a> Deployment<'a> {
             serde_json::to_string(&self.directory.join("data"))?
         );
         for &node in self.network.nodes() {
-            let address = self.network.get_address(node);
-            let region_index = get_region_index(node);
+            let address = self.network.placement.get_address(node);
+            let region = self.network.profile.format_region(node);
             writeln!(text, "[[hosts]]\nname = \"{node}\"\naddress = \"{address}\"")?;
-            writeln!(text, "region = \"region-{region_index}\"\n{}s = 1", node.role)?;
+            writeln!(text, "region = \"{region}\"\n{}s = 1", node.role)?;
         }
         Ok(text)
     }
@@ -92,9 +100,7 @@ impl<'a> Deployment<'a> {
     fn start_node(&mut self, node: NodeId, fault: Option<Fault>) -> Result<()> {
         ensure!(!self.processes.contains_key(&node), "cannot start {node}, which is running");
         let log_file = self.log_directory.join(format!("{node}.log"));
-        let child = Command::new("nsenter")
-            .arg(format!("--net={}", self.network.get_namespace_file(node).display()))
-            .arg(self.executable)
+        let child = (self.network.placement.create_command(node, self.executable))
             .args(["run", "--config"])
             .arg(self.get_config_file(node))
             .args(fault.map(|fault| format!("--fault={fault}")))
@@ -117,6 +123,9 @@ impl<'a> Deployment<'a> {
             }
             Action::SetLoss { percent } => self.network.set_loss(*percent),
             Action::Isolate { region_index } => self.network.isolate_region(*region_index),
+            Action::CountLagging => {
+                self.lagging_node_count = Some(read_status(self, 0)?.lagging_node_count)
+            }
             Action::Heal => self.network.set_partition(&[], Blocked::default()),
         }
         Ok(())

@@ -20,9 +20,15 @@ pub struct Event {
 #[derive(Debug, Clone, PartialEq)]
 pub enum Action {
     Nodes(Nodes, NodeAction),
-    SetLoss { percent: f64 },
-    Isolate { region_index: usize },
+    SetLoss {
+        percent: f64,
+    },
+    Isolate {
+        region_index: usize,
+    },
     Heal,
+    /// Counts the nodes that have not caught up.
+    CountLagging,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -39,7 +45,10 @@ impl Event {
     pub fn nodes(&self) -> &[NodeId] {
         match &self.action {
             Action::Nodes(nodes, _) => nodes,
-            Action::SetLoss { .. } | Action::Isolate { .. } | Action::Heal => &[],
+            Action::SetLoss { .. }
+            | Action::Isolate { .. }
+            | Action::Heal
+            | Action::CountLagging => &[],
         }
     }
 }
@@ -72,6 +81,7 @@ impl FromStr for Event {
                 Action::Isolate { region_index }
             }
             ["heal"] => Action::Heal,
+            ["count-lagging"] => Action::CountLagging,
             _ => bail!("{action:?} is not an action; `--help` lists them"),
         };
         Ok(Self { offset: Duration::try_from_secs_f64(offset_s.parse()?)?, action })

@@ -1,7 +1,10 @@
 //! One run of `hinterland bench` against a deployment on the emulated network, with timed events.
 
+pub mod benchmarks;
 mod deployment;
 pub mod event;
+mod limits;
+pub mod side_load;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -13,11 +16,12 @@ use anyhow::{Context, Result, ensure};
 use hinterland_bench::{BlockReport, Percentiles, Report};
 use hinterland_devnet::{DevnetOptions, Fault};
 use hinterland_provisioning::files::read_json;
-use hinterland_types::{NodeId, NodeStatus, Term, Timestamp};
+use hinterland_types::{NodeId, NodeState, NodeStatus, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use self::deployment::Deployment;
 use self::event::Event;
+use self::side_load::SideLoad;
 use crate::history::BENCH_REPORT_FILE;
 use crate::network::{Profile, Traffic};
 use crate::process::{start_bench, wait_until};
@@ -28,7 +32,10 @@ const LAUNCH_TIMEOUT_S: u32 = 60;
 const FAULTY_LAUNCH_TIMEOUT_S: u32 = 15;
 /// The time from the launch to the load, in which the remaining connections are established.
 const IDLE_TIME: Duration = Duration::from_secs(4);
+/// A node that lacks more final blocks has not caught up.
+const MAX_CURRENT_LAG: u64 = 2;
 
+#[derive(Clone)]
 pub struct MeasureOptions {
     /// The `hinterland` binary.
     pub executable: PathBuf,
@@ -40,6 +47,7 @@ pub struct MeasureOptions {
     pub faults: BTreeMap<NodeId, Fault>,
     pub events: Vec<Event>,
     pub bench_arguments: Vec<String>,
+    pub side_load: Option<SideLoad>,
     /// Setting this ends the run with an error, and stops its processes.
     pub is_interrupted: Arc<AtomicBool>,
 }
@@ -57,6 +65,11 @@ pub struct Measurement {
     pub term_increase: u64,
     /// The greatest number of final blocks that a reachable node lacks after the run.
     pub final_max_lag: u64,
+    /// The nodes that had not caught up at the last `count-lagging` event.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lagging_node_count: Option<usize>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub side_latency_ms: Option<Percentiles>,
     #[serde(flatten)]
     pub traffic: Traffic,
     /// The nodes that have exited without an event.
@@ -70,6 +83,7 @@ struct NetworkStatus {
     is_healthy: bool,
     median_term: Term,
     max_lag: u64,
+    lagging_node_count: usize,
 }
 
 /// Keeps the nodes' keys and data in `directory`, and their logs and the report of `bench` in
@@ -89,10 +103,16 @@ pub fn measure_network(
     wait_until(Duration::MAX, is_interrupted, || Ok(launch_time.elapsed() >= IDLE_TIME))?;
     let first_term = read_status(&deployment, 0)?.median_term;
 
+    let side_run = options
+        .side_load
+        .map(|load| load.start_run(&deployment, &options.devnet, log_directory))
+        .transpose()?;
     let report_file = log_directory.join(BENCH_REPORT_FILE);
     let mut command = deployment.create_client_command("bench");
     command.arg("--keys").arg(deployment.get_file("keys")).arg("--report").arg(&report_file);
+    command.args(side_run.iter().map(|run| format!("--start-unix-ms={}", run.start.0)));
     let (mut bench, start) = start_bench(command.args(&options.bench_arguments), log_directory)?;
+    wait_until(Duration::MAX, is_interrupted, || Ok(Timestamp::now() >= start))?;
     let first_sample = deployment.network.sample_traffic();
     let mut events = Vec::from_iter(&options.events);
     events.sort_by_key(|event| event.offset);
@@ -103,8 +123,10 @@ pub fn measure_network(
     wait_until(Duration::MAX, is_interrupted, || bench.has_exited())?;
     let traffic = deployment.network.compute_traffic_since(&first_sample);
 
-    let report: Report = read_json(&report_file).context("bench has written no report")?;
+    let mut report: Report = read_json(&report_file).context("bench has written no report")?;
     let status = read_status(&deployment, 0)?;
+    let side_report = side_run.map(|run| run.wait_for_report(is_interrupted)).transpose()?;
+    report.failures.extend(side_report.iter().flat_map(|side| side.failures.clone()));
     Ok(Measurement {
         trade_count: report.trade_count,
         missing_count: report.missing_count,
@@ -114,6 +136,8 @@ pub fn measure_network(
         blocks: report.blocks,
         term_increase: status.median_term.0.saturating_sub(first_term.0),
         final_max_lag: status.max_lag,
+        lagging_node_count: deployment.lagging_node_count,
+        side_latency_ms: side_report.map(|side| round_percentiles(side.latency_ms)),
         traffic,
         exited_nodes: deployment.list_exited_nodes(),
         failures: report.failures,
@@ -138,7 +162,12 @@ fn read_status(deployment: &Deployment, wait_s: u32) -> Result<NetworkStatus> {
     let rows = rows.collect::<Result<Vec<Row>, _>>().context("cannot parse `status --json`")?;
     let mut terms = Vec::from_iter(rows.iter().filter_map(|row| Some(row.status.as_ref()?.term)));
     terms.sort_unstable();
+    let is_lagging = |row: &&Row| {
+        row.status.as_ref().is_none_or(|status| status.state != NodeState::Active)
+            || row.lag.is_none_or(|lag| lag > MAX_CURRENT_LAG)
+    };
     Ok(NetworkStatus {
+        lagging_node_count: rows.iter().filter(is_lagging).count(),
         is_healthy: output.status.success(),
         median_term: *terms.get(terms.len() / 2).context("no node reports its status")?,
         max_lag: rows.iter().filter_map(|row| row.lag).max().unwrap_or_default(),

@@ -39,9 +39,11 @@ impl<'a> Figures<'a> {
     }
 
     /// Describes each of `targets` that was missed. Every scenario also expects that all trades
-    /// settle, and that there is no evidence against an honest node.
-    pub fn list_misses(&self, targets: &[Target]) -> Vec<String> {
-        let describe_miss = |&target| Some(format!("{target:?}: {}", self.find_miss(target)?));
+    /// settle, and that there is no evidence against an honest node. `allowance_ms` is added to each
+    /// limit on latency.
+    pub fn list_misses(&self, targets: &[Target], allowance_ms: u64) -> Vec<String> {
+        let describe_miss =
+            |&target| Some(format!("{target:?}: {}", self.find_miss(target, allowance_ms)?));
         let mut misses: Vec<String> = targets.iter().filter_map(describe_miss).collect();
         let results = self.history.rows.iter().filter_map(|row| row.result);
         let is_expected = |result: &Outcome| match result {
@@ -60,19 +62,25 @@ impl<'a> Figures<'a> {
         misses
     }
 
-    fn find_miss(&self, target: Target) -> Option<String> {
+    fn find_miss(&self, target: Target, allowance_ms: u64) -> Option<String> {
         let check_limit = |value: u64, limit| (value > limit).then(|| format!("measured {value}"));
         let check_condition = |holds: bool, failure: &str| (!holds).then(|| failure.to_owned());
         let load = self.log.load;
         match target {
-            Target::P99(limit) => check_limit(self.compute_percentile(load, 99), limit),
+            Target::P99(limit) => {
+                check_limit(self.compute_percentile(load, 99), limit + allowance_ms)
+            }
             Target::P99BeforeFault(limit) => {
                 let fault_time = self.log.fault_times.first().unwrap_or(&load.end_unix_ms);
                 let window = Window::new(load.start_unix_ms, Timestamp(fault_time.0 - 1_000));
-                check_limit(self.compute_percentile(window, 99), limit)
+                check_limit(self.compute_percentile(window, 99), limit + allowance_ms)
             }
-            Target::P99AfterFault(limit) => check_limit(self.compute_p99_after_fault(), limit),
-            Target::MaxLatency(limit) => check_limit(self.compute_percentile(load, 100), limit),
+            Target::P99AfterFault(limit) => {
+                check_limit(self.compute_p99_after_fault(), limit + allowance_ms)
+            }
+            Target::MaxLatency(limit) => {
+                check_limit(self.compute_percentile(load, 100), limit + allowance_ms)
+            }
             Target::NoMissedSlot => check_limit(self.count_missed_slots(), 0),
             Target::NoBackupBlock => check_limit(self.count_backup_blocks(), 0),
             Target::LeaderIsReplaced => {

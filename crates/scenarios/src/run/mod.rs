@@ -28,6 +28,7 @@ use crate::history::{
     BENCH_HISTORY_FILE, BENCH_REPORT_FILE, CONDITIONS_FILE, History, KEY_USES_FILE, WORKLOAD_FILE,
     Window,
 };
+use crate::network::{Network, Profile};
 use crate::process::{start_bench, wait_until};
 use crate::record::Recorder;
 use crate::scenario::{Liveness, Scenario, Step};
@@ -44,6 +45,8 @@ pub struct Options {
     /// The `hinterland` binary.
     pub executable: PathBuf,
     pub devnet: DevnetOptions,
+    /// `None` is loopback. Otherwise the process must have entered a private network namespace.
+    pub network: Option<Profile>,
     /// Trades per second.
     pub rate: u32,
     pub duration_scale: f64,
@@ -61,13 +64,17 @@ pub struct RunReport {
 
 impl fmt::Display for RunReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let status = match (self.violations.is_empty(), self.missed_targets.is_empty()) {
-            (false, _) => "VIOLATED",
-            (true, false) => "MISSED",
-            (true, true) => "PASSED",
-        };
+        let status = format_status(!self.violations.is_empty(), !self.missed_targets.is_empty());
         write!(formatter, "{status:8} {:26} {}\n{}", self.name, self.figures, self.violations)?;
         self.missed_targets.iter().try_for_each(|miss| writeln!(formatter, "  TARGET {miss}"))
+    }
+}
+
+pub fn format_status(has_violation: bool, has_miss: bool) -> &'static str {
+    match (has_violation, has_miss) {
+        (true, _) => "VIOLATED",
+        (false, true) => "MISSED",
+        (false, false) => "PASSED",
     }
 }
 
@@ -83,10 +90,11 @@ pub fn run_scenario(scenario: &Scenario, options: &Options, directory: &Path) ->
     let history = History::load(directory)?;
     let verdict = check_history(&history);
     let figures = Figures::new(&history, &verdict, &log);
+    let allowance_ms = options.network.map_or(0, Profile::get_latency_allowance_ms);
     Ok(RunReport {
         name: scenario.name.clone(),
         figures: figures.to_string(),
-        missed_targets: figures.list_misses(&scenario.targets),
+        missed_targets: figures.list_misses(&scenario.targets, allowance_ms),
         violations: verdict.violations,
     })
 }
@@ -129,6 +137,8 @@ fn record_scenario(scenario: &Scenario, options: &Options, directory: &Path) -> 
             log.conditions.outages.push(Window::new(outage_start, Timestamp::now()));
         }
         wait_until(Duration::MAX, &options.is_interrupted, || bench.has_exited())?;
+        // The audit downloads every block from every node.
+        cluster.network.iter().for_each(Network::remove_limits);
         Ok(log)
     })
 }

@@ -17,6 +17,7 @@ use super::operator::Operator;
 use super::relay::Relays;
 use super::{DEVNET_DIRECTORY, Options};
 use crate::history::TRANSACTIONS_DIRECTORY;
+use crate::network::Network;
 use crate::process::wait_until;
 use crate::scenario::{Blocked, Nodes, Scenario};
 
@@ -29,6 +30,9 @@ pub struct Cluster<'a> {
     pub devnet: Devnet,
     pub operator: Operator,
     options: &'a Options,
+    pub network: Option<Network>,
+    isolated_nodes: Nodes,
+    /// They partition the nodes on loopback.
     relays: Option<Relays>,
     /// The nodes that a step has stopped and none has started again.
     stopped_nodes: BTreeSet<NodeId>,
@@ -45,7 +49,16 @@ impl<'a> Cluster<'a> {
         let directory = history_directory.join(DEVNET_DIRECTORY);
         let parameters = scenario.parameters.clone();
         let archive_count = scenario.archive_count;
-        let devnet_options = DevnetOptions { parameters, archive_count, ..options.devnet.clone() };
+        let regions = scenario.regions.clone();
+        let mut devnet_options =
+            DevnetOptions { parameters, archive_count, regions, ..options.devnet.clone() };
+        let nodes = devnet_options.list_nodes().into_iter().chain(scenario.iter_added_nodes());
+        let network =
+            options.network.map(|profile| Network::start(profile, nodes.collect())).transpose()?;
+        if let Some(network) = &network {
+            devnet_options.regions = network.profile.create_regions(network.nodes());
+            devnet_options.placement = network.placement.clone();
+        }
         let devnet = Devnet::create(&directory, &devnet_options)?;
         if let Some(history) = &scenario.history {
             for DevnetNode { config_file, .. } in devnet.nodes() {
@@ -56,11 +69,19 @@ impl<'a> Cluster<'a> {
             }
         }
         let operator = Operator::new(history_directory.join(TRANSACTIONS_DIRECTORY));
-        let relays = (!scenario.isolated_nodes.is_empty())
-            .then(|| Relays::insert(&devnet, &scenario.isolated_nodes, &directory.canonicalize()?))
+        let isolated_nodes = scenario.isolated_nodes.clone();
+        let relays = (network.is_none() && !isolated_nodes.is_empty())
+            .then(|| Relays::insert(&devnet, &isolated_nodes, &directory.canonicalize()?))
             .transpose()?;
-        let mut cluster =
-            Self { devnet, operator, options, relays, stopped_nodes: BTreeSet::new() };
+        let mut cluster = Self {
+            devnet,
+            operator,
+            options,
+            network,
+            isolated_nodes,
+            relays,
+            stopped_nodes: BTreeSet::new(),
+        };
         let faults = scenario.faults.iter().copied().collect();
         let Options { executable, is_interrupted, .. } = options;
         cluster.devnet.launch_cluster(executable, &faults, LAUNCH_TIMEOUT, is_interrupted)?;
@@ -116,6 +137,9 @@ impl<'a> Cluster<'a> {
     }
 
     pub fn set_partition(&self, blocked: Blocked) {
+        self.network
+            .iter()
+            .for_each(|network| network.set_partition(&self.isolated_nodes, blocked));
         self.relays.iter().for_each(|relays| relays.set_blocked(blocked));
     }
 
