@@ -165,7 +165,8 @@ impl BlockCounter {
         let rank = chain.get_header_rank(header);
         report.block_count += 1;
         report.missed_slot_count += header.slot.0.saturating_sub(last_slot.next().0);
-        report.backup_block_count += u64::from(rank > 0);
+        report.missed_slot_count += u64::from(header.is_fallback());
+        report.backup_block_count += u64::from(rank > 0 && !header.is_fallback());
         report.longest_slot_gap_ms = report.longest_slot_gap_ms.max(gap.as_millis() as u64);
     }
 }

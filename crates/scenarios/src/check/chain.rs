@@ -30,7 +30,8 @@ impl FinalChain {
 
     /// Lists the slots that start in `window` and have no block.
     pub fn list_missed_slots(&self, chain: &Chain, window: Window) -> Vec<Slot> {
-        let filled_slots: BTreeSet<Slot> = self.iter_headers().map(|header| header.slot).collect();
+        let regular_headers = self.iter_headers().filter(|header| !header.is_fallback());
+        let filled_slots: BTreeSet<Slot> = regular_headers.map(|header| header.slot).collect();
         let [first, last] =
             [window.start_unix_ms, window.end_unix_ms].map(|t| chain.get_slot_at(t));
         let is_missed = |slot: &Slot| {

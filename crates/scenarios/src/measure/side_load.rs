@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hinterland_bench::Report;
-use hinterland_devnet::files::{create_directory, read_json};
 use hinterland_devnet::{AGENT_NAME, DevnetOptions};
+use hinterland_provisioning::files::{create_directory, read_json};
 use hinterland_types::{Chain, Timestamp};
 
 use super::deployment::Deployment;

@@ -69,7 +69,7 @@ pub fn list_irregular_slots(cluster: &Cluster) -> Vec<(Slot, Option<u16>)> {
     let headers: Vec<_> = cluster.final_blocks().iter().map(|b| b.block.header()).collect();
     let last_slot = Slot(cluster.now().as_millis() as u64 / 500 - 3);
     let find_rank = |slot| {
-        let header = headers.iter().find(|header| header.slot == slot);
+        let header = headers.iter().find(|header| header.slot == slot && !header.is_fallback());
         (slot, header.map(|header| cluster.chain().get_producer_rank(slot, header.producer)))
     };
     let ranks = (FIRST_STEADY_SLOT..=last_slot.0).map(Slot).map(find_rank);

@@ -131,8 +131,6 @@ fn each_valid_batch_of_an_abandoned_block_executes_once(size: Size) -> TestResul
     let warnings = Arc::new(WarningLog::default());
     let subscriber =
         tracing_subscriber::fmt().with_env_filter("warn").with_writer(warnings.clone());
-    // With only one subscriber, `tracing` caches the filter of whichever thread logs a record first.
-    let _outer_guard = tracing_subscriber::registry().set_default();
     let _guard = subscriber.set_default();
     let mut cluster = size.start_cluster(size.create_config(), 100)?;
     let (participant, new_key) = (get_utility_name(3), SigningKey::from(Hash([7; 32])));
