@@ -67,7 +67,7 @@ fn write_message_seeds() {
     let archive = NodeId::new(Role::Archive, 0);
     let status = ArchiveStatus { archive, height, timestamp: Timestamp(0) };
     let messages = [
-        Message::Complaint { term: Term(1) },
+        Message::Complaint,
         Message::ArchiveStatus(status, Signature::ZERO),
         Message::EpochRequest(Epoch(0)),
         Message::Data(DataMessage::Batches(

@@ -119,7 +119,7 @@ mod tests {
     use crate::ChunkId;
 
     /// Returns the indexes of the batches that remain, of one trade each. Later ones are older.
-    fn list_remaining(signers: &[u16], signer_limit: usize) -> Vec<u64> {
+    fn list_remaining(signers: &[u16], batch_limit: usize) -> Vec<u64> {
         let fixture = Fixture::default();
         let key = &fixture.member_keys[&get_utility_name(0)];
         let stream = OwnStream::new(ProducerIndex(0), key.clone()).id;
@@ -136,7 +136,8 @@ mod tests {
             };
             ((ChunkId { stream, index }, 0), candidate)
         };
-        let mut candidates = signers.iter().zip(0..).map(create_candidate).collect();
+        let mut candidates: Selection = signers.iter().zip(0..).map(create_candidate).collect();
+        let signer_limit = batch_limit * get_size(&candidates[0].1.batch);
         let has_omitted = limit_signers(&mut candidates, signer_limit);
         assert_eq!(has_omitted, candidates.len() < signers.len());
         candidates.iter().map(|((id, _), _)| id.index).collect()
