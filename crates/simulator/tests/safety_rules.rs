@@ -223,6 +223,19 @@ fn validator_that_loses_power_during_a_vote_sends_no_conflicting_vote() -> TestR
     Ok(())
 }
 
+/// A validator sends a pending vote when it handles an event, so events must arrive during the fsync.
+#[test]
+fn messages_during_the_fsync_do_not_release_the_vote() -> TestResult {
+    let (mut adversary, x, _, genesis_qc) = Adversary::start(Some(validator(0)))?;
+    let data = create_vote_data(1, &x, &genesis_qc);
+    for _ in 0..120 {
+        adversary.send_proposal(data, &x, &genesis_qc, &[2]);
+        adversary.cluster.run_for(Duration::from_micros(250))?;
+    }
+    assert!(adversary.network.borrow().votes.iter().any(|(_, vote)| vote.data == data));
+    Ok(())
+}
+
 #[test]
 fn invalid_block_is_not_certified() -> TestResult {
     let (mut adversary, x, _, genesis_qc) = Adversary::start(Some(validator(0)))?;
