@@ -18,7 +18,7 @@ grew to 290,000 confirmations, which the size limit allows if they replay in 400
 | A quarter of the replay capacity per signer, while a smaller signer waits | Chosen. A lone agent keeps the whole block, but one beside other traffic gets only that quarter |
 
 `scripts/measure_bursts.py BINARY resubmission:50000`, with `submit` on 8 cores, alternately. Other work loaded the 32-core host, with load
-averages of 11 to 96, so only the comparison is meaningful.
+averages of 11 to 96, so the evidence is weak: the limit wins two pairs and loses the third.
 
 | A signer's share | Others' p99 (ms) | Duration of the burst (ms) |
 |---|---|---|
