@@ -8,7 +8,7 @@ behind the clients' backlog.
 
 The machines are virtual, with AMD EPYC cores and a tunnelled network; their speeds differ by up to a factor of two. The
 *large cluster* has ten validators on each of 100 four-core machines, and eight cores for each leader, each producer and the client.
-[docs/scaling.md](../docs/scaling.md#commands) has the commands. Latencies are p50/p99 in milliseconds. Each figure is one run.
+[docs/scaling.md](baseline-0.1.0.md#commands-on-separate-machines) has the commands. Latencies are p50/p99 in milliseconds. Each figure is one run.
 
 ## Reproduction
 

@@ -173,7 +173,7 @@ runs passed, with gaps of 2.3 to 4.3 s. Alone, the scenario uses 6 cores.
 
 ## The audit after stall blocks
 
-Another such model ran [all 69 scenarios](../docs/promises.md#results) on `f11a296`. None violated a promise. Several figures were worse
+Another such model ran [all 69 scenarios](baseline-0.1.0.md#fault-scenarios-on-loopback) on `f11a296`. None violated a promise. Several figures were worse
 than before, so we ran five scenarios once more with the same seed, alternately with `82716d4`. None shows a regression.
 
 | p99 in seconds | Audit | `82716d4` | `f11a296` |
