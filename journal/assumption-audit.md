@@ -42,6 +42,8 @@ settles once and the earlier receipt stands. The API does not show a single vote
 
 ## Remaining limits
 
+[Open defects](open-defects.md) has those that still apply.
+
 - A quorum of retired keys can forge any height of its own epoch, and anything for a verifier that knows no later epoch. Only
   key erasure prevents that. The generated systemd units blocked it until `b95832e`.
 - A crash between the rename of a key file and the overwrite leaves the old keys in free blocks. So does a copy-on-write file

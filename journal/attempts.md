@@ -1,7 +1,7 @@
-# Three delays, and attempts without a leader
+# Ending a stall with attempts that have no leader
 
 At `a79798b` each standby had a turn of 480 ms in a stall, which left 140 ms of the 5 s. A standby that needs 450 ms per certificate never fitted, and
-three rounds of patches left gaps of 7 to 30 s. A block also took six network delays. Proposing ahead, a collector per region and an implicit commit round make it three.
+three rounds of patches left gaps of 7 to 30 s.
 
 | Longest gap in a Python model (s) | Attempts | One TC, then a fixed turn per standby | `a79798b` |
 |---|---|---|---|
@@ -11,7 +11,13 @@ three rounds of patches left gaps of 7 to 30 s. A block also took six network de
 | After a partition | 4.78 | 4.78 | 13 |
 | Nine leaders are mute | 1.84 | 4.10 | 2.6 |
 
-We chose attempts, because all standbys work at once and a slow one needs no turn that fits it.
+We chose attempts, because all standbys work at once and a slow one needs no turn that fits it. The model ran scripted attacks and about 250,000 searched schedules.
+It omits epochs, lost disks, bandwidth, CPU limits and short blocks.
+
+An attempt is Dolev-Strong agreement among the P standbys. Honest validators enter it within δ of the honest standby. If one accepts an item with k endorsements, that
+standby accepts it too, and everyone has it with k + 1 a step later. Faulty standbys have only P − 1 keys, so at the close all hold the same highest QC and eligible
+blocks, including the honest one. Until then validators lock only accepted QCs, so all can cast the same vote, and the honest standby forms both QCs. Lengthened attempts
+eventually fit any delay. With 2¹⁸ terms per height, terms stay below 2⁵³, which JSON readers hold exactly, for 540 years, or 43 years with 40 ms blocks.
 
 ## Where the code differs from the model
 
@@ -24,8 +30,4 @@ We chose attempts, because all standbys work at once and a slow one needs no tur
 - **Certificates are repeated on connecting only while finality is late.** Otherwise a starting node fetched blocks from whichever peer connected first.
   Delaying its fetch by 150 ms fixed only one of the two cases.
 
-## Limits
-
-- In the model, a 450 ms collector under attack reaches 5.7 s after a partition and 6.2 s with a withheld block. With 33 validators down, nine faulty
-  leaders and retransmissions, gaps reach 11 s. On a network slower than δ, timed `Resume` messages can stall the chain for minutes.
-- Faulty standbys can delay trades, by about 200 s in the model. One simulated schedule with six faulty producers left 1,123 trades unsettled after 30 s.
+[Promises](../docs/promises.md#limits-of-p5) lists the limits that the model showed.

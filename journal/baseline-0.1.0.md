@@ -1,7 +1,7 @@
 # The figures of release 0.1.0
 
-**Superseded.** These are the last measurements of `a79798b`, kept as the baseline. [Streams and relays](flow-control.md) replaced its data path, and
-[attempts](attempts.md) its voting rounds and stall blocks. [Performance](../docs/performance.md) and [scaling](../docs/scaling.md) have the current figures.
+**Superseded.** These are the last measurements of `a79798b`, kept as the baseline. [Streams and relays](streams.md) replaced its data path, and
+[three delays](three-delays.md) and [attempts](attempts.md) its voting rounds and stall blocks. [Performance](../docs/performance.md) and [scaling](../docs/scaling.md) have the current figures.
 
 On loopback, 100 validators, 7 producers, 3 leaders and the load generator shared one virtual machine: AMD EPYC, 32 vCPU, ext4 on a virtual disk. Unless a row
 says otherwise, the load was 3,000 two-sided trades/s with 500 ms blocks, and a figure is from one run of 8 to 20 s.
@@ -71,7 +71,7 @@ backup's block.
 
 The rates beyond capacity are the verified results over the load and a drain of 10 s. They vary with the host, and the load generator, which
 shares the saturated machine, saw gaps of up to 5.3 s between blocks. Other participants keep a
-[p99 of 660 ms during a flood](overload.md) that the block size limits, and of about 3 s if it saturates the machine that they share with the nodes.
+[p99 of 660 ms during a flood](counterparty-pacing.md) that the block size limits, and of about 3 s if it saturates the machine that they share with the nodes.
 
 On tmpfs throughput is bound by CPU. The disk sustains 0.55 GB/s after its first 13 GB. `load-step` writes 0.38 GB/s, so the lasting
 limit on disk is about 40,000 trades/s. A new virtual machine is slower for its first run, because the first touch of each memory page is expensive.
@@ -79,7 +79,7 @@ limit on disk is about 40,000 trades/s. A new virtual machine is slower for its 
 ## Separate machines: targets
 
 All machines were virtual, with AMD EPYC cores, 4 GiB per core and a tunnelled network with a round trip of at least 2 ms. Links were unlimited, with an
-MTU of 60,000 and BBR, which hid [the collapse on an ordinary network](flow-control.md). Each run lasted 16 to 60 s on a new chain, after all clocks were set from one node.
+MTU of 60,000 and BBR, which hid [the collapse on an ordinary network](streams.md). Each run lasted 16 to 60 s on a new chain, after all clocks were set from one node.
 
 | Case | Target | Measured in each run | |
 |---|---|---|---|

@@ -1,5 +1,7 @@
 # When a client flushes its batches
 
+**Partly superseded** by [streams](streams.md), for which a client [flushes steadily](../docs/client.md#batching) to a near producer. The last two flushes before a slot remain.
+
 ## Problem
 
 A block is sealed at its slot's start, so at 500 ms blocks the p99 wait for a slot is 495 ms at best. A batch that leaves

@@ -1,8 +1,10 @@
 # Taking trades off the path from sealing to voting
 
+**Superseded** by [streams and regional relays](streams.md).
+
 ## Problem
 
-The [baseline](consensus.md#baseline) took 71 to 74 ms from sealing to finality. Each of 110 nodes received 280 KB, decoded it,
+The [baseline](baseline-first.md) took 71 to 74 ms from sealing to finality. Each of 110 nodes received 280 KB, decoded it,
 verified about 104 signatures, replayed, and only then wrote the block, all after the seal.
 
 Hardware: AMD EPYC, 32 vCPU, ext4 on a virtual disk. The load is `hinterland bench --rate 3000` on the default devnet.

@@ -1,27 +1,7 @@
-# Streams, relays and flow control
+# Flow control of the streams
 
-## Problem
-
-At `a79798b` a producer sent every byte to 109 nodes, and nothing told it what had arrived. On the `ordinary` network (four regions 80 ms
-apart, MTU 1,500, CUBIC, 0.1% loss, 100 Mbit/s per validator), 3,000 trades/s had a p99 of 1,056 to 1,392 ms, and 3 Mbit/s of trades became
-324 to 361 Mbit/s between regions. At 30,000 trades/s over 90% got no result: a late block caused fetches, resends and backup blocks, which filled the links further.
-
-## Options for delivery
-
-A prototype sent only the messages, without signatures, execution or flow control. Each cell is the p99 of one emulated 20 s run, in ms.
-
-| Design | `ordinary` 3,000/s | `poor` 3,000/s | `ordinary` 30,000/s | `poor` 30,000/s |
-|---|---|---|---|---|
-| Steady direct sending, one collector | 795 | | | |
-| Steady direct sending, a collector per region | 688 | 692 | 1,735 | |
-| One relay per region | 683 | 829 | 761 | 988 |
-| Two relays, of which the second announces (chosen) | 680 | 684 | 692 | 737 |
-
-The last had 945 ms at 60,000 trades/s and 1,237 ms at 80,000. Without a budget for repairs it collapsed at 60,000. Erasure coding has not been built for this path.
-
-The [implementation](../docs/data-path.md) differs from the first design in five ways. An adaptive repair delay replaces a fixed 30 ms with a budget.
-A stream has its own key and continues across epochs. A manifest has one bit per batch and no digests, because `payload_root` authenticates the result.
-No window is sent again, because receivers repair. The producer, not the leader, computes the size limit.
+Nothing told a producer of release 0.1.0 what had arrived, so it [admitted more than the links carried](streams.md). A stream now has a window beyond the position that a quorum
+has acknowledged. The first window was 128 KB plus the rate times (4δ + period). It came from fluid models without TCP or loss, and the send buffers were only argued.
 
 ## What limited it at 30,000 trades/s
 
@@ -40,9 +20,3 @@ A quorum position waits for the slowest chunk, so a retransmission or a replay d
 The size limit halved after one late block, and grew by a quarter only with the same producer's next block, 3.5 s later.
 
 A wrong guess: nodes sent three times the expected TCP segments, which looked like a storm of repairs. The counter included the tunnel's own TCP.
-
-## Open
-
-- One-core validators behind tunnels have not carried 30,000 trades/s, and were not measured after the last change.
-- At 50,000 trades/s, seal to final stays at 198 ms, but a receipt takes 478 ms more to reach its client, and p99 is 3.4 s. The feed has not been profiled.
-- The send buffers of 32 and 64 KiB were compared with unlimited ones only on an overloaded host.

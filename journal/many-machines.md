@@ -1,7 +1,9 @@
 # Many machines: who sends a trade to every node
 
+**Superseded** by [streams and regional relays](streams.md).
+
 The machines are virtual, with AMD EPYC cores and a tunnelled network (MTU 60,000, BBR, round trip at least 2 ms).
-`docs/scaling.md` has the commands. Latencies are p50/p99 in milliseconds at 3,000 trades/s unless stated.
+[The baseline](baseline-0.1.0.md#commands-on-separate-machines) has the commands. Latencies are p50/p99 in milliseconds at 3,000 trades/s unless stated.
 
 ## 100 validators on one core each
 

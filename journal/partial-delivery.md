@@ -1,7 +1,9 @@
 # 30,000 trades/s on separate machines: a producer's burst, and data that reached only some nodes
 
+**Superseded** by [streams and regional relays](streams.md).
+
 The machines are those of [the earlier runs](many-machines.md): 100 one-core validators, four cores for each leader and producer, and eight for
-`bench`. Trades are two-sided, and `docs/scaling.md` has the commands. "Old" is `9669939`. "New" is `e7d4a4c` with the three changes below, and
+`bench`. Trades are two-sided, and [the baseline](baseline-0.1.0.md#commands-on-separate-machines) has the commands. "Old" is `9669939`. "New" is `e7d4a4c` with the three changes below, and
 "final" is `42a7f0b`, which also has other work on the ledger. Latencies are in milliseconds.
 
 ## Problem

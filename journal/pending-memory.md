@@ -108,5 +108,5 @@ These builds had no link-time optimization, so their counts are not comparable w
 
 ## What remains
 
-[A shared pool](governance.md#the-sum-of-pending-confirmations) limits the sum over participants. The index keeps up to three removed records per live one, of about 90 bytes each,
+[A shared pool](pending-pool.md) limits the sum over participants. The index keeps up to three removed records per live one, of about 90 bytes each,
 whatever the ids. The measurements above remove none.

@@ -1,5 +1,7 @@
 # Review of the protocol against faulty peers
 
+These findings are on release 0.1.0 and earlier builds, whose [data path](streams.md) and [stall handling](attempts.md) have been replaced. [Open defects](open-defects.md) has what still applies.
+
 ## Problem
 
 The simulator's fault modes wrap an honest node, so they send what an honest node would, slightly altered. A peer that
@@ -163,7 +165,7 @@ A page had no useful bound, because its `batch_ids` and headers did not count as
 count, so all but the last block fit in 18 MB, and `next_height` names the header that bounds the rest. A limit from
 `max_block_size` alone was only reasoned about: it would be over 300 MB with the default genesis.
 
-## Open
+## Left open in release 0.1.0
 
 These were found by reading, and have no test.
 

@@ -1,5 +1,7 @@
 # Faults on separate machines
 
+These findings are on release 0.1.0 and earlier builds, whose [data path](streams.md) and [stall handling](attempts.md) have been replaced. [Open defects](open-defects.md) has what still applies.
+
 ## Problem
 
 `kill -9` keeps the page cache, and processes on one machine share a clock and a loopback interface. No local test therefore

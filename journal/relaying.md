@@ -1,5 +1,7 @@
 # Relaying: a producer's egress with 1,000 validators
 
+**Superseded** by [streams and regional relays](streams.md).
+
 ## Problem
 
 With 1,000 validators, [a restart of every node under 3,000 trades/s](many-machines.md#a-restart-of-every-node-under-load-not-solved)
@@ -8,7 +10,7 @@ behind the clients' backlog.
 
 The machines are virtual, with AMD EPYC cores and a tunnelled network; their speeds differ by up to a factor of two. The
 *large cluster* has ten validators on each of 100 four-core machines, and eight cores for each leader, each producer and the client.
-[docs/scaling.md](baseline-0.1.0.md#commands-on-separate-machines) has the commands. Latencies are p50/p99 in milliseconds. Each figure is one run.
+[The baseline](baseline-0.1.0.md#commands-on-separate-machines) has the commands. Latencies are p50/p99 in milliseconds. Each figure is one run.
 
 ## Reproduction
 

@@ -1,5 +1,7 @@
 # What the fault scenarios found
 
+These findings are on release 0.1.0 and earlier builds, whose [data path](streams.md) and [stall handling](attempts.md) have been replaced. [Open defects](open-defects.md) has what still applies.
+
 The problem: the simulator checks the protocol in virtual time, and says nothing about real processes, the HTTP API or the
 client library. `hinterland-scenarios` tests those from outside. The figures are from `hinterland-scenarios run NAME` at
 3,000 trades/s and seed 0, on an AMD EPYC with 32 vCPU and ext4 on a virtual disk. **The machine was running builds

@@ -1,5 +1,7 @@
 # What the simulator found
 
+These findings are on release 0.1.0 and earlier builds, whose [data path](streams.md) and [stall handling](attempts.md) have been replaced. [Open defects](open-defects.md) has what still applies.
+
 The timers and the recovery protocol had only been argued on paper. The first 20,000 random schedules had 22 failures,
 and 2 of 45 scenarios failed. None was a fork. A seed reproduces with `simulate --seed N --trace` at the commit before
 its fix. Hardware: AMD EPYC, 32 vCPU, shared with other builds.

@@ -1,5 +1,7 @@
 # A working leader should not lose its term to faulty producers
 
+**Superseded** by [attempts](attempts.md).
+
 ## Problem
 
 With six faulty producers and an honest one that has `slow:450`, [gaps reached 9 s](partial-delivery.md#review). That producer's
@@ -76,6 +78,6 @@ Three new cases in `stalls.rs` failed as first written, and were changed instead
 
 | Case | First version | Result | Now |
 |---|---|---|---|
-| All seven producers are slow, and validators that missed a final block return | A final block within 4 s | 5.4 s, even after the change above | 6 s. This exceeds the 5 s of P5, and is open |
+| All seven producers are slow, and validators that missed a final block return | A final block within 4 s | 5.4 s, even after the change above | 6 s. This exceeds the 5 s of P5, and was open until attempts |
 | Six producers send invalid blocks | No gap of 1.5 s | 2.9 s at the start, before the leader has evidence | 5 s throughout, and 1.5 s after the first 6 s |
 | A large proposed block reaches no validator | No node declared faulty | The checker reported the missed slot | The leader, whose messages the test drops, is declared faulty |

@@ -1,5 +1,7 @@
 # Memory during a stall
 
+**Partly superseded** by [attempts](attempts.md), which replaced the standbys' turns.
+
 The problem: three of five stall scenarios missed `FlatMemory`, by 10 to 13 MiB in 7 s. The first guess,
 [allocator noise](scenario-findings.md), was wrong. All figures are from an AMD EPYC with 32 vCPU and ext4 on a virtual disk, at
 a load average of 15 to 190 from other work, so no latency here is a result.

@@ -193,7 +193,7 @@ The total CPU time of `replay Delayed/100000 2` in ns per trade, with thin LTO, 
 
 This benchmark has at most two levels, and shows no gain from changes 2 and 3. They were kept for a real backlog, which has more. In
 profiles of two different devnets the probes took 9% of a validator's samples before the filter and about 6% after it, so that gain is
-not established either. [Overload](overload.md#keeping-counterparties-at-the-same-pace) has the figures of real nodes.
+not established either. [Overload](counterparty-pacing.md#keeping-counterparties-at-the-same-pace) has the figures of real nodes.
 
 ### What did not work
 

@@ -1,5 +1,7 @@
 # From sealing to finality: the work of each round
 
+**Partly superseded** by [three delays](three-delays.md). The turns for finalizing certificates at short block intervals remain.
+
 ## Problem
 
 After [trades had left this path](data-path.md), sealing to finality took 51 to 53 ms against a target of 40, and p99 was 563 to

@@ -1,8 +1,6 @@
-# Proofs that are valid and still give the wrong answer
+# The latest trade of a reused identity
 
-Two reads returned data that verified and was wrong. Nothing here was timed: the choices follow from the counterexamples.
-
-## The latest trade of an identity
+A lookup returned data that verified and was wrong. Nothing here was timed: the choices follow from the counterexamples.
 
 An identity is free 1 h after its gate closes, so two valid receipts can have one identity. The older one had two sources.
 
@@ -27,10 +25,3 @@ the oldest run keeps the earlier one. The first guess was that a flush drops ent
 | Drop expired entries only in merges of all runs | Incomplete: a restart refills the memtable from the journal, which has dropped them too |
 | Never report an expired entry | Correct, but a quiet network without an archive loses lookups that were right |
 | Report none once the index has a run, except on an archive (chosen) | Correct, and a small network keeps those lookups |
-
-## Feed cursors
-
-After a restore of the whole network, new blocks take the heights after the backup, and a cursor that was a height skipped their events.
-A cursor now has its block's id. A node's refusal would have no proof, so the clients compare the id with the `parent_id` of the next
-verified header, on every page and on the submitting Rust client's stream. A cursor without an id is still accepted, and is refused
-only if the chain is not that high.

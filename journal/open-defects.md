@@ -1,0 +1,49 @@
+# Open defects
+
+This is the only list of known defects. A fix removes its row. [Promises](../docs/promises.md#limits-of-p5) has the limits of the design,
+[security](../docs/security.md) those of the threat model, and [scaling](../docs/scaling.md) the missed speed targets.
+
+## Consensus
+
+| Defect | Evidence |
+|---|---|
+| Replay is serial, so P5 holds only if all unfinalized blocks together replay in 400 ms. One replay of 6 s makes a gap of over 5 s | [Simulator](attempts.md#where-the-code-differs-from-the-model) |
+| Faulty standbys can starve trades while blocks finalize | One simulated schedule with six faulty producers left 1,123 trades unsettled after 30 s |
+| A faulty node that keeps sending a producer's old, invalid fallback block disqualifies that producer in every attempt | [Reasoning](attempts.md#where-the-code-differs-from-the-model) |
+| Slots are missed when the leader and the producers are paused at the same instant, against P6 | `worst-case-paused` missed 3 on [release 0.1.0](baseline-0.1.0.md#fault-scenarios-on-loopback) |
+| Setting all clocks back stalls the chain for as long as they were ahead | [Separate machines](baseline-0.1.0.md#fault-schedules-on-separate-machines), release 0.1.0 |
+| A leader that restarts with its clock set back to exactly the millisecond of its first round repeats a view. That is evidence against it, and no threat to safety | [Reasoning](simulation-findings.md#remaining-risk) |
+
+## Data path
+
+| Defect | Evidence |
+|---|---|
+| Five simulator scenarios miss their limits: flooding producers, slow forwarding, deceiving relays, halved links and a Zipf-distributed overload | [Simulator](data-path-findings.md#missed-targets) |
+| Links of 10 Mbit/s collapse under seven saturated streams | [Simulator](data-path-findings.md#saturated-links-made-every-block-later-than-the-last), not measured again |
+| An agent that floods and withholds its own confirmations throttles its honest counterparties | Reasoning. Release 0.1.0 had a [remedy for a few victims](counterparty-pacing.md#a-member-that-withholds-its-confirmations) |
+| A burst of resubmissions raises the other parties' p99 to between 927 and 1,707 ms at one site, against 800 ms | [Loopback](bursts.md), on a busy host |
+| One-core validators behind tunnels have not carried 30,000 trades/s | [Separate machines](flow-control.md#what-limited-it-at-30000-tradess) |
+| At 50,000 trades/s a receipt takes 478 ms from finality to its client, and p99 is 3.4 s | Separate machines. The feed has not been profiled |
+| The send buffers of 32 and 64 KiB may not be the best | They were compared with unlimited ones only on an overloaded host |
+
+## Clients
+
+| Defect | Evidence |
+|---|---|
+| With six mute producers, a receipt can take 30 s against a limit of 10 s | The scenario `producers-mute`. `producer-mute` misses its limit too |
+| With four censoring and two withholding producers, 4,106 trades were unsettled 30 s after healing | [Simulator seed 101055](data-path-findings.md#an-open-seed) |
+| The Rust client's feed and resends use the `network_delay_ms` of the genesis file after a change | Reading |
+| If over 10,000 confirmations expire at once, a client can report `outside_window` for one that expires a block later | [Reasoning](protocol-review.md#fourth-pass-the-known-defects) |
+| A directory and a proven statement's frame are decoded before they are verified | [Reading](protocol-review.md#left-open-in-release-010) |
+
+## Members and storage
+
+| Defect | Evidence |
+|---|---|
+| An old long-lived token works again in its last 24 h | [Reasoning](token-lifetime.md) |
+| Revoked agents count toward a participant's limit of agents | Reading |
+| Open items come from one node, without a proof | Reading |
+| The first read of a block that the member index has not reached is as slow as a scan | [Loopback](member-index.md#costs) |
+| A crash between the rename of a key file and its overwrite leaves retired keys in free blocks. So does a copy-on-write file system or flash storage | [Reading](assumption-audit.md#remaining-limits) |
+| An archive's memory grows with its chain | [The soak](baseline-0.1.0.md#long-operation): 542 MiB with 37 GiB of data |
+| In the soak, 8 of 22 segments without a fault had a p99 between 0.9 and 1.6 s, for no known cause | [Release 0.1.0](soak.md#what-the-soak-found) |
