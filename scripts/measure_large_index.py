@@ -61,8 +61,9 @@ class Devnet:
             wait_until(lambda name=name: self.fetch_status(name)["state"] == "active")
 
     def wait_for_blocks(self, block_count: int) -> None:
+        self.wait_until_active(SOURCE)
         height = self.fetch_status(SOURCE)["finalized_height"] + block_count
-        wait_until(lambda: self.fetch_status(SOURCE)["finalized_height"] >= height)
+        wait_until(lambda: (self.fetch_status(SOURCE)["finalized_height"] or 0) >= height)
 
     def read_peak_memory_mib(self, name: str) -> int:
         status = Path(f"/proc/{self.read_nodes()[name]['pid']}/status").read_text()

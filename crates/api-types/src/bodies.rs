@@ -16,8 +16,8 @@ pub const MAX_LEAF_INDEXES: usize = 10_000;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct StatusResponse {
-    /// Equal to `finalized_height`.
-    pub height: Height,
+    /// Equal to `finalized_height`, and null when that is.
+    pub height: Option<Height>,
     pub chain_id: ChainId,
     /// The time that the node's slots follow. It is 0 for an older node, which a rolling upgrade still has to read.
     #[serde(default)]

@@ -57,7 +57,8 @@ impl FeedPageBlock {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct OverviewResponse {
-    pub height: Height,
+    /// Null while the node answers no reads.
+    pub height: Option<Height>,
     pub epoch: Epoch,
     pub chain_id: ChainId,
     pub status: NodeStatus,

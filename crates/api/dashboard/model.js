@@ -4,7 +4,7 @@
  * @typedef {{epoch: number, height: number, slot: number, timestamp_ms: number, published_ms: number,
  *   was_syncing: boolean, producer: number, producer_rank: number, trade_count: number, signers: string}} Block
  * @typedef {{name: string, state: string, term: number, leader: string, finalized_height: number | null,
- *   known_height: number}} Status
+ *   sync_height?: number, known_height: number}} Status
  * @typedef {{kind: string, is_critical: boolean, message: string}} Problem
  * @typedef {{problems: Problem[], available_validator_count: number | null,
  *   unavailable_nodes: {node: string, reason: string}[], clock_offset_ms: number | null}} Diagnosis

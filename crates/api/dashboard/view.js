@@ -145,7 +145,7 @@ function renderFigures(overview, columns, latencies) {
   const [p50, p99] = [0.5, 0.99].map((q) => formatNumber(model.findQuantile(latencies, q)));
   const filledCount = columns.filter(({ block }) => block).length;
   const backupCount = columns.filter(({ block }) => block?.producer_rank).length;
-  const lag = status.known_height - (height ?? 0);
+  const lag = status.known_height - (height ?? status.sync_height ?? 0);
   const age = block_age_ms === null ? "no block yet" : `${formatAge(block_age_ms)} old`;
   const isOld = (block_age_ms ?? Infinity) > OLD_BLOCK_INTERVALS * Math.max(500, block_interval_ms);
   const count = overview.diagnosis.available_validator_count ?? undefined;

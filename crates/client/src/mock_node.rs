@@ -77,7 +77,7 @@ pub fn encode_status(chain: &Chain, height: Height) -> Vec<u8> {
         certified_height: height,
     };
     let response = StatusResponse {
-        height,
+        height: Some(height),
         chain_id: chain.id(),
         time_ms: Timestamp(0),
         missing_block_count: 0,

@@ -75,6 +75,8 @@ class _StatusRequests:
     def _fetch_status(self, node: str) -> _Status:
         response = self._transport.request_json(node, "/v1/status", MAX_SMALL_BODY_BYTES)
         require_equal("chain_id", response["chain_id"], self._chain.id.hex())
+        if response["finalized_height"] is None:
+            return _Status(response["state"])
         finalized_height = require_type(response["finalized_height"], int)
         certified_height = require_type(response.get("certified_height", finalized_height), int)
         return _Status(response["state"], finalized_height, certified_height)

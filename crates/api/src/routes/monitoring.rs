@@ -58,14 +58,14 @@ pub async fn get_overview(
     let chain = state.epochs.get_chain();
     let list_indexes = |role| chain.iter_node_ids(role).map(|node| node.index).collect();
     let status = state.get_status();
-    let height = status.finalized_height;
+    let height = status.find_readable_height();
     let now = state.node.read_time();
     let block_age = now.duration_since(state.get_block_timestamp());
     Json(OverviewResponse {
         height,
         diagnosis: Diagnosis::clone(&state.node.get_diagnosis()),
         missing_block_count: state.blocks.count_missing_blocks(),
-        block_age_ms: (height > Height(0)).then_some(block_age.as_millis() as u64),
+        block_age_ms: (status.finalized_height > Height(0)).then_some(block_age.as_millis() as u64),
         epoch: chain.epoch(),
         chain_id: chain.id(),
         status,

@@ -28,7 +28,7 @@ pub async fn get_status(State(state): SharedState, query: QueryParameters) -> Js
     // The status itself tells the client why `min_height` was not reached.
     let _ = state.get_readable_view(query.min_height).await;
     let status = state.get_status();
-    let height = status.finalized_height;
+    let height = status.find_readable_height();
     let chain_id = state.chain.id();
     let missing_block_count = state.blocks.count_missing_blocks();
     Json(StatusResponse {

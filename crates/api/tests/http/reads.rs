@@ -41,12 +41,36 @@ async fn status_reports_exactly_the_height_that_reads_answer_at() {
     let StatusResponse { height, status, .. } = server.get("/v1/status", "").await.parse();
     assert_eq!(
         (height, status.finalized_height, status.state),
-        (Height(1), Height(1), NodeState::Active)
+        (Some(Height(1)), Height(1), NodeState::Active)
     );
 
     server.node.status.lock().unwrap().finalized_height = Height(2);
     let status: NodeStatus = server.get("/v1/status", "").await.parse();
     assert_eq!((status.finalized_height, status.state), (Height(1), NodeState::Syncing));
+}
+
+#[tokio::test]
+async fn node_reports_no_height_until_it_answers_reads() {
+    let mut server = TestServer::start().await;
+    server.finalize_block(&[]);
+    for (state, height, sync_height) in [
+        (NodeState::Recovering, None, Some(1)),
+        (NodeState::Syncing, None, Some(1)),
+        (NodeState::Active, Some(1), None),
+        (NodeState::Stalled, Some(1), None),
+    ] {
+        server.set_state(state);
+        let status: Value = server.get("/v1/status", "").await.parse();
+        let overview: Value = server.get("/v1/overview", "").await.parse();
+        let liveness: Value = server.get("/health/live", "").await.parse();
+        for body in [&status, &overview] {
+            assert_eq!(body.get("height"), Some(&Value::from(height)), "{state}");
+        }
+        for body in [&status, &overview["status"], &liveness] {
+            assert_eq!(body.get("finalized_height"), Some(&Value::from(height)), "{state}");
+            assert_eq!(body["sync_height"].as_u64(), sync_height, "{state}");
+        }
+    }
 }
 
 #[tokio::test]
@@ -66,7 +90,7 @@ async fn unreached_min_height_fails_every_read_except_status() {
     let answer = server.get("/v1/timings?min_height=7", "").await;
     answer.assert_error(503, "height_not_reached", "min_height 7 exceeds finalized_height 0");
     let status: StatusResponse = server.get("/v1/status?min_height=7", "").await.parse();
-    assert_eq!(status.height, Height(0));
+    assert_eq!(status.height, Some(Height(0)));
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@ use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
 use hinterland_devnet::Signal;
+use hinterland_types::NodeState;
 use serde_json::json;
 
 use crate::harness::{Workspace, wait_for_value};
@@ -99,6 +100,25 @@ fn stopped_and_wiped_validators_rejoin_after_every_key_has_changed() {
     workspace.run_command(&format!("devnet start --dir net {remaining}"), 0);
     workspace.submit_as_agent("out", &[("a", "50")], 0);
     workspace.run_command(&format!("{VERIFY} out"), 0);
+}
+
+#[test]
+fn nodes_answer_reads_in_a_stall_that_starts_with_an_epoch() {
+    let workspace = Workspace::with_devnet("");
+    workspace.submit_as_agent("out", &[("a", "50")], 0);
+    let receipt_height = &workspace.read_json(&workspace.list_files("out")[0])["height"];
+    let balance = workspace.read_buyer_balance("validator-0", receipt_height);
+    workspace.signal_node("validator-3", Signal::SIGKILL);
+    let removal = "transaction apply --dir net change-nodes --epoch 0 --remove validator-2";
+    workspace.run_command(removal, 0);
+    for node in ["validator-0", "validator-1", "producer-0"] {
+        let status = wait_for_value("a stall", || {
+            workspace.get_status(node).filter(|status| status.state == NodeState::Stalled)
+        });
+        assert_eq!(workspace.read_buyer_balance(node, &json!(status.finalized_height)), balance);
+    }
+    workspace.run_command("devnet start --dir net validator-3", 0);
+    workspace.submit_as_agent("resumed", &[("b", "1")], 0);
 }
 
 #[test]
