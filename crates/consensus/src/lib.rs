@@ -6,7 +6,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `voter` | Owns the voting key and the lock, applies the safety rules, and persists a vote before it leaves |
+//! | `voter` | Signs with the voting key, owns the lock, applies the safety rules, and persists a vote before it leaves |
 //! | `replica` | What every role does: follow certificates, execute, finalize, catch up, recover |
 //! | `validator` | Votes, and times out on a leader |
 //! | `leader` | Assigns slots, proposes, and aggregates signatures |
@@ -22,8 +22,9 @@
 //! `producer`, `validator::rounds`, `voter`, `leader::votes` and `replica::execution`.
 //!
 //! A message handler verifies and records a message, and may answer it or pass it on. After every
-//! event each component's `advance` method compares its state with the clock, and proposes, votes or
-//! times out. Only a method named `poll_*` or `set_timer` arms a timer.
+//! event that concerns more than the data path, each component's `advance` method compares its state
+//! with the clock, and proposes, votes or times out. Only `set_timer`, `try_acquire` and the methods
+//! named `poll_*` arm a timer.
 //!
 //! The protocol differs from the HotStuff paper in three ways. It finalizes after two phases, as
 //! Jolteon and HotStuff-2 do. A round may certify the previous block again instead of a new one.

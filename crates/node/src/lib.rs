@@ -2,16 +2,19 @@
 //!
 //! | Thread | Work |
 //! |---|---|
-//! | The caller's | The protocol, heartbeats, and the control lane of every peer |
-//! | `bulk` | Handshakes, the bulk lane, decoding of blocks, verification of forwarded batches |
+//! | The caller's | The protocol, heartbeats, and the control and stream lanes of every peer |
+//! | `bulk` | Handshakes, the bulk lane, and serving blocks and snapshots |
+//! | `verifier` | Verifying the batches of the streams |
 //! | `executor` | Replaying, building and finalizing blocks, and importing a snapshot |
 //! | `storage` | Appends, `fdatasync` and pruning |
 //! | `checkpoint` | Writing checkpoints |
+//! | `member-index` | Indexing final results by member |
 //! | `scrub` | On an archive, searching the log for damage |
 //! | `api` | HTTP |
 //! | `log` | Writing to standard error |
 //!
-//! The protocol thread waits for none of the others. They report to it through one queue.
+//! The protocol thread waits for none of the others. They report to it through one queue. It
+//! signs and verifies the protocol's messages itself, which the metric `event_seconds` measures.
 
 mod checkpoints;
 mod config;

@@ -40,7 +40,7 @@ use crate::{NodeConfig, NodeError};
 
 /// Covers the log, the trade index, checkpoints, the runtimes and the spare peer handshakes.
 const STORAGE_DESCRIPTOR_COUNT: usize = 384;
-/// Two lanes, and a handshake that replaces each.
+/// Three lanes, and one connection that is in its handshake.
 const DESCRIPTORS_PER_NODE: usize = 4;
 
 /// How long the threads get to end after a signal. A process may end at any time without loss.

@@ -1,6 +1,6 @@
 //! Signed batches of confirmations, the unit that participants submit.
 //!
-//! A transaction travels in a batch of its own, so mempools and blocks hold one kind of item.
+//! A transaction travels in a batch of its own, so streams and blocks hold one kind of item.
 
 use std::io;
 use std::sync::OnceLock;

@@ -16,7 +16,7 @@ use crate::error::{ApiError, ApiResult};
 use crate::extract::{Caller, PathParameters, QueryParameters, RequestBody};
 use crate::state::ServerState;
 
-/// Submissions within one such period get the same batch, which a mempool holds once.
+/// Submissions within one such period get the same batch, which a producer holds once.
 const EXPIRY_GRANULARITY_MS: u64 = 10_000;
 
 /// Answers with the result of the transaction, whether it executes now or has executed before.

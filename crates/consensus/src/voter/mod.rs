@@ -1,4 +1,5 @@
-//! The owner of the voting key and the lock. No other module can sign for the validator.
+//! The owner of the lock, and the only signer with the voting key on an honest node. The `fault`
+//! modules, which require a development genesis, also sign with `NodeKeys::voting_key`.
 //!
 //! It adds two conditions to the [`safety_rules`]. After a start it raises the lock to the result of
 //! recovery before it votes. And it releases a vote only once the record and the block are durable.
