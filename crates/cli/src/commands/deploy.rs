@@ -29,15 +29,15 @@ With --generate-test-keys it needs only the hosts.
 /// Writes the genesis file, and each host's configuration and systemd units, from an inventory.
 ///
 /// Prints the chain id, and warns if losing one host or one region would cost the quorum or every
-/// producer. Run again on the same output after adding hosts to the inventory, it keeps the chain,
-/// and writes their directories and the proposal that adds their nodes.
+/// producer. Run again on the same output, it keeps the chain, updates the regions, and writes the
+/// directories of new hosts and the proposal that adds their nodes.
 #[derive(clap::Args)]
 #[command(after_help = INVENTORY_EXAMPLE)]
 pub struct Args {
     /// The TOML inventory
     #[arg(long, value_name = "FILE")]
     inventory: PathBuf,
-    /// The directory to create, or an earlier output to which hosts are added
+    /// The directory to create, or an earlier output to update
     #[arg(long, value_name = "DIR")]
     output: PathBuf,
     /// The current epoch, when adding hosts [default: the one after the output's latest proposal, or 0]

@@ -127,6 +127,31 @@ fn deploy_extends_an_output_from_public_keys_and_undoes_a_failed_attempt() {
 }
 
 #[test]
+fn deploy_writes_new_regions_into_an_existing_output() {
+    let workspace = Workspace::new();
+    let deploy = |region_line: &str, expected_status| {
+        let inventory = format!(
+            "[[hosts]]\nname = 'a'\nleaders = 1\nproducers = 1\nvalidators = 3\n\
+             [[hosts]]\nname = 'b'\nvalidators = 1\n{region_line}"
+        );
+        workspace.write_file("inventory.toml", &inventory);
+        let arguments = "deploy --inventory inventory.toml --output out --generate-test-keys";
+        workspace.run_command(arguments, expected_status)
+    };
+    let chain_id = deploy("", 0).stdout;
+    let tls_roots = fs::read(workspace.resolve_path("out/tls-root.pem")).unwrap();
+    assert!(deploy("", 1).stderr.contains("has every host and region"));
+
+    assert_eq!(deploy("region = 'east'", 0).stdout, chain_id);
+    for path in ["a/config/leader-0.toml", "b/config/validator-3.toml"] {
+        let config = fs::read_to_string(workspace.resolve_path(&format!("out/hosts/{path}")));
+        assert!(config.unwrap().contains("[regions]\neast = [\"validator-3\"]"), "{path}");
+    }
+    assert_eq!(fs::read(workspace.resolve_path("out/tls-root.pem")).unwrap(), tls_roots);
+    assert!(!workspace.resolve_path("out/node-changes").exists());
+}
+
+#[test]
 fn concurrent_bench_shards_check_every_balance_and_merge() {
     let TestNetwork(workspace) = &TestNetwork::start();
     let start_unix_ms = Timestamp::now().0 + 5000;

@@ -1,4 +1,5 @@
-//! Adds the new hosts of an inventory to an existing deployment, whose chain id stays.
+//! Applies the new hosts and the regions of an inventory to an existing deployment, whose chain id
+//! stays.
 
 use std::collections::{BTreeMap, HashSet};
 use std::fs;
@@ -19,12 +20,15 @@ use crate::layout::{Layout, list_configured_nodes};
 use crate::manifest::{NodeEntry, check_node_addresses};
 
 const PROPOSAL_DIRECTORY: &str = "node-changes";
+const REGIONS_INSTRUCTION: &str = "[regions] has changed. Copy the configuration files to the \
+                                   existing hosts, and restart their nodes one host at a time.";
 
 /// The nodes of each host directory, by host name.
 type DeployedHosts = BTreeMap<String, Vec<NodeId>>;
 
 /// Writes a directory for each host that has none, and the proposal that adds its nodes in `epoch`.
 /// The default epoch follows that of the latest proposal. A failure removes the new directories.
+/// Then updates `[regions]` in the other hosts' configuration files.
 pub(super) fn extend_deployment(
     inventory: &Inventory,
     base_directory: &Path,
@@ -39,10 +43,8 @@ pub(super) fn extend_deployment(
         placements.iter().partition(|placement| deployed.contains_key(&placement.host.name));
     let new_hosts = inventory.hosts.iter().filter(|host| !deployed.contains_key(&host.name));
     let new_hosts: Vec<&HostEntry> = new_hosts.collect();
-    let directory = output.directory.display();
-    ensure!(!new.is_empty(), "{directory} exists and has every host of the inventory");
     ensure!(
-        !chain.genesis().operators.is_empty(),
+        new.is_empty() || !chain.genesis().operators.is_empty(),
         "the chain has no operator, so it cannot add a node"
     );
     let mut addresses = HashSet::new();
@@ -63,11 +65,14 @@ pub(super) fn extend_deployment(
         write_hosts(output, &chain, &inventory.installation, &regions, &new)?;
         write_proposal(output, &chain, change, epoch)
     };
-    let mut instruction = write_additions().inspect_err(|_| {
-        for host in &new_hosts {
-            fs::remove_dir_all(get_host_layout(output, host).directory).ok();
-        }
-    })?;
+    let mut instructions = Vec::new();
+    if !new.is_empty() {
+        instructions.push(write_additions().inspect_err(|_| {
+            for host in &new_hosts {
+                fs::remove_dir_all(get_host_layout(output, host).directory).ok();
+            }
+        })?);
+    }
     let mut have_regions_changed = false;
     for Placement { node, host, .. } in old {
         let path = get_host_layout(output, host).get_config_file(node);
@@ -78,15 +83,19 @@ pub(super) fn extend_deployment(
         }
     }
     if have_regions_changed {
-        instruction += " [regions] has changed in every configuration file, so first copy these \
-                        files to the other hosts, and restart their nodes one host at a time.";
+        instructions.insert(0, REGIONS_INSTRUCTION.into());
     }
+    ensure!(
+        !instructions.is_empty(),
+        "{} exists and has every host and region of the inventory",
+        output.directory.display()
+    );
     let mut warnings = failure_domains::list_warnings(&placements);
     let is_omitted = |name: &&String| inventory.hosts.iter().all(|host| host.name != **name);
     warnings.extend(deployed.keys().filter(is_omitted).map(|name| {
         format!("the inventory omits host {name}; only `change-nodes --remove` removes its nodes")
     }));
-    Ok(Deployment { chain, warnings, instruction: Some(instruction) })
+    Ok(Deployment { chain, warnings, instruction: Some(instructions.join("\n")) })
 }
 
 fn list_entries(directory: &Path) -> Result<Vec<(String, PathBuf)>> {

@@ -43,7 +43,7 @@ pub struct Deployment {
 }
 
 /// Creates `output_directory`, and removes it again on failure. If it holds a deployment, adds the
-/// inventory's new hosts to that chain, with a proposal for `epoch`.
+/// inventory's new hosts to that chain, with a proposal for `epoch`, and updates the regions.
 pub fn create_deployment(
     inventory_file: &Path,
     output_directory: &Path,
