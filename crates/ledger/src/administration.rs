@@ -5,7 +5,7 @@
 use hinterland_types::TransactionOutcome as Outcome;
 use hinterland_types::{
     AdminAction, Amount, DirectoryEntry, GateExtension, MAX_AGENT_COUNT, MAX_PARTICIPANT_COUNT,
-    Name, PaymentDirection, PaymentReference, PublicKey, Transaction,
+    Name, PaymentDirection, PaymentReference, PublicKey, RulesVersion, Transaction,
 };
 
 use crate::cutoffs::is_in_retention;
@@ -92,10 +92,12 @@ impl Transition<'_> {
             }
             AdminAction::AuthoriseAgent { participant, agent } => {
                 self.find_participant_index(agent)?;
+                let counts_revoked = self.rules_version == RulesVersion::V1;
                 let entry = self.edit_participant(participant)?;
-                let has_capacity =
-                    entry.agents.len() + entry.revoked_agents.len() < MAX_AGENT_COUNT;
-                require(has_capacity || entry.has_ever_authorised(agent), Outcome::LimitReached)?;
+                let revoked_agents = entry.revoked_agents.iter().filter(|_| counts_revoked);
+                let others = entry.agents.iter().chain(revoked_agents).filter(|&&a| a != agent);
+                let has_capacity = others.count() < MAX_AGENT_COUNT;
+                require(has_capacity || entry.agents.contains(&agent), Outcome::LimitReached)?;
                 move_name(agent, &mut entry.revoked_agents, &mut entry.agents);
             }
             AdminAction::RevokeAgent { participant, agent } => {

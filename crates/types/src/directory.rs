@@ -12,7 +12,7 @@ use crate::{
     QuarterHour, RulesVersion, Setting, Settings,
 };
 
-/// The number of agents, authorised or revoked, at which a participant can authorise no other.
+/// The number of `agents` at which a participant can authorise no other.
 pub const MAX_AGENT_COUNT: usize = 100;
 
 /// The public data of a participant.
@@ -28,6 +28,7 @@ pub struct DirectoryEntry {
     /// The participants that may confirm trades on this participant's behalf.
     pub agents: Vec<Name>,
     /// Their batches stay valid, so that a revocation does not block other participants' trades.
+    /// Each is a participant and is listed once, which bounds the list.
     pub revoked_agents: Vec<Name>,
 }
 

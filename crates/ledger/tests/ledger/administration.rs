@@ -191,19 +191,47 @@ fn a_revocation_hides_earlier_results_and_does_not_invalidate_the_agents_batch()
     assert_eq!(harness.submit_confirmations(5, &[(AGENT, &trades[1])]), [Outcome::Settled]);
 }
 
-#[test]
-fn a_participant_has_a_limited_number_of_agents() {
+/// Returns a chain on which utility 0 has 100 agents: the exchange, and utilities 100 to 198.
+fn authorise_100_agents(rules_version: RulesVersion) -> Harness {
     let mut harness = Harness::default();
+    harness.producer.set_build_version(rules_version);
     let admissions: Vec<_> = (100..200).map(|index| create_admission(index, index as u8)).collect();
     harness.append_block(1, &harness.wrap_actions(1, &admissions));
-    let authorise =
-        |index| AuthoriseAgent { participant: get_utility_name(0), agent: get_utility_name(index) };
     for index in 100..199 {
-        harness
-            .append_block(index.into(), &harness.wrap_actions(index.into(), &[authorise(index)]));
+        assert_eq!(harness.submit_actions(index.into(), &[authorise_agent(index)]), [Applied]);
     }
-    assert_eq!(harness.submit_actions(200, &[authorise(199)]), [LimitReached]);
-    assert_eq!(harness.submit_actions(201, &[authorise(198)]), [Applied]);
+    harness
+}
+
+fn authorise_agent(utility: u16) -> AdminAction {
+    AuthoriseAgent { participant: get_utility_name(0), agent: get_utility_name(utility) }
+}
+
+#[test]
+fn a_participant_has_at_most_100_agents_and_only_version_1_counts_revoked_ones() {
+    for (rules_version, expected) in
+        [(RulesVersion::V1, [LimitReached, Applied]), (RulesVersion::V2, [Applied, LimitReached])]
+    {
+        let mut harness = authorise_100_agents(rules_version);
+        assert_eq!(harness.submit_actions(200, &[authorise_agent(199)]), [LimitReached]);
+        assert_eq!(harness.submit_actions(201, &[authorise_agent(198)]), [Applied]);
+        let revocation =
+            RevokeAgent { participant: get_utility_name(0), agent: get_utility_name(198) };
+        assert_eq!(harness.submit_actions(202, &[revocation]), [Applied]);
+        assert_eq!(harness.submit_actions(203, &[authorise_agent(199)]), [expected[0]]);
+        assert_eq!(harness.submit_actions(204, &[authorise_agent(198)]), [expected[1]]);
+    }
+}
+
+#[test]
+fn a_rotation_frees_the_agent_slots_that_a_stolen_key_has_filled() {
+    let mut harness = authorise_100_agents(RulesVersion::LATEST);
+    let participant = get_utility_name(0);
+    let key = SigningKey::from(Hash([7; 32]));
+    let rotation = RotateKey { participant, public_key: key.public_key() };
+    assert_eq!(harness.submit_actions(200, &[rotation]), [Applied]);
+    harness.fixture.member_keys.insert(participant, key);
+    assert_eq!(harness.submit_actions(201, &[authorise_agent(199)]), [Applied]);
 }
 
 #[test]
