@@ -15,4 +15,5 @@ submitting it. After an outage of more than 1 h it also dropped the results, so 
 The hold is counted in blocks, because a recovery may produce one block and fail again. A first version ignored an outage that began during a hold, which
 could leave it one block. Such an outage now restarts the count, at most four times, so that a chain with constant gaps still expires confirmations.
 
-Tests that skip slots to reach a gate now look like outages. They use a chain without operators, which has no hold, or run through it.
+Tests that skip slots to reach a gate now look like outages. They run through the hold. We first moved them to a chain without operators, which
+left the default configuration without a model test. The model now has the hold, and it and the storage tests run on both kinds of chain.

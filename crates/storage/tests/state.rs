@@ -5,21 +5,28 @@ mod common;
 use std::fs;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use common::*;
 use hinterland_ledger::*;
 use hinterland_storage::*;
-use hinterland_types::testing::parse_name;
+use hinterland_types::testing::{Fixture, FixtureConfig, parse_name};
 use hinterland_types::*;
 use tempfile::TempDir;
 
 const SLOTS_PER_QUARTER_HOUR: u64 = 1_800;
 const TRADES_PER_BLOCK: usize = 200;
+/// Every block here follows an outage, so on `FIXTURE` results expire only once in this many blocks.
+const HOLD_PERIOD: u64 = 24;
+
+/// This chain has no expiry hold, so results expire in every block.
+static WITHOUT_OPERATORS: LazyLock<Fixture> =
+    LazyLock::new(|| Fixture::new(&FixtureConfig { has_operators: false, ..Default::default() }));
 
 /// A node that follows a chain as the real one does: log, ledger, then checkpoint.
 struct Node {
+    chain: Arc<Chain>,
     state: StateDirectory,
     store: Store,
     ledger: Ledger,
@@ -29,16 +36,20 @@ struct Node {
 }
 
 impl Node {
-    fn start(directory: TempDir, checkpoint_interval: u32, keeps_expired: bool) -> Self {
+    fn start(
+        chain: Arc<Chain>,
+        directory: TempDir,
+        checkpoint_interval: u32,
+        keeps_expired: bool,
+    ) -> Self {
         let store = open_store(&directory).0;
         let path = directory.path().join("state");
         let checkpoint_interval = NonZeroU32::new(checkpoint_interval).unwrap();
         let state = StateDirectory { path, checkpoint_interval, keeps_expired };
         let reader = store.create_reader();
-        let RestoredState { ledger, writer, .. } =
-            state.restore_ledger(&FIXTURE.chain, &reader).unwrap();
+        let RestoredState { ledger, writer, .. } = state.restore_ledger(&chain, &reader).unwrap();
         let restored_height = ledger.get_view().block().height;
-        let mut node = Self { state, store, ledger, writer, restored_height, directory };
+        let mut node = Self { chain, state, store, ledger, writer, restored_height, directory };
         while let Some(stored) = reader.read_finalized(node.get_height().next()).unwrap() {
             node.append_block(&stored);
         }
@@ -47,10 +58,10 @@ impl Node {
 
     /// Stops the node, and calls `damage` with the directory of its first generation.
     fn restart(self, damage: impl FnOnce(PathBuf)) -> Self {
-        let Self { state, store, ledger, writer, directory, .. } = self;
+        let Self { chain, state, store, ledger, writer, directory, .. } = self;
         drop((store, ledger, writer));
         damage(list_paths(state.path.clone(), "").remove(0));
-        Self::start(directory, state.checkpoint_interval.get(), state.keeps_expired)
+        Self::start(chain, directory, state.checkpoint_interval.get(), state.keeps_expired)
     }
 
     fn get_height(&self) -> Height {
@@ -75,7 +86,7 @@ impl Node {
         let reader = SnapshotReader::new(peer.state.clone());
         let (proof, manifest) = reader.read_manifest(Height(1)).unwrap().unwrap();
         let height = proof.header().height;
-        let chain = FIXTURE.chain.clone();
+        let chain = self.chain.clone();
         let mut importer =
             SnapshotImporter::new(chain, proof.header(), Height(0), &manifest).unwrap();
         let mut writer = SnapshotWriter::create(&self.state, height).unwrap();
@@ -106,55 +117,64 @@ fn create_trades(height: u64) -> Vec<Trade> {
 
 /// Returns one block per quarter-hour. Each has new trades, and repeats those of recent and of
 /// expired blocks.
-fn create_chain(block_count: u64) -> Vec<FinalizedBlock> {
-    build_chain(block_count, |height, slot| {
+fn create_chain(fixture: &Fixture, block_count: u64) -> Vec<FinalizedBlock> {
+    build_chain(fixture, block_count, |height, slot| {
         let create_batch = |age| {
             let trades = create_trades(height.saturating_sub(age));
-            FIXTURE.sign_batch(parse_name("exchange"), Slot(slot.0 + age), trades)
+            fixture.sign_batch(parse_name("exchange"), Slot(slot.0 + age), trades)
         };
         [0, 1, 4, 9, 14].map(create_batch).into()
     })
 }
 
 fn build_chain(
+    fixture: &Fixture,
     block_count: u64,
     create_batches: impl Fn(u64, Slot) -> Vec<Arc<Batch>>,
 ) -> Vec<FinalizedBlock> {
-    let mut ledger = Ledger::new(FIXTURE.chain.clone(), Arc::new(MemoryIndex::default()));
+    let mut ledger = Ledger::new(fixture.chain.clone(), Arc::new(MemoryIndex::default()));
     let create_block = |height: u64| {
         let slot = Slot(height * SLOTS_PER_QUARTER_HOUR);
         let batches = create_batches(height, slot);
         let parent = ledger.get_view().block();
-        let producer = FIXTURE.chain.get_producer(slot, 0);
+        let producer = fixture.chain.get_producer(slot, 0);
         let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit: u32::MAX };
-        let key = FIXTURE.node_keys[&producer.into()].producer_key.as_ref().unwrap();
+        let key = fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
         let block = ledger.build_block(&template, &batches, key).unwrap();
         assert!(block.header().trade_count as usize >= TRADES_PER_BLOCK);
         let results = ledger.finalize_block(block.id()).tree.results().clone();
-        FinalizedBlock { proof: FIXTURE.prove_finality(&block), block, results }
+        FinalizedBlock { proof: fixture.prove_finality(&block), block, results }
     };
     (1..=block_count).map(create_block).collect()
 }
 
-fn start_node(chain: &[FinalizedBlock], checkpoint_interval: u32, keeps_expired: bool) -> Node {
-    let mut node = Node::start(create_directory(), checkpoint_interval, keeps_expired);
+fn start_node(
+    fixture: &Fixture,
+    chain: &[FinalizedBlock],
+    checkpoint_interval: u32,
+    keeps_expired: bool,
+) -> Node {
+    let mut node =
+        Node::start(fixture.chain.clone(), create_directory(), checkpoint_interval, keeps_expired);
     chain.iter().for_each(|finalized| node.append_block(finalized));
     node
 }
 
 #[test]
 fn nodes_with_different_restart_and_expiry_times_compute_the_same_roots() {
-    let chain = create_chain(40);
-    for (checkpoint_interval, restart_interval) in [(1, 1), (2, 5), (3, 7), (8, 3), (100, 11)] {
-        let mut node = start_node(&[], checkpoint_interval, checkpoint_interval == 3);
-        for (index, finalized) in chain.iter().enumerate() {
-            node.append_block(finalized);
-            if index % restart_interval == 0 {
-                node = node.restart(drop);
-                assert!(
-                    node.get_height().0 - node.restored_height.0
-                        < 2 * u64::from(checkpoint_interval)
-                );
+    for fixture in [&*FIXTURE, &*WITHOUT_OPERATORS] {
+        let chain = create_chain(fixture, 40);
+        for (checkpoint_interval, restart_interval) in [(1, 1), (2, 5), (3, 7), (8, 3), (100, 11)] {
+            let mut node = start_node(fixture, &[], checkpoint_interval, checkpoint_interval == 3);
+            for (index, finalized) in chain.iter().enumerate() {
+                node.append_block(finalized);
+                if index % restart_interval == 0 {
+                    node = node.restart(drop);
+                    assert!(
+                        node.get_height().0 - node.restored_height.0
+                            < 2 * u64::from(checkpoint_interval)
+                    );
+                }
             }
         }
     }
@@ -162,77 +182,88 @@ fn nodes_with_different_restart_and_expiry_times_compute_the_same_roots() {
 
 #[test]
 fn damage_falls_back_to_the_journal_an_older_checkpoint_or_the_log() {
-    let chain = create_chain(12);
-    let damage_last = |suffix: &'static str, count: usize| {
-        move |generation: PathBuf| {
-            for path in list_paths(generation.clone(), suffix).iter().rev().take(count) {
-                flip_bit(path, get_file_length(path) / 2);
+    for fixture in [&*FIXTURE, &*WITHOUT_OPERATORS] {
+        let chain = create_chain(fixture, 12);
+        let damage_last = |suffix: &'static str, count: usize| {
+            move |generation: PathBuf| {
+                for path in list_paths(generation.clone(), suffix).iter().rev().take(count) {
+                    flip_bit(path, get_file_length(path) / 2);
+                }
+                fs::remove_dir_all(generation.join("index")).unwrap();
             }
-            fs::remove_dir_all(generation.join("index")).unwrap();
+        };
+        for (suffix, count, expected_height) in [
+            ("", 0, 10),
+            (".checkpoint", 1, 9),
+            (".checkpoint", 2, 0),
+            (".entries", 1, 9),
+            (".entries", 3, 0),
+        ] {
+            let mut node =
+                start_node(fixture, &chain[..10], 1, false).restart(damage_last(suffix, count));
+            assert_eq!(node.restored_height, Height(expected_height), "{count} of {suffix}");
+            chain[10..].iter().for_each(|finalized| node.append_block(finalized));
         }
-    };
-    for (suffix, count, expected_height) in [
-        ("", 0, 10),
-        (".checkpoint", 1, 9),
-        (".checkpoint", 2, 0),
-        (".entries", 1, 9),
-        (".entries", 3, 0),
-    ] {
-        let mut node = start_node(&chain[..10], 1, false).restart(damage_last(suffix, count));
-        assert_eq!(node.restored_height, Height(expected_height), "{count} of {suffix}");
-        chain[10..].iter().for_each(|finalized| node.append_block(finalized));
     }
 }
 
 #[test]
 fn snapshot_survives_a_restart_only_once_it_is_committed_and_can_be_served_again() {
-    let chain = create_chain(24);
-    let peer = start_node(&chain[..20], 1, false);
-    let mut node = start_node(&chain[..3], 1, false);
-    drop(node.download_snapshot(&peer));
-    node = node.restart(drop);
-    assert_eq!(node.restored_height, Height(3));
+    for fixture in [&*FIXTURE, &*WITHOUT_OPERATORS] {
+        let chain = create_chain(fixture, 24);
+        let peer = start_node(fixture, &chain[..20], 1, false);
+        let mut node = start_node(fixture, &chain[..3], 1, false);
+        drop(node.download_snapshot(&peer));
+        node = node.restart(drop);
+        assert_eq!(node.restored_height, Height(3));
 
-    let (writer, ledger, proof) = node.download_snapshot(&peer);
-    drop((writer.commit(ledger.get_view(), &proof).unwrap(), ledger));
-    node = node.restart(drop);
-    assert_eq!(node.restored_height, Height(20));
-    assert_eq!(list_paths(node.state.path.clone(), "").len(), 1);
-    node.append_block(&chain[20]);
+        let (writer, ledger, proof) = node.download_snapshot(&peer);
+        drop((writer.commit(ledger.get_view(), &proof).unwrap(), ledger));
+        node = node.restart(drop);
+        assert_eq!(node.restored_height, Height(20));
+        assert_eq!(list_paths(node.state.path.clone(), "").len(), 1);
+        node.append_block(&chain[20]);
 
-    let (_, mut ledger, _) = peer.download_snapshot(&node);
-    assert_eq!(ledger.replay_block(&chain[21].block), Ok(()));
+        let (_, mut ledger, _) = peer.download_snapshot(&node);
+        assert_eq!(ledger.replay_block(&chain[21].block), Ok(()));
+    }
 }
 
 #[test]
 fn snapshot_reader_serves_a_journal_that_was_rewritten_since_its_last_read() {
-    let mut node = start_node(&create_chain(20), 4, false);
-    let reader = SnapshotReader::new(node.state.clone());
-    let height = reader.read_manifest(Height(1)).unwrap().unwrap().0.header().height;
-    let delivery_start = create_trades(height.0)[3].delivery_start;
-    let end = ResultLocation { height: height.next(), leaf_index: 0 };
-    let read_chunk = || reader.read_chunk(height, ChunkId::Index { delivery_start, end }).unwrap();
-    let expected = read_chunk().unwrap();
-    let (writer, ledger, proof) = node.download_snapshot(&node);
-    drop((writer.commit(ledger.get_view(), &proof).unwrap(), ledger));
-    node = node.restart(drop);
-    assert_eq!(list_paths(node.state.path.clone(), "").len(), 1);
-    assert_eq!(read_chunk(), Some(expected));
+    for fixture in [&*FIXTURE, &*WITHOUT_OPERATORS] {
+        let mut node = start_node(fixture, &create_chain(fixture, 20), 4, false);
+        let reader = SnapshotReader::new(node.state.clone());
+        let height = reader.read_manifest(Height(1)).unwrap().unwrap().0.header().height;
+        let delivery_start = create_trades(height.0)[3].delivery_start;
+        let end = ResultLocation { height: height.next(), leaf_index: 0 };
+        let read_chunk =
+            || reader.read_chunk(height, ChunkId::Index { delivery_start, end }).unwrap();
+        let expected = read_chunk().unwrap();
+        let (writer, ledger, proof) = node.download_snapshot(&node);
+        drop((writer.commit(ledger.get_view(), &proof).unwrap(), ledger));
+        node = node.restart(drop);
+        assert_eq!(list_paths(node.state.path.clone(), "").len(), 1);
+        assert_eq!(read_chunk(), Some(expected));
+    }
 }
 
 #[test]
 fn journal_stays_flat_except_on_an_archive_which_finds_expired_trades() {
-    let chain = create_chain(60);
-    let oldest = create_trades(1)[0].to_identity();
-    for keeps_expired in [false, true] {
-        let mut node = start_node(&chain[..30], 1, keeps_expired);
-        let earlier_bytes = node.count_journal_bytes();
-        chain[30..].iter().for_each(|finalized| node.append_block(finalized));
-        assert_eq!(node.count_journal_bytes() > earlier_bytes, keeps_expired);
-        let node = node.restart(|generation| fs::remove_dir_all(generation.join("index")).unwrap());
-        assert_eq!(node.restored_height, Height(60));
-        let status = node.ledger.get_view().find_trade(&oldest);
-        assert_eq!(matches!(status, TradeStatus::Final(_)), keeps_expired);
+    for (fixture, block_count) in [(&*FIXTURE, 30 + 2 * HOLD_PERIOD), (&*WITHOUT_OPERATORS, 60)] {
+        let chain = create_chain(fixture, block_count);
+        let oldest = create_trades(1)[0].to_identity();
+        for keeps_expired in [false, true] {
+            let mut node = start_node(fixture, &chain[..30], 1, keeps_expired);
+            let earlier_bytes = node.count_journal_bytes();
+            chain[30..].iter().for_each(|finalized| node.append_block(finalized));
+            assert_eq!(node.count_journal_bytes() > earlier_bytes, keeps_expired);
+            let node =
+                node.restart(|generation| fs::remove_dir_all(generation.join("index")).unwrap());
+            assert_eq!(node.restored_height, Height(block_count));
+            let status = node.ledger.get_view().find_trade(&oldest);
+            assert_eq!(matches!(status, TradeStatus::Final(_)), keeps_expired);
+        }
     }
 }
 
@@ -263,7 +294,7 @@ fn journal_restores_a_delivery_whose_entries_span_many_chunks() {
     // Chunks are filled by two blocks, overfilled by one block, and cut by the end of a file.
     const BATCH_COUNTS: [u64; 8] = [12, 12, 1, 110, 12, 12, 25, 1];
     let delivery_start = create_trades(8)[0].delivery_start;
-    let chain = build_chain(8, |height, slot| {
+    let chain = build_chain(&FIXTURE, 8, |height, slot| {
         let create_batch = |batch_index| {
             let mut trades = create_trades(height * 1_000 + batch_index);
             trades.iter_mut().for_each(|trade| trade.delivery_start = delivery_start);
@@ -271,7 +302,7 @@ fn journal_restores_a_delivery_whose_entries_span_many_chunks() {
         };
         (0..BATCH_COUNTS[height as usize - 1]).map(create_batch).collect()
     });
-    let node = start_node(&chain, 4, false);
+    let node = start_node(&FIXTURE, &chain, 4, false);
     let node = node.restart(|generation| fs::remove_dir_all(generation.join("index")).unwrap());
     assert!(node.restored_height > Height(4), "restored_height is {}", node.restored_height);
     assert_eq!(node.get_height(), Height(8));
@@ -281,7 +312,7 @@ fn journal_restores_a_delivery_whose_entries_span_many_chunks() {
 fn lookup_does_not_return_the_older_trade_of_a_reused_identity() {
     let create_reused =
         |height| Trade { trade_id: "reused".parse().unwrap(), ..create_trades(height).remove(0) };
-    let chain = build_chain(21, |height, slot| {
+    let chain = build_chain(&WITHOUT_OPERATORS, 21, |height, slot| {
         let create_trade = |index| FIXTURE.create_trade(&format!("{height}-{index}"), 0, 1);
         let mut trades = Vec::from_iter([1, 10].contains(&height).then(|| create_reused(height)));
         // These do not expire, and fill the memtable at heights 1, 11 and 21.
@@ -292,7 +323,10 @@ fn lookup_does_not_return_the_older_trade_of_a_reused_identity() {
         };
         trades.extend((0..trade_count).map(create_trade));
         let signer = parse_name("exchange");
-        trades.chunks(1_000).map(|chunk| FIXTURE.sign_batch(signer, slot, chunk.into())).collect()
+        trades
+            .chunks(1_000)
+            .map(|chunk| WITHOUT_OPERATORS.sign_batch(signer, slot, chunk.into()))
+            .collect()
     });
     let directory = create_directory();
     let mut index = DiskTradeIndex::open(directory.path(), Height(0)).unwrap();
@@ -300,7 +334,7 @@ fn lookup_does_not_return_the_older_trade_of_a_reused_identity() {
     index.set_small_merge_ratio(1);
     let index = Arc::new(index);
     let identity = create_reused(1).to_identity();
-    let mut ledger = Ledger::new(FIXTURE.chain.clone(), index.clone());
+    let mut ledger = Ledger::new(WITHOUT_OPERATORS.chain.clone(), index.clone());
     for finalized in &chain {
         ledger.replay_block(&finalized.block).unwrap();
         ledger.finalize_block(finalized.block.id());
@@ -317,10 +351,10 @@ fn lookup_does_not_return_the_older_trade_of_a_reused_identity() {
 #[test]
 fn intact_checkpoint_that_the_chain_cannot_verify_is_an_error_and_is_kept() {
     let Node { state, store, ledger, writer, directory: _directory, .. } =
-        start_node(&create_chain(3), 1, false);
+        start_node(&FIXTURE, &create_chain(&FIXTURE, 3), 1, false);
     drop((ledger, writer));
-    let config = testing::FixtureConfig { validator_count: 5, ..Default::default() };
-    let other_chain = testing::Fixture::new(&config).chain;
+    let config = FixtureConfig { validator_count: 5, ..Default::default() };
+    let other_chain = Fixture::new(&config).chain;
     let result = state.restore_ledger(&other_chain, &store.create_reader());
     assert!(matches!(result, Err(StorageError::UnverifiableCheckpoint { .. })));
     let restored = state.restore_ledger(&FIXTURE.chain, &store.create_reader()).unwrap();

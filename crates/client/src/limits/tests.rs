@@ -9,9 +9,9 @@ use hinterland_types::*;
 use super::*;
 use crate::dispatcher::tests::epochs::replace_producers;
 use crate::dispatcher::tests::harness::create_ledger;
-use crate::mock_node::{connect_to_mock, encode_block};
+use crate::mock_node::{connect_to_mock, connect_to_nodes, encode_block};
 use crate::transport::{NodeError, Payload};
-use crate::{ChainReader, TradeLookup};
+use crate::{ChainReader, ClientOptions, TradeLookup};
 
 const NODE: NodeId = NodeId::new(Role::Validator, 0);
 
@@ -92,7 +92,38 @@ async fn refuses_a_json_response_beyond_the_limit_of_its_route() {
     assert_limit::<AccountResponse>(MIB).await;
     assert_limit::<BlockResponse>(MIB).await;
     assert_limit::<TradeResponse>(MIB).await;
-    assert_eq!(get_max_positions_bytes(&Fixture::default().chain, 9), MIB + 9 * 225 * KIB);
+}
+
+#[tokio::test]
+async fn refuses_positions_beyond_the_limit_for_the_zones_of_the_directory() {
+    let fixture = Fixture::default();
+    let chain = &fixture.chain;
+    let mut ledger = create_ledger(&fixture);
+    let slot = Slot(1);
+    let producer = chain.get_producer(slot, 0);
+    let parent = chain.genesis_block();
+    let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit: 1 };
+    let key = fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
+    let signed =
+        fixture.sign_transaction(AdminAction::AddZone { zone: parse_name("baltic") }, slot);
+    let batch = Arc::new(Batch::from_transaction(signed, slot).unwrap());
+    let block = ledger.build_block(&template, &[batch], key).unwrap();
+    let view = ledger.finalize_block(block.id()).view;
+    let (proof, settings) = view.prove_directory();
+    let directory = view.directory().state().clone();
+    let finality_proof = fixture.prove_finality(&block);
+    let response =
+        DirectoryResponse { height: Height(1), directory, proof, settings, finality_proof };
+
+    let max_bytes = MIB + (chain.genesis().zones.len() + 1) * 225 * KIB;
+    let respond = move |_, path: &str| match path.starts_with("/v1/directory") {
+        true => (200, serde_json::to_vec(&response).unwrap()),
+        false => (200, vec![b' '; max_bytes + 1]),
+    };
+    let options = ClientOptions { read_timeout: Duration::from_secs(5), ..Default::default() };
+    let reader = connect_to_nodes(chain.clone(), Duration::ZERO, options, respond).await;
+    let error = reader.get_positions(get_utility_name(0)).await.unwrap_err().to_string();
+    assert!(error.contains(&format!("exceeds {max_bytes} bytes")), "error is {error:?}");
 }
 
 #[tokio::test]

@@ -165,9 +165,10 @@ fn replay_ignores_index_entries_above_the_finalized_height() {
 
 #[test]
 fn tampered_write_set_is_rejected() {
-    let mut harness = Harness::without_operators(Parameters::default(), Amount(10i128.pow(14)));
+    let mut harness = Harness::default();
     let expiring = harness.create_trades("old", 2);
     harness.append_block(1, &harness.sign_batches(0, 1, &expiring));
+    harness.run_until(GATE_SLOT);
     let mut trades = harness.create_trades("t", 3);
     trades.iter_mut().for_each(|trade| trade.delivery_start.0 += 1);
     let confirmations =

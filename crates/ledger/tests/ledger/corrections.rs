@@ -204,7 +204,7 @@ fn refused_rotation_cancels_nothing() {
 
 #[test]
 fn mismatch_survives_a_snapshot_and_a_correction_and_ends_with_its_confirmation() {
-    let mut harness = Harness::without_operators(Parameters::default(), Amount(10i128.pow(14)));
+    let mut harness = Harness::default();
     let (wrong, right) = &create_variants(&harness);
     let Finalization { block, view, .. } =
         harness.execute_intents(1, &[(0, Confirm, wrong), (1, Confirm, right)]);
@@ -220,7 +220,8 @@ fn mismatch_survives_a_snapshot_and_a_correction_and_ends_with_its_confirmation(
     let [item] = list_open_items(&harness.get_view(), 1).0.try_into().unwrap();
     assert_eq!((item.differing_fields, item.action_required_by), (vec![], vec![right.seller]));
 
-    harness.append_block(GATE_SLOT, &[]);
+    harness.run_until(GATE_SLOT + 1);
+    harness.run_until(GATE_SLOT + 10_000);
     let reused =
         Trade { delivery_start: QuarterHour(right.delivery_start.0 + 96), ..right.clone() };
     assert_eq!(harness.submit_confirmations(GATE_SLOT + 10_000, &[(0, &reused)]), [Pending]);

@@ -67,22 +67,12 @@ impl Harness {
         Self::from_config(&FixtureConfig { parameters, credit_limit, ..Default::default() })
     }
 
-    /// On such a chain, skipped slots cause no expiry hold.
-    pub fn without_operators(parameters: Parameters, credit_limit: Amount) -> Self {
-        Self::from_config(&FixtureConfig {
-            parameters,
-            credit_limit,
-            has_operators: false,
-            ..Default::default()
-        })
-    }
-
     /// Appends empty blocks up to the slot before `slot`, enough to end any expiry hold.
-    pub fn run_until(&mut self, slot: u64) {
-        (slot - HOLD_BLOCK_COUNT - 1..slot).for_each(|slot| drop(self.append_block(slot, &[])));
+    pub fn run_until(&mut self, slot: u64) -> Vec<Arc<Block>> {
+        (slot - HOLD_BLOCK_COUNT - 1..slot).map(|slot| self.append_block(slot, &[]).block).collect()
     }
 
-    fn from_config(config: &FixtureConfig) -> Self {
+    pub fn from_config(config: &FixtureConfig) -> Self {
         let fixture = Fixture::new(config);
         let producer_index = Arc::new(MemoryIndex::default());
         Self {

@@ -5,21 +5,53 @@ use std::process::Command;
 use std::sync::Arc;
 
 use hinterland_ledger::TradeStatus;
+use hinterland_types::testing::FixtureConfig;
 use hinterland_types::*;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::corrections::list_open_items;
-use crate::harness::{AGENT, Harness, QUARTER_HOUR};
+use crate::harness::{AGENT, HOLD_BLOCK_COUNT, Harness, QUARTER_HOUR};
 
 const CREDIT_LIMIT: i128 = 30_000_000;
 const PENDING_QUOTA: usize = 12;
 const GATE_CLOSURE_MS: u64 = 5 * 60_000;
 const HOUR_MS: u64 = 3_600_000;
+/// The distance between the timestamps of two blocks that have 5 s of empty slots between them.
+const OUTAGE_MS: u64 = 5_500;
+
+/// The time by which confirmations expire and results are retained.
+#[derive(Default)]
+struct ExpiryClock {
+    has_operators: bool,
+    time: u64,
+    parent_time: u64,
+    held_block_count: u64,
+    outage_count: u32,
+}
+
+impl ExpiryClock {
+    fn advance(&mut self, now: u64) {
+        if self.held_block_count == 0 {
+            self.time = self.parent_time;
+            self.outage_count = 0;
+        }
+        if self.has_operators && now >= self.parent_time + OUTAGE_MS && self.outage_count < 5 {
+            self.held_block_count = HOLD_BLOCK_COUNT;
+            self.outage_count += 1;
+        }
+        match self.held_block_count {
+            0 => self.time = now,
+            _ => self.held_block_count -= 1,
+        }
+        self.parent_time = now;
+    }
+}
 
 #[derive(Default)]
 struct Model {
+    expiry_clock: ExpiryClock,
     cash: BTreeMap<Name, i128>,
     positions: BTreeMap<(Name, QuarterHour, Name), i128>,
     pending: BTreeMap<TradeIdentity, Confirmation>,
@@ -44,7 +76,7 @@ impl Model {
     ) -> Outcome {
         let identity = trade.to_identity();
         if let Some((earlier, location)) = self.results.get(&identity)
-            && now < get_gate_closure(earlier) + HOUR_MS
+            && self.expiry_clock.time < get_gate_closure(earlier) + HOUR_MS
         {
             let withdrawer = self.withdrawers.get(location);
             return if earlier == trade && withdrawer.is_none_or(|&name| name == submitter) {
@@ -57,19 +89,27 @@ impl Model {
             return Outcome::OutsideWindow;
         }
         let own = self.pending.get(&identity).filter(|pending| pending.submitter == submitter);
-        if intent != Intent::Replace && own.is_some_and(|own| own.trade != *trade) {
-            return Outcome::Mismatch;
-        }
+        let differs_from_own = own.is_some_and(|own| own.trade != *trade);
         if intent == Intent::Withdraw {
             if own.is_none() {
                 return Outcome::NotPending;
+            }
+            if differs_from_own {
+                return Outcome::Mismatch;
             }
             self.withdrawers.insert(location, submitter);
             self.record_result(trade, location);
             return Outcome::Withdrawn;
         }
+        let pending = self.pending.get(&identity);
+        let is_held = pending.is_some_and(|pending| now >= get_gate_closure(&pending.trade));
+        if is_held || (intent == Intent::Confirm && differs_from_own) {
+            if own.is_none() && trade.has_party(submitter) {
+                self.refused.insert(identity, trade.clone());
+            }
+            return Outcome::Mismatch;
+        }
         if trade.has_party(submitter) {
-            let pending = self.pending.get(&identity);
             let own_count = self.pending.values().filter(|p| p.submitter == submitter).count();
             if pending.is_none() && own_count == PENDING_QUOTA {
                 return Outcome::QuotaExceeded;
@@ -117,14 +157,18 @@ impl Model {
 
     fn check_block(&mut self, now: u64, block: &Block, results: &BlockResults) {
         let mut location = ResultLocation { height: block.header().height, leaf_index: 5 };
+        self.expiry_clock.advance(now);
+        let expiry_time = self.expiry_clock.time;
         for expired in &results.expired {
             let identity = expired.trade.to_identity();
-            assert!(now >= get_gate_closure(&expired.trade));
+            assert!(expiry_time >= get_gate_closure(&expired.trade));
             assert_eq!(self.pending.get(&identity), Some(expired));
             self.record_result(&expired.trade, location);
             location.leaf_index += 1;
         }
-        assert!(self.pending.values().all(|pending| now < get_gate_closure(&pending.trade)));
+        assert!(
+            self.pending.values().all(|pending| expiry_time < get_gate_closure(&pending.trade))
+        );
         for (batch, &outcome) in block.batches().iter().zip(&results.outcomes) {
             let (submitter, trade) = ((batch.signer(), batch.intent()), batch.get_trade(0));
             assert_eq!(
@@ -197,16 +241,26 @@ fn draw_trade(
     }
 }
 
-/// Runs random traffic, and returns the last header and the outcome of each result.
-pub fn run_traffic(seed: u64, block_count: usize) -> (Harness, BlockHeader, Vec<String>) {
+/// Runs random traffic, and returns the last header and the outcome of each result. With
+/// `has_operators`, the gaps between its blocks start expiry holds.
+pub fn run_traffic(
+    seed: u64,
+    block_count: usize,
+    has_operators: bool,
+) -> (Harness, BlockHeader, Vec<String>) {
     let parameters = Parameters {
         pending_quota: PENDING_QUOTA as u32,
         gate_closure_min: 5,
         delivery_horizon_days: 1,
         ..Parameters::default()
     };
-    let mut harness = Harness::without_operators(parameters, Amount(CREDIT_LIMIT));
-    let (mut random, mut model) = (ChaCha8Rng::seed_from_u64(seed), Model::default());
+    let credit_limit = Amount(CREDIT_LIMIT);
+    let config = FixtureConfig { parameters, credit_limit, has_operators, ..Default::default() };
+    let mut harness = Harness::from_config(&config);
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let parent_time = harness.fixture.chain.get_slot_start(Slot(0)).0;
+    let expiry_clock = ExpiryClock { has_operators, parent_time, ..Default::default() };
+    let mut model = Model { expiry_clock, ..Default::default() };
     let (mut history, mut old_batches) = (Vec::new(), Vec::<Arc<Batch>>::new());
     let (mut tip, mut unfinalized) = (harness.get_view().block(), Vec::new());
     let (mut last_header, mut outcome_names) = (None, Vec::new());
@@ -270,17 +324,20 @@ pub fn run_traffic(seed: u64, block_count: usize) -> (Harness, BlockHeader, Vec<
 
 #[test]
 fn ledger_agrees_with_the_model() {
-    let outcome_names: HashSet<_> = (0..12).flat_map(|seed| run_traffic(seed, 250).2).collect();
-    assert_eq!(outcome_names.len(), 10, "the traffic produces every result: {outcome_names:?}");
+    for has_operators in [true, false] {
+        let names: HashSet<_> =
+            (0..12).flat_map(|seed| run_traffic(seed, 250, has_operators).2).collect();
+        assert_eq!(names.len(), 10, "the traffic produces every result: {names:?}");
+    }
 }
 
 /// Every hash map has its own random seed, so the two runs iterate in different orders.
 #[test]
 fn same_input_gives_the_same_header() {
-    let (_, header, outcome_names) = run_traffic(100, 60);
+    let (_, header, outcome_names) = run_traffic(100, 60, true);
     let settled_count = outcome_names.iter().filter(|name| *name == "settled").count();
     assert!(2 * settled_count < outcome_names.len(), "most trades must be rejected or refused");
-    assert_eq!(header, run_traffic(100, 60).1);
+    assert_eq!(header, run_traffic(100, 60, true).1);
     println!("block_id {}", header.compute_id());
 }
 
@@ -290,6 +347,6 @@ fn separate_processes_compute_the_same_header() {
     let arguments = ["--exact", "model::same_input_gives_the_same_header", "--nocapture"];
     let output = Command::new(std::env::current_exe().unwrap()).args(arguments).output().unwrap();
     let stdout = String::from_utf8(output.stdout).unwrap();
-    let expected = format!("block_id {}", run_traffic(100, 60).1.compute_id());
+    let expected = format!("block_id {}", run_traffic(100, 60, true).1.compute_id());
     assert!(stdout.contains(&expected), "expected {expected} in: {stdout}");
 }

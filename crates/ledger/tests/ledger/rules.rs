@@ -95,7 +95,7 @@ fn pending_confirmation_uses_one_quota_unit_per_40_bytes_of_its_trade_id() {
     let parameters = Parameters { pending_quota: 6, ..Parameters::default() };
     for (id_length, unit_count, accepted_count) in [(4, 1, 6), (40, 1, 6), (41, 2, 3), (400, 10, 1)]
     {
-        let mut harness = Harness::without_operators(parameters.clone(), Amount(TRADE_AMOUNT));
+        let mut harness = Harness::new(parameters.clone(), Amount(TRADE_AMOUNT));
         let trades: Vec<_> = (0..7).map(|i| harness.create_sized_trade(i, id_length)).collect();
         let confirmations: Vec<_> = trades.iter().map(|trade| (0, trade)).collect();
         let expected = [vec![Pending; accepted_count], vec![QuotaExceeded; 7 - accepted_count]];
@@ -109,6 +109,7 @@ fn pending_confirmation_uses_one_quota_unit_per_40_bytes_of_its_trade_id() {
         assert_eq!(outcomes, [Pending, QuotaExceeded, Settled]);
         assert_eq!(harness.get_pending_count(0), unit_count * (accepted_count as u64 - 1));
         assert_eq!(harness.submit_confirmations(3, &[(0, &trades[6])]), [Pending]);
+        harness.run_until(GATE_SLOT);
         harness.append_block(GATE_SLOT, &[]);
         assert_eq!(harness.get_pending_count(0), 0);
     }
@@ -118,16 +119,20 @@ fn pending_confirmation_uses_one_quota_unit_per_40_bytes_of_its_trade_id() {
 fn final_result_is_retained_until_one_hour_after_gate_closure() {
     for gate_closure_min in [0, 5, 60] {
         let parameters = Parameters { gate_closure_min, ..Parameters::default() };
-        let mut harness = Harness::without_operators(parameters, Amount(10 * TRADE_AMOUNT));
+        let mut harness = Harness::new(parameters, Amount(10 * TRADE_AMOUNT));
         let gate_slot = GATE_SLOT - u64::from(gate_closure_min) * 120;
         let [trade, late] = &harness.create_trades("t", 2)[..] else { unreachable!() };
         let reused = &shift_delivery(trade, 96);
+        harness.run_until(gate_slot - 1);
         assert_eq!(harness.submit_confirmations(gate_slot - 1, &[(AGENT, trade)]), [Settled]);
+        let height = harness.get_view().block().height;
         assert_eq!(harness.submit_confirmations(gate_slot, &[(AGENT, late)]), [OutsideWindow]);
-        let (end_slot, retries) = (gate_slot + 4 * QUARTER_HOUR, [(AGENT, trade), (AGENT, reused)]);
+        let end_slot = gate_slot + 4 * QUARTER_HOUR;
+        let retries = [(AGENT, trade), (AGENT, reused)];
+        harness.run_until(end_slot - 1);
         assert_eq!(
             harness.submit_confirmations(end_slot - 1, &retries),
-            [Duplicate(FIRST_RESULT), Conflict]
+            [Duplicate(ResultLocation { height, ..FIRST_RESULT }), Conflict]
         );
         assert_eq!(harness.submit_confirmations(end_slot, &retries), [OutsideWindow, Settled]);
     }
@@ -136,9 +141,10 @@ fn final_result_is_retained_until_one_hour_after_gate_closure() {
 #[test]
 fn expiries_run_first_and_carry_over_beyond_the_cap() {
     let parameters = Parameters { base_block_size: 20_000, ..Parameters::default() };
-    let mut harness = Harness::without_operators(parameters, Amount(TRADE_AMOUNT));
+    let mut harness = Harness::new(parameters, Amount(TRADE_AMOUNT));
     let trades = harness.create_trades("t", 10_001);
     harness.append_block(1, &harness.sign_batches(0, 1, &trades));
+    harness.run_until(GATE_SLOT - 1);
     assert_eq!(harness.append_block(GATE_SLOT - 1, &[]).block.header().trade_count, 0);
 
     let first_block = harness.build_block(harness.get_view().block(), GATE_SLOT, &[]);
@@ -149,11 +155,10 @@ fn expiries_run_first_and_carry_over_beyond_the_cap() {
     let carried = trades.iter().find(is_pending).unwrap();
     let expired = trades.iter().find(|trade| !is_pending(trade)).unwrap();
 
-    let mut harness = Harness::without_operators(
-        harness.fixture.chain.parameters().clone(),
-        Amount(TRADE_AMOUNT),
-    );
+    let mut harness =
+        Harness::new(harness.fixture.chain.parameters().clone(), Amount(TRADE_AMOUNT));
     harness.append_block(1, &harness.sign_batches(0, 1, &trades));
+    harness.run_until(GATE_SLOT);
     let later = &shift_delivery(carried, 1);
     let confirmations = [(1, carried), (0, later), (AGENT, later), (1, expired)];
     let outcomes = harness.submit_confirmations(GATE_SLOT, &confirmations);

@@ -88,8 +88,8 @@ fn imported_ledger_replays_the_next_block() {
 /// The import builds each trie from sorted entries, so this shows that history leaves no trace.
 #[test]
 fn imported_state_has_the_root_of_the_incrementally_updated_state() {
-    for seed in 0..10 {
-        let (harness, header, _) = run_traffic(seed, 80);
+    for (seed, has_operators) in (0..10).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let (harness, header, _) = run_traffic(seed, 80, has_operators);
         let snapshot =
             export_snapshot(&harness, (&harness.validator.get_view(), &header), Height(0));
         let view = import_snapshot(&harness, &header, &snapshot).unwrap().get_view();
@@ -102,15 +102,17 @@ fn imported_state_has_the_root_of_the_incrementally_updated_state() {
 /// the levels of the index merge. A ledger imported at any height must continue with the same roots.
 #[test]
 fn partly_matched_batches_survive_an_import_and_expire_in_order_of_execution() {
-    let (mut harness, mut random) = (
-        Harness::without_operators(Parameters::default(), Amount(10i128.pow(14))),
-        ChaCha8Rng::seed_from_u64(1),
-    );
+    let mut harness = Harness::default();
+    let mut random = ChaCha8Rng::seed_from_u64(1);
     let (mut pending, mut imported) = (Vec::<Trade>::new(), None::<Ledger>);
     let first_delivery = harness.fixture.create_trade("a", 0, 1).delivery_start.0;
     let open_blocks = (1..=20).map(|slot| (slot, 0));
     let closing_blocks = (0..4).map(|index| (GATE_SLOT + index * QUARTER_HOUR, index as u32 + 1));
     for (slot, closed_count) in open_blocks.chain(closing_blocks) {
+        if closed_count > 0 {
+            let ledger = imported.as_mut().unwrap();
+            harness.run_until(slot).iter().for_each(|block| ledger.replay_block(block).unwrap());
+        }
         let first_open = first_delivery + closed_count;
         let expired: Vec<_> = pending.extract_if(.., |t| t.delivery_start.0 < first_open).collect();
         let probability = random.random_range(0.0..0.6);
@@ -140,7 +142,7 @@ fn partly_matched_batches_survive_an_import_and_expire_in_order_of_execution() {
 #[test]
 fn replay_apply_and_import_agree_on_the_quota_units_of_long_trade_ids() {
     let parameters = Parameters { pending_quota: 600, ..Parameters::default() };
-    let mut harness = Harness::without_operators(parameters, Amount(10i128.pow(11)));
+    let mut harness = Harness::new(parameters, Amount(10i128.pow(11)));
     let (mut random, mut imported) = (ChaCha8Rng::seed_from_u64(1), None::<Ledger>);
     let (mut pending, mut refused_count) = (Vec::<Trade>::new(), 0);
     let count_units = |trades: &[Trade]| -> u64 {
@@ -176,7 +178,8 @@ fn replay_apply_and_import_agree_on_the_quota_units_of_long_trade_ids() {
         imported = Some(import_snapshot(&harness, block.header(), &snapshot).unwrap());
     }
     assert!(refused_count > 0);
-    imported.unwrap().replay_block(&harness.append_block(GATE_SLOT, &[]).block).unwrap();
+    let mut ledger = imported.unwrap();
+    harness.run_until(GATE_SLOT + 1).iter().for_each(|block| ledger.replay_block(block).unwrap());
     assert_eq!(harness.get_pending_count(0), 0);
 }
 

@@ -7,14 +7,13 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
 use hinterland_storage::{EvidenceSummary, Store, StoreContents, StoreReader};
-use hinterland_types::testing::{Fixture, FixtureConfig, get_utility_name};
+use hinterland_types::testing::{Fixture, get_utility_name};
 use hinterland_types::*;
 use tempfile::TempDir;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const NODE: NodeId = NodeId::new(Role::Validator, 0);
-pub static FIXTURE: LazyLock<Fixture> =
-    LazyLock::new(|| Fixture::new(&FixtureConfig { has_operators: false, ..Default::default() }));
+pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(Fixture::default);
 
 /// Prefers tmpfs, because the tests sync thousands of times.
 pub fn create_directory() -> TempDir {
