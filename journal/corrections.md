@@ -28,3 +28,16 @@ member's feed. The options were compared by argument, not by measurement.
 
 The clients' matching of results looked unaffected. But a leaf does not name its batch, so one process's `mismatch` could resolve
 another process's replacement of the same terms, which was in fact pending. Both clients now repeat such a confirmation once.
+
+## Open items without a proof
+
+At first a client took the list from one node, and kept asking that node. A faulty one could hide a mismatch until the trade expired, or
+alter the terms so that `withdraw` failed every time.
+
+| Option | Verdict |
+|---|---|
+| A proof | Pending confirmations are stored by batch. Proving that none is missing needs a trie per participant, updated by every confirmation |
+| f + 1 equal lists, as for a lookup | 34 copies per poll with 100 validators: 1.3 GB for 100,000 items of about 400 bytes. Under load no two lists are equal |
+| **Two random nodes agree on each item** | Chosen. One node changes nothing. Of f faulty nodes, two are drawn in about one poll of nine, and the next poll corrects it |
+
+No list can move money: only a member's signature on the terms does.

@@ -1,16 +1,19 @@
 //! Reads a participant's open items, page by page, and follows their changes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
+use futures_util::{StreamExt, stream};
 use hinterland_types::{
-    Chain, MAX_OPEN_ITEMS_PER_PAGE, Name, OpenItem, OpenItemCursor, OpenItemsResponse,
-    TradeIdentity,
+    Chain, Height, MAX_OPEN_ITEMS_PER_PAGE, Name, NodeId, OpenItem, OpenItemCursor,
+    OpenItemsResponse, Role, TradeIdentity,
 };
-use tokio::time::sleep_until;
+use tokio::time::{sleep_until, timeout};
 
+use crate::failover::REQUEST_TIMEOUT;
 use crate::limits::JsonResponse;
-use crate::reader::check_min_height;
+use crate::reader::{check_min_height, convert_answer};
 use crate::transport::NodeError;
 use crate::{ChainReader, ReadError};
 
@@ -19,6 +22,8 @@ const MAX_ITEM_JSON_BYTES: usize = 4 * 1024;
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// The pause after a poll is this many times its duration, which bounds the load of a long list.
 const POLL_PAUSE_FACTOR: u32 = 10;
+
+type ItemsByIdentity = BTreeMap<TradeIdentity, OpenItem>;
 
 /// A difference between two reads of the open items. It has no proof.
 #[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
@@ -36,7 +41,7 @@ pub enum OpenItemChange {
 pub struct OpenItemWatcher {
     reader: ChainReader,
     participant: Name,
-    items: BTreeMap<TradeIdentity, OpenItem>,
+    items: ItemsByIdentity,
     next_poll_at: Instant,
 }
 
@@ -85,28 +90,96 @@ impl ChainReader {
     }
 
     /// Returns the pending confirmations that `participant` has signed or awaits, ordered by
-    /// identity. They have no proof. All pages must arrive within `read_timeout`.
+    /// identity. They have no proof, so two random nodes must agree on each item, or on its absence.
     pub async fn list_open_items(&self, participant: Name) -> Result<Vec<OpenItem>, ReadError> {
-        let deadline = Instant::now() + self.read_timeout();
-        let mut items = BTreeMap::new();
-        let mut next_cursor = Some(OpenItemCursor::default());
-        while let Some(cursor) = next_cursor {
-            let check_page = |page: OpenItemsResponse, min_height| {
-                check_min_height(page.height, min_height)?;
-                if page.next_cursor.is_some_and(|next| next <= cursor || Instant::now() > deadline)
-                {
-                    return Err(NodeError::from_malformed("the pages of open items do not end"));
-                }
-                Ok(page)
-            };
-            let path = format!("/v1/accounts/{participant}/open-items?cursor={cursor}");
-            let page = self.read_json(&path, check_page).await?;
+        let read = OpenItemRead {
+            reader: self,
+            path: format!("/v1/accounts/{participant}/open-items"),
+            min_height: self.select_min_height().await?,
+            deadline: Instant::now() + self.read_timeout(),
+            used_nodes: Mutex::default(),
+        };
+        // Two lists are always in progress, so a slow or endless one delays nothing.
+        let mut responses = stream::repeat_with(|| read.fetch_list()).buffer_unordered(2);
+        let mut lists = Vec::new();
+        loop {
+            lists.extend(responses.next().await.expect("the stream is endless")?);
+            if let Some(items) = select_agreed_items(&lists) {
+                return Ok(items);
+            }
+        }
+    }
+}
+
+/// One call of `list_open_items`.
+struct OpenItemRead<'a> {
+    reader: &'a ChainReader,
+    path: String,
+    min_height: Height,
+    deadline: Instant,
+    /// The nodes whose list is complete or in progress.
+    used_nodes: Mutex<BTreeSet<NodeId>>,
+}
+
+impl OpenItemRead<'_> {
+    /// Returns all pages of an unused node, or `None` if that node fails after its first page.
+    async fn fetch_list(&self) -> Result<Option<ItemsByIdentity>, ReadError> {
+        let lock_nodes = || self.used_nodes.lock().expect("no holder of used_nodes panics");
+        let used_error = || NodeError::from_transport("no other node confirms its open items");
+        let claim_node = async |node| {
+            if lock_nodes().contains(&node) {
+                return Err(used_error());
+            }
+            let page = self.fetch_page(node, OpenItemCursor::default()).await?;
+            lock_nodes().insert(node).then_some((node, page)).ok_or_else(used_error)
+        };
+        let roles = [Role::Validator, Role::Archive, Role::Producer];
+        let first_index = rand::random::<u16>().into();
+        let total_timeout = self.deadline.saturating_duration_since(Instant::now());
+        let answer = self.reader.query_roles(&roles, first_index, total_timeout, claim_node).await;
+        let (node, mut page) = convert_answer(&self.path, answer)?;
+        let mut items = ItemsByIdentity::new();
+        loop {
             // A confirmation that is replaced between two pages is in both.
             for OpenItem { submitter, trade, refused_trade, .. } in page.open_items {
                 items.insert(trade.to_identity(), OpenItem::new(submitter, trade, refused_trade));
             }
-            next_cursor = page.next_cursor;
+            let Some(cursor) = page.next_cursor else { return Ok(Some(items)) };
+            match timeout(REQUEST_TIMEOUT, self.fetch_page(node, cursor)).await {
+                Ok(Ok(next_page)) if Instant::now() < self.deadline => page = next_page,
+                _ => {
+                    lock_nodes().remove(&node);
+                    return Ok(None);
+                }
+            }
         }
-        Ok(items.into_values().collect())
+    }
+
+    async fn fetch_page(
+        &self,
+        node: NodeId,
+        cursor: OpenItemCursor,
+    ) -> Result<OpenItemsResponse, NodeError> {
+        let path = format!("{}?cursor={cursor}&min_height={}", self.path, self.min_height);
+        let token = self.reader.create_token();
+        let page: OpenItemsResponse =
+            self.reader.transport().get_json(node, &path, token.as_ref()).await?;
+        check_min_height(page.height, self.min_height).map(|()| page)
     }
 }
+
+/// Takes for each identity the first version, or absence, that two of `lists` share. Returns `None`
+/// if an identity has none.
+fn select_agreed_items(lists: &[ItemsByIdentity]) -> Option<Vec<OpenItem>> {
+    let identities = BTreeSet::from_iter(lists.get(..2)?.iter().flat_map(BTreeMap::keys));
+    let mut items = Vec::new();
+    for identity in identities {
+        let versions = Vec::from_iter(lists.iter().map(|list| list.get(identity)));
+        let index = (1..versions.len()).find(|&i| versions[..i].contains(&versions[i]))?;
+        items.extend(versions[index].cloned());
+    }
+    Some(items)
+}
+
+#[cfg(test)]
+mod tests;

@@ -13,7 +13,7 @@ from hinterland.errors import (
     UnavailableError,
     VerificationError,
 )
-from hinterland.open_items import OpenItem
+from hinterland.open_items import OpenItem, OpenItemChange
 from hinterland.reader import TradeStatus
 from hinterland.results import Confirmation, FeedBlock, FinalResult, verify_receipt
 from hinterland.signing import Signer
@@ -34,6 +34,7 @@ __all__ = [
     "InvalidValueError",
     "KeyRefusedError",
     "OpenItem",
+    "OpenItemChange",
     "Position",
     "Resolution",
     "Signer",

@@ -12,7 +12,7 @@ from hinterland.cursor import FeedCursor
 from hinterland.encoding import Json, encode_name
 from hinterland.errors import InvalidTradeError, InvalidValueError, KeyRefusedError, UnavailableError
 from hinterland.failover import SINGLE_ATTEMPT, logger
-from hinterland.open_items import OpenItem
+from hinterland.open_items import OpenItem, OpenItemChange, poll_changes
 from hinterland.reader import Reader, TradeStatus
 from hinterland.results import FeedBlock
 from hinterland.router import Router
@@ -89,6 +89,10 @@ class Client:
         participant = participant or self._signer.name
         encode_name(participant)
         return self._reader.list_open_items(participant, self._prepare_read())
+
+    def watch_open_items(self, participant: str | None = None) -> Iterator[OpenItemChange]:
+        """Yields every open item and then each change, such as the other party's mismatch. It waits through outages."""
+        return poll_changes(lambda: self.list_open_items(participant))
 
     def _start_submission(self, trades: Iterable[Trade], intent: Intent, timeout_s: float) -> Submission:
         trade_list = list(trades)

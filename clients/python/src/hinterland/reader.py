@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
-from threading import Lock
+from threading import Event, Lock
 from typing import TypeVar
 from urllib.parse import quote
 
@@ -20,7 +20,7 @@ from hinterland.current_height import HeightSynchronizer
 from hinterland.encoding import Json, require_type
 from hinterland.errors import AccessDeniedError, KeyRefusedError, VerificationError, require_equal
 from hinterland.failover import Failover, Hedging
-from hinterland.open_items import OpenItem
+from hinterland.open_items import OpenItem, select_agreed_items
 from hinterland.results import Confirmation, FinalResult, ProvenResults, TradeParser, verify_receipt
 from hinterland.trade import Identity, Trade
 from hinterland.transport import TOKEN_LIFETIME_S, NodeError, Transport
@@ -143,22 +143,33 @@ class Reader:
         return TradeStatus(latest.outcome, result=latest) if latest else TradeStatus("unknown")
 
     def list_open_items(self, participant: str, deadline: float) -> list[OpenItem]:
-        """Reads all pages from one node. A confirmation that is replaced between two pages is in both."""
+        """The items have no proof, so two random nodes must agree on each one, or on its absence."""
         path = f"/v1/accounts/{participant}/open-items"
+        lists: dict[str, dict[Identity, OpenItem]] = {}
+        is_finished = Event()
 
         def request(node: str) -> list[OpenItem]:
             items: dict[Identity, OpenItem] = {}
-            cursor, page_count = "0-0", 0
+            cursor: str | None = "0-0"
             while cursor is not None:
-                if page_count and time.monotonic() > deadline:
-                    raise NodeError("the pages of open items did not end before the timeout")
+                if is_finished.is_set() or (cursor != "0-0" and time.monotonic() > deadline):
+                    raise NodeError("the pages of open items did not end in time")
                 options = {"cursor": require_type(cursor, str), "min_height": self.verified_height}
                 page = self._request_json(node, path, limits.MAX_OPEN_ITEMS_BYTES, **options)
+                # A confirmation that is replaced between two pages is in both.
                 items.update((item.trade.identity, item) for item in map(OpenItem.from_json, page["open_items"]))
-                cursor, page_count = page["next_cursor"], page_count + 1
-            return [items[identity] for identity in sorted(items)]
+                cursor = page["next_cursor"]
+            lists[node] = items
+            if (agreed_items := select_agreed_items(list(lists.copy().values()))) is None:
+                raise NodeError("no other node confirms its open items")
+            return agreed_items
 
-        return self._failover.call_until_success(request, deadline)
+        # Two lists are always in progress, so a slow or endless one delays nothing.
+        failover = Failover(self._chain, "validator", "archive", "producer", hedging=Hedging(initial_count=2))
+        try:
+            return failover.call_until_success(request, deadline)
+        finally:
+            is_finished.set()
 
     def get_results(
         self, height: int, leaf_indexes: list[int], deadline: float, parse_trade: TradeParser

@@ -1,0 +1,55 @@
+use hinterland_types::testing::Fixture;
+use hinterland_types::{Price, Trade};
+
+use super::*;
+use crate::ClientOptions;
+use crate::mock_node::connect_to_nodes;
+
+fn create_item(refused_price: Option<i64>) -> OpenItem {
+    let trade = Fixture::default().create_trade("a", 0, 1);
+    let refused = refused_price.map(|price| Trade { price_per_mwh: Price(price), ..trade.clone() });
+    OpenItem::new(trade.buyer, trade, refused)
+}
+
+fn encode_page(open_items: &[OpenItem], next_cursor: Option<OpenItemCursor>) -> Vec<u8> {
+    let page = OpenItemsResponse { height: Height(1), open_items: open_items.into(), next_cursor };
+    serde_json::to_vec(&page).unwrap()
+}
+
+#[tokio::test]
+async fn one_faulty_validator_cannot_hide_invent_alter_or_prolong_the_open_items() {
+    let mismatch = vec![create_item(Some(8_400))];
+    let next_cursor = Some(OpenItemCursor { height: Height(1), confirmation_index: 1 });
+    let participant = mismatch[0].submitter;
+    for (expected, faulty_page) in [
+        (&mismatch, encode_page(&[], None)),
+        (&mismatch, encode_page(&[create_item(None)], None)),
+        (&mismatch, encode_page(&[create_item(Some(1))], None)),
+        (&mismatch, encode_page(&[], next_cursor)),
+        (&Vec::new(), encode_page(&mismatch, None)),
+    ] {
+        let honest_page = encode_page(expected, None);
+        let respond = move |node: NodeId, _: &str| match node.index {
+            0 if node.role == Role::Validator => (200, faulty_page.clone()),
+            _ => (200, honest_page.clone()),
+        };
+        let chain = Fixture::default().chain;
+        let reader =
+            connect_to_nodes(chain, Duration::ZERO, ClientOptions::default(), respond).await;
+        // Each read starts at a random one of the four validators.
+        for _ in 0..40 {
+            assert_eq!(&reader.list_open_items(participant).await.unwrap(), expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_list_of_a_single_node_is_not_accepted() {
+    let respond = |node: NodeId, _: &str| match node == NodeId::new(Role::Validator, 0) {
+        true => (200, encode_page(&[], None)),
+        false => (503, Vec::new()),
+    };
+    let options = ClientOptions { read_timeout: Duration::from_secs(1), ..Default::default() };
+    let reader = connect_to_nodes(Fixture::default().chain, Duration::ZERO, options, respond).await;
+    assert!(reader.list_open_items(create_item(None).submitter).await.is_err());
+}
