@@ -41,9 +41,6 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 
 | Defect | Evidence |
 |---|---|
-| An old long-lived token works again in its last 24 h | [Reasoning](token-lifetime.md) |
-| Revoked agents count toward a participant's limit of agents | Reading |
-| Open items come from one node, without a proof | Reading |
 | The first read of a block that the member index has not reached is as slow as a scan | [Loopback](member-index.md#costs) |
 | A crash between the rename of a key file and its overwrite leaves retired keys in free blocks. So does a copy-on-write file system or flash storage | [Reading](assumption-audit.md#remaining-limits) |
 | An archive's memory grows with its chain | [The soak](baseline-0.1.0.md#long-operation): 542 MiB with 37 GiB of data |
