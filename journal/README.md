@@ -47,6 +47,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 
 ## API, clients and commands
 
+- [Resending past mute producers](mute-producers.md)
 - [The feed: what a client is sent back](feed.md)
 - [Feed cursors that identify their block](feed-cursors.md)
 - [Read paths](read-paths.md)

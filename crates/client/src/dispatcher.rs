@@ -215,9 +215,12 @@ impl Dispatcher {
                 accepted_at: batch.accepted_at.unwrap_or(batch.signed_at),
             });
             executed.extend(batch.keys);
-            last_executed = Some(sequence);
             match batch.recipients[..] {
-                [recipient] => self.router.record_inclusion(recipient),
+                // Only a batch that was not resent shows how far the block got in the queues.
+                [recipient] => {
+                    last_executed = Some(sequence);
+                    self.router.record_inclusion(recipient);
+                }
                 // The primary's block was overdue, and a backup has built it.
                 [first, ..] if first == primary && header.producer != primary => {
                     suspects.push(first)

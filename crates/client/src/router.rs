@@ -115,6 +115,13 @@ impl Router {
         if others.is_empty() { avoided } else { others }
     }
 
+    /// Keeps the `candidates` whose batches the fewest consecutive blocks have omitted.
+    pub fn retain_most_reliable(&self, candidates: &mut Vec<ProducerIndex>) {
+        let count_omissions = |&producer: &ProducerIndex| self.get_state(producer).omission_count;
+        let minimum = candidates.iter().map(count_omissions).min();
+        candidates.retain(|producer| Some(count_omissions(producer)) == minimum);
+    }
+
     /// Selects one of the `candidates` that has capacity. Bulk traffic goes to any that is near or
     /// leaves time for a retransmission, and other traffic by the fastest route.
     pub fn select_producer(
@@ -227,8 +234,13 @@ impl Router {
         self.get_state(producer).get_probe().map_or(Duration::ZERO, |probe| probe.clock_offset)
     }
 
-    pub fn has_refused_since(&self, producer: ProducerIndex, time: Instant) -> bool {
-        self.get_state(producer).refused_at >= Some(time)
+    /// Returns whether every producer that is not avoided has recently answered 429. The refusals of
+    /// only some prove nothing, because the queue of a producer that streams nothing also fills.
+    pub fn is_overloaded(&self, now: Instant) -> bool {
+        let is_refusing = |&producer: &ProducerIndex| self.get_state(producer).is_refusing(now);
+        let (refusing, others): (Vec<_>, Vec<_>) =
+            self.list_producers().into_iter().partition(is_refusing);
+        !refusing.is_empty() && others.into_iter().all(|p| self.get_state(p).is_avoided(now))
     }
 
     /// Returns whether `producer` is to be probed now. An idle client lets its connections close.

@@ -34,18 +34,15 @@ impl Dispatcher {
         // The producer's size limit is not in the header, so a full block can only be inferred.
         let is_large = header.confirmation_count as usize + MAX_BATCH_CONFIRMATIONS
             > parameters.base_block_size as usize;
-        // The block that ends a stall is empty, whatever waits.
-        let may_end_stall = now.estimate > sealed_at + parameters.get_producer_timeout();
+        // A fallback block is empty, whatever waits.
+        let is_fallback = header.is_fallback();
+        let is_overloaded = self.router.is_overloaded(now.instant);
         for (&sequence, batch) in &mut self.batches {
             let Some(acknowledged_at) = batch.acknowledged_at else { continue };
             batch.recipients.retain(|producer| producers.contains(producer));
             let has_every_producer = batch.recipients.len() == producers.len();
-            let is_refusing = |&producer: &ProducerIndex| {
-                self.router.has_refused_since(producer, batch.signed_at - INITIAL_RESEND_DELAY)
-            };
-            let is_overloaded = batch.recipients.iter().any(is_refusing);
             let may_be_full = is_large || last_executed.is_some_and(|last| last < sequence);
-            let is_congested = may_be_full || may_end_stall || is_overloaded || has_every_producer;
+            let is_congested = may_be_full || is_fallback || is_overloaded || has_every_producer;
             // A primary that has lost its slot may not have passed its batches on either.
             let needs_no_stream =
                 batch.recipients.contains(&header.producer) || batch.recipients == [primary];
@@ -57,7 +54,7 @@ impl Dispatcher {
             if acknowledged_at + delay >= sealed_at {
                 continue;
             }
-            if !is_overloaded && !may_end_stall && !has_every_producer {
+            if !is_overloaded && !is_fallback && !has_every_producer {
                 suspects.extend(batch.recipients.last());
             }
             if is_congested {
@@ -124,8 +121,11 @@ impl Dispatcher {
         while let Some(&sequence) = self.send_queue.range(next_sequence..).next() {
             next_sequence = sequence + 1;
             let batch = self.batches.get_mut(&sequence).expect("a queued batch exists");
-            let candidates =
+            let mut candidates =
                 self.router.list_candidates(now.instant, target.slot, &batch.recipients);
+            if batch.accepted_at.is_some() {
+                self.router.retain_most_reliable(&mut candidates);
+            }
             if candidates.is_empty() && !batch.recipients.is_empty() {
                 if batch.accepted_at.is_none() {
                     continue;

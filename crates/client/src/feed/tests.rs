@@ -38,7 +38,8 @@ async fn refuses_a_frame_without_other_results_after_a_pending_confirmation() {
         [(1, vec![], true), (2, vec![batch.into()], true), (3, vec![], false)]
     {
         let subject = (signer, session.id, false);
-        let results = finalize_results(&fixture, &mut ledger, (Slot(slot), 0), &batches, subject);
+        let results =
+            finalize_results(&fixture, &mut ledger, (Slot(slot), 0, 0), &batches, subject);
         assert_eq!(feed.accept_results(results.into()).await.is_ok(), expected, "slot {slot}");
     }
 }
@@ -51,7 +52,7 @@ async fn refuses_a_block_of_a_restored_chain_that_lacks_the_last_block() {
     let mut original = create_ledger(&fixture);
     let mut restored = create_ledger(&fixture);
     let finalize_block =
-        |ledger: &mut _, slot| finalize_results(&fixture, ledger, (Slot(slot), 0), &[], subject);
+        |ledger: &mut _, slot| finalize_results(&fixture, ledger, (Slot(slot), 0, 0), &[], subject);
     feed.accept_results(finalize_block(&mut original, 1).into()).await.unwrap();
     finalize_block(&mut restored, 2);
     let result = feed.accept_results(finalize_block(&mut restored, 3).into()).await;
@@ -85,7 +86,7 @@ fn create_frame(fixture: &Fixture, trade_count: usize) -> Vec<u8> {
     let batches = Vec::from_iter((0..).zip(trades.chunks(250)).map(sign_batch));
     let mut ledger = create_ledger(fixture);
     let subject = (signer, Session::new().id, true);
-    let results = finalize_results(fixture, &mut ledger, (Slot(1), 0), &batches, subject);
+    let results = finalize_results(fixture, &mut ledger, (Slot(1), 0, 0), &batches, subject);
     FeedFrame::Compact(results.into()).encode_prefixed()
 }
 

@@ -36,7 +36,7 @@ pub(super) struct ProducerState {
     /// The limit on `request_count`, if it differs from `INITIAL_WINDOW`.
     window: Option<usize>,
     backoff: Duration,
-    pub refused_at: Option<Instant>,
+    refused_at: Option<Instant>,
     pub retry_at: Option<Instant>,
     avoided_until: Option<Instant>,
     pub omission_count: u32,
@@ -49,6 +49,11 @@ impl ProducerState {
 
     pub fn is_avoided(&self, now: Instant) -> bool {
         self.avoided_until > Some(now)
+    }
+
+    /// A client with a backlog is refused again within `MAX_BACKOFF`.
+    pub fn is_refusing(&self, now: Instant) -> bool {
+        self.refused_at.is_some_and(|refused_at| now < refused_at + 2 * MAX_BACKOFF)
     }
 
     pub fn has_capacity(&self) -> bool {

@@ -54,7 +54,7 @@ fn measure_cost_per_trade() {
         let batches = Vec::from_iter(batches.iter().map(|bytes| borsh::from_slice(bytes).unwrap()));
         let feed = (signer, session.id, false);
         let bytes =
-            encode(&finalize_results(&fixture, &mut ledger, (Slot(slot), 0), &batches, feed));
+            encode(&finalize_results(&fixture, &mut ledger, (Slot(slot), 0, 0), &batches, feed));
         let start = Instant::now();
         let proven: CompactResults = borsh::from_slice(&bytes).unwrap();
         let results = Arc::new(proven.verify(&fixture.chain, |id| session.find_batch(id)).unwrap());

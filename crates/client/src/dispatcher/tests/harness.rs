@@ -28,13 +28,13 @@ pub fn create_ledger(fixture: &Fixture) -> Ledger {
 pub fn finalize_results(
     fixture: &Fixture,
     ledger: &mut Ledger,
-    (slot, rank): (Slot, u16),
+    (slot, rank, attempt): (Slot, u16, u32),
     batches: &[Arc<Batch>],
     (participant, session, is_complete): (Name, SessionId, bool),
 ) -> CompactResults {
     let parent = ledger.get_view().block();
     let producer = fixture.chain.get_producer(slot, rank);
-    let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit: 6_000 };
+    let template = BlockTemplate { parent, slot, producer, attempt, size_limit: 6_000 };
     let key = fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
     let block = ledger.build_block(&template, batches, key).unwrap();
     let index = fixture.chain.genesis_directory().find_participant_index(participant).unwrap();
@@ -57,6 +57,8 @@ pub struct Harness {
     pub replies: [Option<Reply>; 7],
     /// The rank of the producer of the next blocks.
     pub producer_rank: u16,
+    /// The `attempt` of the next blocks.
+    pub attempt: u32,
     pub sent: Vec<SentBatch>,
     pub resolutions: BTreeMap<u64, Resolution>,
     pub pending_tags: Vec<u64>,
@@ -92,6 +94,7 @@ impl Harness {
             time_ms: block_interval_ms,
             replies: [Some(Reply::Accepted); 7],
             producer_rank: 0,
+            attempt: 0,
             sent: Vec::new(),
             resolutions: BTreeMap::new(),
             pending_tags: Vec::new(),
@@ -170,7 +173,7 @@ impl Harness {
         let proven = finalize_results(
             &self.fixture,
             &mut self.ledger,
-            (Slot(slot), self.producer_rank),
+            (Slot(slot), self.producer_rank, self.attempt),
             batches,
             (get_utility_name(0), session.id, true),
         );

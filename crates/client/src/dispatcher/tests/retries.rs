@@ -1,9 +1,9 @@
 //! When a batch is sent again, and to which producer.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use hinterland_types::{ProducerIndex, Slot, Trade};
+use hinterland_types::{BlockHeader, ProducerIndex, Slot, Trade};
 
 use super::harness::Harness;
 use crate::probe::Probe;
@@ -184,8 +184,52 @@ fn the_block_that_ends_a_stall_causes_no_resend_of_recent_batches() {
     harness.set_near_producers(&[5]);
     harness.submit_trades(0..200);
     harness.run_until(2_000);
+    harness.attempt = BlockHeader::FALLBACK_ATTEMPT;
     harness.finalize_block(2, &[]);
     assert_eq!(harness.sent.len(), 1);
+}
+
+#[test]
+fn a_late_regular_block_causes_a_resend_of_what_it_omits() {
+    let mut harness = Harness::new();
+    harness.set_near_producers(&[5]);
+    harness.submit_trades(0..200);
+    harness.run_until(2_000);
+    harness.finalize_block(2, &[]);
+    assert_eq!(harness.sent[1].batch, harness.sent[0].batch);
+}
+
+#[test]
+fn refusals_delay_the_resend_of_an_omitted_batch_only_if_every_producer_refuses() {
+    for (refusing_count, is_resend_expected) in [(6, true), (7, false)] {
+        let mut harness = Harness::with_parameters(500, 1);
+        harness.submit_trades(0..1);
+        harness.replies[..refusing_count].fill(Some(Reply::Overloaded));
+        harness.submit_trades(1..2);
+        harness.replies = [Some(Reply::Accepted); 7];
+        harness.finalize_block(2, &[]);
+        let copies = harness.sent.iter().filter(|sent| sent.batch == harness.sent[0].batch);
+        assert_eq!(copies.count() > 1, is_resend_expected, "refusing_count {refusing_count}");
+    }
+}
+
+#[test]
+fn a_block_that_executes_only_a_resent_batch_is_not_taken_for_full() {
+    let mut harness = Harness::new();
+    harness.submit_trades(0..1);
+    harness.finalize_block(2, &[]);
+    harness.submit_trades(1..2);
+    harness.finalize_block(3, &[harness.sent[0].batch.clone()]);
+    assert_eq!(harness.list_sent()[2..], [(1_434, 3, 1), (1_510, 4, 1)]);
+}
+
+#[test]
+fn a_resend_skips_a_producer_whose_batch_was_omitted() {
+    let mut harness = Harness::new();
+    harness.dispatcher.router.record_omission(ProducerIndex(3), Instant::now());
+    harness.submit_trades(0..1);
+    harness.finalize_block(2, &[]);
+    assert_eq!(harness.list_sent(), [(909, 2, 1), (1_010, 4, 1)]);
 }
 
 #[test]
