@@ -33,6 +33,18 @@ pub enum Task {
     EnterEpoch(Arc<Chain>),
 }
 
+impl Task {
+    /// Returns whether the task executes batches that may never be final. The driver runs it on a
+    /// [fork](Executor::fork), beside the later tasks, so that no fallback block waits for it.
+    pub fn is_concurrent(&self) -> bool {
+        match self {
+            Self::Replay(block) => !block.batches().is_empty(),
+            Self::Build { candidates, .. } => !candidates.is_empty(),
+            _ => false,
+        }
+    }
+}
+
 #[derive(Debug, Clone)]
 pub enum ExecutionReport {
     Replayed { block: Arc<Block>, result: Result<(), ExecutionError> },
@@ -86,6 +98,28 @@ impl Executor {
 
     pub fn get_view(&self) -> LedgerView {
         self.ledger.get_view()
+    }
+
+    /// Returns an executor of the current state, for one task that [`Task::is_concurrent`].
+    pub fn fork(&self) -> Self {
+        Self::new(self.ledger.clone(), self.producer_key.clone())
+    }
+
+    /// Keeps the block that `fork` has executed, and returns `report` for delivery. A build fails if
+    /// its parent has been superseded in the meantime.
+    pub fn merge_fork(&mut self, fork: Self, mut report: ExecutionReport) -> ExecutionReport {
+        match &mut report {
+            ExecutionReport::Replayed { block, .. } | ExecutionReport::Applied { block, .. } => {
+                self.ledger.merge_execution(fork.ledger, block.id());
+            }
+            ExecutionReport::Built { template, result } => {
+                if result.as_ref().is_ok_and(|b| !self.ledger.merge_execution(fork.ledger, b.id()))
+                {
+                    *result = Err(ExecutionError::UnknownParent { parent_id: template.parent.id });
+                }
+            }
+        }
+        report
     }
 
     /// Returns the results of the block that `report` says is ready for votes.

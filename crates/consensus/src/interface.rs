@@ -95,7 +95,7 @@ pub enum Action {
         recipients: Vec<NodeId>,
         message: Message,
     },
-    /// Tasks run in order on the [`crate::Executor`].
+    /// Tasks start in order on the [`crate::Executor`], and end in order unless [`Task::is_concurrent`].
     Execute(Task),
     /// Runs at low priority, apart from the executor.
     VerifyBatches(VerificationTask),

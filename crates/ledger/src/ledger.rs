@@ -34,10 +34,13 @@ pub struct Finalization {
 }
 
 /// The finalized state and the states of the executed blocks that descend from it.
+///
+/// A clone shares them, so that another thread can execute a block for [`Ledger::merge_execution`].
+/// It shares the index too, so only the original may finalize.
+#[derive(Clone)]
 pub struct Ledger {
     finalized: LedgerView,
-    /// Boxed, because a node of the map has room for 11 values and rarely holds more than 2.
-    executed: BTreeMap<BlockId, (Arc<Block>, Box<Execution>)>,
+    executed: BTreeMap<BlockId, (Arc<Block>, Arc<Execution>)>,
     build_version: RulesVersion,
 }
 
@@ -124,6 +127,14 @@ impl Ledger {
         Ok(block)
     }
 
+    /// Takes the execution of `block_id` from `clone`. Returns false if this ledger has discarded the
+    /// parent, or finalized a child of it. The execution may then have read later index entries.
+    pub fn merge_execution(&mut self, mut clone: Self, block_id: BlockId) -> bool {
+        let entry = clone.executed.remove(&block_id);
+        let entry = entry.filter(|(block, _)| self.is_executed(block.header().parent_id));
+        entry.map(|entry| self.executed.insert(block_id, entry)).is_some()
+    }
+
     /// Forgets an executed, unfinalized block, and its executed descendants if it has any.
     pub fn discard_block(&mut self, block_id: BlockId) {
         if self.executed.remove(&block_id).is_some() {
@@ -135,10 +146,13 @@ impl Ledger {
     pub fn finalize_block(&mut self, block_id: BlockId) -> Finalization {
         let (block, execution) =
             self.executed.remove(&block_id).expect("a block is executed before it is finalized");
-        let Execution { header, state, tree, entries, .. } = *execution;
+        let header = block.header();
         assert_eq!(header.parent_id, self.finalized.block.id, "blocks are finalized in order");
-        (self.finalized.block, self.finalized.state) = (block.to_ref(), state);
-        let entries = entries.added;
+        self.finalized.block = block.to_ref();
+        self.finalized.state = execution.state.clone();
+        let tree = execution.tree.clone();
+        let entries = Arc::try_unwrap(execution)
+            .map_or_else(|shared| shared.entries.added.clone(), |owned| owned.entries.added);
         let oldest_retained = self.finalized.get_oldest_retained();
         self.finalized.index.insert_entries(header.height, &entries, oldest_retained);
         self.discard_orphans();
@@ -178,7 +192,7 @@ impl Ledger {
         let ancestors = iter::successors(get_execution(parent_id), |child| {
             get_execution(child.header.parent_id)
         });
-        History { ancestors: ancestors.map(Box::as_ref).collect(), finalized: &self.finalized }
+        History { ancestors: ancestors.map(Arc::as_ref).collect(), finalized: &self.finalized }
     }
 
     /// Admits every batch of `block`, and returns the block's template and its parent's state.

@@ -1,19 +1,26 @@
-//! The executor thread: it runs the protocol's tasks. The verifier thread prepares their batches.
+//! The executor thread runs the protocol's tasks in order, and passes the concurrent ones to workers.
+//! The verifier thread prepares their batches.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
 use hinterland_api::Api;
 use hinterland_api_types::BlockTiming;
-use hinterland_consensus::{Event, Executor, Fault, ImportOutput, ImportTask, Task, TaskOutput};
+use hinterland_consensus::{
+    Event, ExecutionReport, Executor, Fault, ImportOutput, ImportTask, Task, TaskOutput,
+};
 use hinterland_dissemination::VerificationTask;
 use hinterland_storage::{StorageError, lower_thread_priority};
 
+use crate::NodeError;
 use crate::checkpoints::DiskSnapshotStore;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
+use crate::run::spawn_thread;
 use crate::storage::{Write, WriteQueue};
 
 /// Tells a thread that the node is stopping. It is set by dropping the sender.
@@ -38,63 +45,134 @@ pub(crate) enum Job {
     Import(ImportTask),
 }
 
-pub(crate) struct ExecutorThread {
-    pub executor: Executor,
+/// What the executor thread shares with its workers.
+pub(crate) struct Execution {
+    pub executor: Mutex<Executor>,
     pub api: Api,
-    pub snapshots: DiskSnapshotStore,
     pub fault: Option<Fault>,
     pub inbox: Inbox,
     pub writes: WriteQueue,
     pub metrics: Arc<Metrics>,
-    pub stop: StopSignal,
 }
 
-impl ExecutorThread {
-    pub fn run_jobs(mut self, jobs: Receiver<Job>) {
-        for job in jobs {
-            self.metrics.executor_queue_length.dec();
-            let (task, timing) = match job {
-                Job::Execute(task, timing) => (task, timing),
-                Job::Import(task) => match self.run_import(task) {
-                    Ok(()) => continue,
-                    Err(error) => return self.inbox.push_failure(error),
-                },
-            };
-            let start = Instant::now();
-            let delay = self.fault.map_or(Duration::ZERO, |fault| fault.get_execution_delay(&task));
-            let histogram = match task {
-                Task::Replay(_) => Some(&self.metrics.replay_seconds),
-                Task::Build { .. } => Some(&self.metrics.build_seconds),
-                _ => None,
-            };
-            let output = self.executor.run_task(task);
-            if self.stop.wait_timeout(delay.saturating_sub(start.elapsed())) {
-                return;
-            }
-            if let Some(histogram) = histogram {
-                histogram.observe(start.elapsed().as_secs_f64());
-            }
-            match output {
-                Some(TaskOutput::Report(report)) => {
-                    let tree = self.executor.find_result_tree(&report);
-                    self.inbox.push_event(Event::Executed(report));
-                    tree.inspect(|tree| self.api.prepare_proofs(tree));
+/// A thread that runs one concurrent task at a time. The protocol bounds their number.
+struct Worker {
+    tasks: mpsc::Sender<(Executor, Task)>,
+    is_busy: Arc<AtomicBool>,
+}
+
+impl Execution {
+    /// Runs until `jobs` closes, `stop` is set or an import fails.
+    pub fn run_jobs(
+        &self,
+        jobs: Receiver<Job>,
+        mut snapshots: DiskSnapshotStore,
+        stop: StopSignal,
+    ) {
+        thread::scope(|scope| {
+            let mut workers = Vec::new();
+            let mut jobs = jobs.into_iter().take_while(|_| !stop.wait_timeout(Duration::ZERO));
+            let result = jobs.try_for_each(|job| {
+                self.metrics.executor_queue_length.dec();
+                match job {
+                    Job::Execute(task, _) if task.is_concurrent() => {
+                        self.start_concurrent_task(scope, &mut workers, task)?
+                    }
+                    Job::Execute(task, timing) => self.run_ordered_task(task, timing),
+                    Job::Import(task) => self.run_import(task, &mut snapshots)?,
                 }
-                Some(TaskOutput::Finalized(publication)) => {
-                    self.writes.push_write(Write::Publication(publication, timing));
-                }
-                None => {}
+                Ok::<_, NodeError>(())
+            });
+            result.unwrap_or_else(|error| self.inbox.push_failure(error));
+        });
+    }
+
+    fn lock_executor(&self) -> MutexGuard<'_, Executor> {
+        self.executor.lock().expect("a panic aborts the process")
+    }
+
+    fn run_ordered_task(&self, task: Task, timing: Option<BlockTiming>) {
+        let record_duration = self.start_timer(&task);
+        let output = self.lock_executor().run_task(task);
+        record_duration();
+        match output {
+            Some(TaskOutput::Report(report)) => self.deliver_report(report),
+            Some(TaskOutput::Finalized(publication)) => {
+                self.writes.push_write(Write::Publication(publication, timing));
             }
+            None => {}
         }
     }
 
-    fn run_import(&mut self, task: ImportTask) -> Result<(), StorageError> {
-        match self.executor.run_import(task, &mut self.snapshots)? {
+    /// Takes the first idle worker, so that one thread and its heap run nearly every block.
+    fn start_concurrent_task<'scope>(
+        &'scope self,
+        scope: &'scope Scope<'scope, '_>,
+        workers: &mut Vec<Worker>,
+        task: Task,
+    ) -> Result<(), NodeError> {
+        let is_acquired = |worker: &Worker| !worker.is_busy.swap(true, Ordering::Relaxed);
+        let index = workers.iter().position(is_acquired).unwrap_or(workers.len());
+        if index == workers.len() {
+            let (tasks, receiver) = mpsc::channel();
+            let is_busy = Arc::new(AtomicBool::new(true));
+            workers.push(Worker { tasks, is_busy: is_busy.clone() });
+            spawn_thread(scope, "executor-worker", move || self.run_worker(receiver, &is_busy))?;
+        }
+        let fork = self.lock_executor().fork();
+        workers[index].tasks.send((fork, task)).expect("a worker outlives its sender");
+        Ok(())
+    }
+
+    fn run_worker(&self, tasks: Receiver<(Executor, Task)>, is_busy: &AtomicBool) {
+        for (mut fork, task) in &tasks {
+            let delay = self.fault.map_or(Duration::ZERO, |fault| fault.get_execution_delay(&task));
+            let earliest_end = Instant::now() + delay;
+            let record_duration = self.start_timer(&task);
+            let Some(TaskOutput::Report(report)) = fork.run_task(task) else {
+                unreachable!("a concurrent task has a report")
+            };
+            // A busy worker gets no task, so only the node's shutdown ends the wait early.
+            let remaining = earliest_end.saturating_duration_since(Instant::now());
+            if matches!(tasks.recv_timeout(remaining), Err(RecvTimeoutError::Disconnected)) {
+                return;
+            }
+            record_duration();
+            let report = self.lock_executor().merge_fork(fork, report);
+            is_busy.store(false, Ordering::Relaxed);
+            self.deliver_report(report);
+        }
+    }
+
+    /// Returns the function that records the duration of `task`.
+    fn start_timer(&self, task: &Task) -> impl FnOnce() + use<'_> {
+        let histogram = match task {
+            Task::Replay(_) => Some(&self.metrics.replay_seconds),
+            Task::Build { .. } => Some(&self.metrics.build_seconds),
+            _ => None,
+        };
+        let start = Instant::now();
+        move || histogram.into_iter().for_each(|h| h.observe(start.elapsed().as_secs_f64()))
+    }
+
+    fn deliver_report(&self, report: ExecutionReport) {
+        let tree = self.lock_executor().find_result_tree(&report).cloned();
+        self.inbox.push_event(Event::Executed(report));
+        tree.inspect(|tree| self.api.prepare_proofs(tree));
+    }
+
+    fn run_import(
+        &self,
+        task: ImportTask,
+        snapshots: &mut DiskSnapshotStore,
+    ) -> Result<(), StorageError> {
+        let output = self.lock_executor().run_import(task, snapshots)?;
+        match output {
             Some(ImportOutput::Verified(request, result)) => {
                 self.inbox.push_event(Event::Imported(request, result));
             }
             Some(ImportOutput::Installed(publication)) => {
-                let writer = self.snapshots.commit_import(&publication)?;
+                let writer = snapshots.commit_import(&publication)?;
                 self.writes.push_write(Write::Snapshot(writer.into()));
                 self.writes.push_write(Write::Publication(publication, None));
             }

@@ -22,7 +22,7 @@ use tokio::task::JoinSet;
 use crate::checkpoints::{CHECKPOINT_QUEUE_LENGTH, CheckpointThread, DiskSnapshotStore};
 use crate::driver::{Clock, Dispatcher, Driver};
 use crate::epochs::{EpochFollower, EpochWrite, KeyLookup, poll_epoch_proofs};
-use crate::execution::{ExecutorThread, StopSignal, run_verifications};
+use crate::execution::{Execution, StopSignal, run_verifications};
 use crate::handle::SharedHandle;
 use crate::health::Monitor;
 use crate::inbox::{Inbox, PeerHandler};
@@ -207,17 +207,16 @@ impl<'a> Startup<'a> {
 
         let (jobs, job_receiver) = mpsc::channel();
         let (_stop_on_drop, stop) = StopSignal::new();
-        let execution = ExecutorThread {
-            executor,
+        let execution = Execution {
+            executor: executor.into(),
             api,
-            snapshots: DiskSnapshotStore { state, writer: None },
             fault: config.fault,
             inbox,
             writes: writes.clone(),
             metrics: metrics.clone(),
-            stop,
         };
-        spawn_thread(scope, "executor", move || execution.run_jobs(job_receiver))?;
+        let snapshots = DiskSnapshotStore { state, writer: None };
+        spawn_thread(scope, "executor", move || execution.run_jobs(job_receiver, snapshots, stop))?;
 
         let setup = NodeSetup {
             chain: chain.clone(),
@@ -316,7 +315,7 @@ fn start_api(api: &Api, listener: TcpListener, runtimes: &Runtimes) -> io::Resul
     Ok(())
 }
 
-fn spawn_thread<'scope>(
+pub(crate) fn spawn_thread<'scope>(
     scope: &'scope Scope<'scope, '_>,
     name: &str,
     run_thread: impl FnOnce() + Send + 'scope,

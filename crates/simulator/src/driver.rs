@@ -90,6 +90,9 @@ impl Cluster {
                 self.arm_timer(index);
                 is_due.then_some(Event::Tick)
             }
+            Input::Forked(fork, report) => {
+                Some(Event::Executed(process.executor.merge_fork(*fork, report)))
+            }
             Input::Finalized(publication, checkpoint) => {
                 let event = publication.create_event();
                 self.checker.check_final_block(host.id.node, &publication.finalized)?;
@@ -249,6 +252,13 @@ impl Cluster {
         let delay = host.fault.map(|fault| fault.get_execution_delay(&task)).unwrap_or_default();
         let process = host.get_process();
         let finished_at = process.executor_busy_until.max(now) + duration.max(delay);
+        if task.is_concurrent() {
+            let mut fork = Box::new(process.executor.fork());
+            let Some(TaskOutput::Report(report)) = fork.run_task(task) else {
+                unreachable!("a concurrent task has a report")
+            };
+            return self.schedule_input(finished_at, index, Input::Forked(fork, report));
+        }
         process.executor_busy_until = finished_at;
         let input = match process.executor.run_task(task) {
             Some(TaskOutput::Report(report)) => Input::Event(Event::Executed(report)),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_consensus::{
-    Event, Executor, Fault, GapSelector, Instant, Protocol, Publication, Time,
+    Event, ExecutionReport, Executor, Fault, GapSelector, Instant, Protocol, Publication, Time,
 };
 use hinterland_types::testing::FIXTURE_GENESIS_TIME;
 use hinterland_types::{Chain, Height, NodeId, Timestamp};
@@ -39,6 +39,8 @@ pub enum Input {
     Timer {
         scheduled_at: Duration,
     },
+    /// A fork of the executor has finished its task.
+    Forked(Box<Executor>, ExecutionReport),
     /// The executor has finalized a block.
     Finalized(Box<Publication>, Option<Arc<Checkpoint>>),
     /// An fsync of the first `record_count` records has returned.

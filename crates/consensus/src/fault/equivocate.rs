@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use hinterland_ledger::BlockTemplate;
 use hinterland_types::{
     Block, BlockHeader, BlockId, BlockRef, Hash, NodeId, QuorumCertificate, Vote, VoteData,
 };
@@ -12,8 +13,8 @@ use crate::{Action, Event, ExecutionReport, Message, Proposal, Task};
 
 #[derive(Default)]
 pub struct Equivocate {
-    /// Each build runs twice, first for the conflicting block. This is its result, until the second one ends.
-    conflicting_build: Option<Option<Arc<Block>>>,
+    /// Each build runs twice. The result that comes first is the conflicting block.
+    conflicting_builds: Vec<(BlockTemplate, Option<Arc<Block>>)>,
     /// The conflicting versions of the latest blocks that the honest node has built.
     conflicting_blocks: VecDeque<(BlockId, Arc<Block>)>,
     previous_justify: Option<QuorumCertificate>,
@@ -90,9 +91,11 @@ impl Equivocate {
 impl Behaviour for Equivocate {
     fn filter_event(&mut self, context: &mut Context, event: Event) -> Option<Event> {
         match &event {
-            Event::Executed(ExecutionReport::Built { result, .. }) => {
-                let Some(conflicting) = self.conflicting_build.take() else {
-                    self.conflicting_build = Some(result.clone().ok());
+            Event::Executed(ExecutionReport::Built { template, result }) => {
+                let builds = &mut self.conflicting_builds;
+                let Some((_, conflicting)) = builds.extract_if(.., |b| b.0 == *template).next()
+                else {
+                    builds.push((*template, result.clone().ok()));
                     return None;
                 };
                 if let Ok(block) = result {

@@ -7,7 +7,7 @@ use hinterland_ledger::BlockTemplate;
 use hinterland_node::{NodeConfig, NodeError, init_node};
 use hinterland_types::testing::{Fixture, parse_name};
 use hinterland_types::{
-    Batch, Block, BlockRef, FinalizedBlock, Height, ProducerIndex, SafetyRecord, Slot,
+    Batch, Block, BlockHeader, BlockRef, FinalizedBlock, Height, ProducerIndex, SafetyRecord, Slot,
     SubmissionError, encode,
 };
 
@@ -184,7 +184,7 @@ fn the_protocols_answer_reaches_the_submitter() {
 }
 
 #[test]
-fn a_slow_replay_delays_its_report_but_no_write() {
+fn a_slow_replay_delays_its_report_but_no_write_and_no_fallback_block() {
     let network = TestNetwork::new();
     // The block has one trade, which takes 1 h.
     let fault = Some(Fault::SlowReplay(1_500 * Duration::from_secs(3_600)));
@@ -200,6 +200,16 @@ fn a_slow_replay_delays_its_report_but_no_write() {
         let event = validator.wait_for_event(Some);
         assert!(matches!(event, Event::Persisted { .. }), "{event:?}");
     }
+    let parent = chain.genesis_block();
+    let attempt = BlockHeader::FALLBACK_ATTEMPT;
+    let template =
+        BlockTemplate { parent, slot: Slot(1), producer: ProducerIndex(0), attempt, size_limit: 0 };
+    producer.output_action(Action::Execute(Task::Build { template, candidates: Vec::new() }));
+    let result =
+        expect_event!(producer, Event::Executed(ExecutionReport::Built { result, .. }) => result);
+    let fallback_block = result.unwrap();
+    replay_block(&validator, fallback_block.clone());
+    finalize_block(&network.fixture, &validator, &fallback_block);
     validator.running.stop_node();
 }
 
