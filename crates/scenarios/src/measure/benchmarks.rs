@@ -56,7 +56,7 @@ impl Benchmark {
     }
 
     fn with_overload(&self, rate: u32, duration_s: u32) -> Self {
-        let mut benchmark = self.with_load(rate, duration_s, WARM_UP_S);
+        let mut benchmark = self.with_load(rate, duration_s, 0);
         benchmark.options.bench_arguments.push("--drain-timeout-s=1".into());
         Self { is_overload: true, ..benchmark }
     }

@@ -11,6 +11,7 @@ use hinterland_devnet::{Fault, Signal};
 use hinterland_types::NodeId;
 use nix::sys::signal::kill;
 use nix::unistd::Pid;
+use rayon::prelude::*;
 
 use super::event::{Action, NodeAction};
 use super::{MeasureOptions, read_status};
@@ -56,10 +57,11 @@ impl<'a> Deployment<'a> {
                 .arg("--output")
                 .arg(deployment.get_file("")),
         )?;
-        for node in devnet.list_nodes() {
-            let config_file = deployment.get_config_file(node);
-            run_command(Command::new(executable).args(["init", "--config"]).arg(config_file))?;
-        }
+        let nodes = devnet.list_nodes().into_iter();
+        let config_files = Vec::from_iter(nodes.map(|node| deployment.get_config_file(node)));
+        config_files.par_iter().try_for_each(|config_file| {
+            run_command(Command::new(executable).args(["init", "--config"]).arg(config_file))
+        })?;
         for node in devnet.list_nodes() {
             deployment.start_node(node, faults.get(&node).copied())?;
         }
