@@ -27,7 +27,8 @@ pub struct Timing {
     pub producer_timeout: Duration,
     /// 600 ms without a new final block make every producer build its fallback block.
     pub fallback_build_delay: Duration,
-    /// 1.1 s without a new final block make the leader propose a fallback block.
+    /// 1.23 s without a new final block make the leader propose a fallback block. The backups that it
+    /// asks after `producer_timeout` come first, and 5δ + 20 ms remain until `stall_timeout`.
     pub fallback_proposal_delay: Duration,
     /// 900 ms instead, for a leader without a certificate of its term. Its first block holds the
     /// backlog of a failure, which validators may have to fetch.
@@ -103,7 +104,7 @@ impl Timing {
             resend_interval: 2 * margin + ms(150),
             producer_timeout: parameters.get_producer_timeout(),
             fallback_build_delay: interval + 2 * margin,
-            fallback_proposal_delay: 2 * interval + 2 * margin,
+            fallback_proposal_delay: 2 * interval + 5 * margin - ms(20),
             first_fallback_proposal_delay: interval + 8 * margin,
             stall_timeout: 2 * interval + 10 * margin,
             recovery_time: 10 * margin,

@@ -1,11 +1,11 @@
 //! The event loop, and what a test can observe.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_consensus::Fault;
-use hinterland_consensus::HistoryStore;
+use hinterland_consensus::{Decision, Fault, HistoryStore};
 use hinterland_dissemination::Statistics;
 use hinterland_types::testing::Fixture;
 use hinterland_types::{
@@ -50,6 +50,8 @@ pub struct Cluster {
     pub(crate) clients: Clients,
     /// What the honest processes that have stopped had reached.
     pub(crate) stopped_coverage: Coverage,
+    /// How often the honest nodes have left the path of a healthy slot, by reason.
+    pub(crate) decision_counts: BTreeMap<Decision, u64>,
     pub(crate) checker: Checker,
     pub(crate) trace: Trace,
 }
@@ -91,6 +93,7 @@ impl Cluster {
             network: Network::new(hosts.len(), config.link),
             links: Links::new(hosts.len(), config.get_bandwidth()),
             stopped_coverage: Coverage::default(),
+            decision_counts: BTreeMap::new(),
             clients: Clients::new(config.load),
             checker: Checker::new(fixture.chain.clone(), &hosts),
             trace: Trace::new(config.prints_trace),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hinterland_consensus::Protocol;
+use hinterland_consensus::{Decision, Protocol};
 
 use crate::Cluster;
 
@@ -36,6 +36,11 @@ impl Coverage {
 }
 
 impl Cluster {
+    /// Returns how often the honest nodes have taken `decision`.
+    pub fn count_decisions(&self, decision: Decision) -> u64 {
+        self.decision_counts.get(&decision).copied().unwrap_or_default()
+    }
+
     /// Covers the honest processes, stopped ones included, the links and the clients.
     pub fn compute_coverage(&self) -> Coverage {
         let mut coverage = self.stopped_coverage.clone();
@@ -43,7 +48,20 @@ impl Cluster {
         for process in honest_hosts.filter_map(|host| host.process.as_ref()) {
             coverage.add_process(process.protocol.as_ref());
         }
-        let (links, clients) = (self.link_statistics(), self.client_statistics());
+        for (decision, &count) in &self.decision_counts {
+            let mechanism = format!("{}: {}", decision.get_kind(), decision.format_reason());
+            coverage.add_count(&mechanism, count);
+        }
+        let attempt_blocks = self.final_blocks().iter().filter(|block| block.term.is_attempt());
+        for block in attempt_blocks {
+            let mechanism = match block.term.find_attempt_number() {
+                Some(0) => "chain: block finalized in attempt 0",
+                _ => "chain: block finalized in a later attempt",
+            };
+            coverage.add_count(mechanism, 1);
+        }
+        let links = self.link_statistics();
+        let clients = self.client_statistics();
         for (mechanism, count) in [
             ("link: stream frame dropped", links.dropped_frame_count),
             ("link: packet retransmitted", links.retransmission_count),

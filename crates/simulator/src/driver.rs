@@ -223,6 +223,9 @@ impl Cluster {
                 self.sync_disk(index, None);
             }
             Action::EnterEpoch(chain) => self.enter_epoch(index, &chain),
+            Action::CountDecision(decision) if host.is_honest => {
+                *self.decision_counts.entry(decision).or_default() += 1;
+            }
             Action::StoreEvidence(_)
             | Action::CountDecision(_)
             | Action::RecordArchivedHeight { .. } => {}

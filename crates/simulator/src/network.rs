@@ -122,6 +122,11 @@ impl Cluster {
         self.network.interceptor = Some(Box::new(interceptor));
     }
 
+    /// Turns off the check of P6, for an interceptor that disrupts more than one producer.
+    pub fn allow_missed_slots(&mut self) {
+        self.checker.checks_slots = false;
+    }
+
     /// Adds `partition` to the existing ones.
     pub fn add_partition(&mut self, partition: &Partition) {
         self.trace_disruption(format_args!("add {partition:?}"));

@@ -17,6 +17,11 @@ use crate::{
 /// One seed in this many has a [`Market`], seven producers and distant regions.
 const LOADED_SEED_PERIOD: u64 = 7;
 const MARKET_PARTICIPANT_COUNT: u16 = 24;
+/// One seed in this many has one of `SHORT_BLOCK_INTERVALS_MS`.
+const SHORT_BLOCK_SEED_PERIOD: u64 = 11;
+const SHORT_BLOCK_INTERVALS_MS: [u16; 3] = [60, 100, 250];
+/// In one seed in this many, any number of the other validators replay slowly.
+const CPU_LIMITED_SEED_PERIOD: u64 = 13;
 /// A market stops after this many trades, which bounds the cost of a schedule and of its healed phase.
 const MAX_MARKET_TRADE_COUNT: usize = 20_000;
 
@@ -88,14 +93,19 @@ struct Plan {
     market: Option<Market>,
 }
 
+/// Returns a replay time per 1,500 trades at which the backlog of a schedule still settles in time.
+fn choose_quorum_replay_time(random: &mut Random, is_loaded: bool) -> Duration {
+    let max_time_ms = if is_loaded { 600 } else { 6_000 };
+    Duration::from_millis(random.random_range(max_time_ms / 10..=max_time_ms))
+}
+
 fn choose_fault(random: &mut Random, role: Role, is_loaded: bool) -> Fault {
-    let slow = Fault::Slow(Duration::from_millis(random.random_range(100..=800)));
+    use Fault::*;
+    let slow = Slow(Duration::from_millis(random.random_range(100..=800)));
     // Either range makes a replay take about as long as a slot.
     let replay_time_unit = Duration::from_millis(if is_loaded { 1 } else { 1_000 });
-    let slow_replay = Fault::SlowReplay(replay_time_unit * random.random_range(10..=300u64) as u32);
-    let (mute, censor) = (Fault::Mute, Fault::Censor);
-    let faults =
-        [slow, slow_replay, mute, censor, Fault::Equivocate, Fault::Invalid, Fault::Withhold];
+    let slow_replay = SlowReplay(replay_time_unit * random.random_range(10..=300u64) as u32);
+    let faults = [slow, slow_replay, Mute, Censor, Equivocate, Invalid, Withhold];
     let faults: Vec<_> = faults.into_iter().filter(|fault| fault.applies_to(role)).collect();
     *faults.choose(random).expect("a fault applies to every role")
 }
@@ -122,6 +132,14 @@ fn create_plan(random: &mut Random, seed: u64, options: ScheduleOptions) -> (Clu
         prints_trace: options.prints_trace,
         ..ClusterConfig::default()
     };
+    if seed % SHORT_BLOCK_SEED_PERIOD == 2 {
+        config.block_interval_ms =
+            *SHORT_BLOCK_INTERVALS_MS.choose(random).expect("the array is not empty");
+        // A snapshot must stay available for as long as its download takes.
+        let factor =
+            u64::from(ClusterConfig::default().block_interval_ms / config.block_interval_ms);
+        config.snapshot_threshold = config.snapshot_threshold.map(|threshold| threshold * factor);
+    }
     if seed % 5 < 2 {
         config.region_count = 2 + (seed / 5 % 3) as u16;
     }
@@ -156,6 +174,14 @@ fn create_plan(random: &mut Random, seed: u64, options: ScheduleOptions) -> (Clu
             config.twins.push(node);
         } else {
             config.faults.insert(node, choose_fault(random, node.role, is_loaded));
+        }
+    }
+    if seed % CPU_LIMITED_SEED_PERIOD == 4 {
+        let others = &validators[budget.len()..];
+        for &node in &others[..random.random_range(1..=others.len())] {
+            config
+                .faults
+                .insert(node, Fault::SlowReplay(choose_quorum_replay_time(random, is_loaded)));
         }
     }
     let mut disruptions = vec![Kill, CutPower, Pause, WipeDisk, RollBackDisk, CorruptBlock];
@@ -201,7 +227,10 @@ impl Schedule {
                 self.apply_disruption(&hosts);
             }
             // Short intervals put several disruptions into one round of the protocol.
-            let max_interval_ms = self.choose_item(&[20, 200, 1_000, 2_000]);
+            // The longest ones let a stall reach its lengthened attempts.
+            let is_long = self.plan.market.is_none() && self.random.random_ratio(1, 50);
+            let max_interval_ms =
+                if is_long { 20_000 } else { self.choose_item(&[20, 200, 1_000, 2_000]) };
             self.cluster.run_for_ms(self.random.random_range(0..max_interval_ms))?;
             if self.cluster.client_statistics().trade_count > MAX_MARKET_TRADE_COUNT {
                 self.cluster.stop_markets();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hinterland_types::testing::FIXTURE_GENESIS_TIME;
-use hinterland_types::{Height, Role, TradeId};
+use hinterland_types::{Height, Parameters, Role, TradeId};
 
 use super::{Checker, FinalBlock, Violation};
 use crate::host::Host;
@@ -85,9 +85,12 @@ impl Checker {
         let (block, term) = (reference.block.clone(), reference.proof.certificate.view().term);
         let settled = std::mem::take(settled);
         if let Some(parent) = self.final_blocks.last()
+            && self.checks_slots
             && let slot = parent.block.header().slot.next()
-            && block.header().slot != slot
+            && (block.header().slot != slot || block.header().is_fallback())
             && block.header().epoch.0 == 0
+            && self.chain.parameters().block_interval_ms >= Parameters::default().block_interval_ms
+            && !parent.term.is_attempt()
             && self.chain.get_leader(parent.term).role == Role::Leader
             && let Some(since) = find_healthy_since(hosts, timely_since)
             && FIXTURE_GENESIS_TIME + since + SLOT_SETTLING_TIME <= self.chain.get_slot_start(slot)

@@ -64,6 +64,7 @@ pub struct Checker {
     pub final_blocks: Vec<FinalBlock>,
     pub evidence: BTreeMap<NodeId, Evidence>,
     pub snapshot_count: usize,
+    pub checks_slots: bool,
 }
 
 impl Checker {
@@ -83,6 +84,7 @@ impl Checker {
             final_blocks: Vec::new(),
             evidence: BTreeMap::new(),
             snapshot_count: 0,
+            checks_slots: true,
         }
     }
 

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_types::testing::{FIXTURE_GENESIS_TIME, get_utility_name, parse_name};
-use hinterland_types::{Batch, NodeId, ProducerIndex, Role, SubmissionError};
+use hinterland_types::{
+    Batch, MAX_BATCH_CONFIRMATIONS, NodeId, ProducerIndex, Role, SubmissionError,
+};
 use rand::seq::IndexedRandom;
 
 use super::ClientEvent;
@@ -20,7 +22,7 @@ const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// How long a request may stay unanswered once it has been sent.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long an accepted batch may stay unexecuted. It is twice as long after a resend.
+/// How long an accepted batch may stay unexecuted. In a congestion it is twice as long after a resend.
 const RESEND_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a producer is not used after a failed connection.
 const AVOIDANCE_TIME: Duration = Duration::from_secs(2);
@@ -70,6 +72,8 @@ pub(super) struct Request {
 struct Connection {
     busy_until: Duration,
     avoided_until: Duration,
+    /// The producer counts as congested for `RESEND_TIMEOUT` after a refusal for overload.
+    congested_until: Duration,
 }
 
 #[derive(Default)]
@@ -236,21 +240,34 @@ impl Cluster {
         self.schedule_client(delay + timeout, ClientEvent::Timeout { request_id });
     }
 
+    fn may_last_block_be_full(&self) -> bool {
+        let base_block_size = self.chain().parameters().base_block_size as usize;
+        self.final_blocks().last().is_some_and(|last| {
+            last.block.header().confirmation_count as usize + MAX_BATCH_CONFIRMATIONS
+                > base_block_size
+        })
+    }
+
     pub(super) fn receive_answer(&mut self, request_id: u64, result: Result<(), SubmissionError>) {
         let Some(mut request) = self.clients.requests.remove(&request_id) else { return };
         let (now, participant) = (self.now(), request.participant);
+        let may_be_full = self.may_last_block_be_full();
         let client = self.get_participant(participant);
         client.request_count -= 1;
+        let connection = client.connections.entry(request.producer).or_default();
+        if matches!(result, Err(SubmissionError::Overloaded { .. })) {
+            connection.congested_until = now + RESEND_TIMEOUT;
+        }
         if result.is_ok() {
             client.backoff = Duration::ZERO;
-            let timeout = RESEND_TIMEOUT * (1 << request.trades.failed_producers.len().min(1));
+            let is_congested = may_be_full || now < connection.congested_until;
+            let is_doubled = is_congested && !request.trades.failed_producers.is_empty();
+            let timeout = RESEND_TIMEOUT * (1 << u32::from(is_doubled));
             request.resend_at = Some(now + timeout);
             self.clients.requests.insert(request_id, request);
             self.schedule_client(timeout, ClientEvent::Timeout { request_id });
         } else {
-            if !matches!(result, Err(SubmissionError::Overloaded { .. })) {
-                request.trades.record_failure(request.producer);
-            }
+            request.trades.record_failure(request.producer);
             client.insert_retry(request.trades);
             if now >= client.backoff_until {
                 client.backoff = (client.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);

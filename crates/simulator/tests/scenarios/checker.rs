@@ -70,6 +70,18 @@ fn checker_reports_a_gap_on_a_network_that_only_seems_timely() -> TestResult {
 }
 
 #[test]
+fn checker_reports_the_slot_of_a_fallback_block_as_missed() -> TestResult {
+    let mut cluster = start_cluster(ClusterConfig::default())?;
+    cluster.run_for_ms(1_000)?;
+    cluster.set_interceptor(|Envelope { message, .. }| {
+        (!matches!(message, Message::BuildRequest(_))).then_some(Duration::ZERO)
+    });
+    let result = cluster.run_for_ms(2_000);
+    assert_eq!(result, Err(Violation::MissedSlot { slot: Slot(9) }));
+    Ok(())
+}
+
+#[test]
 fn checker_reports_lost_blocks_when_every_disk_is_rolled_back() -> TestResult {
     let mut cluster = start_cluster(ClusterConfig::default())?;
     cluster.run_for_ms(20_000)?;

@@ -20,6 +20,7 @@ fn check_cut(cut_ms: u64) -> TestResult {
     let load = Load { interval: Duration::from_millis(10), trade_count: 0 };
     let mut cluster =
         Cluster::new(ClusterConfig { link, uplink_bytes_per_s, load, ..create_config(4) });
+    cluster.allow_missed_slots();
     cluster.set_interceptor(move |Envelope { now, sender, recipient, .. }| {
         let (source, target) = (get_region(sender), get_region(recipient));
         let cut_at = Duration::from_millis(cut_ms + CUT_DELAYS_MS[source.max(target)]);

@@ -3,6 +3,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use hinterland_consensus::{BackupReason, Decision};
+
 use crate::support::*;
 
 #[test]
@@ -85,5 +87,37 @@ fn only_honest_producer_ends_a_stall_although_it_asks_mute_peers_for_a_snapshot(
     let height = cluster.get_final_height();
     assert!(cluster.run_until(MAX_FINALITY_GAP, |cluster| cluster.get_final_height() > height)?);
     assert!(has_asked.get(), "no mute peer was asked");
+    Ok(())
+}
+
+/// The primary sends heartbeats, and waits for a slot that its clock does not reach.
+#[test]
+fn backup_fills_the_slot_of_a_silent_primary_before_a_fallback_block_does() -> TestResult {
+    for delay_ms in [1, 10, 25, 50] {
+        let link = LinkQuality::with_delay_ms(delay_ms, delay_ms);
+        let mut cluster = start_cluster(ClusterConfig { link, ..create_config(4) })?;
+        cluster.set_clock_offset(producer(2), -60_000);
+        cluster.run_for_ms(6_000)?;
+        assert_slots_filled(&cluster, &[producer(2)]);
+        let decision = Decision::BackupRequest(BackupReason::ProducerTimeout);
+        assert!(cluster.count_decisions(decision) > 0, "no timeout at delay_ms {delay_ms}");
+    }
+    Ok(())
+}
+
+/// A producer whose stream reaches no quorum refuses batches as overloaded for good.
+#[test]
+fn trades_settle_although_faulty_producers_censor_or_refuse_them() -> TestResult {
+    let config = ClusterConfig { participant_count: 24, region_count: 4, ..create_config(5) }
+        .with_fault([0, 3, 5, 6].map(producer), Fault::Censor)
+        .with_fault([1, 2].map(producer), Fault::Withhold);
+    let mut cluster = start_cluster(config)?;
+    cluster.kill_process(producer(4));
+    cluster.add_market(Market::new(0..24, 300));
+    cluster.add_burst(&Market::new(0..2, 0), 8_000);
+    cluster.run_for_ms(8_000)?;
+    cluster.heal_cluster();
+    cluster.run_until_converged()?;
+    assert!(!cluster.client_statistics().overload_counts.is_empty(), "no batch was refused");
     Ok(())
 }
