@@ -43,11 +43,6 @@ What did not help:
 Links of 10 Mbit/s collapsed under seven saturated streams before these changes, and were not measured again. Seven base windows take
 longer there than the 1 s after which a frame is dropped.
 
-## An open seed
-
-Of 6,000 seeds from 100,000, seed 101055 leaves 4,106 trades unsettled 30 s after healing, while blocks keep finalizing. Four of its seven
-producers censor and two withhold. The client model needs up to 22 s to reach the honest one, which may be the cause. That is not confirmed.
-
 ## Errors in the tests
 
 - The client model resent in the order of refusal, with a lifetime of 10 s. It now resends the oldest batch first, with the product's 30 s.

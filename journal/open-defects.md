@@ -30,7 +30,6 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 
 | Defect | Evidence |
 |---|---|
-| With four censoring and two withholding producers, 4,106 trades were unsettled 30 s after healing | [Simulator seed 101055](data-path-findings.md#an-open-seed) |
 | The Rust client's feed and resends use the `network_delay_ms` of the genesis file after a change | Reading |
 | If over 10,000 confirmations expire at once, a client can report `outside_window` for one that expires a block later | [Reasoning](protocol-review.md#fourth-pass-the-known-defects) |
 | A directory and a proven statement's frame are decoded before they are verified | [Reading](protocol-review.md#left-open-in-release-010) |
