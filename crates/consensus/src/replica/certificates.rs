@@ -82,9 +82,9 @@ impl Certificates {
         !term.is_attempt() && term > self.regular_term()
     }
 
-    /// The certificate that started the current term, unless `high_qc` proves that term.
-    pub fn timeout_certificate(&self) -> Option<&TimeoutCertificate> {
-        self.timeout_certificate.as_ref().filter(|tc| tc.data.term > self.high_qc.view().term)
+    /// Returns the latest timeout certificate, unless `qc` proves its term.
+    pub fn find_timeout_certificate(&self, qc: &QuorumCertificate) -> Option<TimeoutCertificate> {
+        self.timeout_certificate.clone().filter(|tc| tc.data.term > qc.view().term)
     }
 
     pub fn create_progress(&self) -> Progress {
@@ -92,7 +92,7 @@ impl Certificates {
         Progress {
             high_qc: QuorumCertificate::clone(&self.high_qc),
             finalizing_qc: finalizing_qc.cloned(),
-            timeout_certificate: self.timeout_certificate().cloned(),
+            timeout_certificate: self.find_timeout_certificate(&self.high_qc),
         }
     }
 

@@ -143,8 +143,10 @@ impl Voter {
         replica: &Replica,
         blocks: Vec<Arc<Block>>,
     ) {
-        self.safety_rules
-            .set_timeout_certificate(replica.certificates().timeout_certificate().cloned());
+        // The record must prove the term of its last vote, even if the lock is from an earlier one.
+        let lock = self.locked_qc().expect("recovery has created the record");
+        let certificate = replica.certificates().find_timeout_certificate(lock);
+        self.safety_rules.set_timeout_certificate(certificate);
         let record = self.safety_rules.record().expect("recovery has created the record").clone();
         self.requested_sequence += 1;
         context.emit(Action::Persist { sequence: self.requested_sequence, blocks, record });

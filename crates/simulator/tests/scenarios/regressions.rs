@@ -121,3 +121,25 @@ fn trades_settle_although_faulty_producers_censor_or_refuse_them() -> TestResult
     assert!(!cluster.client_statistics().overload_counts.is_empty(), "no batch was refused");
     Ok(())
 }
+
+/// The certificate of round 1 proves the term, but it is too late to be accepted, and so to be locked.
+#[test]
+fn validators_restart_in_the_attempt_of_their_last_vote() -> TestResult {
+    let mut cluster = start_cluster(create_config(4))?;
+    cluster.set_interceptor(|Envelope { message, .. }| match message {
+        Message::Vote(vote) => {
+            let View { term, round } = vote.data.view;
+            (term.is_attempt() && round == Round(1)).then_some(SECOND / 2)
+        }
+        Message::Item(_) => None,
+        _ => Some(Duration::ZERO),
+    });
+    cluster.run_for_ms(3_500)?;
+    let NodeStatus { term, certified_height, .. } = get_status(&cluster, validator(0));
+    assert!(term.is_attempt() && certified_height > cluster.get_final_height(), "term is {term}");
+    list_nodes(0..3, 0..7, 0..4).into_iter().for_each(|node| cluster.cut_power(node));
+    cluster.set_interceptor(|_| Some(Duration::ZERO));
+    cluster.heal_cluster();
+    assert_eq!(get_status(&cluster, validator(0)).term, term);
+    cluster.run_until_converged()
+}
