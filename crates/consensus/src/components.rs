@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use hinterland_dissemination::{self as data, DataMessage};
-use hinterland_types::{Block, EpochProof, NodeId, Role, SubmissionError};
+use hinterland_types::{Block, BlockHeader, EpochProof, NodeId, Role, SubmissionError};
 
 use crate::context::{Context, PeerError};
 use crate::fallback::Fallback;
 use crate::leader::Leader;
 use crate::producer::{Producer, handle_submission};
-use crate::replica::{Archives, Replica};
+use crate::replica::{Archives, Demand, Replica};
 use crate::validator::Validator;
 use crate::{Action, Event, Message, epochs};
 
@@ -39,11 +39,8 @@ impl Components {
                 epochs::send_start_proof(context, context.chain, peer);
                 context.data.handle_connection(peer);
                 self.fallback.handle_connection(context, replica, peer);
-                if let Some(leader) = &mut self.leader {
-                    leader.handle_connection(context, replica, peer);
-                }
-                if let Some(producer) = &self.producer {
-                    producer.repeat_fallback_block(context, replica, peer);
+                if let Some(Leader { proposer: Some(proposer), .. }) = &mut self.leader {
+                    proposer.handle_connection(context, replica, peer);
                 }
                 if let Some(validator) = &self.validator {
                     validator.handle_connection(context, replica, peer);
@@ -71,7 +68,7 @@ impl Components {
             }
             Event::Persisted { sequence } => {
                 if let Some(validator) = &mut self.validator {
-                    validator.handle_persisted(sequence);
+                    validator.voter.handle_persisted(sequence);
                 }
             }
             Event::Published { height, directory } => {
@@ -96,24 +93,34 @@ impl Components {
             return Ok(());
         }
         let Self { replica, archives, fallback, validator, leader, producer } = self;
-        let is_from_leader = matches!(sender.role, Role::Leader | Role::Producer);
+        let is_from_leader = sender.role.can_lead();
         let validator = validator.as_mut().filter(|_| is_from_leader);
         let signer = sender.as_validator();
         match message {
             Message::Data(message) => self.handle_data_message(context, sender, message)?,
             Message::Block(block) => {
-                if let Some(leader) = leader.as_mut().filter(|_| is_own_block(sender, &block)) {
-                    leader.handle_header(block.header());
-                }
-                replica.handle_block(context, sender, block)?;
+                self.handle_header(sender, block.header());
+                self.replica.handle_block(context, sender, block)?;
             }
             Message::FallbackBlock(signed) => {
-                if is_from_leader {
-                    replica.handle_fallback_block(context, &signed)?;
+                if is_from_leader
+                    && let Some(block) = fallback.blocks.verify_block(context, &signed)?
+                {
+                    if sender == block.header().producer.into() {
+                        fallback.blocks.insert_block(block);
+                    } else if replica.is_missing(&block) {
+                        replica.handle_block(context, sender, block)?;
+                    }
                 }
             }
-            Message::Item(item) => fallback.handle_item(context, replica, &item)?,
-            Message::Resume => fallback.handle_resume(context, sender),
+            Message::Item(item) => {
+                fallback.handle_item(context, replica.certificates_mut(), &item)?
+            }
+            Message::Resume => {
+                if sender.role == Role::Producer && fallback.attempt().is_some() {
+                    fallback.resume.handle_request(context, sender, replica.certificates().term());
+                }
+            }
             Message::BuildRequest(request) => {
                 if let Some(producer) = producer {
                     producer.handle_build_request(context, replica, sender, request);
@@ -132,55 +139,58 @@ impl Components {
                 replica.handle_proposed_block(context, sender, view, block);
             }
             Message::Vote(vote) => {
-                if let (Some(leader), Some(signer)) = (leader, signer) {
-                    leader.handle_vote(context, replica, signer, vote)?;
+                if let (Some(Leader { votes, suspects, .. }), Some(signer)) = (leader, signer)
+                    && let Some(evidence) =
+                        votes.handle_vote(context, replica.certificates(), suspects, signer, vote)
+                {
+                    replica.report_evidence(context, evidence)?;
                 }
             }
             Message::Lock(lock) => {
-                if let (Some(leader), Some(_)) = (leader, signer) {
-                    leader.handle_lock(context, replica, &lock)?;
+                if let (Some(Leader { proposer: Some(proposer), .. }), Some(_)) = (leader, signer) {
+                    proposer.handle_lock(context, replica.certificates_mut(), &lock)?;
                 }
             }
             Message::Progress(progress) => {
-                replica.merge_progress(context.chain, &progress)?;
-                fallback.handle_progress(replica, sender);
+                replica.certificates_mut().merge(context.chain, &progress)?;
+                fallback.forwarder.handle_progress(sender, &progress);
+                fallback.resume.handle_progress(sender);
             }
             Message::ProgressRequest { finalized_height } => {
                 if replica.certificates().final_block().height > finalized_height {
-                    replica.send_progress(context, sender);
+                    context.send(sender, replica.certificates().create_message());
                 }
-                if let Some(producer) = producer {
-                    producer.repeat_fallback_block(context, replica, sender);
-                }
+                fallback.blocks.repeat_own_block(context, sender);
             }
             Message::Heartbeat => {
                 if let Some(leader) = leader.as_mut().filter(|_| is_from_leader) {
-                    leader.handle_heartbeat(context, sender);
+                    leader.detector.handle_heartbeat(context, sender);
                 }
             }
             Message::LeaderHeartbeat { term, handback_term } => {
                 if let Some(validator) = validator {
-                    validator.handle_heartbeat(context, sender, term, handback_term);
+                    validator.monitor.handle_heartbeat(context, sender, term, handback_term);
                 }
             }
             Message::Timeout(timeout) => {
-                if let (Some(leader), Some(signer)) = (leader, signer) {
-                    leader.handle_timeout(context, replica, signer, &timeout)?;
+                if let (Some(Leader { timeouts, suspects, .. }), Some(signer)) = (leader, signer) {
+                    let certificates = replica.certificates_mut();
+                    timeouts.handle_timeout(context, certificates, suspects, signer, &timeout)?;
                 }
             }
             Message::TimeoutJoin(certificate) => {
                 if let Some(validator) = validator {
-                    validator.handle_join(context, replica, &certificate)?;
+                    validator.pacemaker.handle_join(context, replica, &certificate)?;
                 }
             }
             Message::Complaint => {
-                if let Some(validator) = validator {
-                    validator.handle_complaint(context, replica, sender);
+                if let (Some(validator), Some(index)) = (validator, sender.as_producer()) {
+                    validator.monitor.suspicion.handle_complaint(context, replica, index);
                 }
             }
             Message::RecoveryRequest(nonce) => {
                 if let Some(leader) = leader {
-                    leader.handle_recovery_request(sender, nonce);
+                    leader.statuses.handle_request(sender, nonce);
                 }
             }
             Message::StatusRequest { nonce_root, high_view } => {
@@ -190,8 +200,9 @@ impl Components {
                 }
             }
             Message::Status(status) => {
-                if let (Some(leader), Some(signer)) = (leader, signer) {
-                    leader.handle_status(context, replica, signer, &status)?;
+                if let (Some(Leader { statuses, suspects, .. }), Some(signer)) = (leader, signer) {
+                    let certificates = replica.certificates_mut();
+                    statuses.handle_status(context, certificates, suspects, signer, &status)?;
                 }
             }
             Message::RecoveryCertificate(certificate) => {
@@ -213,21 +224,28 @@ impl Components {
         Ok(())
     }
 
+    /// Tells the scheduler if a producer has delivered its own block.
+    fn handle_header(&mut self, sender: NodeId, header: &BlockHeader) {
+        if let Some(Leader { proposer: Some(proposer), .. }) = &mut self.leader
+            && sender == header.producer.into()
+        {
+            proposer.scheduler.handle_block(header);
+        }
+    }
+
     fn handle_data_message(
         &mut self,
         context: &mut Context,
         sender: NodeId,
         message: DataMessage,
     ) -> Result<(), PeerError> {
-        let tree = self.replica.tree();
         // A block at a final height is not assembled, but it shows when its producer delivered.
-        if let (DataMessage::Manifest(manifest), Some(leader)) = (&message, &mut self.leader)
-            && let header = &manifest.header.header
-            && sender == header.producer.into()
-            && header.height <= tree.finalized().height
+        if let DataMessage::Manifest(manifest) = &message
+            && manifest.header.header.height <= self.replica.tree().finalized().height
         {
-            leader.handle_header(header);
+            self.handle_header(sender, &manifest.header.header);
         }
+        let tree = self.replica.tree();
         let find_block = |key| Some(tree.get_entry(key)?.block.clone());
         Ok(context.data.handle_message(sender, message, find_block)?)
     }
@@ -267,7 +285,7 @@ impl Components {
     pub fn advance(&mut self, context: &mut Context) {
         let Self { replica, fallback, validator, leader, producer, .. } = self;
         if let Some(leader) = leader {
-            leader.aggregate_signatures(context, replica);
+            leader.aggregate_signatures(context, replica.certificates_mut());
         }
         replica.track_progress(context);
         for block in replica.finalize_blocks(context) {
@@ -280,26 +298,28 @@ impl Components {
                 producer.handle_final_block(context, &block);
             }
             if let Some(validator) = validator {
-                validator.handle_final_block(context, &block);
+                validator.monitor.suspicion.record_final_block(context, block.header());
             }
         }
         if context.next_chain.is_some() {
             return;
         }
-        fallback.advance(context, replica);
-        let mut required_blocks = Vec::new();
-        if fallback.attempt().is_some() {
-            required_blocks.extend(replica.iter_fallback_blocks().map(|block| block.to_ref()));
+        let mut demand = Demand::default();
+        fallback.advance(context, replica, &mut demand);
+        if let Some(leader) = leader {
+            leader.advance(context, replica, &fallback.blocks, &mut demand);
         }
-        required_blocks.extend(leader.as_mut().and_then(|l| l.advance(context, replica)));
-        required_blocks.extend(producer.as_mut().and_then(|p| p.advance(context, replica)));
+        if let Some(producer) = producer {
+            producer.advance(context, replica, &mut demand);
+        }
         if let Some(validator) = validator {
             validator.advance(context, replica, fallback);
+            validator
+                .voter
+                .find_pending_vote()
+                .into_iter()
+                .for_each(|vote| replica.record_vote(vote));
         }
-        replica.execute_blocks(context, &required_blocks);
+        replica.execute_blocks(context, demand);
     }
-}
-
-fn is_own_block(sender: NodeId, block: &Block) -> bool {
-    sender == block.header().producer.into()
 }

@@ -74,6 +74,11 @@ impl<'a> Context<'a> {
         self.multicast(self.connected_peers.iter().copied(), message);
     }
 
+    /// Iterates over every peer, and then this node.
+    pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> + use<'a> {
+        self.connected_peers.iter().copied().chain([self.node])
+    }
+
     pub fn send_to_role(&mut self, role: Role, message: Message) {
         self.multicast(self.chain.iter_node_ids(role), message);
     }

@@ -101,6 +101,10 @@ pub enum Message {
 }
 
 impl Message {
+    pub fn for_fallback_block(block: &Block) -> Self {
+        Self::FallbackBlock(block.signed_header().clone().into())
+    }
+
     pub fn get_class(&self) -> TrafficClass {
         match self {
             Self::Data(message) => message.get_class(),
@@ -188,6 +192,18 @@ pub struct Progress {
     pub finalizing_qc: Option<QuorumCertificate>,
     /// The certificate that started the current term, unless `high_qc` is from that term.
     pub timeout_certificate: Option<TimeoutCertificate>,
+}
+
+impl Progress {
+    pub fn for_qc(high_qc: QuorumCertificate) -> Self {
+        Self { high_qc, finalizing_qc: None, timeout_certificate: None }
+    }
+
+    /// Returns the greatest height that the certificates claim to finalize.
+    pub fn get_final_height(&self) -> Height {
+        let qcs = [&self.high_qc].into_iter().chain(&self.finalizing_qc);
+        qcs.filter_map(|qc| Some(qc.get_finalized_block()?.height)).max().unwrap_or_default()
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -55,6 +55,7 @@ impl Node {
             network_key: &keys.network_key,
             nonce: recovery_nonce,
         };
+        let fallback = Fallback::new(None, replica.certificates().final_block());
         let archives = Archives::new(keys.network_key.clone());
         let mut node = Self {
             timing: Timing::new(&chain),
@@ -71,7 +72,7 @@ impl Node {
             components: Components {
                 replica,
                 archives,
-                fallback: Fallback::default(),
+                fallback,
                 validator: None,
                 leader: None,
                 producer: None,
@@ -83,17 +84,19 @@ impl Node {
 
     /// Creates the roles that the node's keys have in its epoch.
     fn start_roles(&mut self, now: Time) {
-        let Components { fallback, validator, leader, producer, .. } = &mut self.components;
+        let Components { replica, fallback, validator, leader, producer, .. } =
+            &mut self.components;
         if let Some(validator) = validator.take() {
-            self.voting_state = validator.into_voting_state();
+            self.voting_state = validator.voter.into_voting_state();
         }
         let member = self.chain.get_node(self.id);
         let keys = member.filter(|member| self.keys.matches(&member.keys)).map(|_| &self.keys);
         *validator = (keys.and_then(|keys| keys.voting_key.clone()))
             .and_then(|key| Voter::new(&self.chain, key, self.voting_state.clone()))
             .map(Validator::new);
-        *fallback = Fallback::new(keys.and_then(|keys| keys.leader_key.clone()));
-        *leader = keys.and_then(|keys| Some(Leader::new(keys.leader_key.clone()?)));
+        let leader_key = keys.and_then(|keys| keys.leader_key.clone());
+        *fallback = Fallback::new(leader_key.clone(), replica.certificates().final_block());
+        *leader = leader_key.map(Leader::new);
         *producer = member.and(self.id.as_producer()).map(|index| {
             let create_producer = || Producer::new(index, self.recovery_nonce, now.monotonic);
             producer.take().unwrap_or_else(create_producer)
@@ -125,7 +128,8 @@ impl Node {
         if let Some(chain) =
             self.chain.adopt_network_delay(self.components.replica.directory().settings())
         {
-            (self.timing, self.chain) = (Timing::new(&chain), chain.into());
+            self.timing = Timing::new(&chain);
+            self.chain = chain.into();
         }
         self.data.set_time(now);
         let mut context = Context {

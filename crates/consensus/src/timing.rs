@@ -8,9 +8,6 @@ const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
-/// About the time that one confirmation takes to reach a node that is catching up.
-const TRANSFER_TIME_PER_CONFIRMATION: Duration = Duration::from_micros(20);
-
 /// Timeouts derived from the genesis parameters. The values in the comments are those for a 500 ms
 /// block interval and a one-way delay δ of 50 ms. A shorter interval shortens no failure timeout.
 #[derive(Debug, Clone)]
@@ -42,11 +39,9 @@ pub struct Timing {
     pub open_step_count: u32,
     /// 400 ms for the replay of a block.
     pub replay_budget: Duration,
-    /// 500 ms to finalize a block after a replay that has exceeded `replay_budget`.
-    pub overrun_allowance: Duration,
-    /// A finality proof is forwarded once it has been the latest for 10 ms. Where blocks are at most
-    /// 100 ms apart it is 200 ms, so that a healthy chain forwards none.
-    pub forwarding_delay: Duration,
+    /// A validator forwards a finality proof once it has been the latest for 10 ms. Where blocks are at
+    /// most 100 ms apart it is 200 ms, so that a healthy chain forwards none.
+    forwarding_delay: Duration,
     /// A stall counts against a leader that has led for 1 s.
     pub min_leader_tenure: Duration,
     /// A validator times out for 1.5 s after late certificates or a complaint.
@@ -90,7 +85,8 @@ impl Timing {
     const MAX_PROMISED_PRODUCER_COUNT: usize = 7;
 
     pub fn new(chain: &Chain) -> Self {
-        let (parameters, producer_count) = (chain.parameters(), chain.count_nodes(Role::Producer));
+        let parameters = chain.parameters();
+        let producer_count = chain.count_nodes(Role::Producer);
         let delay = parameters.network_delay();
         let interval = parameters.block_interval().max(ms(500));
         // The failure timeouts allow for at least the default delay.
@@ -112,7 +108,6 @@ impl Timing {
             attempt_step: 4 * margin + ms(10),
             open_step_count: producer_count as u32,
             replay_budget: ms(400),
-            overrun_allowance: 10 * margin,
             forwarding_delay: if turn_count > 1 { ms(200) } else { announcement_delay },
             min_leader_tenure: interval + 10 * margin,
             suspicion_duration: 30 * margin,
@@ -137,10 +132,17 @@ impl Timing {
         timing
     }
 
+    /// A standby waits 2δ for the validators to report a finality proof themselves.
+    pub fn get_forwarding_delay(&self, role: Role) -> Duration {
+        let round_trip = 2 * self.network_delay * u32::from(role == Role::Producer);
+        self.forwarding_delay.max(round_trip)
+    }
+
     /// Returns the longest time between two final blocks on a timely network: the previous proof
     /// spreads, validators time out, the certificate forms, and attempt 0 succeeds.
     pub fn compute_max_gap(&self) -> Duration {
-        let timeout_at = self.forwarding_delay + 2 * self.network_delay + self.stall_timeout;
+        let waits = [Role::Validator, Role::Producer].map(|role| self.get_forwarding_delay(role));
+        let timeout_at = waits[0] + waits[1] + 2 * self.network_delay + self.stall_timeout;
         timeout_at + self.attempt_step + self.compute_successful_attempt_time()
     }
 
@@ -155,12 +157,5 @@ impl Timing {
     /// The timeout certificate, the open steps, the replay of a withheld block, and two rounds.
     fn compute_successful_attempt_time(&self) -> Duration {
         2 * self.network_delay + self.attempt_step * (self.open_step_count + 1) + self.replay_budget
-    }
-
-    /// Returns how long a node waits for `confirmation_count` confirmations that are probably on their
-    /// way before it fetches them. A fetch of data that is merely slow would slow it further.
-    pub fn get_fetch_delay(&self, confirmation_count: u32) -> Duration {
-        let transfer_time = TRANSFER_TIME_PER_CONFIRMATION * confirmation_count;
-        self.network_delay / 2 + transfer_time.min(self.producer_timeout)
     }
 }

@@ -113,6 +113,11 @@ pub enum Role {
 
 impl Role {
     pub const ALL: [Self; 4] = [Self::Leader, Self::Producer, Self::Validator, Self::Archive];
+
+    /// A producer hosts a standby leader.
+    pub fn can_lead(self) -> bool {
+        matches!(self, Self::Leader | Self::Producer)
+    }
 }
 
 /// One node process, written as `validator-0`.

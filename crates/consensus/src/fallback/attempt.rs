@@ -10,8 +10,12 @@ use std::time::Duration;
 
 use hinterland_types::{Block, BlockRef, ProducerIndex, Role, Term};
 
-use crate::replica::{MAX_FALLBACK_BLOCKS_PER_PRODUCER, VerifiedQc};
+use crate::context::Context;
+use crate::replica::VerifiedQc;
 use crate::{Instant, Timing};
+
+/// Two blocks prove that their producer is faulty.
+const MAX_BLOCKS_PER_PRODUCER: usize = 2;
 
 /// A verified certificate, or a verified fallback block of the attempt's parent.
 #[derive(Clone)]
@@ -37,11 +41,8 @@ pub(crate) struct Attempt {
     started_at: Instant,
     step: Duration,
     closes_at: Instant,
-    expires_at: Instant,
-    /// What `expires_at` becomes once a withheld certificate is accepted.
-    extended_expiry: Instant,
     high_qc: VerifiedQc,
-    blocks: BTreeMap<ProducerIndex, Vec<BlockRef>>,
+    blocks: BTreeMap<ProducerIndex, Vec<Arc<Block>>>,
 }
 
 /// Returns how many times longer the steps of the attempt `term` are. Odd attempts grow until they fit
@@ -63,27 +64,11 @@ impl Attempt {
         // The extra step lets the first attempt accept its own round 1 certificate.
         let started_at = now + step * u32::from(term.find_attempt_number() == Some(0));
         let closes_at = started_at + step * timing.open_step_count;
-        let expires_at = closes_at + step * Timing::CLOSED_STEP_COUNT;
-        Self {
-            term,
-            parent,
-            started_at,
-            step,
-            closes_at,
-            expires_at,
-            // The withheld block may have a withheld parent, and wait for the replay of a third.
-            extended_expiry: expires_at + 2 * timing.replay_budget,
-            high_qc,
-            blocks: BTreeMap::new(),
-        }
+        Self { term, parent, started_at, step, closes_at, high_qc, blocks: BTreeMap::new() }
     }
 
     pub fn term(&self) -> Term {
         self.term
-    }
-
-    pub fn parent(&self) -> BlockRef {
-        self.parent
     }
 
     /// The highest accepted certificate.
@@ -93,10 +78,11 @@ impl Attempt {
 
     /// Returns the phase at `now`, and when it ends.
     pub fn get_phase(&self, now: Instant) -> (AttemptPhase, Option<Instant>) {
+        let expires_at = self.closes_at + self.step * Timing::CLOSED_STEP_COUNT;
         if now < self.closes_at {
             (AttemptPhase::Open, Some(self.closes_at))
-        } else if now < self.expires_at {
-            (AttemptPhase::Closed, Some(self.expires_at))
+        } else if now < expires_at {
+            (AttemptPhase::Closed, Some(expires_at))
         } else {
             (AttemptPhase::Expired, None)
         }
@@ -104,44 +90,49 @@ impl Attempt {
 
     /// Returns whether a node of `role` still accepts an item that `endorsement_count` other nodes
     /// have endorsed.
-    pub fn is_in_time(&self, now: Instant, role: Role, endorsement_count: usize) -> bool {
+    fn is_in_time(&self, now: Instant, role: Role, endorsement_count: usize) -> bool {
         let half_step_count = 2 * endorsement_count as u32 + u32::from(role == Role::Producer);
         now < self.started_at + self.step * half_step_count / 2
     }
 
-    pub fn is_new(&self, item: &VerifiedItem) -> bool {
-        match item {
+    pub fn admits_item(&self, context: &Context, item: &VerifiedItem, other_count: usize) -> bool {
+        let is_new = match item {
             VerifiedItem::Qc(qc) => qc.view() > self.high_qc.view(),
             VerifiedItem::Block(block) => {
-                self.blocks.get(&block.header().producer).is_none_or(|blocks| {
-                    blocks.len() < MAX_FALLBACK_BLOCKS_PER_PRODUCER
-                        && !blocks.contains(&block.to_ref())
+                self.blocks.get(&block.header().producer).is_none_or(|held| {
+                    held.len() < MAX_BLOCKS_PER_PRODUCER
+                        && held.iter().all(|b| b.id() != block.id())
                 })
             }
-        }
+        };
+        is_new && self.is_in_time(context.now.monotonic, context.node.role, other_count)
     }
 
     /// Requires that `item` is new.
     pub fn insert_item(&mut self, item: &VerifiedItem) {
         match item {
-            VerifiedItem::Qc(qc) => {
-                if qc.view().term < self.term {
-                    self.expires_at = self.extended_expiry;
-                }
-                self.high_qc = qc.clone();
-            }
+            VerifiedItem::Qc(qc) => self.high_qc = qc.clone(),
             VerifiedItem::Block(block) => {
-                self.blocks.entry(block.header().producer).or_default().push(block.to_ref());
+                self.blocks.entry(block.header().producer).or_default().push(block.clone());
             }
         }
     }
 
-    /// Returns the highest certified block unless it is final, and else the block of the first
-    /// producer whose only block is not invalid.
-    pub fn choose_block(&self, is_invalid: impl Fn(BlockRef) -> bool) -> Option<BlockRef> {
+    /// Iterates over the blocks of the producers that have exactly one.
+    pub fn iter_blocks(&self) -> impl Iterator<Item = &Arc<Block>> + Clone {
+        self.blocks.values().filter(|blocks| blocks.len() == 1).flatten()
+    }
+
+    /// Returns the highest certified block unless it is final, and else the first that is not invalid
+    /// of `preferred` and of [`Self::iter_blocks`].
+    pub fn choose_block(
+        &self,
+        preferred: impl Iterator<Item = BlockRef>,
+        is_invalid: impl Fn(BlockRef) -> bool,
+    ) -> Option<BlockRef> {
         let certified = Some(self.high_qc.block()).filter(|b| b.height > self.parent.height);
-        let only_blocks = self.blocks.values().filter(|blocks| blocks.len() == 1);
-        certified.or_else(|| only_blocks.map(|blocks| blocks[0]).find(|&block| !is_invalid(block)))
+        let mut blocks = preferred.chain(self.iter_blocks().map(|block| block.to_ref()));
+        certified.or_else(|| blocks.find(|&block| !is_invalid(block)))
     }
 }
 

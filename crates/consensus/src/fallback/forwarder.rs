@@ -1,54 +1,76 @@
 //! Passes certificates between the validators and the leaders, so that one honest standby gives every
-//! honest node the same term and final block within 2δ.
+//! honest node the same term within 2δ, and the same final block within 4δ.
+
+use std::collections::BTreeMap;
 
 use hinterland_types::{Height, NodeId, Role, Term, View};
 
-use crate::Message;
 use crate::context::Context;
-use crate::replica::Replica;
+use crate::replica::{Certificates, Replica};
+use crate::{Message, Progress};
 
 #[derive(Default)]
-pub(super) struct Forwarder {
-    /// The term, the regular term and, in an attempt, the highest view that have been forwarded.
-    terms: (Term, Term, Option<View>),
+pub(crate) struct Forwarder {
+    /// The term, the regular term and, in an attempt, the certified views that have been forwarded.
+    terms: (Term, Term, Vec<View>),
     final_height: Height,
+    /// The final height that each peer has last sent. A false one deprives only its sender.
+    reported_heights: BTreeMap<NodeId, Height>,
 }
 
 impl Forwarder {
+    pub fn handle_progress(&mut self, sender: NodeId, progress: &Progress) {
+        self.reported_heights.insert(sender, progress.get_final_height());
+    }
+
+    /// A standby waits a round trip longer than the validators. On a healthy chain all of them have
+    /// reported the new height by then, and it sends nothing.
     pub fn advance(&mut self, context: &mut Context, replica: &Replica) {
         let certificates = replica.certificates();
         let term = certificates.term();
-        let high_view = term.is_attempt().then(|| certificates.high_qc().view());
-        let terms = (term, certificates.regular_term(), high_view);
+        let qcs = certificates.iter_unfinalized_qcs().filter(|_| term.is_attempt());
+        let terms = (term, certificates.regular_term(), qcs.map(|qc| qc.view()).collect());
         let final_height = certificates.final_block().height;
         let has_new_proof = final_height != self.final_height;
+        let delay = context.timing.get_forwarding_delay(context.node.role);
         let recipients = if terms != self.terms || (has_new_proof && term.is_attempt()) {
             let peers = context.connected_peers.iter().copied();
             peers.filter(|&peer| is_forwarded_to(context, peer)).collect()
-        } else if has_new_proof
-            && context.poll_deadline(replica.progress_at() + context.timing.forwarding_delay)
-        {
-            super::list_counterparts(context)
+        } else if has_new_proof && context.poll_deadline(replica.progress_at() + delay) {
+            let mut peers = super::list_counterparts(context);
+            peers.retain(|peer| self.reported_heights.get(peer) < Some(&final_height));
+            peers
         } else {
             return;
         };
-        *self = Self { terms, final_height };
-        send_certificates(context, replica, &recipients);
+        self.terms = terms;
+        self.final_height = final_height;
+        send_certificates(context, certificates, &recipients);
     }
 }
 
-pub(super) fn is_forwarded_to(context: &Context, peer: NodeId) -> bool {
-    match context.node.role {
-        Role::Leader | Role::Producer => true,
-        Role::Validator => matches!(peer.role, Role::Leader | Role::Producer),
-        Role::Archive => false,
+/// While finality is on time, the leader's certificates reach a `peer` that has connected.
+pub(super) fn repeat_certificates(
+    context: &mut Context,
+    certificates: &Certificates,
+    peer: NodeId,
+) {
+    let age = context.get_slot_age(certificates.final_block().slot);
+    if is_forwarded_to(context, peer)
+        && (age >= context.timing.progress_poll_age || certificates.term().is_attempt())
+    {
+        send_certificates(context, certificates, &[peer]);
     }
 }
 
-pub(super) fn send_certificates(context: &mut Context, replica: &Replica, recipients: &[NodeId]) {
-    context.multicast(recipients.iter().copied(), replica.create_progress_message());
-    if replica.certificates().term().is_attempt() {
-        let proof = replica.certificates().create_regular_term_proof();
-        context.multicast(recipients.iter().copied(), Message::Progress(proof.into()));
+fn is_forwarded_to(context: &Context, peer: NodeId) -> bool {
+    context.node.role.can_lead() || (context.node.role == Role::Validator && peer.role.can_lead())
+}
+
+fn send_certificates(context: &mut Context, certificates: &Certificates, recipients: &[NodeId]) {
+    let further = certificates.term().is_attempt().then(|| certificates.list_lower_certificates());
+    for progress in [certificates.create_progress()].into_iter().chain(further.unwrap_or_default())
+    {
+        context.multicast(recipients.iter().copied(), Message::Progress(progress.into()));
     }
 }

@@ -2,36 +2,33 @@
 //! `validator::attempt_rounds` votes for it.
 
 mod attempt;
+mod blocks;
 mod forwarder;
 mod resume;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hinterland_types::{Height, NodeId, QuorumCertificate, Role, SigningKey};
+use hinterland_types::{BlockRef, NodeId, QuorumCertificate, Role, SigningKey};
 
 use self::attempt::VerifiedItem;
 pub(crate) use self::attempt::{Attempt, AttemptPhase};
-use self::forwarder::{Forwarder, is_forwarded_to, send_certificates};
-use self::resume::{ResumeReceiver, ResumeSender};
+pub(crate) use self::blocks::FallbackBlocks;
+use self::forwarder::Forwarder;
+use self::resume::Resume;
 use crate::context::{Context, PeerError};
-use crate::replica::Replica;
+use crate::replica::{BlockTree, Certificates, Demand, Replica};
 use crate::{Decision, EndorsedItem, Endorsements, FallbackStep, Item, Message};
 
-#[derive(Default)]
 pub(crate) struct Fallback {
     /// With this key a standby endorses items.
     leader_key: Option<SigningKey>,
-    forwarder: Forwarder,
+    pub forwarder: Forwarder,
+    pub blocks: FallbackBlocks,
+    pub resume: Resume,
     /// Present on a validator or a standby while its term is an attempt at the final height.
     attempt: Option<Attempt>,
     /// The items of `attempt`, as this node has sent them.
     sent_items: Vec<Arc<EndorsedItem>>,
-    /// The validators that have connected and not yet sent their certificates.
-    connecting_validators: BTreeSet<NodeId>,
-    final_height: Height,
-    resume_sender: ResumeSender,
-    resume_receiver: ResumeReceiver,
 }
 
 /// Returns the standbys of a validator, or the validators of a standby.
@@ -44,154 +41,131 @@ fn list_counterparts(context: &Context) -> Vec<NodeId> {
 }
 
 impl Fallback {
-    pub fn new(leader_key: Option<SigningKey>) -> Self {
-        Self { leader_key, ..Self::default() }
+    pub fn new(leader_key: Option<SigningKey>, final_block: BlockRef) -> Self {
+        Self {
+            leader_key,
+            forwarder: Forwarder::default(),
+            blocks: FallbackBlocks::new(final_block),
+            resume: Resume::default(),
+            attempt: None,
+            sent_items: Vec::new(),
+        }
     }
 
     pub fn attempt(&self) -> Option<&Attempt> {
         self.attempt.as_ref()
     }
 
-    pub fn is_attempt_skipped(&self) -> bool {
-        self.attempt().is_some_and(|attempt| self.resume_receiver.is_skipped(attempt.term()))
+    /// Returns the block to vote for in the attempt. Round 1 needs no agreement, so before the close
+    /// any held fallback block will do.
+    pub fn find_choice(&self, context: &Context, tree: &BlockTree) -> Option<BlockRef> {
+        let attempt = self.attempt()?;
+        let is_open = attempt.get_phase(context.now.monotonic).0 == AttemptPhase::Open;
+        let held = self.blocks.iter().filter(|_| is_open).map(|block| block.to_ref());
+        attempt.choose_block(held, |block| tree.is_invalid(block))
     }
 
     pub fn handle_connection(&mut self, context: &mut Context, replica: &Replica, peer: NodeId) {
-        // While finality is on time, the leader's certificates reach `peer`.
-        let is_late = context.get_slot_age(replica.certificates().final_block().slot)
-            >= context.timing.progress_poll_age;
-        if is_forwarded_to(context, peer) && (is_late || replica.certificates().term().is_attempt())
-        {
-            send_certificates(context, replica, &[peer]);
-        }
+        forwarder::repeat_certificates(context, replica.certificates(), peer);
+        self.blocks.repeat_own_block(context, peer);
         if list_counterparts(context).contains(&peer) {
-            for item in &self.sent_items {
-                context.send(peer, Message::Item(item.clone()));
-            }
-            self.connecting_validators.extend(peer.as_validator().map(NodeId::from));
+            self.sent_items.iter().for_each(|item| context.send(peer, Message::Item(item.clone())));
+            self.resume.handle_connection(peer);
         }
     }
 
-    /// Notes that `sender` has sent its certificates.
-    pub fn handle_progress(&mut self, replica: &Replica, sender: NodeId) {
-        if self.connecting_validators.remove(&sender) {
-            self.follow_height(replica);
-            self.resume_sender.handle_returned_validator(sender);
-        }
-    }
-
-    pub fn handle_resume(&mut self, context: &Context, sender: NodeId) {
-        if let (Some(attempt), Role::Producer) = (&self.attempt, sender.role) {
-            self.resume_receiver.handle_request(context, sender, attempt.term());
-        }
-    }
-
-    /// The replica keeps an item that is too late for the next attempt.
+    /// `certificates` keeps a certificate that is too late for the next attempt.
     pub fn handle_item(
         &mut self,
         context: &mut Context,
-        replica: &mut Replica,
+        certificates: &mut Certificates,
         message: &EndorsedItem,
     ) -> Result<(), PeerError> {
-        let high_qc = self.attempt().map_or(replica.certificates().high_qc(), Attempt::high_qc);
+        let high_view = self.attempt().map_or(certificates.high_qc(), Attempt::high_qc).view();
         let item = match &message.item {
-            Item::Qc(qc) if qc.view() <= high_qc.view() => None,
-            Item::Qc(qc) => Some(VerifiedItem::Qc(replica.resolve_qc(context.chain, qc)?)),
-            Item::Block(signed) => {
-                replica.handle_fallback_block(context, signed)?.map(VerifiedItem::Block)
+            Item::Qc(qc) if qc.view() > high_view => {
+                Some(VerifiedItem::Qc(certificates.resolve_qc(context.chain, qc)?))
             }
+            // Otherwise a block from before a producer's repair could disqualify it in every attempt.
+            Item::Block(signed) if message.endorsements.contains_key(&signed.header.producer) => {
+                self.blocks.verify_block(context, signed)?.map(VerifiedItem::Block)
+            }
+            Item::Qc(_) | Item::Block(_) => None,
         };
         let endorsers = message.endorsements.keys();
         let other_count = endorsers.filter(|&&endorser| context.node != endorser.into()).count();
-        if let Some(item) = item
-            && self.attempt().is_some_and(|attempt| attempt.term() == message.term)
-            && self.is_acceptable(context, &item, other_count)
+        if let (Some(item), Some(attempt)) = (item, &self.attempt)
+            && attempt.term() == message.term
+            && attempt.admits_item(context, &item, other_count)
         {
             if !message.verify(context.chain) {
                 return Err(PeerError::Unverifiable { message: "endorsement" });
             }
-            self.accept_item(context, replica, &item, message.endorsements.clone());
+            self.accept_item(context, item, message.endorsements.clone());
         }
         Ok(())
     }
 
-    pub fn advance(&mut self, context: &mut Context, replica: &mut Replica) {
+    pub fn advance(&mut self, context: &mut Context, replica: &Replica, demand: &mut Demand) {
         // A timeout certificate has to arrive before the items of its attempt.
         self.forwarder.advance(context, replica);
-        if !matches!(context.node.role, Role::Validator | Role::Producer) {
-            return;
+        let certificates = replica.certificates();
+        if self.blocks.parent() != certificates.final_block() {
+            self.blocks = FallbackBlocks::new(certificates.final_block());
+            self.resume.start_height();
+            self.attempt = None;
         }
-        self.follow_height(replica);
-        let is_entering = self.follow_term(context, replica);
-        if is_entering {
-            replica.remove_invalid_fallback_blocks();
+        self.follow_term(context, certificates);
+        if self.leader_key.is_some() {
+            self.blocks.build_own_block(context, replica, demand);
         }
-        if self.attempt.is_some() {
-            let qc = VerifiedItem::Qc(replica.certificates().high_qc().clone());
-            let blocks = replica.iter_fallback_blocks().cloned().map(VerifiedItem::Block);
-            for item in Vec::from_iter([qc].into_iter().chain(blocks)) {
-                if is_entering || self.is_acceptable(context, &item, 0) {
-                    self.accept_item(context, replica, &item, Endorsements::new());
-                }
+        let own_block = self.blocks.find_own_block(context).cloned();
+        self.resume.advance(context, certificates.term(), own_block.is_some());
+        let high_qc = VerifiedItem::Qc(certificates.high_qc().clone());
+        for item in [high_qc].into_iter().chain(own_block.map(VerifiedItem::Block)) {
+            if self.attempt().is_some_and(|attempt| attempt.admits_item(context, &item, 0)) {
+                self.accept_item(context, item, Endorsements::new());
             }
         }
-        let is_invalid = |block| replica.tree().is_invalid(block);
-        replica.set_chosen_block(self.attempt().and_then(|a| a.choose_block(is_invalid)));
-        if context.node.role == Role::Producer {
-            self.resume_sender.advance(context, replica);
-        }
+        let accepted = self.attempt.iter().flat_map(Attempt::iter_blocks);
+        demand.blocks.extend(self.find_choice(context, replica.tree()));
+        demand.blocks.extend(accepted.clone().map(|block| block.to_ref()));
+        demand.fallback_blocks.extend(self.blocks.iter().chain(accepted).cloned());
     }
 
-    fn follow_height(&mut self, replica: &Replica) {
-        let final_height = replica.certificates().final_block().height;
-        if std::mem::replace(&mut self.final_height, final_height) != final_height {
-            self.resume_sender = ResumeSender::default();
-            self.resume_receiver = ResumeReceiver::default();
-        }
-    }
-
-    /// Returns whether an attempt has started.
-    fn follow_term(&mut self, context: &mut Context, replica: &Replica) -> bool {
-        let certificates = replica.certificates();
+    fn follow_term(&mut self, context: &mut Context, certificates: &Certificates) {
         let term = certificates.term();
+        if self.attempt().is_some_and(|attempt| attempt.term() == term) {
+            return;
+        }
+        self.attempt = None;
+        self.sent_items.clear();
         let parent = certificates.final_block();
-        if self.attempt.take_if(|old| (old.term(), old.parent()) != (term, parent)).is_some() {
-            self.sent_items.clear();
+        if term.is_attempt()
+            && term.get_height() >= parent.height
+            && matches!(context.node.role, Role::Validator | Role::Producer)
+        {
+            let detail = format_args!("term {term}, final height {}", parent.height);
+            context.record_decision(Decision::Fallback(FallbackStep::AttemptStarted), detail);
+            let qc = certificates.high_qc();
+            let now = context.now.monotonic;
+            self.attempt = Some(Attempt::new(context.timing, now, term, parent, qc.clone()));
+            self.accept_item(context, VerifiedItem::Qc(qc.clone()), Endorsements::new());
         }
-        if self.attempt.is_some() || !term.is_attempt() || term.get_height() < parent.height {
-            return false;
-        }
-        let detail = format_args!("term {term}, final height {}", parent.height);
-        context.record_decision(Decision::Fallback(FallbackStep::AttemptStarted), detail);
-        let high_qc = certificates.high_qc().clone();
-        self.attempt =
-            Some(Attempt::new(context.timing, context.now.monotonic, term, parent, high_qc));
-        true
-    }
-
-    fn is_acceptable(&self, context: &Context, item: &VerifiedItem, other_count: usize) -> bool {
-        self.attempt().is_some_and(|attempt| {
-            attempt.is_in_time(context.now.monotonic, context.node.role, other_count)
-                && attempt.is_new(item)
-        })
     }
 
     /// Adds `item` to the attempt and passes it on, with a standby's own endorsement.
     fn accept_item(
         &mut self,
         context: &mut Context,
-        replica: &mut Replica,
-        item: &VerifiedItem,
+        item: VerifiedItem,
         endorsements: Endorsements,
     ) {
         let Some(attempt) = &mut self.attempt else { return };
-        attempt.insert_item(item);
+        attempt.insert_item(&item);
         let item = match item {
-            VerifiedItem::Qc(qc) => Item::Qc(QuorumCertificate::clone(qc)),
-            VerifiedItem::Block(block) => {
-                replica.keep_fallback_block(block);
-                Item::Block(block.signed_header().clone())
-            }
+            VerifiedItem::Qc(qc) => Item::Qc(QuorumCertificate::clone(&qc)),
+            VerifiedItem::Block(block) => Item::Block(block.signed_header().clone()),
         };
         let mut message = EndorsedItem { term: attempt.term(), item, endorsements };
         if let (Some(standby), Some(key)) = (context.node.as_producer(), &self.leader_key) {

@@ -6,56 +6,57 @@ use hinterland_types::{NodeId, Role, Term};
 
 use super::attempt::get_step_factor;
 use crate::context::Context;
-use crate::replica::Replica;
 use crate::{Decision, FallbackStep, Instant, Message};
 
-/// A standby's side. It lasts for one final height.
 #[derive(Default)]
-pub(super) struct ResumeSender {
-    /// The validators whose connection has caused a request.
-    validators: BTreeSet<NodeId>,
-    is_due: bool,
+pub(crate) struct Resume {
+    /// A standby's validators that have connected, each with whether it has sent its certificates.
+    connections: BTreeMap<NodeId, bool>,
+    /// The validators whose connection has caused a request at this height.
+    served_validators: BTreeSet<NodeId>,
+    is_request_due: bool,
     advanced_at: Option<Instant>,
+    /// How many attempts each standby has made a validator skip at this height.
+    skip_counts: BTreeMap<NodeId, usize>,
+    skipped_term: Term,
 }
 
-impl ResumeSender {
-    pub fn handle_returned_validator(&mut self, validator: NodeId) {
-        self.is_due |= self.validators.insert(validator);
+impl Resume {
+    pub fn start_height(&mut self) {
+        *self = Self { connections: std::mem::take(&mut self.connections), ..Self::default() };
     }
 
-    /// Waits for the node's own fallback block, without which the next attempt could fail too.
-    pub fn advance(&mut self, context: &mut Context, replica: &Replica) {
+    pub fn handle_connection(&mut self, peer: NodeId) {
+        self.connections.insert(peer, false);
+    }
+
+    pub fn handle_progress(&mut self, sender: NodeId) {
+        self.connections.entry(sender).and_modify(|has_sent| *has_sent = true);
+    }
+
+    /// A standby waits for its own fallback block, without which the next attempt could fail too.
+    pub fn advance(&mut self, context: &mut Context, term: Term, has_own_block: bool) {
+        for (validator, _) in self.connections.extract_if(.., |_, has_sent| *has_sent) {
+            self.is_request_due |= self.served_validators.insert(validator);
+        }
         // A standby that was paused has kept its connections.
         let previous_at = self.advanced_at.replace(context.now.monotonic);
-        self.is_due |=
+        self.is_request_due |=
             previous_at.is_some_and(|at| context.is_due(at + context.timing.stall_timeout));
-        let term = replica.certificates().term();
-        let mut producers = replica.iter_fallback_blocks().map(|block| block.header().producer);
-        if producers.any(|producer| context.node == producer.into())
-            && std::mem::take(&mut self.is_due)
-            && get_step_factor(get_odd_attempt(term)) > 1
+        if has_own_block
+            && std::mem::take(&mut self.is_request_due)
+            && find_lengthened_attempt(term).is_some()
         {
             let decision = Decision::Fallback(FallbackStep::ResumeSent);
             context.record_decision(decision, format_args!("term {term}"));
             context.send_to_role(Role::Validator, Message::Resume);
         }
     }
-}
 
-/// A validator's side. It lasts for one final height.
-#[derive(Default)]
-pub(super) struct ResumeReceiver {
-    skip_counts: BTreeMap<NodeId, usize>,
-    skipped_term: Term,
-}
-
-impl ResumeReceiver {
     /// An honest `standby` needs one skip per validator. The limit ends a faulty one's.
     pub fn handle_request(&mut self, context: &Context, standby: NodeId, term: Term) {
         let skip_count = self.skip_counts.entry(standby).or_default();
-        let term = get_odd_attempt(term);
-        if term > self.skipped_term
-            && get_step_factor(term) > 1
+        if let Some(term) = find_lengthened_attempt(term).filter(|&term| term > self.skipped_term)
             && *skip_count < context.chain.count_nodes(Role::Validator)
         {
             *skip_count += 1;
@@ -68,7 +69,7 @@ impl ResumeReceiver {
     }
 }
 
-/// Returns `term` if it is an odd attempt, and else the next one.
-fn get_odd_attempt(term: Term) -> Term {
-    Term(term.0 | 1)
+/// Returns the current or next odd attempt, if that is lengthened.
+fn find_lengthened_attempt(term: Term) -> Option<Term> {
+    Some(Term(term.0 | 1)).filter(|&odd_term| get_step_factor(odd_term) > 1)
 }

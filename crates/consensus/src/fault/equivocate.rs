@@ -8,7 +8,7 @@ use hinterland_types::{
     Block, BlockHeader, BlockId, BlockRef, Hash, NodeId, QuorumCertificate, Vote, VoteData,
 };
 
-use super::wrapper::{Behaviour, Context, create_fallback_message, push_recent};
+use super::wrapper::{Behaviour, Context, push_recent};
 use crate::{Action, Event, ExecutionReport, Message, Proposal, Task};
 
 #[derive(Default)]
@@ -142,7 +142,7 @@ impl Behaviour for Equivocate {
                 let id = signed.header.compute_id();
                 let entry = self.conflicting_blocks.iter().find(|(block_id, _)| *block_id == id);
                 entry.map(|(_, conflicting)| {
-                    (signed.header.slot.0, create_fallback_message(conflicting))
+                    (signed.header.slot.0, Message::for_fallback_block(conflicting))
                 })
             }
             Message::Proposal(proposal) => {

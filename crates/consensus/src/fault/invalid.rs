@@ -9,7 +9,7 @@ use hinterland_types::{
     Role, SignatureShare, Slot, Trade, Vote, VoteData,
 };
 
-use super::wrapper::{Behaviour, Context, create_fallback_message};
+use super::wrapper::{Behaviour, Context};
 use crate::{Event, ExecutionReport, Message, Proposal};
 
 #[derive(Default)]
@@ -106,7 +106,7 @@ impl Behaviour for Invalid {
             }
             Message::FallbackBlock(signed) if context.node == signed.header.producer.into() => {
                 let header = BlockHeader { state_root: Hash::ZERO, ..signed.header.clone() };
-                vec![create_fallback_message(&context.sign_block(header, Vec::new()))]
+                vec![Message::for_fallback_block(&context.sign_block(header, Vec::new()))]
             }
             Message::Proposal(proposal) => match self.find_substitute(context, proposal) {
                 Some(block) => {

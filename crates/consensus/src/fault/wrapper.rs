@@ -43,10 +43,6 @@ pub fn push_recent<T>(items: &mut VecDeque<T>, item: T) {
     items.push_back(item);
 }
 
-pub fn create_fallback_message(block: &Block) -> Message {
-    Message::FallbackBlock(Arc::new(block.signed_header().clone()))
-}
-
 pub enum Deferred {
     Event(Event),
     Send { recipients: Vec<NodeId>, message: Message },

@@ -11,7 +11,7 @@ use hinterland_types::{
 };
 
 /// The validators whose last verified share was invalid.
-pub(super) type Suspects = BTreeSet<ValidatorIndex>;
+pub(crate) type Suspects = BTreeSet<ValidatorIndex>;
 
 pub(super) struct SignatureCollector {
     digest: Hash,

@@ -8,7 +8,7 @@ use crate::Instant;
 use crate::context::Context;
 
 #[derive(Default)]
-pub(super) struct FailureDetector {
+pub(crate) struct FailureDetector {
     heartbeat_times: BTreeMap<NodeId, Instant>,
 }
 

@@ -7,6 +7,7 @@ use hinterland_types::{Role, Slot, Term};
 use super::failure_detector::FailureDetector;
 use crate::Instant;
 use crate::context::Context;
+use crate::replica::Certificates;
 
 const INITIAL_DELAY: Duration = Duration::from_secs(3);
 const MAX_BACKOFF_EXPONENT: u32 = 8;
@@ -25,7 +26,8 @@ pub(super) struct Handback {
 impl Handback {
     /// Until a block of this node's lifetime is final, the whole network may be starting. A term
     /// that ends then says nothing about its leader.
-    pub fn observe_term(&mut self, context: &Context, term: Term, final_slot: Slot) {
+    pub fn observe_term(&mut self, context: &Context, certificates: &Certificates) {
+        let term = certificates.regular_term();
         let first_slot =
             *self.first_slot.get_or_insert(context.chain.get_slot_at(context.now.wall));
         let previous_leader = context.chain.get_leader(std::mem::replace(&mut self.term, term));
@@ -33,7 +35,7 @@ impl Handback {
             return;
         }
         let now = context.now.monotonic;
-        if final_slot > first_slot && previous_leader.role == Role::Leader {
+        if certificates.final_block().slot > first_slot && previous_leader.role == Role::Leader {
             self.backoff_exponent = match now >= self.leader_since + STABLE_TERM_DURATION {
                 true => 0,
                 false => (self.backoff_exponent + 1).min(MAX_BACKOFF_EXPONENT),

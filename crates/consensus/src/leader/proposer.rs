@@ -18,8 +18,9 @@ use hinterland_types::{
 use super::failure_detector::FailureDetector;
 use super::scheduler::{Scheduler, SlotPolicy};
 use super::votes::VoteAggregator;
-use crate::context::{Context, PeerError};
-use crate::replica::{BlockState, Replica, VerifiedQc, get_key};
+use crate::context::{Context, PeerError, Ticker};
+use crate::fallback::FallbackBlocks;
+use crate::replica::{Certificates, Demand, Replica, VerifiedProposal, VerifiedQc};
 use crate::{Decision, Instant, Message, Proposal, ReplacementReason};
 
 /// More than the rounds that a leader uses in a row without a certificate.
@@ -37,24 +38,25 @@ enum Phase {
 /// A proposal that awaits its certificate.
 struct OpenProposal {
     phase: Phase,
-    proposal: Arc<Proposal>,
-    justify: VerifiedQc,
+    proposal: VerifiedProposal,
     proposed_at: Instant,
-    resend_at: Instant,
+    resend: Ticker,
     /// The proposed block, once this node has executed it.
     executed_block: Option<BlockRef>,
 }
 
-impl OpenProposal {
-    fn view(&self) -> View {
-        self.proposal.signed.data.view
-    }
+/// What a proposer reads.
+pub(super) struct Inputs<'a> {
+    pub replica: &'a Replica,
+    pub fallback_blocks: &'a FallbackBlocks,
+    pub detector: &'a FailureDetector,
+    pub votes: &'a VoteAggregator,
 }
 
-pub(super) struct Proposer {
+#[derive(Default)]
+pub(crate) struct Proposer {
     pub term: Term,
     pub scheduler: Scheduler,
-    leader_key: SigningKey,
     open: Option<OpenProposal>,
     /// The latest view that was proposed ahead. Validators lock on its certificate by themselves.
     ahead_view: Option<View>,
@@ -67,235 +69,203 @@ pub(super) struct Proposer {
 }
 
 impl Proposer {
-    pub fn new(term: Term, leader_key: SigningKey) -> Self {
-        Self {
-            term,
-            scheduler: Scheduler::default(),
-            leader_key,
-            open: None,
-            ahead_view: None,
-            reported_lock: View::default(),
-            fallback_count: 0,
-            has_own_block: false,
-        }
+    pub fn new(term: Term) -> Self {
+        Self { term, ..Self::default() }
     }
 
-    pub fn handle_connection(&mut self, context: &mut Context, peer: NodeId) {
+    /// Returns the view of the certificate that the open proposal carries.
+    pub fn find_justify_view(&self) -> Option<View> {
+        Some(self.open.as_ref()?.proposal.justify.view())
+    }
+
+    pub fn handle_connection(&mut self, context: &mut Context, replica: &Replica, peer: NodeId) {
+        context.send(peer, replica.certificates().create_message());
         if let Some(open) = &self.open {
-            context.send(peer, Message::Proposal(open.proposal.clone()));
+            context.send(peer, Message::Proposal(open.proposal.message.clone()));
         }
-        if let Some(producer) = peer.as_producer() {
-            self.scheduler.handle_reconnection(producer);
-        }
+        self.scheduler.handle_connection(peer);
     }
 
     pub fn handle_lock(
         &mut self,
         context: &Context,
-        replica: &mut Replica,
+        certificates: &mut Certificates,
         lock: &QuorumCertificate,
     ) -> Result<(), PeerError> {
         if lock.view() > self.reported_lock {
-            self.reported_lock = replica.resolve_qc(context.chain, lock)?.view();
+            self.reported_lock = certificates.resolve_qc(context.chain, lock)?.view();
         }
         Ok(())
     }
 
-    /// Proposes, and asks for the next block. Returns the block that it needs executed next.
-    pub fn advance(
+    /// Proposes, and asks for the next block.
+    pub(super) fn advance(
         &mut self,
         context: &mut Context,
-        replica: &mut Replica,
-        detector: &FailureDetector,
-        votes: &VoteAggregator,
-    ) -> Option<BlockRef> {
-        if self.must_extend_high_qc(context, replica) {
-            self.extend_high_qc(context, replica, detector)?;
+        inputs: &Inputs,
+        leader_key: &SigningKey,
+        demand: &mut Demand,
+    ) -> Option<()> {
+        let replica = inputs.replica;
+        if self.must_extend_high_qc(context, replica.certificates()) {
+            let phase = self.extend_high_qc(context, inputs);
+            let justify = replica.certificates().high_qc().clone();
+            self.send_proposal(context, replica, leader_key, justify, phase)?;
         }
-        let required_block = match self.choose_replacement(context, replica, detector, votes) {
-            Some((reason, phase)) if phase.is_proposable(replica) => {
-                context.record_decision(Decision::Replacement(reason), format_args!("{phase:?}"));
-                let justify = self.open.as_ref()?.justify.clone();
-                self.send_proposal(context, replica, justify, phase)?;
-                None
+        match self.choose_replacement(context, inputs) {
+            // Validators replace a leader that names an invalid block.
+            Some((_, Phase::Named(block) | Phase::Fallback(block)))
+                if !replica.tree().is_executed(block) =>
+            {
+                demand.blocks.push(block)
             }
-            Some((_, Phase::Named(block) | Phase::Fallback(block))) => Some(block),
-            Some((_, Phase::Assigned { .. })) | None => None,
-        };
-        self.prepare_child(context, replica, detector);
-        self.repeat_proposal(context, replica, votes);
-        required_block
+            Some((reason, phase)) => {
+                context.record_decision(Decision::Replacement(reason), format_args!("{phase:?}"));
+                let justify = self.open.as_ref()?.proposal.justify.clone();
+                self.send_proposal(context, replica, leader_key, justify, phase)?;
+            }
+            None => {}
+        }
+        self.prepare_child(context, inputs);
+        self.repeat_proposal(context, inputs)
     }
 
     /// Returns whether the open proposal is certified or can no longer be.
-    fn must_extend_high_qc(&self, context: &mut Context, replica: &Replica) -> bool {
-        let Some(open) = &self.open else { return true };
-        let certificates = replica.certificates();
-        let (high_view, final_block) = (certificates.high_qc().view(), certificates.final_block());
-        let (justify_view, parent) = (open.justify.view(), open.justify.block());
-        if high_view >= open.view() {
+    fn must_extend_high_qc(&self, context: &mut Context, certificates: &Certificates) -> bool {
+        let high_view = certificates.high_qc().view();
+        let Some(open) = self.open.as_ref().filter(|open| open.proposal.data().view > high_view)
+        else {
             return true;
-        }
+        };
+        let final_block = certificates.final_block();
+        let justify = &open.proposal.justify;
         // After a round trip every honest validator has reported its lock, so one more proposal
         // satisfies them all. Reacting to each report at once would let faulty validators restart
         // the round with one withheld certificate after another.
-        let reason = if final_block.height >= parent.height && final_block != parent {
-            ReplacementReason::ParentSuperseded
-        } else if (self.ahead_view == Some(high_view) && high_view > justify_view)
-            || (self.reported_lock > justify_view
-                && context.poll_deadline(open.proposed_at + context.timing.reply_timeout))
-        {
-            ReplacementReason::HigherLock
-        } else {
-            return false;
-        };
+        let reason =
+            if final_block.height >= justify.block().height && final_block != justify.block() {
+                ReplacementReason::ParentSuperseded
+            } else if (self.ahead_view == Some(high_view) && high_view > justify.view())
+                || (self.reported_lock > justify.view()
+                    && context.poll_deadline(open.proposed_at + context.timing.reply_timeout))
+            {
+                ReplacementReason::HigherLock
+            } else {
+                return false;
+            };
         context.record_decision(Decision::Replacement(reason), format_args!("{high_view}"));
         true
     }
 
-    /// Proposes a child of the highest certified block. If that block can have no commit round,
+    /// Chooses a child of the highest certified block. If that block can have no commit round,
     /// because a later round has been proposed, it is certified again first.
-    fn extend_high_qc(
-        &mut self,
-        context: &mut Context,
-        replica: &mut Replica,
-        detector: &FailureDetector,
-    ) -> Option<()> {
-        let justify = replica.certificates().high_qc().clone();
-        let parent = justify.block();
-        let certified = self.open.as_ref().filter(|open| open.view() == justify.view());
-        let phase = if certified.is_some() || parent == replica.certificates().final_block() {
-            if let Some(entry) = replica.tree().get_entry(get_key(parent))
-                && !entry.block.header().is_fallback()
-            {
-                self.fallback_count = 0;
-                self.has_own_block |= context.node == entry.block.header().producer.into();
-            }
-            self.assign_slot(context, replica, detector, parent)
-        } else {
-            Phase::Named(parent)
-        };
-        self.send_proposal(context, replica, justify, phase)
+    fn extend_high_qc(&mut self, context: &mut Context, inputs: &Inputs) -> Phase {
+        let certificates = inputs.replica.certificates();
+        let parent = certificates.high_qc().block();
+        let open_view = self.open.as_ref().map(|open| open.proposal.data().view);
+        if open_view != Some(certificates.high_qc().view()) && parent != certificates.final_block()
+        {
+            return Phase::Named(parent);
+        }
+        if let Some(producer) = inputs.replica.tree().find_regular_producer(parent) {
+            self.fallback_count = 0;
+            self.has_own_block |= context.node == producer;
+        }
+        self.assign_slot(context, inputs, parent)
     }
 
     /// Asks for a child of `parent`, and returns the phase that waits for it.
-    fn assign_slot(
-        &mut self,
-        context: &mut Context,
-        replica: &Replica,
-        detector: &FailureDetector,
-        parent: BlockRef,
-    ) -> Phase {
-        let waiting_since = context.data.get_oldest_admission();
-        let parent_header = replica.tree().get_entry(get_key(parent)).map(|e| e.block.header());
-        let is_own_parent = parent_header
-            .is_some_and(|header| context.node == header.producer.into() && !header.is_fallback());
-        let is_parent_regular = parent_header.is_some_and(|header| !header.is_fallback());
-        let policy = match context.node.as_producer() {
-            Some(producer)
-                if !self.has_own_block
-                    && !is_own_parent
-                    && waiting_since
-                        .is_some_and(|at| context.is_due(at + context.timing.stall_timeout)) =>
-            {
-                SlotPolicy::Own(producer)
-            }
-            _ if self.fallback_count >= MAX_FALLBACK_COUNT && !is_parent_regular => SlotPolicy::All,
-            _ => SlotPolicy::Ranked,
-        };
+    fn assign_slot(&mut self, context: &mut Context, inputs: &Inputs, parent: BlockRef) -> Phase {
+        let parent_producer = inputs.replica.tree().find_regular_producer(parent);
+        let is_own_batch_late = (context.data.get_oldest_admission())
+            .is_some_and(|admitted_at| context.is_due(admitted_at + context.timing.stall_timeout));
+        let policy =
+            if is_own_batch_late && !self.has_own_block && parent_producer != Some(context.node) {
+                SlotPolicy::Own
+            } else if self.fallback_count >= MAX_FALLBACK_COUNT && parent_producer.is_none() {
+                SlotPolicy::All
+            } else {
+                SlotPolicy::Ranked
+            };
         let (producer, slot) =
-            self.scheduler.request_block(context, replica, detector, (self.term, parent), policy);
+            self.scheduler.request_block(context, inputs, self.term, parent, policy);
         Phase::Assigned { producer, slot }
     }
 
     fn choose_replacement(
         &mut self,
         context: &mut Context,
-        replica: &Replica,
-        detector: &FailureDetector,
-        votes: &VoteAggregator,
+        inputs: &Inputs,
     ) -> Option<(ReplacementReason, Phase)> {
-        let open = self.open.as_ref()?;
-        let (phase, view, parent) = (open.phase, open.view(), open.justify.block());
-        let fallback_at = replica.progress_at()
-            + match open.justify.view().term < self.term {
-                true => context.timing.first_fallback_proposal_delay,
-                false => context.timing.fallback_proposal_delay,
-            };
+        let replica = inputs.replica;
+        let OpenProposal { phase, proposal, .. } = self.open.as_ref()?;
+        let parent = proposal.justify.block();
+        let fallback_delay = match proposal.justify.view().term < self.term {
+            true => context.timing.first_fallback_proposal_delay,
+            false => context.timing.fallback_proposal_delay,
+        };
+        // An offender could keep replacing its block by one that awaits replay.
+        let blocks =
+            inputs.fallback_blocks.iter().filter(|b| !replica.tree().is_invalid(b.to_ref()));
         if !matches!(phase, Phase::Fallback(_))
             && parent == replica.certificates().final_block()
-            && context.poll_deadline(fallback_at)
-            && let Some(block) = find_fallback_block(replica)
+            && context.poll_deadline(replica.progress_at() + fallback_delay)
+            && let Some(block) = blocks.min_by_key(|b| replica.is_offender(b.header().producer))
         {
-            return Some((ReplacementReason::FallbackBlock, Phase::Fallback(block)));
+            return Some((ReplacementReason::FallbackBlock, Phase::Fallback(block.to_ref())));
         }
-        let Phase::Assigned { slot, .. } = phase else { return None };
-        if let Some(block) = replica.find_proposed_block() {
-            let is_split = votes.count_split_votes(view) > context.chain.fault_threshold();
+        let Phase::Assigned { slot, .. } = *phase else { return None };
+        if let Some(block) = proposal.find_block(replica.tree()) {
+            let split_count = inputs.votes.count_split_votes(proposal.data().view);
+            let is_split = split_count > context.chain.fault_threshold();
             return is_split.then_some((ReplacementReason::SplitVotes, Phase::Named(block)));
         }
-        match self.assign_slot(context, replica, detector, parent) {
+        match self.assign_slot(context, inputs, parent) {
             new_phase @ Phase::Assigned { slot: new_slot, .. } if new_slot != slot => {
                 Some((ReplacementReason::SlotExpired, new_phase))
             }
             _ => {
-                let block = self.scheduler.find_candidate(context, replica, parent)?;
+                let block = self.scheduler.find_candidate(context, replica)?;
                 Some((ReplacementReason::BackupBlock, Phase::Named(block)))
             }
         }
     }
 
     /// Asks for a child of the proposed block while the validators vote.
-    fn prepare_child(
-        &mut self,
-        context: &mut Context,
-        replica: &Replica,
-        detector: &FailureDetector,
-    ) {
-        let Some(open) = &mut self.open else { return };
-        let Some(block) = replica.find_proposed_block().filter(|&b| replica.tree().is_executed(b))
-        else {
-            return;
-        };
-        if open.executed_block.replace(block).is_none() {
-            open.resend_at = context.now.monotonic + context.timing.reply_timeout;
+    fn prepare_child(&mut self, context: &mut Context, inputs: &Inputs) {
+        let tree = inputs.replica.tree();
+        if let Some(open) = &mut self.open
+            && let Some(block) = open.proposal.find_block(tree).filter(|&b| tree.is_executed(b))
+        {
+            if open.executed_block.replace(block).is_none() {
+                open.resend =
+                    Ticker::starting_at(context.now.monotonic + context.timing.reply_timeout);
+            }
+            self.assign_slot(context, inputs, block);
         }
-        self.assign_slot(context, replica, detector, block);
     }
 
     /// Repeats the proposal to the validators that have not voted, and tells them what to fetch.
-    fn repeat_proposal(
-        &mut self,
-        context: &mut Context,
-        replica: &Replica,
-        votes: &VoteAggregator,
-    ) {
-        let Some(open) = &mut self.open else { return };
-        if !context.poll_deadline(open.resend_at) {
-            return;
+    fn repeat_proposal(&mut self, context: &mut Context, inputs: &Inputs) -> Option<()> {
+        let open = self.open.as_mut()?;
+        open.resend.poll_tick(context, context.timing.resend_interval).then_some(())?;
+        let view = open.proposal.data().view;
+        let mut absent = Vec::from_iter(context.chain.iter_node_ids(Role::Validator));
+        absent.retain(|node| !inputs.votes.has_voted(ValidatorIndex(node.index), view));
+        open.send_to(context, inputs.replica, &absent);
+        if let (Phase::Assigned { .. }, Some(block)) = (open.phase, open.executed_block) {
+            // The next primary needs the block as its parent.
+            let recipients = absent.into_iter().chain(context.iter_leaders());
+            context.multicast(recipients, Message::ProposedBlock { view, block });
         }
-        open.resend_at = context.now.monotonic + context.timing.resend_interval;
-        context.set_timer(open.resend_at);
-        let view = open.view();
-        let validators = context.chain.iter_node_ids(Role::Validator);
-        let absent =
-            Vec::from_iter(validators.filter(|v| !votes.has_voted(ValidatorIndex(v.index), view)));
-        context.multicast(absent.iter().copied(), Message::Proposal(open.proposal.clone()));
-        match (open.phase, open.executed_block) {
-            (Phase::Assigned { .. }, Some(block)) => {
-                // The next primary needs the block as its parent.
-                let recipients = absent.into_iter().chain(context.iter_leaders());
-                context.multicast(recipients, Message::ProposedBlock { view, block });
-            }
-            (Phase::Fallback(block), _) => send_fallback_block(context, replica, absent, block),
-            (Phase::Assigned { .. } | Phase::Named(_), _) => {}
-        }
+        Some(())
     }
 
     fn send_proposal(
         &mut self,
         context: &mut Context,
-        replica: &mut Replica,
+        replica: &Replica,
+        leader_key: &SigningKey,
         justify: VerifiedQc,
         phase: Phase,
     ) -> Option<()> {
@@ -309,25 +279,18 @@ impl Proposer {
             }
             Phase::Named(block) | Phase::Fallback(block) => (block, now),
         };
+        self.fallback_count += u32::from(matches!(phase, Phase::Fallback(_)));
         let data = justify.create_vote_data(view, block);
-        let proposal = Arc::new(Proposal {
-            signed: SignedProposal::sign(context.chain, &self.leader_key, data),
-            justify: QuorumCertificate::clone(&justify),
-        });
-        context.broadcast(Message::Proposal(proposal.clone()));
-        if let Phase::Fallback(block) = phase {
-            self.fallback_count += 1;
-            send_fallback_block(context, replica, context.connected_peers.iter().copied(), block);
-        }
-        replica.set_proposal(proposal.clone(), justify.clone());
-        self.open = Some(OpenProposal {
+        let signed = SignedProposal::sign(context.chain, leader_key, data);
+        let message = Arc::new(Proposal { signed, justify: QuorumCertificate::clone(&justify) });
+        let open = self.open.insert(OpenProposal {
             phase,
-            proposal,
-            justify,
+            proposal: VerifiedProposal::new(message, justify),
             proposed_at: now,
-            resend_at: expected_at + context.timing.resend_interval,
+            resend: Ticker::starting_at(expected_at + context.timing.resend_interval),
             executed_block: None,
         });
+        open.send_to(context, replica, &Vec::from_iter(context.iter_nodes()));
         Some(())
     }
 
@@ -338,7 +301,7 @@ impl Proposer {
     fn choose_round(&self, context: &Context, justify_view: View) -> Option<Round> {
         let genesis_time = context.chain.genesis().genesis_time_ms;
         let (round, margin) = match &self.open {
-            Some(open) => (open.view().round.next().next(), 0),
+            Some(open) => (open.proposal.data().view.round.next().next(), 0),
             None => {
                 let elapsed_ms = context.now.wall.0.checked_sub(genesis_time.0)?;
                 (Round(elapsed_ms).next(), MAX_UNCERTIFIED_ROUNDS)
@@ -350,33 +313,14 @@ impl Proposer {
     }
 }
 
-impl Phase {
-    /// Validators replace a leader that names an invalid block.
-    fn is_proposable(self, replica: &Replica) -> bool {
-        match self {
-            Self::Assigned { .. } => true,
-            Self::Named(block) | Self::Fallback(block) => replica.tree().is_executed(block),
+impl OpenProposal {
+    fn send_to(&self, context: &mut Context, replica: &Replica, recipients: &[NodeId]) {
+        context.multicast(recipients.to_vec(), Message::Proposal(self.proposal.message.clone()));
+        // A faulty producer may have sent its fallback block to the leader alone.
+        if let Phase::Fallback(block) = self.phase
+            && let Some(block) = replica.tree().find_block(block)
+        {
+            context.multicast(recipients.to_vec(), Message::for_fallback_block(block));
         }
-    }
-}
-
-/// Returns the first fallback block that has not failed replay.
-fn find_fallback_block(replica: &Replica) -> Option<BlockRef> {
-    let mut blocks = replica.iter_fallback_blocks().map(|block| block.to_ref());
-    blocks.find(|&block| {
-        replica.tree().get_entry(get_key(block)).is_none_or(|e| e.state != BlockState::Invalid)
-    })
-}
-
-/// A faulty producer may have sent its fallback block to the leader alone.
-fn send_fallback_block(
-    context: &mut Context,
-    replica: &Replica,
-    recipients: impl IntoIterator<Item = NodeId>,
-    block: BlockRef,
-) {
-    if let Some(entry) = replica.tree().get_entry(get_key(block)) {
-        let message = Message::FallbackBlock(entry.block.signed_header().clone().into());
-        context.multicast(recipients, message);
     }
 }

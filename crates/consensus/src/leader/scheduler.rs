@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hinterland_types::{BlockHeader, BlockRef, ProducerIndex, Role, Slot, Term};
+use hinterland_types::{BlockHeader, BlockRef, NodeId, ProducerIndex, Role, Slot, Term};
 
-use super::failure_detector::FailureDetector;
+use super::proposer::Inputs;
 use crate::context::Context;
 use crate::replica::{BlockState, Replica};
 use crate::{BackupReason, BuildRequest, Decision, Instant, Message};
@@ -22,7 +22,7 @@ pub(super) enum SlotPolicy {
     /// The primary, and then the backups in order.
     Ranked,
     /// The producer of the leading standby.
-    Own(ProducerIndex),
+    Own,
     All,
 }
 
@@ -37,7 +37,7 @@ struct Assignment {
 
 /// Lasts for one term, because a leader that lost its term may have missed deadlines itself.
 #[derive(Default)]
-pub(super) struct Scheduler {
+pub(crate) struct Scheduler {
     assignment: Option<Assignment>,
     /// The deadline of each unanswered request.
     deadlines: BTreeMap<(ProducerIndex, Slot), Instant>,
@@ -54,23 +54,23 @@ impl Scheduler {
     }
 
     /// Makes a request be repeated, because it may have been lost with the previous connection.
-    pub fn handle_reconnection(&mut self, producer: ProducerIndex) {
-        if let Some(assignment) = &mut self.assignment {
+    pub fn handle_connection(&mut self, peer: NodeId) {
+        if let (Some(assignment), Some(producer)) = (&mut self.assignment, peer.as_producer()) {
             assignment.asked_producers.remove(&producer);
         }
     }
 
     /// Asks producers for a child of `parent`. Returns the producer that is expected to deliver it,
     /// and the slot. `policy` applies if the search starts with this call.
-    pub fn request_block(
+    pub(super) fn request_block(
         &mut self,
         context: &mut Context,
-        replica: &Replica,
-        detector: &FailureDetector,
-        (term, parent): (Term, BlockRef),
+        Inputs { replica, detector, .. }: &Inputs,
+        term: Term,
+        parent: BlockRef,
         policy: SlotPolicy,
     ) -> (ProducerIndex, Slot) {
-        let (chain, timing) = (context.chain, context.timing);
+        let Context { chain, timing, .. } = *context;
         let overdue = self.deadlines.extract_if(.., |_, deadline| context.poll_deadline(*deadline));
         self.unreliable_producers.extend(overdue.map(|((producer, _), _)| producer));
         // Without finality no slot is replaced, so a stall of any length creates no further blocks.
@@ -83,16 +83,16 @@ impl Scheduler {
             let deadline = get_deadline(context, request.slot);
             Assignment { request, policy, deadline, asked_producers: BTreeSet::new() }
         });
-        let (request, slot) = (assignment.request, assignment.request.slot);
+        let request @ BuildRequest { slot, .. } = assignment.request;
         let ranks = 0..chain.count_nodes(Role::Producer) as u16;
         let mut producers = Vec::from_iter(ranks.map(|rank| chain.get_producer(slot, rank)));
         let mut reason = None;
-        if let SlotPolicy::Own(own) = assignment.policy {
-            producers.sort_by_key(|&producer| producer != own);
+        if assignment.policy == SlotPolicy::Own {
+            producers.sort_by_key(|&producer| context.node != producer.into());
             reason = Some(BackupReason::OwnBatchWaiting);
         }
-        let is_faulty = |producer: ProducerIndex| replica.is_offender(producer.into());
-        let mut eligible = producers.iter().copied().filter(|&producer| !is_faulty(producer));
+        let mut eligible =
+            producers.iter().copied().filter(|&producer| !replica.is_offender(producer));
         let expected = eligible.find(|&producer| detector.is_alive(context, producer.into()));
         let result = (expected.unwrap_or(producers[0]), slot);
         if replica.tree().ends_epoch(parent, chain.epoch()) {
@@ -128,7 +128,7 @@ impl Scheduler {
                 // Just early enough to seal at the start of the slot, so that a primary whose
                 // heartbeats pause earlier keeps it.
                 Some((BackupReason::ProducerDead, started_at - timing.network_delay * 2))
-            } else if is_faulty(producer) {
+            } else if replica.is_offender(producer) {
                 Some((BackupReason::ProducerFaulty, early_backup_at))
             } else if self.unreliable_producers.contains(&producer) {
                 Some((BackupReason::ProducerUnreliable, early_backup_at))
@@ -145,25 +145,15 @@ impl Scheduler {
         result
     }
 
-    /// Returns the child of `parent` to propose, or else one to execute first.
-    pub fn find_candidate(
-        &self,
-        context: &Context,
-        replica: &Replica,
-        parent: BlockRef,
-    ) -> Option<BlockRef> {
+    /// Returns the requested block to propose, or else one to execute first.
+    pub fn find_candidate(&self, context: &Context, replica: &Replica) -> Option<BlockRef> {
         let Assignment { request, asked_producers, .. } = self.assignment.as_ref()?;
-        let candidates = replica.tree().iter_children(parent).filter(|entry| {
-            let header = entry.block.header();
-            entry.state != BlockState::Invalid
-                && (header.slot, header.parent_id) == (request.slot, request.parent.id)
-                && asked_producers.contains(&header.producer)
-                && !header.is_fallback()
-        });
+        let children = replica.tree().iter_regular_children(request.parent, request.slot);
+        let candidates = children.filter(|e| asked_producers.contains(&e.block.header().producer));
         let best = candidates.min_by_key(|entry| {
             let header = entry.block.header();
             let rank = context.chain.get_producer_rank(header.slot, header.producer);
-            (entry.state != BlockState::Executed, replica.is_offender(header.producer.into()), rank)
+            (entry.state != BlockState::Executed, replica.is_offender(header.producer), rank)
         });
         best.map(|entry| entry.block.to_ref())
     }

@@ -12,7 +12,7 @@ use hinterland_types::{NodeId, Nonce, Role, ValidatorIndex, View};
 
 use super::collector::{SignatureCollector, Suspects};
 use crate::context::{Context, PeerError, Ticker};
-use crate::replica::{Replica, check_status_quorum, hash_nonce};
+use crate::replica::{Certificates, check_status_quorum, hash_nonce};
 use crate::{Instant, Message, RecoveryCertificate, Status, StatusData};
 
 /// Limits the signatures that a node can extract by sending new nonces.
@@ -24,15 +24,13 @@ struct Collection {
     nonces: MerkleTree,
     requested_view: View,
     collectors: BTreeMap<View, SignatureCollector>,
-    /// The validators that have a share in one of `collectors`.
-    signers: BTreeSet<ValidatorIndex>,
     resend: Ticker,
     overdue_at: Instant,
     has_changed: bool,
 }
 
 #[derive(Default)]
-pub(super) struct StatusAggregator {
+pub(crate) struct StatusAggregator {
     /// The requests that the current collection does not cover.
     waiting: BTreeMap<NodeId, Nonce>,
     collection: Option<Collection>,
@@ -50,77 +48,77 @@ impl StatusAggregator {
     pub fn handle_status(
         &mut self,
         context: &Context,
-        replica: &mut Replica,
+        certificates: &mut Certificates,
         suspects: &Suspects,
         sender: ValidatorIndex,
         status: &Status,
     ) -> Result<(), PeerError> {
         let Some(collection) = &mut self.collection else { return Ok(()) };
-        if status.nonce_root != collection.nonces.root() || collection.signers.contains(&sender) {
+        if status.nonce_root != collection.nonces.root()
+            || collection.list_signers().contains(&sender)
+        {
             return Ok(());
         }
         let chain = context.chain;
-        replica.merge_progress(chain, &status.progress)?;
+        certificates.merge(chain, &status.progress)?;
         let high_view = collection.requested_view.max(status.progress.high_qc.view());
         if !collection.collectors.contains_key(&high_view) && high_view > collection.requested_view
         {
             // Each view takes a collector, so it must be the view of a real certificate.
-            replica.resolve_qc(chain, &status.progress.high_qc)?;
+            certificates.resolve_qc(chain, &status.progress.high_qc)?;
         }
         let data = StatusData { epoch: chain.epoch(), nonce_root: status.nonce_root, high_view };
         let collector = collection.collectors.entry(high_view);
         let collector = collector.or_insert_with(|| SignatureCollector::new(chain, &data));
         collector.insert_share(sender, status.share, suspects);
-        if collector.has_signer(sender) {
-            collection.signers.insert(sender);
-            collection.has_changed = true;
-        }
+        collection.has_changed |= collector.has_signer(sender);
         Ok(())
     }
 
-    pub fn advance(&mut self, context: &mut Context, replica: &Replica, suspects: &mut Suspects) {
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        certificates: &Certificates,
+        suspects: &mut Suspects,
+    ) {
         // A collection that is one status short may be waiting for a validator without a record,
         // which can sign only after a later collection has served it. It is replaced only once
         // every reply is overdue, or else a stream of new nonces would keep it from completing.
         let min_signer_count = context.chain.quorum_threshold() - 1;
         if !self.waiting.is_empty()
             && self.collection.as_ref().is_none_or(|current| {
-                current.signers.len() >= min_signer_count
-                    && !current.has_changed
+                !current.has_changed
                     && context.poll_deadline(current.overdue_at)
+                    && current.list_signers().len() >= min_signer_count
             })
             && context.poll_deadline(self.next_collection_at)
         {
-            self.start_collection(context, replica);
+            self.start_collection(context, certificates);
         }
         let Some(collection) = &mut self.collection else { return };
         collection.request_statuses(context, suspects);
-        if std::mem::take(&mut collection.has_changed)
-            && collection.signers.len() >= min_signer_count
-        {
-            collection.answer_requests(context, replica, suspects);
+        if std::mem::take(&mut collection.has_changed) {
+            collection.answer_requests(context, certificates, suspects);
         }
         self.collection.take_if(|collection| collection.requests.is_empty());
     }
 
-    fn start_collection(&mut self, context: &Context, replica: &Replica) {
+    fn start_collection(&mut self, context: &Context, certificates: &Certificates) {
         let unanswered = self.collection.take().into_iter().flat_map(|previous| previous.requests);
         let mut nonces: BTreeMap<_, _> =
             unanswered.map(|(node, (nonce, _))| (node, nonce)).collect();
         nonces.append(&mut self.waiting);
         self.next_collection_at = context.now.monotonic + MIN_COLLECTION_INTERVAL;
+        let leaves = nonces.iter().map(|(&node, &nonce)| hash_nonce(node, nonce));
         self.collection = Some(Collection {
-            nonces: MerkleTree::new(
-                nonces.iter().map(|(&node, &nonce)| hash_nonce(node, nonce)).collect(),
-            ),
+            nonces: MerkleTree::new(leaves.collect()),
             requests: nonces
-                .into_iter()
+                .iter()
                 .zip(0..)
-                .map(|((node, nonce), i)| (node, (nonce, i)))
+                .map(|((&node, &nonce), i)| (node, (nonce, i)))
                 .collect(),
-            requested_view: replica.certificates().high_qc().view(),
+            requested_view: certificates.high_qc().view(),
             collectors: BTreeMap::new(),
-            signers: BTreeSet::new(),
             resend: Ticker::default(),
             overdue_at: context.now.monotonic + context.timing.resend_interval,
             has_changed: true,
@@ -136,31 +134,30 @@ impl Collection {
         for collector in self.collectors.values_mut() {
             collector.verify_suspects(context.chain, 0, suspects);
         }
-        self.update_signers();
         self.has_changed = true;
+        let signers = self.list_signers();
         let validators = context.chain.iter_node_ids(Role::Validator);
-        let absent = validators.filter(|node| !self.signers.contains(&ValidatorIndex(node.index)));
-        let (nonce_root, high_view) = (self.nonces.root(), self.requested_view);
-        context.multicast(absent, Message::StatusRequest { nonce_root, high_view });
+        let absent = validators.filter(|node| !signers.contains(&ValidatorIndex(node.index)));
+        let nonce_root = self.nonces.root();
+        context.multicast(
+            absent,
+            Message::StatusRequest { nonce_root, high_view: self.requested_view },
+        );
     }
 
-    fn update_signers(&mut self) {
-        self.signers =
-            self.collectors.values().flat_map(SignatureCollector::iter_signers).collect();
+    fn list_signers(&self) -> BTreeSet<ValidatorIndex> {
+        self.collectors.values().flat_map(SignatureCollector::iter_signers).collect()
     }
 
     fn answer_requests(
         &mut self,
         context: &mut Context,
-        replica: &Replica,
+        certificates: &Certificates,
         suspects: &mut Suspects,
     ) {
         let chain = context.chain;
-        if self
-            .requests
-            .keys()
-            .all(|&node| check_status_quorum(chain, node, &self.signers).is_err())
-        {
+        let signers = self.list_signers();
+        if self.requests.keys().all(|&node| check_status_quorum(chain, node, &signers).is_err()) {
             return;
         }
         let statuses: Vec<_> = (self.collectors.iter_mut())
@@ -168,7 +165,6 @@ impl Collection {
                 Some((view, collector.try_aggregate(chain, 1, suspects)?))
             })
             .collect();
-        self.update_signers();
         let signers = statuses.iter().flat_map(|(_, aggregate)| aggregate.signers.iter()).collect();
         self.requests.retain(|&node, &mut (nonce, nonce_index)| {
             if check_status_quorum(chain, node, &signers).is_err() {
@@ -180,7 +176,7 @@ impl Collection {
                 nonce_index,
                 nonce_path: self.nonces.prove_leaves(&[nonce_index]),
                 statuses: statuses.clone(),
-                progress: replica.certificates().create_progress(),
+                progress: certificates.create_progress(),
             };
             context.send(node, Message::RecoveryCertificate(Arc::new(certificate)));
             false

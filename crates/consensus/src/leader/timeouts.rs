@@ -7,7 +7,7 @@ use hinterland_types::{Chain, Role, Term, TimeoutCertificate, TimeoutData, Valid
 
 use super::collector::{SignatureCollector, Suspects};
 use crate::context::{Context, PeerError, Ticker};
-use crate::replica::Replica;
+use crate::replica::Certificates;
 use crate::{Instant, Message, Timeout};
 
 /// An honest validator asks for at most this many terms at once, besides those of dedicated leaders.
@@ -23,16 +23,16 @@ struct TimeoutSet {
 }
 
 #[derive(Default)]
-pub(super) struct TimeoutAggregator {
+pub(crate) struct TimeoutAggregator {
     sets: BTreeMap<Term, Box<TimeoutSet>>,
     /// Each validator's latest targets, oldest first. `sets` holds the shares of no others.
     recent_terms: BTreeMap<ValidatorIndex, VecDeque<Term>>,
 }
 
-/// Returns whether an honest validator with the certificates of `replica` may ask for `term`.
-fn is_needed(chain: &Chain, replica: &Replica, term: Term) -> bool {
-    let current = replica.certificates().term();
-    let height = replica.certificates().final_block().height.max(current.get_height());
+/// Returns whether an honest validator with the certificates of `certificates` may ask for `term`.
+fn is_needed(chain: &Chain, certificates: &Certificates, term: Term) -> bool {
+    let current = certificates.term();
+    let height = certificates.final_block().height.max(current.get_height());
     let is_handover = current.is_attempt() && !term.is_attempt() && term.get_height() <= height;
     let is_near = term.0 <= current.0 + 2 * chain.rotation_length();
     term > current && (is_near || is_handover || term == Term::for_first_attempt(height))
@@ -42,18 +42,18 @@ impl TimeoutAggregator {
     pub fn handle_timeout(
         &mut self,
         context: &mut Context,
-        replica: &mut Replica,
+        certificates: &mut Certificates,
         suspects: &Suspects,
         sender: ValidatorIndex,
         timeout: &Timeout,
     ) -> Result<(), PeerError> {
         let chain = context.chain;
-        replica.merge_progress(chain, &timeout.progress)?;
-        if replica.certificates().is_ahead_of(&timeout.progress) {
-            replica.send_progress(context, sender.into());
+        certificates.merge(chain, &timeout.progress)?;
+        if certificates.is_ahead_of(&timeout.progress) {
+            context.send(sender.into(), certificates.create_message());
         }
 
-        if is_needed(chain, replica, timeout.term) {
+        if is_needed(chain, certificates, timeout.term) {
             let recent = self.recent_terms.entry(sender).or_default();
             recent.retain(|&term| term != timeout.term);
             recent.push_back(timeout.term);
@@ -82,13 +82,14 @@ impl TimeoutAggregator {
     pub fn advance(
         &mut self,
         context: &mut Context,
-        replica: &mut Replica,
+        certificates: &mut Certificates,
         suspects: &mut Suspects,
     ) {
-        let (chain, interval) = (context.chain, context.timing.resend_interval);
+        let chain = context.chain;
+        let interval = context.timing.resend_interval;
         // Validators repeat a timeout while its cause lasts, so an idle set is obsolete.
         self.sets.retain(|&term, set| {
-            is_needed(chain, replica, term) && !context.is_due(set.updated_at + interval * 4)
+            is_needed(chain, certificates, term) && !context.is_due(set.updated_at + interval * 4)
         });
 
         for (&term, set) in self.sets.iter_mut().rev() {
@@ -101,7 +102,7 @@ impl TimeoutAggregator {
                 Some(TimeoutCertificate { data, timeouts })
             };
             if let Some(certificate) = aggregate(chain.quorum_threshold()) {
-                let result = replica.insert_timeout_certificate(chain, &certificate);
+                let result = certificates.insert_timeout_certificate(chain, &certificate);
                 return result.expect("the collector has verified the certificate");
             }
             if set.join_certificate.is_none() && !term.is_attempt() {

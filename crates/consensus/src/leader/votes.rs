@@ -7,8 +7,8 @@ use hinterland_types::{Evidence, QuorumCertificate, ValidatorIndex, View, Vote, 
 
 use super::collector::{SignatureCollector, Suspects};
 use crate::Instant;
-use crate::context::{Context, PeerError};
-use crate::replica::{Replica, VerifiedQc};
+use crate::context::Context;
+use crate::replica::{Certificates, VerifiedQc};
 
 /// The rounds of a fallback attempt, or of two blocks.
 const MAX_VOTES_PER_VALIDATOR: usize = 4;
@@ -21,34 +21,33 @@ struct VoteSet {
 }
 
 #[derive(Default)]
-pub(super) struct VoteAggregator {
+pub(crate) struct VoteAggregator {
     sets: Vec<VoteSet>,
     /// Each validator's latest votes, oldest first. `sets` holds the shares of no others.
     recent_votes: BTreeMap<ValidatorIndex, VecDeque<Arc<Vote>>>,
 }
 
 /// Returns whether a certificate of `data` would be the highest, or finalize a new block.
-fn is_needed(replica: &Replica, data: &VoteData) -> bool {
-    let certificates = replica.certificates();
+fn is_needed(certificates: &Certificates, data: &VoteData) -> bool {
     data.view > certificates.high_qc().view()
         || data.get_finalized_block().is_some_and(|b| b.height > certificates.final_block().height)
 }
 
 impl VoteAggregator {
+    /// Returns evidence, which is unverified, if `vote` conflicts with an earlier one.
     pub fn handle_vote(
         &mut self,
-        context: &mut Context,
-        replica: &mut Replica,
+        context: &Context,
+        certificates: &Certificates,
         suspects: &Suspects,
         voter: ValidatorIndex,
         vote: Arc<Vote>,
-    ) -> Result<(), PeerError> {
+    ) -> Option<Evidence> {
         let recent = self.recent_votes.entry(voter).or_default();
         match recent.iter().find(|previous| previous.data.view == vote.data.view) {
             Some(previous) if previous.data != vote.data => {
                 let votes = Box::new([Vote::clone(previous), Vote::clone(&vote)]);
-                return replica
-                    .report_evidence(context, Evidence::ConflictingVotes { voter, votes });
+                return Some(Evidence::ConflictingVotes { voter, votes });
             }
             Some(_) => {}
             None => recent.push_back(vote.clone()),
@@ -59,8 +58,8 @@ impl VoteAggregator {
             self.sets
                 .retain_mut(|set| set.data != oldest.data || set.collector.remove_share(voter));
         }
-        if !is_needed(replica, &vote.data) {
-            return Ok(());
+        if !is_needed(certificates, &vote.data) {
+            return None;
         }
         let index = self.sets.iter().position(|set| set.data == vote.data).unwrap_or_else(|| {
             self.sets.push(VoteSet {
@@ -71,7 +70,7 @@ impl VoteAggregator {
             self.sets.len() - 1
         });
         self.sets[index].collector.insert_share(voter, vote.share, suspects);
-        Ok(())
+        None
     }
 
     pub fn has_voted(&self, voter: ValidatorIndex, view: View) -> bool {
@@ -89,17 +88,18 @@ impl VoteAggregator {
     pub fn advance(
         &mut self,
         context: &mut Context,
-        replica: &mut Replica,
+        certificates: &mut Certificates,
         suspects: &mut Suspects,
     ) -> Option<VerifiedQc> {
-        let (chain, threshold) = (context.chain, context.chain.quorum_threshold());
-        self.sets.retain(|set| is_needed(replica, &set.data));
+        let chain = context.chain;
+        let threshold = chain.quorum_threshold();
+        self.sets.retain(|set| is_needed(certificates, &set.data));
         self.sets.iter_mut().find_map(|VoteSet { data, collector, overdue_at }| {
             if collector.has_suspect_shares() && context.poll_deadline(*overdue_at) {
                 collector.verify_suspects(chain, threshold, suspects);
             }
             let votes = collector.try_aggregate(chain, threshold, suspects)?;
-            Some(replica.insert_own_qc(QuorumCertificate { data: *data, votes }))
+            Some(certificates.insert_verified_qc(QuorumCertificate { data: *data, votes }))
         })
     }
 }

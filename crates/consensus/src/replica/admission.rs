@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_types::{Block, Evidence, MAX_BLOCK_BYTES, NodeId, Role};
+use hinterland_types::{Block, Evidence, MAX_BLOCK_BYTES, NodeId};
 
 use super::Replica;
 use super::block_tree::{BlockState, Entry, get_key};
@@ -51,7 +51,7 @@ impl Replica {
     }
 
     fn admits_unrequested(&self, context: &Context, sender: NodeId, block: &Block) -> bool {
-        matches!(sender.role, Role::Producer | Role::Leader)
+        sender.role.can_lead()
             && get_slot_distance(context, block) <= context.timing.max_block_age
             && self.fits_quota(block)
     }
@@ -72,7 +72,7 @@ impl Replica {
     /// Removes the blocks that are too old to be proposed, and all blocks of the producer of
     /// `new_block` if that exceeds its quota. Their descendants are removed too.
     ///
-    /// A block stays while a role needs it or a certificate can depend on it. A block with this
+    /// A block stays while a role or a task needs it or a certificate can depend on it. A block with this
     /// node's vote may have a hidden certificate until a higher one is known.
     pub(super) fn evict_blocks(&mut self, context: &mut Context, new_block: Option<&Block>) {
         let excess_block = new_block.filter(|block| !self.fits_quota(block));
@@ -80,18 +80,16 @@ impl Replica {
         let height_limit = self.tree.finalized().height.0 + MAX_RETAINED_LAG;
         let certified_entries = (self.iter_certified_blocks())
             .filter(|tip| tip.height.0 <= height_limit)
+            .chain(self.tasks.iter_blocks())
             .flat_map(|tip| self.tree.iter_ancestors(get_key(tip)));
         let required_ids: BTreeSet<_> = (certified_entries.map(|entry| entry.block.id()))
+            .chain(self.applying.iter().map(|(_, proof)| proof.header().compute_id()))
             .chain(self.uncertified_blocks.iter().map(|block| block.id))
-            .chain(self.iter_fallback_blocks().map(|block| block.id()))
             .collect();
         let high_view = self.certificates.high_qc().view();
-        let evicted = self.tree.remove_branches(|Entry { block, state, voted_view }| {
+        let evicted = self.tree.remove_branches(|Entry { block, voted_view, .. }| {
             let is_old = get_slot_distance(context, block) > 2 * context.timing.max_block_age;
-            let may_be_in_task = !self.tasks.is_idle()
-                && matches!(state, BlockState::Executing | BlockState::Executed);
             (is_old || excess_producer == Some(block.header().producer))
-                && !may_be_in_task
                 && !required_ids.contains(&block.id())
                 && voted_view.is_none_or(|view| view < high_view)
         });

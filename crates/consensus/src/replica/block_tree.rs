@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hinterland_dissemination::BlockKey;
-use hinterland_types::{Block, BlockId, BlockRef, Epoch, Height, View};
+use hinterland_types::{Block, BlockId, BlockRef, Epoch, Height, NodeId, Slot, View};
 
 pub(crate) fn get_key(block: BlockRef) -> BlockKey {
     (block.height, block.id)
@@ -42,7 +42,7 @@ impl ExecutedBlock {
         self.block
     }
 
-    /// `None` for the finalized block, which may be confirmed again but not proposed as new.
+    /// `None` for the finalized block, which may be certified again but not proposed as new.
     pub fn parent_id(self) -> Option<BlockId> {
         self.parent_id
     }
@@ -82,6 +82,16 @@ impl BlockTree {
         self.entries.get(&key)
     }
 
+    pub fn find_block(&self, block: BlockRef) -> Option<&Arc<Block>> {
+        Some(&self.get_entry(get_key(block))?.block)
+    }
+
+    /// Returns `None` if `block` is absent or a fallback block.
+    pub fn find_regular_producer(&self, block: BlockRef) -> Option<NodeId> {
+        let header = self.find_block(block)?.header();
+        (!header.is_fallback()).then(|| header.producer.into())
+    }
+
     pub fn iter_entries(&self) -> impl Iterator<Item = &Entry> {
         self.entries.values()
     }
@@ -92,6 +102,19 @@ impl BlockTree {
         entries
             .take_while(move |entry| entry.block.header().height == height)
             .filter(move |entry| entry.block.header().parent_id == parent.id)
+    }
+
+    /// Iterates over the children of `parent` in `slot` that are neither invalid nor fallback blocks.
+    pub fn iter_regular_children(
+        &self,
+        parent: BlockRef,
+        slot: Slot,
+    ) -> impl Iterator<Item = &Entry> {
+        self.iter_children(parent).filter(move |Entry { block, state, .. }| {
+            block.header().slot == slot
+                && !block.header().is_fallback()
+                && *state != BlockState::Invalid
+        })
     }
 
     /// Iterates over the block at `key` and its ancestors, as far as the tree holds them.
@@ -123,7 +146,7 @@ impl BlockTree {
 
     /// Returns whether `block` is unfinalized and ends `epoch`, so that it has no child there.
     pub fn ends_epoch(&self, block: BlockRef, epoch: Epoch) -> bool {
-        let header = self.get_entry(get_key(block)).map(|entry| entry.block.header());
+        let header = self.find_block(block).map(|block| block.header());
         header.is_some_and(|header| header.node_change.is_some() && header.epoch == epoch)
     }
 
@@ -161,18 +184,20 @@ impl BlockTree {
         entry.map(|entry| entry.state = state).is_some()
     }
 
-    /// Records a vote for `tip` in `view`. Returns the blocks of its branch that no earlier vote
-    /// has stored, lowest first.
-    pub fn record_vote(&mut self, tip: BlockRef, view: View) -> Vec<Arc<Block>> {
-        let mut unstored_blocks = Vec::new();
+    /// Returns the blocks of the branch of `tip` that no vote has stored, lowest first.
+    pub fn list_unstored_blocks(&self, tip: BlockRef) -> Vec<Arc<Block>> {
+        let entries = self.iter_ancestors(get_key(tip)).filter(|entry| entry.voted_view.is_none());
+        let mut blocks = Vec::from_iter(entries.map(|entry| entry.block.clone()));
+        blocks.reverse();
+        blocks
+    }
+
+    pub fn record_vote(&mut self, tip: BlockRef, view: View) {
         let mut key = get_key(tip);
         while let Some(entry) = self.entries.get_mut(&key) {
-            if entry.voted_view.replace(view).is_none() {
-                unstored_blocks.insert(0, entry.block.clone());
-            }
+            entry.voted_view = Some(view);
             key = get_parent_key(&entry.block);
         }
-        unstored_blocks
     }
 
     /// Removes and returns the blocks that satisfy `is_root`, with their descendants.

@@ -8,10 +8,13 @@ use hinterland_types::{
     BlockRef, CertificateError, Chain, QuorumCertificate, Term, TimeoutCertificate,
 };
 
-use crate::Progress;
+use crate::{Message, Progress};
 
 /// How many recently verified certificates are remembered. Verification takes about 1 ms.
 const CACHE_SIZE: usize = 8;
+/// More blocks than a faulty leader can have certified before an attempt starts, unless they replay
+/// so fast that it does not matter when they do.
+const MAX_UNFINALIZED_QCS: usize = 16;
 
 /// A valid certificate of this epoch. Only [`Certificates`] constructs it.
 #[derive(Debug, Clone)]
@@ -27,6 +30,8 @@ impl Deref for VerifiedQc {
 
 pub(crate) struct Certificates {
     high_qc: VerifiedQc,
+    /// The highest certificate of each block that could become final, highest first.
+    unfinalized_qcs: Vec<VerifiedQc>,
     /// The highest block that is known to be final, with the certificate that finalizes it.
     final_block: BlockRef,
     finalizing_qc: Option<VerifiedQc>,
@@ -41,10 +46,8 @@ impl Certificates {
         let high_qc = QuorumCertificate::for_genesis(chain);
         Self {
             high_qc: VerifiedQc(Arc::new(high_qc.clone())),
-            regular_term: (
-                Term(0),
-                Progress { high_qc, finalizing_qc: None, timeout_certificate: None },
-            ),
+            unfinalized_qcs: Vec::new(),
+            regular_term: (Term(0), Progress::for_qc(high_qc)),
             final_block: chain.start_block(),
             finalizing_qc: None,
             timeout_certificate: None,
@@ -74,8 +77,30 @@ impl Certificates {
         self.regular_term.0
     }
 
-    pub fn create_regular_term_proof(&self) -> Progress {
-        self.regular_term.1.clone()
+    pub fn iter_unfinalized_qcs(&self) -> impl Iterator<Item = &VerifiedQc> {
+        self.unfinalized_qcs.iter()
+    }
+
+    /// Returns what [`Self::create_progress`] leaves out, and a node in an attempt needs.
+    pub fn list_lower_certificates(&self) -> Vec<Progress> {
+        let qcs = self.iter_unfinalized_qcs().filter(|qc| qc.view() < self.high_qc.view());
+        let lower = qcs.map(|qc| Progress::for_qc(QuorumCertificate::clone(qc)));
+        lower.chain([self.regular_term.1.clone()]).collect()
+    }
+
+    /// Returns whether the block of `qc` may be above the final block and descend from it.
+    fn is_unfinalized(&self, qc: &QuorumCertificate) -> bool {
+        qc.block().height > self.final_block.height
+            && self.finalizing_qc.as_ref().is_none_or(|other| qc.view() >= other.view())
+    }
+
+    fn is_new_unfinalized(&self, qc: &QuorumCertificate) -> bool {
+        self.is_unfinalized(qc)
+            && self
+                .unfinalized_qcs
+                .get(MAX_UNFINALIZED_QCS - 1)
+                .is_none_or(|l| l.view() < qc.view())
+            && self.iter_unfinalized_qcs().all(|q| q.block() != qc.block() || q.view() < qc.view())
     }
 
     fn is_new_regular_term(&self, term: Term) -> bool {
@@ -94,6 +119,10 @@ impl Certificates {
             finalizing_qc: finalizing_qc.cloned(),
             timeout_certificate: self.find_timeout_certificate(&self.high_qc),
         }
+    }
+
+    pub fn create_message(&self) -> Message {
+        Message::Progress(Arc::new(self.create_progress()))
     }
 
     /// Verifies `qc`, and keeps it if it is higher or finalizes more than those held.
@@ -128,7 +157,16 @@ impl Certificates {
             self.high_qc = qc.clone();
         }
         if let Some(block) = self.find_new_final_block(&qc) {
-            (self.final_block, self.finalizing_qc) = (block, Some(qc.clone()));
+            self.final_block = block;
+            self.finalizing_qc = Some(qc.clone());
+            let qcs = self.iter_unfinalized_qcs().filter(|held| self.is_unfinalized(held));
+            self.unfinalized_qcs = qcs.cloned().collect();
+        }
+        if self.is_new_unfinalized(&qc) {
+            self.unfinalized_qcs.retain(|held| held.block() != qc.block());
+            let index = self.unfinalized_qcs.partition_point(|held| held.view() > qc.view());
+            self.unfinalized_qcs.insert(index, qc.clone());
+            self.unfinalized_qcs.truncate(MAX_UNFINALIZED_QCS);
         }
         if self.is_new_regular_term(qc.view().term) {
             self.regular_term.0 = qc.view().term;
@@ -164,6 +202,7 @@ impl Certificates {
             if qc.view() > self.high_qc.view()
                 || self.find_new_final_block(qc).is_some()
                 || self.is_new_regular_term(qc.view().term)
+                || self.is_new_unfinalized(qc)
             {
                 self.insert_qc(chain, qc)?;
             }
@@ -176,9 +215,7 @@ impl Certificates {
     pub fn is_ahead_of(&self, progress: &Progress) -> bool {
         let started_term = progress.timeout_certificate.as_ref().map(|tc| tc.data.term);
         let term = progress.high_qc.view().term.max(started_term.unwrap_or_default());
-        let qcs = [&progress.high_qc].into_iter().chain(&progress.finalizing_qc);
-        let final_height = qcs.filter_map(|qc| qc.get_finalized_block()).map(|b| b.height).max();
-        self.term() > term || self.final_block.height > final_height.unwrap_or_default()
+        self.term() > term || self.final_block.height > progress.get_final_height()
     }
 
     fn find_new_final_block(&self, qc: &QuorumCertificate) -> Option<BlockRef> {

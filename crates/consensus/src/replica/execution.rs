@@ -13,6 +13,16 @@ use crate::{Action, ExecutionReport, Task};
 /// Execution pauses while this many final blocks await the disk.
 const MAX_UNPUBLISHED_HEIGHTS: u64 = 64;
 
+/// What the roles need executed.
+#[derive(Default)]
+pub(crate) struct Demand {
+    /// Blocks to fetch and replay, in order of priority.
+    pub blocks: Vec<BlockRef>,
+    /// The held fallback blocks. One enters the tree once it is certified, proposed or in `blocks`.
+    pub fallback_blocks: Vec<Arc<Block>>,
+    pub builds: Vec<(BlockTemplate, Vec<Arc<Batch>>)>,
+}
+
 impl Replica {
     /// Finalizes the executed blocks that the highest finalizing certificate covers, and returns
     /// the blocks that have become final since the last call.
@@ -52,17 +62,8 @@ impl Replica {
         self.new_final_blocks.push(block);
     }
 
-    pub fn start_build(
-        &mut self,
-        context: &mut Context,
-        template: BlockTemplate,
-        candidates: Vec<Arc<Batch>>,
-    ) {
-        self.start_task(context, Task::Build { template, candidates });
-    }
-
     fn can_start_task(&self) -> bool {
-        self.tasks.is_idle()
+        self.applying.is_none()
             && self.tree.finalized().height.0 < self.published_height.0 + MAX_UNPUBLISHED_HEIGHTS
     }
 
@@ -78,29 +79,21 @@ impl Replica {
         }
     }
 
-    fn start_task(&mut self, context: &mut Context, task: Task) {
-        self.tasks.start_task(context, matches!(task, Task::Replay(_)));
-        context.emit(Action::Execute(task));
-    }
-
     pub fn handle_report(&mut self, context: &mut Context, report: &ExecutionReport) {
-        // The build of a fallback block is no task of the replica.
-        if report.is_fallback_build() {
-            return;
+        if let ExecutionReport::Built { template, .. } = report {
+            self.tasks.build_parents.extract_if(.., |parent| *parent == template.parent).next();
         }
-        self.tasks.finish_task();
-        if let ExecutionReport::Replayed { block, result } = report {
-            let duration = self.tasks.finish_replay(context, block);
-            if result.is_ok() {
-                context.data.record_replay(block, duration);
-                self.catch_up.record_replay(context, duration);
-            }
+        if let ExecutionReport::Replayed { block, result } = report
+            && let (Some(duration), Ok(())) = (self.tasks.finish_replay(context, block), result)
+        {
+            context.data.record_replay(block, duration);
+            self.catch_up.record_replay(context, duration);
         }
         match report {
             ExecutionReport::Replayed { block, result: Ok(()) } => {
                 self.tree.set_state(block, BlockState::Executed);
             }
-            ExecutionReport::Built { result: Ok(block), .. } => {
+            ExecutionReport::Built { result: Ok(block), .. } if !block.header().is_fallback() => {
                 self.store_early(context, block);
                 self.tree.insert_block(block.clone());
                 self.tree.set_state(block, BlockState::Executed);
@@ -109,9 +102,9 @@ impl Replica {
             ExecutionReport::Replayed { block, result: Err(error) } => {
                 let is_live = self.tree.set_state(block, BlockState::Invalid);
                 if let (true, ExecutionError::Invalid(reason)) = (is_live, error) {
-                    let (block, reason) = (block.clone(), reason.to_string());
-                    let result =
-                        self.evidence.report(context, Evidence::InvalidBlock { block, reason });
+                    let evidence =
+                        Evidence::InvalidBlock { block: block.clone(), reason: reason.to_string() };
+                    let result = self.evidence.report(context, evidence);
                     result.expect("a block is executed only after its signature has been verified");
                 }
             }
@@ -124,66 +117,68 @@ impl Replica {
                     self.finalize_block(context, block.clone(), proof);
                 }
             }
-            ExecutionReport::Built { result: Err(_), .. } => {}
+            ExecutionReport::Built { .. } => {}
         }
     }
 
-    /// Fetches and executes, in this order of priority: final blocks, the highest certified block,
-    /// the proposed block, the blocks in `required_by_roles`, and the next primary's block.
-    ///
-    /// One task runs at a time, so that the priorities hold when the executor is slow.
-    pub fn execute_blocks(&mut self, context: &mut Context, required_by_roles: &[BlockRef]) {
+    /// Fetches and replays the certified blocks at once. The proposed block, the blocks of `demand`
+    /// and the next primary's block follow in that order, as `TaskTracker::admits_uncertified` allows.
+    pub fn execute_blocks(&mut self, context: &mut Context, demand: Demand) {
+        for (template, candidates) in demand.builds {
+            self.tasks.build_parents.push(template.parent);
+            context.emit(Action::Execute(Task::Build { template, candidates }));
+        }
         if self.load_snapshot(context) {
             return;
         }
         self.apply_synced_block(context);
         let last_synced_height = self.request_final_blocks(context);
+        // After a restart of every node, blocks can be final although no node has published them.
+        let may_replay = self.can_start_task()
+            && (last_synced_height.is_none() || self.catch_up.is_overdue(context));
 
-        self.uncertified_blocks.clear();
-        self.uncertified_blocks.extend(self.find_proposed_block());
-        self.uncertified_blocks.extend(required_by_roles);
-        if !self.fallback_blocks.is_empty() {
-            let required = self.iter_certified_blocks().chain(self.uncertified_blocks.clone());
-            self.insert_required_fallback_blocks(&Vec::from_iter(required));
-        }
+        self.uncertified_blocks =
+            self.find_proposed_block().into_iter().chain(demand.blocks).collect();
         let certified_tips = self.iter_certified_blocks().map(|tip| (tip, true));
         let uncertified_tips = self.uncertified_blocks.iter().map(|&tip| (tip, false));
-        let (mut missing_blocks, mut next_block) = (Vec::new(), None);
-        let is_fallback_due = self.is_fallback_due(context);
-        for (tip, is_certified) in certified_tips.chain(uncertified_tips) {
+        let tips = Vec::from_iter(certified_tips.chain(uncertified_tips));
+        for block in demand.fallback_blocks {
+            if self.tree.is_new(&block) && tips.iter().any(|&(tip, _)| tip == block.to_ref()) {
+                self.evict_blocks(context, Some(&block));
+                self.tree.insert_block(block);
+            }
+        }
+        self.missing_blocks.clear();
+        for (tip, is_certified) in tips {
             match self.tree.get_branch(tip) {
                 // A faulty leader can name a block with any number of uncertified ancestors.
                 Branch::Missing(key) if !is_certified && key != get_key(tip) => {}
                 Branch::Missing(key) if Some(key.0) > last_synced_height => {
-                    missing_blocks.push(key)
+                    self.missing_blocks.push(key)
                 }
-                Branch::Complete(branch) if next_block.is_none() => {
+                Branch::Complete(branch) if may_replay => {
                     let lowest = branch.into_iter().rfind(|e| e.state != BlockState::Executed);
-                    next_block = lowest.filter(|entry| {
-                        entry.state == BlockState::Received
-                            && (is_certified
-                                || !is_fallback_due
-                                || entry.block.batches().is_empty())
-                    });
+                    if let Some(Entry { block, state: BlockState::Received, .. }) = lowest {
+                        self.start_replay(context, block.clone(), is_certified);
+                    }
                 }
                 _ => {}
             }
         }
-        let next_block = next_block
-            .or_else(|| self.find_speculative_block(context).filter(|_| !is_fallback_due));
-        // After a restart of every node, blocks can be final although no node has published them.
-        if let Some(Entry { block, .. }) = next_block
-            && self.can_start_task()
-            && (last_synced_height.is_none() || self.catch_up.is_overdue(context))
-        {
-            let block = block.clone();
-            self.start_task(context, Task::Replay(block.clone()));
-            self.store_early(context, &block);
-            self.tree.set_state(&block, BlockState::Executing);
+        if let Some(entry) = self.find_speculative_block(context).filter(|_| may_replay) {
+            self.start_replay(context, entry.block.clone(), false);
         }
         let leader = context.chain.get_leader(self.certificates.regular_term());
-        context.data.set_required_blocks(&missing_blocks, leader);
-        self.missing_blocks = missing_blocks;
+        context.data.set_required_blocks(&self.missing_blocks, leader);
+    }
+
+    fn start_replay(&mut self, context: &mut Context, block: Arc<Block>, is_certified: bool) {
+        if is_certified || self.tasks.admits_uncertified(&block) {
+            context.emit(Action::Execute(Task::Replay(block.clone())));
+            self.store_early(context, &block);
+            self.tree.set_state(&block, BlockState::Executing);
+            self.tasks.start_replay(context, block);
+        }
     }
 
     /// Returns a primary's block that the leader is likely to propose next. Replaying it now takes
@@ -211,7 +206,7 @@ impl Replica {
             if !self.tree.is_invalid(fetched.block.to_ref()) {
                 self.applying = Some((sender, fetched.proof));
                 let task = Task::Apply { block: fetched.block, results: fetched.results };
-                self.start_task(context, task);
+                context.emit(Action::Execute(task));
             }
         }
     }

@@ -1,5 +1,8 @@
 //! The part of a node that all roles share: it follows certificates, holds and executes blocks,
 //! finalizes them, and recovers and catches up after a start.
+//!
+//! No role can change it. A role reads it, and states what it needs executed in a [`Demand`]. Only
+//! [`Certificates`], which accepts nothing unverified, is lent to the code that forms certificates.
 
 mod admission;
 mod archives;
@@ -8,7 +11,6 @@ mod catch_up;
 mod certificates;
 mod evidence;
 mod execution;
-mod fallback_blocks;
 mod penalties;
 mod proposals;
 mod recovery;
@@ -21,22 +23,22 @@ pub(crate) use archives::Archives;
 pub(crate) use block_tree::{BlockState, BlockTree, ExecutedBlock, get_key};
 pub use catch_up::{SyncItem, SyncProgress, SyncStatus};
 pub(crate) use certificates::{Certificates, VerifiedQc};
-pub(crate) use fallback_blocks::MAX_FALLBACK_BLOCKS_PER_PRODUCER;
+pub(crate) use execution::Demand;
 use hinterland_dissemination::BlockKey;
 use hinterland_types::{
     Block, BlockRef, Chain, Directory, Evidence, FinalityProof, Height, NodeId, NodeState, Nonce,
-    QuorumCertificate, TimeoutCertificate, View,
+    ProducerIndex, VoteData,
 };
+pub(crate) use proposals::VerifiedProposal;
 pub(crate) use recovery::{check_status_quorum, hash_nonce};
 
 use self::catch_up::CatchUp;
 use self::evidence::EvidenceLog;
 use self::penalties::Penalties;
-use self::proposals::VerifiedProposal;
 use self::recovery::Recovery;
 use self::tasks::TaskTracker;
 use crate::context::{Context, PeerError, Ticker};
-use crate::{Instant, Message, NodeSetup, Progress, RecoveryCertificate, Time, Timing};
+use crate::{Instant, NodeSetup, RecoveryCertificate, Time, Timing};
 
 /// A node that lags by more blocks than this, and by more than a block's maximum age, is syncing.
 const MAX_ACTIVE_HEIGHT_LAG: u64 = 2;
@@ -49,9 +51,6 @@ pub(crate) struct Replica {
     /// The directory at the published height.
     directory: Arc<Directory>,
     proposal: Option<VerifiedProposal>,
-    fallback_blocks: Vec<Arc<Block>>,
-    /// The block that the current attempt has chosen.
-    chosen_block: Option<BlockRef>,
     recovery: Recovery,
     /// The node answers reads once it has published this height, which covers any height that it has
     /// reported before its start. `None` until its first recovery. A new epoch does not reset it.
@@ -106,7 +105,6 @@ impl Replica {
             penalties: Penalties::default(),
             directory: setup.directory.clone(),
             proposal: None,
-            fallback_blocks: Vec::new(),
             read_height: None,
             recovery: Recovery::Collecting {
                 nonce: setup.recovery_nonce,
@@ -117,7 +115,6 @@ impl Replica {
             progress_poll: Ticker::default(),
             uncertified_blocks: Vec::new(),
             tasks: TaskTracker::default(),
-            chosen_block: None,
             applying: None,
             new_final_blocks: Vec::new(),
             finalized_block_size: 0,
@@ -132,13 +129,18 @@ impl Replica {
     /// Starts from the synthetic certificate of the new epoch, and recovers in it. The blocks and
     /// the executor's tasks continue.
     pub fn enter_epoch(&mut self, chain: &Chain, nonce: Nonce, now: Time) {
-        (self.certificates, self.proposal) = (Certificates::new(chain), None);
+        self.certificates = Certificates::new(chain);
+        self.proposal = None;
         self.recovery = Recovery::Collecting { nonce, resend: Ticker::default() };
         self.progress = (chain.start_block().height, now.monotonic);
     }
 
     pub fn certificates(&self) -> &Certificates {
         &self.certificates
+    }
+
+    pub fn certificates_mut(&mut self) -> &mut Certificates {
+        &mut self.certificates
     }
 
     pub fn tree(&self) -> &BlockTree {
@@ -149,18 +151,14 @@ impl Replica {
         &self.directory
     }
 
-    pub fn is_offender(&self, node: NodeId) -> bool {
-        self.evidence.is_offender(node)
+    pub fn is_offender(&self, producer: ProducerIndex) -> bool {
+        self.evidence.is_offender(producer.into())
     }
 
-    /// Iterates over the final, chosen and certified blocks, in order of priority.
-    fn iter_certified_blocks(&self) -> impl Iterator<Item = BlockRef> + use<> {
-        let justify_block = self.get_proposal().map(|proposal| proposal.justify.block());
-        [self.certificates.final_block()]
-            .into_iter()
-            .chain(self.chosen_block)
-            .chain([self.certificates.high_qc().block()])
-            .chain(justify_block)
+    /// Iterates over the final block and the certified ones above it, in order of priority.
+    fn iter_certified_blocks(&self) -> impl Iterator<Item = BlockRef> {
+        let certified = self.certificates.iter_unfinalized_qcs().map(|qc| qc.block());
+        [self.certificates.final_block()].into_iter().chain(certified)
     }
 
     pub fn published_height(&self) -> Height {
@@ -172,16 +170,9 @@ impl Replica {
         self.progress.1
     }
 
-    /// Returns when a stall starts, unless a new block becomes final before then. No term would end
-    /// the wait for this node's own executor, so a replay beyond its budget defers it.
-    pub fn find_stall_start(&self, context: &Context) -> Option<Instant> {
-        let ready_at = self.tasks.find_overrun_end(context)? + context.timing.overrun_allowance;
-        Some(ready_at.max(self.progress_at() + context.timing.stall_timeout))
-    }
-
-    /// When the replay of a block within `base_block_size` last exceeded its budget.
-    pub fn overload_at(&self) -> Instant {
-        self.tasks.overload_at()
+    /// Returns when the replay of a block within `base_block_size` was last beyond its budget.
+    pub fn get_overload_time(&self, context: &Context) -> Instant {
+        self.tasks.get_overload_time(context)
     }
 
     /// Returns whether a quorum's statuses have arrived, so that `high_qc` covers every lock.
@@ -233,35 +224,9 @@ impl Replica {
         self.directory = directory;
     }
 
-    pub fn merge_progress(&mut self, chain: &Chain, progress: &Progress) -> Result<(), PeerError> {
-        Ok(self.certificates.merge(chain, progress)?)
-    }
-
-    /// See [`Certificates::resolve_qc`].
-    pub fn resolve_qc(
-        &mut self,
-        chain: &Chain,
-        qc: &QuorumCertificate,
-    ) -> Result<VerifiedQc, PeerError> {
-        Ok(self.certificates.resolve_qc(chain, qc)?)
-    }
-
-    /// Inserts a certificate that this node has aggregated and verified itself.
-    pub fn insert_own_qc(&mut self, qc: QuorumCertificate) -> VerifiedQc {
-        self.certificates.insert_verified_qc(qc)
-    }
-
-    pub fn insert_timeout_certificate(
-        &mut self,
-        chain: &Chain,
-        certificate: &TimeoutCertificate,
-    ) -> Result<(), PeerError> {
-        Ok(self.certificates.insert_timeout_certificate(chain, certificate)?)
-    }
-
-    /// See [`BlockTree::record_vote`].
-    pub fn record_vote(&mut self, tip: BlockRef, view: View) -> Vec<Arc<Block>> {
-        self.tree.record_vote(tip, view)
+    /// Keeps the blocks that `vote` has stored, which may get a certificate.
+    pub fn record_vote(&mut self, vote: VoteData) {
+        self.tree.record_vote(vote.block, vote.view);
     }
 
     pub fn report_evidence(
@@ -302,13 +267,5 @@ impl Replica {
             self.progress.1 = self.progress.1.max(recovery_start);
         }
         Ok(())
-    }
-
-    pub fn create_progress_message(&self) -> Message {
-        Message::Progress(Arc::new(self.certificates.create_progress()))
-    }
-
-    pub fn send_progress(&self, context: &mut Context, peer: NodeId) {
-        context.send(peer, self.create_progress_message());
     }
 }

@@ -4,25 +4,40 @@ use std::sync::Arc;
 
 use hinterland_types::{BlockRef, Evidence, NodeId, View, VoteData};
 
-use super::{BlockState, Replica, VerifiedQc};
+use super::{BlockState, BlockTree, Replica, VerifiedQc};
 use crate::Proposal;
 use crate::context::{Context, PeerError};
 
 /// A proposal whose leader signature and justification are valid.
 pub(crate) struct VerifiedProposal {
-    pub proposal: Arc<Proposal>,
+    pub message: Arc<Proposal>,
     pub justify: VerifiedQc,
     /// The assigned producer's block as the leader has received it.
     leader_block: Option<BlockRef>,
 }
 
 impl VerifiedProposal {
+    pub fn new(message: Arc<Proposal>, justify: VerifiedQc) -> Self {
+        Self { message, justify, leader_block: None }
+    }
+
     pub fn data(&self) -> VoteData {
-        self.proposal.signed.data
+        self.message.signed.data
     }
 
     pub fn is_ahead(&self) -> bool {
-        self.proposal.find_assigned_producer().is_some()
+        self.message.find_assigned_producer().is_some()
+    }
+
+    /// Returns the block that the proposal names, or else one of the assigned producer that has not
+    /// failed replay. Only in that case, and on the leader's word, can it be absent.
+    pub fn find_block(&self, tree: &BlockTree) -> Option<BlockRef> {
+        let VoteData { block, justify_block, .. } = self.data();
+        let Some(producer) = self.message.find_assigned_producer() else { return Some(block) };
+        let blocks = tree.iter_regular_children(justify_block, block.slot);
+        let blocks = blocks.filter(|entry| entry.block.header().producer == producer);
+        let first = blocks.min_by_key(|entry| entry.state == BlockState::Received);
+        first.map(|entry| entry.block.to_ref()).or(self.leader_block)
     }
 }
 
@@ -35,20 +50,8 @@ impl Replica {
         })
     }
 
-    /// Returns the block that the proposal names, or else one of the assigned producer that has not
-    /// failed replay. Only in that case, and on the leader's word, can it be absent.
-    pub fn find_proposed_block(&self) -> Option<BlockRef> {
-        let proposal = self.get_proposal()?;
-        let VoteData { block, justify_block, .. } = proposal.data();
-        let Some(producer) = proposal.proposal.find_assigned_producer() else { return Some(block) };
-        let blocks = self.tree.iter_children(justify_block).filter(|entry| {
-            let header = entry.block.header();
-            (header.producer, header.slot) == (producer, block.slot)
-                && entry.state != BlockState::Invalid
-                && !header.is_fallback()
-        });
-        let first = blocks.min_by_key(|entry| entry.state == BlockState::Received);
-        first.map(|entry| entry.block.to_ref()).or(proposal.leader_block)
+    pub(super) fn find_proposed_block(&self) -> Option<BlockRef> {
+        self.get_proposal()?.find_block(&self.tree)
     }
 
     pub fn handle_proposal(
@@ -57,7 +60,7 @@ impl Replica {
         proposal: &Arc<Proposal>,
     ) -> Result<(), PeerError> {
         let signed = &proposal.signed;
-        let latest = self.proposal.as_ref().map(|latest| &latest.proposal.signed);
+        let latest = self.proposal.as_ref().map(|latest| &latest.message.signed);
         // A proposal of a later term counts only if its justification proves that term.
         if signed.data.view.term != self.certificates.term().max(proposal.justify.view().term)
             || latest.is_some_and(|l| signed.data.view < l.data.view || signed.data == l.data)
@@ -73,13 +76,9 @@ impl Replica {
         }
         let justify = self.certificates.resolve_qc(context.chain, &proposal.justify)?;
         if justify.create_vote_data(signed.data.view, signed.data.block) == signed.data {
-            self.set_proposal(proposal.clone(), justify);
+            self.proposal = Some(VerifiedProposal::new(proposal.clone(), justify));
         }
         Ok(())
-    }
-
-    pub fn set_proposal(&mut self, proposal: Arc<Proposal>, justify: VerifiedQc) {
-        self.proposal = Some(VerifiedProposal { proposal, justify, leader_block: None });
     }
 
     pub fn handle_proposed_block(

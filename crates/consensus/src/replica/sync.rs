@@ -57,7 +57,8 @@ impl Replica {
     /// Continues the download of a snapshot. Returns whether the executor should wait for it.
     pub(super) fn load_snapshot(&mut self, context: &mut Context) -> bool {
         let position = self.get_position();
-        match self.catch_up.advance_snapshot(context, &position, !self.tasks.is_idle()) {
+        let is_busy = self.applying.is_some() || self.tasks.iter_blocks().next().is_some();
+        match self.catch_up.advance_snapshot(context, &position, is_busy) {
             SnapshotState::Idle => false,
             SnapshotState::Loading => {
                 self.catch_up.send_requests(context, &position, None);

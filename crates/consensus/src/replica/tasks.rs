@@ -1,59 +1,55 @@
-//! The executor's running tasks, and the replays that have exceeded their budget.
+//! The executor's running replays and builds.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_types::Block;
+use hinterland_types::{Block, BlockRef};
 
 use crate::Instant;
 use crate::context::Context;
 
 #[derive(Default)]
 pub(super) struct TaskTracker {
-    running_count: usize,
-    /// When the running replay started.
-    replay_started_at: Option<Instant>,
-    /// When the latest replay that exceeded the budget ended.
-    overrun_at: Instant,
-    /// The same for a block within `base_block_size`.
+    /// Each with the time of its start.
+    replays: Vec<(Arc<Block>, Instant)>,
+    pub build_parents: Vec<BlockRef>,
+    /// When the latest replay that `is_overload` ended.
     overload_at: Instant,
 }
 
+/// Returns whether a replay of a block within `base_block_size` has exceeded its budget.
+fn is_overload(context: &Context, (block, started_at): &(Arc<Block>, Instant)) -> bool {
+    block.header().confirmation_count <= context.chain.parameters().base_block_size
+        && context.is_due(*started_at + context.timing.replay_budget)
+}
+
 impl TaskTracker {
-    pub fn is_idle(&self) -> bool {
-        self.running_count == 0
+    /// Iterates over the blocks that a task replays or extends.
+    pub fn iter_blocks(&self) -> impl Iterator<Item = BlockRef> {
+        self.replays.iter().map(|(block, _)| block.to_ref()).chain(self.build_parents.clone())
     }
 
-    pub fn overload_at(&self) -> Instant {
-        self.overload_at
+    /// Uncertified blocks replay one at a time, which bounds the work that faulty nodes can cause.
+    /// Empty ones have their own queue, so a fallback block waits for no batch.
+    pub fn admits_uncertified(&self, block: &Block) -> bool {
+        self.replays
+            .iter()
+            .all(|(other, _)| other.batches().is_empty() != block.batches().is_empty())
     }
 
-    pub fn start_task(&mut self, context: &Context, is_replay: bool) {
-        self.running_count += 1;
-        if is_replay {
-            self.replay_started_at = Some(context.now.monotonic);
-        }
-    }
-
-    pub fn finish_task(&mut self) {
-        self.running_count = self.running_count.saturating_sub(1);
+    pub fn start_replay(&mut self, context: &Context, block: Arc<Block>) {
+        self.replays.push((block, context.now.monotonic));
     }
 
     /// Returns how long the replay of `block` took.
-    pub fn finish_replay(&mut self, context: &Context, block: &Block) -> Duration {
-        let now = context.now.monotonic;
-        let duration = now.duration_since(self.replay_started_at.take().unwrap_or(now));
-        if duration >= context.timing.replay_budget {
-            self.overrun_at = now;
-            if block.header().confirmation_count <= context.chain.parameters().base_block_size {
-                self.overload_at = now;
-            }
-        }
-        duration
+    pub fn finish_replay(&mut self, context: &Context, block: &Block) -> Option<Duration> {
+        self.overload_at = self.get_overload_time(context);
+        let (_, started_at) = self.replays.extract_if(.., |r| r.0.id() == block.id()).next()?;
+        Some(context.now.monotonic.duration_since(started_at))
     }
 
-    /// Returns when the latest overrun ended, or `None` while it lasts.
-    pub fn find_overrun_end(&self, context: &Context) -> Option<Instant> {
-        let budget_end = self.replay_started_at.map(|at| at + context.timing.replay_budget);
-        budget_end.is_none_or(|end| !context.is_due(end)).then_some(self.overrun_at)
+    pub fn get_overload_time(&self, context: &Context) -> Instant {
+        let is_overloaded = self.replays.iter().any(|replay| is_overload(context, replay));
+        if is_overloaded { context.now.monotonic } else { self.overload_at }
     }
 }

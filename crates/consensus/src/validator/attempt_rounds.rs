@@ -3,7 +3,7 @@
 //! Until the attempt closes, the validator locks only certificates that it has accepted. So every
 //! honest validator can cast the same vote in round 3.
 
-use hinterland_types::{Round, Term, View};
+use hinterland_types::{BlockRef, Round, Term, View};
 
 use crate::context::Context;
 use crate::fallback::{Attempt, AttemptPhase};
@@ -44,16 +44,17 @@ fn choose_round(
 
 pub(super) fn vote_in_attempt(
     context: &mut Context,
-    replica: &mut Replica,
+    replica: &Replica,
     voter: &mut Voter,
     attempt: &Attempt,
+    choice: Option<BlockRef>,
 ) {
     let high_qc = replica.certificates().high_qc();
     let (phase, _) = attempt.get_phase(context.now.monotonic);
     let round = choose_round(attempt.term(), phase, attempt.high_qc().view(), high_qc.view());
     let (justify, block) = match round {
         AttemptRound::AgreedCommit => (high_qc.clone(), Some(high_qc.block())),
-        _ => (attempt.high_qc().clone(), replica.chosen_block()),
+        _ => (attempt.high_qc().clone(), choice),
     };
     let view = round.to_view(attempt.term());
     if voter.can_vote(replica)

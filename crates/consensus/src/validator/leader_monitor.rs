@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use hinterland_types::{NodeId, Role, Slot, Term};
+use hinterland_types::{Height, NodeId, Role, Slot, Term};
 
 use super::pacemaker::Target;
 use super::suspicion::Suspicion;
-use super::terms::{get_next_leader_term, get_next_standby_term};
+use super::terms::{get_handover_term, get_next_leader_term, get_next_standby_term};
 use crate::context::Context;
 use crate::replica::Replica;
 use crate::{Instant, TimeoutReason};
@@ -23,7 +23,7 @@ struct TermState {
 }
 
 #[derive(Default)]
-pub(super) struct LeaderMonitor {
+pub(crate) struct LeaderMonitor {
     pub suspicion: Suspicion,
     /// When the timers started, which is once recovery has the statuses.
     started_at: Option<Instant>,
@@ -34,8 +34,8 @@ pub(super) struct LeaderMonitor {
 }
 
 impl LeaderMonitor {
-    pub fn is_leader_suspected(&self) -> bool {
-        self.is_leader_suspected
+    pub fn get_handover_term(&self, context: &Context, final_height: Height) -> Term {
+        get_handover_term(context.chain, self.current.term, final_height, self.is_leader_suspected)
     }
 
     pub fn handle_heartbeat(
@@ -81,11 +81,11 @@ impl LeaderMonitor {
         let term = replica.certificates().regular_term();
         let is_first = self.started_at.is_none();
         self.started_at.get_or_insert(now);
-        if is_first || context.chain.get_leader(term) != context.chain.get_leader(self.current.term)
-        {
+        let leader = context.chain.get_leader(term);
+        if is_first || leader != context.chain.get_leader(self.current.term) {
             self.leader_since = now;
             self.is_leader_suspected = false;
-            self.suspicion.start_leader(context);
+            self.suspicion.start_leader(context, is_first || leader.role == Role::Producer);
         }
         if is_first || term != self.current.term {
             self.current = TermState { term, heartbeat_at: now, ..Default::default() };

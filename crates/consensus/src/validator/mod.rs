@@ -10,25 +10,25 @@ mod terms;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use hinterland_types::{Block, Hash, NodeId, Role, Term, TimeoutCertificate, View, Vote};
+use hinterland_types::{Hash, NodeId, Role, View, Vote};
 
 use self::attempt_rounds::vote_in_attempt;
 use self::leader_monitor::LeaderMonitor;
 use self::pacemaker::Pacemaker;
 use self::rounds::Rounds;
-use crate::context::{Context, PeerError};
+use crate::context::Context;
 use crate::fallback::Fallback;
 use crate::replica::Replica;
-use crate::voter::{Voter, VotingState};
+use crate::voter::Voter;
 use crate::{Instant, Message, Proposal, Status, StatusData};
 
 /// A block's two rounds.
 const RECENT_VOTE_COUNT: usize = 2;
 
 pub(crate) struct Validator {
-    voter: Voter,
-    pacemaker: Pacemaker,
-    monitor: LeaderMonitor,
+    pub voter: Voter,
+    pub pacemaker: Pacemaker,
+    pub monitor: LeaderMonitor,
     rounds: Rounds,
     /// The latest votes that have been sent, oldest first.
     recent_votes: VecDeque<Arc<Vote>>,
@@ -48,27 +48,13 @@ impl Validator {
         }
     }
 
-    pub fn into_voting_state(self) -> VotingState {
-        self.voter.into_voting_state()
-    }
-
-    pub fn handle_persisted(&mut self, sequence: u64) {
-        self.voter.handle_persisted(sequence);
-    }
-
     /// Repeats what a leader may have missed.
     pub fn handle_connection(&self, context: &mut Context, replica: &Replica, peer: NodeId) {
-        if matches!(peer.role, Role::Leader | Role::Producer) {
+        if peer.role.can_lead() {
             self.pacemaker.repeat_timeouts(context, replica, peer);
             for vote in &self.recent_votes {
                 context.send(peer, Message::Vote(vote.clone()));
             }
-        }
-    }
-
-    pub fn handle_final_block(&mut self, context: &Context, block: &Block) {
-        if !block.header().is_fallback() {
-            self.monitor.suspicion.record_final_block(context, block.header().producer);
         }
     }
 
@@ -81,31 +67,6 @@ impl Validator {
         let high_view = replica.certificates().high_qc().view();
         for vote in self.recent_votes.iter().filter(|vote| vote.data.view > high_view) {
             send_vote(context, vote);
-        }
-    }
-
-    pub fn handle_heartbeat(
-        &mut self,
-        context: &Context,
-        sender: NodeId,
-        term: Term,
-        handback_term: Option<Term>,
-    ) {
-        self.monitor.handle_heartbeat(context, sender, term, handback_term);
-    }
-
-    pub fn handle_join(
-        &mut self,
-        context: &Context,
-        replica: &Replica,
-        certificate: &TimeoutCertificate,
-    ) -> Result<(), PeerError> {
-        self.pacemaker.handle_join(context, replica, certificate)
-    }
-
-    pub fn handle_complaint(&mut self, context: &Context, replica: &Replica, sender: NodeId) {
-        if let Some(producer) = sender.as_producer() {
-            self.monitor.suspicion.handle_complaint(context, producer, replica.overload_at());
         }
     }
 
@@ -130,7 +91,7 @@ impl Validator {
         }
     }
 
-    pub fn advance(&mut self, context: &mut Context, replica: &mut Replica, fallback: &Fallback) {
+    pub fn advance(&mut self, context: &mut Context, replica: &Replica, fallback: &Fallback) {
         if !self.voter.recover_lock(context, replica) {
             return;
         }
@@ -145,7 +106,10 @@ impl Validator {
         self.monitor.observe_chain(context, replica);
         self.pacemaker.advance(context, replica, fallback, &mut self.monitor, &self.voter);
         match fallback.attempt() {
-            Some(attempt) => vote_in_attempt(context, replica, &mut self.voter, attempt),
+            Some(attempt) => {
+                let choice = fallback.find_choice(context, replica.tree());
+                vote_in_attempt(context, replica, &mut self.voter, attempt, choice)
+            }
             None => self.rounds.advance(context, replica, &mut self.voter),
         }
     }

@@ -13,7 +13,6 @@ use std::sync::Arc;
 use hinterland_types::{NodeId, SignatureShare, Term, TimeoutCertificate};
 
 use super::leader_monitor::LeaderMonitor;
-use super::terms::get_handover_term;
 use crate::context::{Context, PeerError, Ticker};
 use crate::fallback::{AttemptPhase, Fallback};
 use crate::replica::Replica;
@@ -58,7 +57,7 @@ impl State {
 }
 
 #[derive(Default)]
-pub(super) struct Pacemaker {
+pub(crate) struct Pacemaker {
     /// The later regular terms that f + 1 validators have asked for.
     joined_terms: BTreeSet<Term>,
     /// The timeouts that are being repeated.
@@ -91,7 +90,7 @@ impl Pacemaker {
         }
     }
 
-    pub fn advance(
+    pub(super) fn advance(
         &mut self,
         context: &mut Context,
         replica: &Replica,
@@ -133,22 +132,18 @@ fn poll_state(
     if let Some(attempt) = fallback.attempt() {
         let (phase, ends_at) = attempt.get_phase(context.now.monotonic);
         ends_at.into_iter().for_each(|deadline| context.set_timer(deadline));
-        let has_choice = replica.chosen_block().is_some();
-        return State::Attempting { phase, has_choice, is_skipped: fallback.is_attempt_skipped() };
+        let has_choice = fallback.find_choice(context, replica.tree()).is_some();
+        let is_skipped = fallback.resume.is_skipped(attempt.term());
+        return State::Attempting { phase, has_choice, is_skipped };
     }
     // Without a fallback block no producer is reachable, and no other term would help.
-    let is_stalled = replica.iter_fallback_blocks().next().is_some()
-        && replica.find_stall_start(context).is_some_and(|start| context.poll_deadline(start));
+    let is_stalled = fallback.blocks.iter().next().is_some()
+        && context.poll_deadline(replica.progress_at() + context.timing.stall_timeout);
     let certificates = replica.certificates();
     if !certificates.term().is_attempt() {
         return State::Following { replacement: monitor.poll_replacement(context), is_stalled };
     }
-    let standby_term = get_handover_term(
-        context.chain,
-        certificates.regular_term(),
-        certificates.final_block().height,
-        monitor.is_leader_suspected(),
-    );
+    let standby_term = monitor.get_handover_term(context, certificates.final_block().height);
     State::HandingOver { standby_term, is_stalled }
 }
 

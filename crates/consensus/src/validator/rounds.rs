@@ -10,7 +10,7 @@ use hinterland_types::{BlockRef, Term, View, VoteData};
 
 use crate::Message;
 use crate::context::Context;
-use crate::replica::{Replica, VerifiedQc, get_key};
+use crate::replica::{Replica, VerifiedQc};
 use crate::voter::Voter;
 
 /// The number of votes for new blocks in one term on one justification. It bounds the memory and
@@ -36,7 +36,7 @@ impl Rounds {
         self.refused_view = None;
     }
 
-    pub fn advance(&mut self, context: &mut Context, replica: &mut Replica, voter: &mut Voter) {
+    pub fn advance(&mut self, context: &mut Context, replica: &Replica, voter: &mut Voter) {
         if let Some(proposal) = replica.get_proposal().filter(|proposal| proposal.is_ahead()) {
             self.ahead_view = Some(proposal.data().view);
         }
@@ -102,17 +102,17 @@ impl Rounds {
             }
             return None;
         }
-        Some((view, proposal.justify.clone(), replica.find_proposed_block()?))
+        Some((view, proposal.justify.clone(), proposal.find_block(replica.tree())?))
     }
 
     /// The conditions on an uncertified block that safety does not depend on: its slot is current,
     /// so that block timestamps follow real time, and few certified blocks can await replay.
     fn admits_new_block(&self, context: &mut Context, replica: &Replica, data: &VoteData) -> bool {
-        let (timing, block) = (context.timing, data.block);
+        let timing = context.timing;
+        let block = data.block;
+        let held = replica.tree().find_block(block);
         let is_fallback = block.slot == data.justify_block.slot.next()
-            && replica.tree().get_entry(get_key(block)).is_some_and(|entry| {
-                entry.block.header().is_fallback() && entry.block.batches().is_empty()
-            });
+            && held.is_some_and(|held| held.header().is_fallback() && held.batches().is_empty());
         let max_height = replica.tree().finalized().height.0 + timing.max_unfinalized_heights;
         context.poll_deadline(context.get_slot_deadline(block.slot, timing.clock_skew_allowance))
             && (is_fallback || context.get_slot_age(block.slot) <= timing.max_block_age)

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use hinterland_types::{ProducerIndex, View, VoteData};
+use hinterland_types::{BlockHeader, ProducerIndex, View, VoteData};
 
 use crate::context::Context;
+use crate::replica::Replica;
 use crate::{Instant, TimeoutReason};
 
 /// The number of late events in a row that first make a leader suspect.
@@ -26,13 +27,15 @@ impl LatenessCounter {
     /// Returns whether the limit has been reached.
     fn record_event(&mut self, is_late: bool) -> bool {
         if !is_late {
-            (self.late_count, self.timely_count) = (0, self.timely_count.saturating_add(1));
+            self.late_count = 0;
+            self.timely_count = self.timely_count.saturating_add(1);
             if self.timely_count >= TIMELY_RESET_COUNT {
                 self.backoff_exponent = 0;
             }
             return false;
         }
-        (self.late_count, self.timely_count) = (self.late_count + 1, 0);
+        self.late_count += 1;
+        self.timely_count = 0;
         let has_reached_limit = self.late_count >= INITIAL_LATE_LIMIT << self.backoff_exponent;
         if has_reached_limit {
             self.late_count = 0;
@@ -47,12 +50,14 @@ struct ProducerRecord {
     last_block_at: Instant,
     /// The number of terms that the producer's complaints have ended since its last final block.
     complaint_count: u64,
-    has_complained_in_term: bool,
+    has_complained: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Suspicion {
-    leader_since: Instant,
+    /// When the latest standby began to lead. Dedicated leaders do not restart the omission timeout,
+    /// or faulty ones could each use it up between any two standbys.
+    rotation_started_at: Instant,
     /// Why the leader should be replaced, and until when.
     verdict: Option<(TimeoutReason, Instant)>,
     /// The view and the time of the vote whose certificate is awaited.
@@ -66,13 +71,15 @@ impl Suspicion {
         self.verdict.filter(|&(_, expiry)| !context.is_due(expiry)).map(|(reason, _)| reason)
     }
 
-    pub fn start_leader(&mut self, context: &Context) {
-        self.leader_since = context.now.monotonic;
+    pub fn start_leader(&mut self, context: &Context, starts_rotation: bool) {
         self.verdict = None;
         self.awaited_vote = None;
         self.certificates.late_count = 0;
-        for record in self.producers.values_mut() {
-            record.complaint_count += u64::from(std::mem::take(&mut record.has_complained_in_term));
+        if starts_rotation {
+            self.rotation_started_at = context.now.monotonic;
+            for record in self.producers.values_mut() {
+                record.complaint_count += u64::from(std::mem::take(&mut record.has_complained));
+            }
         }
     }
 
@@ -92,26 +99,25 @@ impl Suspicion {
         }
     }
 
-    pub fn record_final_block(&mut self, context: &Context, producer: ProducerIndex) {
-        let last_block_at = context.now.monotonic;
-        self.producers.insert(producer, ProducerRecord { last_block_at, ..Default::default() });
+    pub fn record_final_block(&mut self, context: &Context, header: &BlockHeader) {
+        if !header.is_fallback() {
+            let record =
+                ProducerRecord { last_block_at: context.now.monotonic, ..Default::default() };
+            self.producers.insert(header.producer, record);
+        }
     }
 
     /// Accepts the complaint of a producer that has had no final block for the omission timeout.
     /// An honest producer reaches its own standby within one rotation of complaints, so the timeout
-    /// doubles with each further rotation. It restarts at `overload_at`, which no leader can remedy.
-    pub fn handle_complaint(
-        &mut self,
-        context: &Context,
-        producer: ProducerIndex,
-        overload_at: Instant,
-    ) {
-        let record = self.producers.entry(producer).or_default();
+    /// doubles with each further rotation. It restarts at an overload, which no leader can remedy.
+    pub fn handle_complaint(&mut self, context: &Context, replica: &Replica, index: ProducerIndex) {
+        let overload_at = replica.get_overload_time(context);
+        let record = self.producers.entry(index).or_default();
         let rotation_count = record.complaint_count / context.chain.rotation_length();
         let backoff = 1 << rotation_count.min(MAX_BACKOFF_EXPONENT.into());
-        let omitted_since = record.last_block_at.max(self.leader_since).max(overload_at);
+        let omitted_since = record.last_block_at.max(self.rotation_started_at).max(overload_at);
         if context.now.monotonic >= omitted_since + context.timing.omission_timeout * backoff {
-            record.has_complained_in_term = true;
+            record.has_complained = true;
             self.suspect_leader(context, TimeoutReason::ProducerComplaint);
         }
     }

@@ -105,7 +105,7 @@ impl Voter {
     pub fn cast_vote(
         &mut self,
         context: &mut Context,
-        replica: &mut Replica,
+        replica: &Replica,
         data: VoteData,
         justify: &VerifiedQc,
         block: ExecutedBlock,
@@ -114,12 +114,17 @@ impl Voter {
         self.decided_view = self.decided_view.max(data.view);
         match self.safety_rules.sign_vote(context.chain, data, justify, block) {
             Ok(vote) => {
-                let blocks = replica.record_vote(data.block, data.view);
+                let blocks = replica.tree().list_unstored_blocks(data.block);
                 self.persist_record(context, replica, blocks);
                 self.pending_vote = Some(vote);
             }
             Err(error) => tracing::debug!(%error, "refusing to vote"),
         }
+    }
+
+    /// Returns the vote whose blocks are being stored.
+    pub fn find_pending_vote(&self) -> Option<VoteData> {
+        self.pending_vote.as_ref().map(|vote| vote.data)
     }
 
     /// Rule 4: a vote leaves only once the record that forbids a conflicting one is durable.

@@ -1,213 +1,206 @@
-//! Timed attacks on the fallback. Three leaders, six producers and one of four validators are
-//! Byzantine, every message takes δ, and the honest producer takes 450 ms per block.
+//! Timed attacks on the fallback, and the limits of P5 that they reach.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::mpsc::{Receiver, channel};
-
-use hinterland_consensus::{EndorsedItem, Item};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use self::Anchor::*;
-use self::Payload::*;
+use crate::adversary::Anchor::{self, *};
+use crate::adversary::Payload::{self, *};
+use crate::adversary::*;
 use crate::support::*;
 
-const DELAY_MS: u64 = 50;
-const STEP_MS: u64 = 210;
-const MAX_GAP: Duration = Duration::from_millis(4_200);
-const HONEST: &[NodeId] = &[validator(0), validator(1), validator(2), producer(6)];
-/// With the faulty validator they are a quorum.
-const VOTERS: &[NodeId] = &[validator(0), validator(1)];
-const FIRST: &[NodeId] = &[validator(0)];
-const LAST: &[NodeId] = &[validator(2)];
-const STANDBY: &[NodeId] = &[producer(6)];
+const TIMELY: Environment =
+    Environment { delay_ms: 50, replay_ms: 400, has_slow_fault: false, load: NO_LOAD };
+/// No replay is slow, so that the trades before the attack settle.
+const SLOW_COLLECTOR: Environment = Environment {
+    replay_ms: 200,
+    has_slow_fault: true,
+    load: Load { interval: Duration::from_secs(100), trade_count: 1 },
+    ..TIMELY
+};
+const MAX_GAP: Duration = Duration::from_millis(4_100);
 
-#[derive(Debug, Clone, Copy)]
-enum Anchor {
-    LastFinalBlock,
-    /// When the recipient enters its first attempt, which is one step before its clock starts.
-    AttemptEntry,
-}
-
-#[derive(Debug, Clone, Copy)]
-enum Payload {
-    ValidBlock(u16),
-    InvalidBlock(u16),
-    /// The highest certificate that the faulty validator's vote completes.
-    HighQc,
-}
-
-/// `payload` arrives `offset_ms` after `anchor`, endorsed by `endorsement_count` faulty standbys.
-#[derive(Debug, Clone, Copy)]
-struct Delivery {
+fn deliver(
     anchor: Anchor,
     offset_ms: u64,
     payload: Payload,
     recipients: &'static [NodeId],
-    endorsement_count: u16,
+) -> Vec<Delivery> {
+    vec![Delivery { anchor, offset_ms, payload, recipients }]
 }
 
-fn deliver_early(payload: Payload, recipients: &'static [NodeId]) -> Delivery {
-    Delivery { anchor: LastFinalBlock, offset_ms: 900, payload, recipients, endorsement_count: 0 }
-}
-
-/// Arrives just before a recipient stops accepting items with `endorsement_count` endorsements.
-fn deliver_late(
+/// Arrives just before the recipients stop accepting items with `count` endorsements.
+fn deliver_at_deadline(
+    count: u16,
     payload: Payload,
     recipients: &'static [NodeId],
-    endorsement_count: u16,
-) -> Delivery {
-    let half_step_count = 2 * u64::from(endorsement_count + 1) + u64::from(recipients == STANDBY);
-    let offset_ms = half_step_count * STEP_MS / 2 - 3;
-    Delivery { anchor: AttemptEntry, offset_ms, payload, recipients, endorsement_count }
+) -> Vec<Delivery> {
+    let half_step_count = 2 * u64::from(count) + u64::from(recipients == STANDBY);
+    deliver(Clock, half_step_count * STEP_MS / 2 - 3, payload, recipients)
 }
 
-struct Adversary {
-    cluster: Cluster,
-    messages: Receiver<(NodeId, Message)>,
-    attempts: BTreeMap<NodeId, (Term, Duration)>,
-    fallback_headers: BTreeMap<u16, BlockHeader>,
-    votes: BTreeMap<(View, BlockId), (VoteData, BTreeSet<NodeId>)>,
+fn reveal_qc(rank: usize, recipients: &'static [NodeId]) -> Vec<Delivery> {
+    deliver_at_deadline(6, Qc { rank, endorsement_count: 6 }, recipients)
 }
 
-impl Adversary {
-    /// From now on the faulty nodes send only heartbeats and, if `hides_block`, a block to `VOTERS`.
-    fn start(hides_block: bool) -> Result<Self, Violation> {
-        let link = LinkQuality::with_delay_ms(DELAY_MS, DELAY_MS);
-        let scripted_nodes = list_nodes(0..3, 0..6, 3..4);
-        let mut cluster =
-            start_cluster(ClusterConfig { link, scripted_nodes, ..create_config(4) })?;
-        let is_last = |entry: &FinalBlock| entry.block.header().slot == Slot(7);
-        assert!(cluster.run_until(SECOND, |cluster| cluster.final_blocks().iter().any(is_last))?);
-        let (message_sender, messages) = channel();
-        cluster.set_interceptor(move |Envelope { sender, recipient, message, .. }| {
-            message_sender.send((sender, message.clone())).ok()?;
-            let is_block = message.find_block_header().is_some();
-            match message {
-                Message::FallbackBlock(_) if sender == producer(6) => {
-                    Some(Duration::from_millis(450))
-                }
-                Message::Heartbeat | Message::LeaderHeartbeat { .. } => Some(Duration::ZERO),
-                _ if is_block && hides_block && VOTERS.contains(&recipient) => Some(Duration::ZERO),
-                _ => HONEST.contains(&sender).then_some(Duration::ZERO),
-            }
-        });
-        Ok(Self {
-            cluster,
-            messages,
-            attempts: BTreeMap::new(),
-            fallback_headers: BTreeMap::new(),
-            votes: BTreeMap::new(),
-        })
-    }
-
-    fn observe_messages(&mut self) {
-        for (sender, message) in self.messages.try_iter() {
-            match message {
-                Message::Item(item) => {
-                    self.attempts.entry(sender).or_insert((item.term, self.cluster.now()));
-                }
-                Message::FallbackBlock(signed) => {
-                    self.fallback_headers
-                        .entry(signed.header.producer.0)
-                        .or_insert(signed.header.clone());
-                }
-                Message::Vote(vote) if HONEST.contains(&sender) => {
-                    let entry = self.votes.entry((vote.data.view, vote.data.block.id));
-                    entry.or_insert((vote.data, BTreeSet::new())).1.insert(sender);
-                }
-                _ => {}
-            }
-        }
-    }
-
-    fn send_payload(&mut self, delivery: Delivery, recipient: NodeId) -> Option<()> {
-        let fixture = self.cluster.fixture();
-        let sign_header =
-            |header| Item::Block(fixture.sign_block(header, vec![]).signed_header().clone());
-        let item =
-            match delivery.payload {
-                ValidBlock(index) => sign_header(self.fallback_headers[&index].clone()),
-                InvalidBlock(index) => sign_header(BlockHeader {
-                    state_root: Hash::ZERO,
-                    ..self.fallback_headers[&index].clone()
-                }),
-                HighQc => Item::Qc(fixture.certify(
-                    self.votes.values().rfind(|(_, voters)| voters.len() >= VOTERS.len())?.0,
-                )),
-            };
-        let term = self.attempts.get(&recipient).map_or(Term(0), |&(term, _)| term);
-        let mut message = EndorsedItem { term, item, endorsements: BTreeMap::new() };
-        for index in 0..delivery.endorsement_count {
-            let key = fixture.node_keys[&producer(index)].leader_key.as_ref()?;
-            message.add_endorsement(&fixture.chain, ProducerIndex(index), key);
-        }
-        self.cluster.inject_message(producer(0), recipient, Message::Item(message.into()));
-        Some(())
-    }
+/// The producer broadcasts the block before the stall, and endorses it early in each attempt.
+fn offer_block(producer: u16, is_valid: bool, recipients: &'static [NodeId]) -> Vec<Delivery> {
+    let create_payload =
+        |endorsement_count| FallbackBlock { producer, is_valid, endorsement_count };
+    [
+        deliver(Anchor::Height, 900, create_payload(0), recipients),
+        deliver(Clock, 1, create_payload(1), recipients),
+    ]
+    .concat()
 }
 
-/// Requires that attempt 0 gives every honest node a new final block within `MAX_GAP`.
-fn run_attack(hides_block: bool, deliveries: &[Delivery]) -> Result<Duration, Violation> {
-    let mut adversary = Adversary::start(hides_block)?;
-    let start = adversary.cluster.now();
-    let height = adversary.cluster.get_final_height();
-    let mut pending = Vec::from_iter(
-        deliveries.iter().flat_map(|&d| d.recipients.iter().map(move |&node| (d, node))),
-    );
-    while HONEST.iter().any(|&node| get_status(&adversary.cluster, node).known_height <= height) {
-        adversary.cluster.run_for_ms(1)?;
-        adversary.observe_messages();
-        let now = adversary.cluster.now();
-        assert!(now - start <= MAX_GAP, "gap exceeds MAX_GAP under {deliveries:?}");
-        pending.retain(|&(delivery, recipient)| {
-            let anchor_time = match delivery.anchor {
-                LastFinalBlock => Some(start),
-                AttemptEntry => adversary.attempts.get(&recipient).map(|&(_, time)| time),
-            };
-            let delay = Duration::from_millis(delivery.offset_ms - DELAY_MS);
-            anchor_time.is_none_or(|time| now < time + delay)
-                || adversary.send_payload(delivery, recipient).is_none()
-        });
-    }
-    Ok(adversary.cluster.now() - start)
+fn offer_blocks(is_valid: bool, recipients: &'static [NodeId]) -> Vec<Delivery> {
+    (0..6).flat_map(|producer| offer_block(producer, is_valid, recipients)).collect()
+}
+
+/// No two validators then cast the same vote in round 1.
+fn split_votes() -> Vec<Delivery> {
+    [offer_block(4, true, FIRST), offer_block(5, true, LAST)].concat()
+}
+
+fn hide_block(anchor: Anchor, offset_ms: u64, rank: usize) -> Vec<Delivery> {
+    deliver(anchor, offset_ms, RegularProposal { rank }, VOTERS)
+}
+
+/// Finalizes a fallback block, and shows the proof to `recipients` alone.
+fn finalize_partly(anchor: Anchor, offset_ms: u64, recipients: &'static [NodeId]) -> Vec<Delivery> {
+    [
+        deliver(anchor, offset_ms, FallbackProposal, VOTERS),
+        deliver(anchor, offset_ms + 10, CommitProposal, VOTERS),
+        deliver(anchor, offset_ms + 40, SHOW_QC, recipients),
+    ]
+    .concat()
+}
+
+const SHOW_QC: Payload = Qc { rank: 0, endorsement_count: 0 };
+
+fn list_attacks() -> Vec<(&'static str, Vec<Delivery>)> {
+    let height = Anchor::Height;
+    let early_tc = || deliver(Anchor::Timeout, 0, Tc, FIRST);
+    let voters_tc = || deliver(Anchor::Timeout, 0, Tc, VOTERS);
+    let create_block =
+        |producer, endorsement_count| FallbackBlock { producer, is_valid: true, endorsement_count };
+    let late_blocks =
+        (2..7).flat_map(|count| deliver_at_deadline(count, create_block(6 - count, count), LAST));
+    let hidden_qc =
+        |anchor| [hide_block(anchor, 400, 0), reveal_qc(0, LAST), split_votes()].concat();
+    let late_lock =
+        [7 * STEP_MS - 3, 11 * STEP_MS + 100].map(|ms| deliver(Clock, ms, SHOW_QC, FIRST));
+    let two_chains =
+        [hide_block(height, 1, 0), hide_block(height, 411, 1), hide_block(height, 821, 1)];
+    let attacks = [
+        ("silence", vec![]),
+        ("invalid blocks", vec![offer_blocks(false, HONEST)]),
+        ("valid blocks", vec![offer_blocks(true, HONEST)]),
+        ("partial delivery", vec![offer_blocks(true, VOTERS)]),
+        ("equivocation", vec![offer_blocks(true, VOTERS), offer_blocks(false, LAST)]),
+        ("blocks at each deadline", vec![split_votes(), late_blocks.collect(), early_tc()]),
+        (
+            "one endorsement too few",
+            vec![split_votes(), deliver_at_deadline(7, create_block(0, 6), LAST)],
+        ),
+        ("one validator ahead", vec![early_tc()]),
+        ("late lock", vec![offer_blocks(true, VOTERS), late_lock.concat()]),
+        ("hidden lock", vec![hide_block(height, 400, 0), deliver(height, 1_550, SHOW_QC, FIRST)]),
+        ("hidden certificate", vec![hidden_qc(height), early_tc()]),
+        (
+            "certificate for the standby",
+            vec![hide_block(height, 400, 0), split_votes(), reveal_qc(0, STANDBY)],
+        ),
+        ("partial finality", vec![finalize_partly(EvenHeight, 400, FIRST), split_votes()]),
+        (
+            "hidden certificate after partial finality",
+            vec![finalize_partly(EvenHeight, 400, FIRST), hidden_qc(OddHeight)],
+        ),
+        (
+            "finality for the standby",
+            vec![finalize_partly(EvenHeight, 400, STANDBY), hidden_qc(OddHeight)],
+        ),
+        (
+            "hidden finality",
+            vec![
+                hide_block(height, 400, 0),
+                deliver(height, 820, CommitProposal, VOTERS),
+                reveal_qc(0, LAST),
+            ],
+        ),
+        (
+            "hidden siblings",
+            vec![
+                hide_block(height, 1, 0),
+                hide_block(height, 411, 1),
+                deliver(Clock, 6 * STEP_MS + 84, Qc { rank: 1, endorsement_count: 6 }, STANDBY),
+                reveal_qc(0, STANDBY),
+                split_votes(),
+                voters_tc(),
+            ],
+        ),
+        (
+            "hidden chain",
+            vec![
+                [1, 411, 821].map(|offset_ms| hide_block(height, offset_ms, 0)).concat(),
+                reveal_qc(0, STANDBY),
+                split_votes(),
+                voters_tc(),
+            ],
+        ),
+        (
+            "two hidden chains",
+            vec![
+                two_chains.concat(),
+                deliver(height, 1_300, Qc { rank: 1, endorsement_count: 0 }, VOTERS),
+                reveal_qc(0, LAST),
+                split_votes(),
+                early_tc(),
+            ],
+        ),
+        (
+            "unfinalized chain",
+            (0..16).map(|index| hide_block(height, 1 + index * 500, 0)).collect(),
+        ),
+        ("every attempt", vec![offer_blocks(true, VOTERS), reveal_qc(0, LAST), early_tc()]),
+    ];
+    attacks.into_iter().map(|(name, parts)| (name, parts.concat())).collect()
+}
+
+fn find_attack(name: &str) -> Vec<Delivery> {
+    list_attacks().into_iter().find(|attack| attack.0 == name).expect("the attack exists").1
+}
+
+/// Returns the longest gap of an honest validator in the first `block_count` heights of the attack.
+fn measure_gap(
+    environment: Environment,
+    deliveries: &[Delivery],
+    block_count: u64,
+) -> Result<Duration, Violation> {
+    let mut adversary = Adversary::start(environment, deliveries)?;
+    adversary.run_until_final(block_count, 600 * SECOND)?;
+    Ok(adversary.longest_gap)
+}
+
+#[track_caller]
+fn assert_gaps(gaps: &[(String, Duration)], limit: Duration) {
+    gaps.iter().for_each(|(name, gap)| println!("{name}: gap {gap:.3?}"));
+    let excessive = Vec::from_iter(gaps.iter().filter(|(_, gap)| *gap > limit));
+    assert!(excessive.is_empty(), "gaps exceed {limit:?}: {excessive:?}");
+}
+
+fn measure_attacks(environment: Environment) -> Result<Vec<(String, Duration)>, Violation> {
+    let measure_attack = |(name, deliveries): (&str, Vec<_>)| {
+        Ok((name.into(), measure_gap(environment, &deliveries, 3)?))
+    };
+    list_attacks().into_iter().map(measure_attack).collect()
 }
 
 #[test]
 fn first_attempt_survives_each_scripted_attack() -> TestResult {
-    let offer_blocks = |create_payload: fn(u16) -> Payload, recipients| {
-        Vec::from_iter((0..6).map(|index| deliver_early(create_payload(index), recipients)))
-    };
-    // No two validators then cast the same vote in round 1.
-    let split_votes = |mut deliveries: Vec<Delivery>| {
-        for (index, recipients) in [(4, FIRST), (5, LAST)] {
-            deliveries.push(deliver_early(ValidBlock(index), recipients));
-        }
-        deliveries
-    };
-    let late_blocks = (3..7).map(|count| deliver_late(ValidBlock(6 - count), LAST, count));
-    let late_lock = Delivery { endorsement_count: 0, ..deliver_late(HighQc, FIRST, 6) };
-    let unendorsed = Delivery { endorsement_count: 0, ..deliver_late(ValidBlock(0), LAST, 7) };
-    let attacks = [
-        ("silence", false, vec![]),
-        ("invalid blocks", false, offer_blocks(InvalidBlock, HONEST)),
-        ("valid blocks", false, offer_blocks(ValidBlock, HONEST)),
-        ("partial delivery", false, offer_blocks(ValidBlock, VOTERS)),
-        (
-            "equivocation",
-            false,
-            [offer_blocks(ValidBlock, VOTERS), offer_blocks(InvalidBlock, LAST)].concat(),
-        ),
-        ("blocks at each deadline", false, split_votes(late_blocks.collect())),
-        ("unendorsed block at the close", false, split_votes(vec![unendorsed])),
-        ("late lock", false, [offer_blocks(ValidBlock, VOTERS), vec![late_lock]].concat()),
-        ("hidden lock", true, vec![Delivery { offset_ms: 1_550, ..deliver_early(HighQc, FIRST) }]),
-        ("hidden certificate", true, split_votes(vec![deliver_late(HighQc, LAST, 6)])),
-        ("certificate for the standby", true, split_votes(vec![deliver_late(HighQc, STANDBY, 6)])),
-    ];
-    for (name, hides_block, deliveries) in attacks {
-        println!("{name}: gap {:.3?}", run_attack(hides_block, &deliveries)?);
-    }
+    let gaps = measure_attacks(TIMELY)?;
+    assert_gaps(&gaps, MAX_GAP);
+    assert!(gaps.iter().any(|(_, gap)| *gap > MAX_GAP - SECOND / 4), "no block was withheld");
     Ok(())
 }
 
@@ -216,19 +209,137 @@ fn first_attempt_survives_random_attacks() -> TestResult {
     let mut random = ChaCha8Rng::seed_from_u64(0);
     let mut longest_gap = Duration::ZERO;
     for _ in 0..60 {
-        let deliveries = Vec::from_iter((0..8).map(|_| {
-            let index = random.random_range(0..6);
-            let payload =
-                [ValidBlock(index), InvalidBlock(index), HighQc][random.random_range(0..3)];
-            let recipients = [VOTERS, FIRST, LAST, STANDBY][random.random_range(0..4)];
-            match random.random_range(0..11) {
-                count @ 0..7 => deliver_late(payload, recipients, count),
-                _ => deliver_early(ValidBlock(index), recipients),
+        let deliveries = Vec::from_iter((0..8).flat_map(|_| {
+            let producer = random.random_range(0..6);
+            let rank = random.random_range(0..2);
+            let recipients =
+                [VOTERS, FIRST, SECOND_VOTER, LAST, STANDBY][random.random_range(0..5)];
+            match random.random_range(0..15) {
+                endorsement_count @ 1..7 if random.random() => {
+                    let payload =
+                        FallbackBlock { producer, is_valid: random.random(), endorsement_count };
+                    deliver_at_deadline(endorsement_count, payload, recipients)
+                }
+                endorsement_count @ 1..7 => deliver_at_deadline(
+                    endorsement_count,
+                    Qc { rank, endorsement_count },
+                    recipients,
+                ),
+                0 => deliver(Anchor::Timeout, random.random_range(0..100), Tc, recipients),
+                7..10 => hide_block(Anchor::Height, random.random_range(0..1_500), rank),
+                10 => deliver(Anchor::Height, random.random_range(0..1_700), SHOW_QC, recipients),
+                _ => offer_block(producer, true, recipients),
             }
         }));
-        longest_gap = longest_gap.max(run_attack(random.random(), &deliveries)?);
+        let gap = measure_gap(TIMELY, &deliveries, 2)?;
+        assert!(gap <= MAX_GAP, "gap is {gap:?} under {deliveries:?}");
+        longest_gap = longest_gap.max(gap);
     }
     println!("random attacks: longest gap {longest_gap:.3?}");
     assert!(longest_gap > 3 * SECOND, "no attack has defeated round 1");
+    Ok(())
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Outage {
+    node: NodeId,
+    start_ms: u64,
+    duration_ms: u64,
+    /// Otherwise the node is cut off.
+    is_crash: bool,
+}
+
+/// Returns the time from the end of `outage` to the next final block.
+fn measure_recovery(
+    environment: Environment,
+    deliveries: &[Delivery],
+    outage: Outage,
+) -> Result<(String, Duration), Violation> {
+    let mut adversary = Adversary::start(environment, deliveries)?;
+    adversary.run_until_final(u64::MAX, Duration::from_millis(outage.start_ms))?;
+    let side = vec![outage.node.into()];
+    match outage.is_crash {
+        true => adversary.cluster.kill_process(outage.node),
+        false => adversary.cluster.add_partition(&Partition {
+            side,
+            is_one_way: false,
+            detection_time: Some(Duration::ZERO),
+        }),
+    }
+    adversary.run_until_final(u64::MAX, Duration::from_millis(outage.duration_ms))?;
+    let block_count = adversary.count_final_blocks() + 1;
+    adversary.cluster.heal_cluster();
+    Ok((format!("{outage:?}"), adversary.run_until_final(block_count, 60 * SECOND)?))
+}
+
+fn measure_recoveries(
+    environment: Environment,
+    names: &[&str],
+) -> Result<Vec<(String, Duration)>, Violation> {
+    let mut gaps = Vec::new();
+    for name in names {
+        for (node, duration_ms) in
+            [producer(6), validator(2)].into_iter().cycle().zip((300..7_000).step_by(450))
+        {
+            let outage = Outage { node, start_ms: 1_505, duration_ms, is_crash: false };
+            let (description, gap) = measure_recovery(environment, &find_attack(name), outage)?;
+            gaps.push((format!("{name}, {description}"), gap));
+        }
+    }
+    Ok(gaps)
+}
+
+const PARTITION_ATTACKS: &[&str] =
+    &["certificate for the standby", "unfinalized chain", "every attempt"];
+
+#[test]
+fn block_is_final_within_5_s_of_a_partition_under_attack() -> TestResult {
+    assert_gaps(&measure_recoveries(TIMELY, PARTITION_ATTACKS)?, Duration::from_millis(4_900));
+    Ok(())
+}
+
+/// The adversary starts each attempt, so they lengthen. It also makes the standby send `Resume` early.
+#[test]
+fn block_is_final_within_5_s_of_a_long_outage_under_attack() -> TestResult {
+    let deliveries = [
+        offer_block(5, false, HONEST),
+        deliver(Anchor::Timeout, 0, Tc, HONEST),
+        deliver(Clock, 10, Reconnection, STANDBY),
+    ];
+    let environment = Environment { has_slow_fault: true, ..TIMELY };
+    let mut gaps = Vec::new();
+    for (is_crash, duration_ms) in
+        [true, true, false].into_iter().cycle().zip((60_000..70_000).step_by(1_100))
+    {
+        let outage = Outage { node: producer(6), start_ms: 100, duration_ms, is_crash };
+        gaps.push(measure_recovery(environment, &deliveries.concat(), outage)?);
+    }
+    assert_gaps(&gaps, Duration::from_millis(4_900));
+    Ok(())
+}
+
+#[test]
+fn slow_collector_under_attack_stays_within_its_limits() -> TestResult {
+    assert_gaps(&measure_attacks(SLOW_COLLECTOR)?, Duration::from_millis(6_200));
+    let gaps = measure_recoveries(SLOW_COLLECTOR, &["every attempt"])?;
+    assert_gaps(&gaps, Duration::from_millis(5_700));
+    Ok(())
+}
+
+#[test]
+fn attacks_on_a_slow_network_end_within_minutes() -> TestResult {
+    let false_resume = [find_attack("every attempt"), deliver(Clock, 906, Resume, HONEST)].concat();
+    let mut gaps = Vec::new();
+    for delay_ms in [52, 100, 150, 1_000] {
+        let attacks = ["blocks at each deadline", "hidden certificate", "every attempt"]
+            .map(|name| (name, find_attack(name)));
+        for (name, deliveries) in
+            attacks.into_iter().chain([("false Resume", false_resume.clone())])
+        {
+            let gap = measure_gap(Environment { delay_ms, ..TIMELY }, &deliveries, 1)?;
+            gaps.push((format!("{name}, delay_ms {delay_ms}"), gap));
+        }
+    }
+    assert_gaps(&gaps, 300 * SECOND);
     Ok(())
 }

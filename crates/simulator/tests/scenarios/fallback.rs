@@ -157,9 +157,9 @@ fn gap_stays_under_2_s_while_nine_leaders_are_dead_paused_or_mute() -> TestResul
 }
 
 #[test]
-fn replay_of_up_to_3_s_ends_no_term() -> TestResult {
+fn replay_of_up_to_20_s_ends_no_term() -> TestResult {
     // The largest block holds 3,000 trades, and takes twice `replay_ms`.
-    for replay_ms in [450, 900, 1_500] {
+    for replay_ms in [450, 900, 1_500, 3_000, 10_000] {
         let fault = Fault::SlowReplay(Duration::from_millis(replay_ms));
         let config = ClusterConfig { load: FULL_LOAD, ..create_config(4) };
         let mut cluster = start_cluster(config.with_fault((0..4).map(validator), fault))?;

@@ -1,6 +1,7 @@
 //! Fault scenarios in virtual time. The cluster checks every promise after each event, so a test
 //! asserts only what its scenario adds. `SIMULATOR_TRACE=1` with `--nocapture` prints the events.
 
+mod adversary;
 mod attacks;
 mod catch_up;
 mod checker;

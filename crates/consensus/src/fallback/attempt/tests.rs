@@ -80,7 +80,8 @@ fn choice_is_the_certified_block_or_the_first_that_is_unique_and_valid() {
             let qc = Certificates::new(&FIXTURE.chain).insert_verified_qc(qc);
             attempt.insert_item(&VerifiedItem::Qc(qc));
         }
-        let choice = attempt.choose_block(|block| Some(block) == find_block(invalid));
+        let choice =
+            attempt.choose_block([].into_iter(), |block| Some(block) == find_block(invalid));
         assert_eq!(choice, find_block(expected), "accepted {accepted:?}");
     }
 }
