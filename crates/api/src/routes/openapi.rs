@@ -36,6 +36,7 @@ pub fn create_router<S: Clone + Send + Sync + 'static>(routes: OpenApi) -> Route
     let mut description = json!(description);
     restructure_outcome(&mut description["components"]["schemas"]);
     restructure_setting(&mut description["components"]["schemas"]["Setting"]);
+    widen_integers(&mut description);
     let description = Arc::new(description);
     Router::new().route("/openapi.json", get(async move || Json(description)))
 }
@@ -67,6 +68,20 @@ fn restructure_setting(schema: &mut Value) {
         "minProperties": 1,
         "maxProperties": 1,
     });
+}
+
+/// Replaces the format `int32`, which is signed, because a `round` or an `attempt` can exceed 2³¹.
+fn widen_integers(value: &mut Value) {
+    match value {
+        Value::Object(fields) => {
+            if fields.get("format").is_some_and(|format| format == "int32") {
+                fields["format"] = json!("int64");
+            }
+            fields.values_mut().for_each(widen_integers);
+        }
+        Value::Array(items) => items.iter_mut().for_each(widen_integers),
+        _ => {}
+    }
 }
 
 fn complete_operation(operation: &mut Operation, has_min_height: bool) {
