@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use hinterland_types::{Chain, Name, Price, Quantity, QuarterHour, Timestamp, Trade, TradeId};
+use hinterland_types::{
+    Chain, Name, Price, Quantity, QuarterHour, Settings, Timestamp, Trade, TradeId,
+};
 use rand::distr::weighted::WeightedIndex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -49,6 +51,7 @@ impl Generator {
     /// Panics unless there are two `parties`.
     pub fn new(
         chain: &Chain,
+        settings: &Settings,
         parties: &[Name],
         trade_count: u64,
         duration: Duration,
@@ -57,7 +60,7 @@ impl Generator {
     ) -> Self {
         assert!(parties.len() >= 2, "parties {parties:?} must have at least 2 names");
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let contracts = list_contracts(chain, end, &mut rng);
+        let contracts = list_contracts(chain, settings, end, &mut rng);
         let rate = trade_count as f64 / duration.as_secs_f64();
         Self {
             rng,
@@ -66,8 +69,8 @@ impl Generator {
             party_distribution: create_zipf_distribution(parties.len()),
             contract_distribution: create_zipf_distribution(contracts.len()),
             contracts,
-            price_limit: chain.parameters().price_limit,
-            quantity_limit: chain.parameters().quantity_limit,
+            price_limit: settings.price_limit,
+            quantity_limit: settings.quantity_limit,
             trade_count,
             duration,
             mean_cluster_size: (rate / MAX_CLUSTERS_PER_S).max(MIN_MEAN_CLUSTER_SIZE),
@@ -157,13 +160,18 @@ impl Iterator for Generator {
 
 /// Lists the contracts, nearest delivery first. Delivery starts on the first full hour whose gate
 /// closes at least a quarter of an hour after `end`.
-fn list_contracts(chain: &Chain, end: Timestamp, rng: &mut ChaCha8Rng) -> Vec<Contract> {
+fn list_contracts(
+    chain: &Chain,
+    settings: &Settings,
+    end: Timestamp,
+    rng: &mut ChaCha8Rng,
+) -> Vec<Contract> {
     let gate_closure = Duration::from_secs(u64::from(chain.parameters().gate_closure_min) * 60);
     let first_delivery = (QuarterHour::containing(end + gate_closure).0 + 2).next_multiple_of(4);
     let mut contracts = Vec::new();
     for index in 0..DELIVERY_QUARTER_HOURS {
         let is_aligned = |duration_min: &u8| (index * 15) % u32::from(*duration_min) == 0;
-        for &zone in chain.genesis_directory().zones() {
+        for &zone in settings.zones.iter().filter(|zone| !settings.suspended_zones.contains(zone)) {
             for duration_min in [15, 60, 30].into_iter().filter(is_aligned) {
                 let is_negative = (contracts.len() + 1) % NEGATIVE_PRICE_PERIOD == 0;
                 let prices = if is_negative { -6_000..-500 } else { 3_000..15_000 };

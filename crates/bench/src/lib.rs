@@ -28,6 +28,7 @@ use std::time::Duration;
 use hinterland_client::{ClientOptions, ConfigError};
 use hinterland_types::{Name, Timestamp};
 
+pub use members::fetch_directory;
 pub use merge::MergeError;
 pub use report::*;
 pub use run::run_bench;
@@ -89,6 +90,8 @@ pub enum BenchError {
     MissingKey { name: Name },
     #[error("a generated workload needs 2 participants that are not agents; there are {count}")]
     TooFewParticipants { count: usize },
+    #[error("a generated workload needs a zone that is not suspended")]
+    NoActiveZone,
     #[error("no participant with a key is an agent of every party in the workload")]
     NoAgent,
     #[error("the clients were ready {delay_ms} ms after the start time")]

@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use hinterland_client::{
     ChainReader, Client, ClientOptions, ConfigError, Credentials, ReadError, Verified,
 };
-use hinterland_types::{Amount, Chain, Height, Name, SigningKey};
+use hinterland_types::{Amount, Chain, Directory, Height, Name, SigningKey};
 use tokio::time::timeout;
 
 use crate::balances::ExpectedBalances;
@@ -16,6 +16,20 @@ use crate::{BenchError, Options, Report, Signing};
 
 /// How long the start waits for a recent block. On a stalled chain the run then starts anyway.
 const READY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Reads the current directory with `credentials`. If no node serves it, the run starts from that
+/// of the genesis file.
+pub async fn fetch_directory(
+    chain: &Arc<Chain>,
+    credentials: Credentials,
+    options: &ClientOptions,
+) -> Result<Arc<Directory>, ConfigError> {
+    match ChainReader::connect(chain.clone(), credentials, options).await {
+        Ok(reader) => Ok(reader.get_directory()),
+        Err(ConfigError::Unreachable(_)) => Ok(chain.genesis_directory().clone()),
+        Err(error) => Err(error),
+    }
+}
 
 pub(crate) struct Members {
     /// One client per signer.
@@ -28,14 +42,14 @@ pub(crate) struct Members {
 impl Members {
     pub async fn connect(
         chain: &Arc<Chain>,
+        directory: &Directory,
         keys: &BTreeMap<Name, SigningKey>,
         parties: &[Name],
         options: &Options,
     ) -> Result<Self, BenchError> {
         let get_key = |name| keys.get(&name).cloned().ok_or(BenchError::MissingKey { name });
-        let is_agent = |name: &Name| {
-            parties.iter().all(|&party| chain.genesis_directory().may_confirm(*name, party, party))
-        };
+        let is_agent =
+            |name: &Name| parties.iter().all(|&party| directory.may_confirm(*name, party, party));
         let agent = match options.signing {
             Signing::Agent => Some(keys.keys().copied().find(is_agent).ok_or(BenchError::NoAgent)?),
             Signing::TwoSided | Signing::PerTrade => None,
@@ -43,25 +57,24 @@ impl Members {
         let sign_each_confirmation = options.signing == Signing::PerTrade;
         let options = ClientOptions { sign_each_confirmation, ..options.client.clone() };
         let mut members = Self { clients: BTreeMap::new(), readers: BTreeMap::new(), agent };
+        let initial = chain.genesis_directory();
+        let has_changed =
+            directory.digest() != initial.digest() || directory.settings() != initial.settings();
         for &name in if agent.is_some() { agent.as_slice() } else { parties } {
-            let client = match Client::new(chain.clone(), name, get_key(name)?, options.clone()) {
-                // Only a rotated key needs the current directory, and therefore a running chain.
-                Err(ConfigError::WrongKey { .. }) => {
-                    Client::connect(chain.clone(), name, get_key(name)?, options.clone()).await
-                }
-                result => result,
-            }?;
-            members.clients.insert(name, client);
+            let key = get_key(name)?;
+            let client = match has_changed {
+                true => Client::connect(chain.clone(), name, key, options.clone()).await,
+                false => Client::new(chain.clone(), name, key, options.clone()),
+            };
+            members.clients.insert(name, client?);
         }
         for &name in parties {
-            let create_credentials = || get_key(name).map(|key| Credentials::Key { name, key });
-            let reader = match ChainReader::new(chain.clone(), create_credentials()?, &options) {
-                Err(ConfigError::WrongKey { .. }) => {
-                    ChainReader::connect(chain.clone(), create_credentials()?, &options).await
-                }
-                result => result,
-            }?;
-            members.readers.insert(name, reader);
+            let credentials = Credentials::Key { name, key: get_key(name)? };
+            let reader = match has_changed {
+                true => ChainReader::connect(chain.clone(), credentials, &options).await,
+                false => ChainReader::new(chain.clone(), credentials, &options),
+            };
+            members.readers.insert(name, reader?);
         }
         let clients = members.clients.values();
         timeout(READY_TIMEOUT, join_all(clients.map(Client::wait_until_ready))).await.ok();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hinterland_client::{BatchTiming, ChainReader, Credentials, Updates};
-use hinterland_types::{Chain, Name, SigningKey, Timestamp};
+use hinterland_types::{Chain, Directory, Name, Settings, SigningKey, Timestamp};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, interval, sleep, sleep_until};
 
@@ -23,18 +23,24 @@ use crate::{BenchError, Event, Options, Report, ScheduledTrade, Workload};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Runs `workload` against `chain` as the participants in `keys`. Dropping the future ends the run.
+/// Runs `workload` against `chain` as the participants in `keys`. `directory` is the current one.
+/// Dropping the future ends the run.
 pub async fn run_bench(
     chain: Arc<Chain>,
+    directory: &Directory,
     keys: BTreeMap<Name, SigningKey>,
     workload: Workload,
     options: Options,
     mut on_event: impl FnMut(Event),
 ) -> Result<Report, BenchError> {
-    let parties = workload.list_parties(&chain, |name| keys.contains_key(&name));
+    let parties = workload.list_parties(directory, |name| keys.contains_key(&name));
     let has_repeated_identities = matches!(workload, Workload::Rows(_));
     if !has_repeated_identities && parties.len() < 2 {
         return Err(BenchError::TooFewParticipants { count: parties.len() });
+    }
+    let Settings { zones, suspended_zones, .. } = directory.settings();
+    if !has_repeated_identities && zones.len() == suspended_zones.len() {
+        return Err(BenchError::NoActiveZone);
     }
     let mut file_options = File::options();
     file_options.write(true).create(true).truncate(true).mode(0o600);
@@ -43,7 +49,7 @@ pub async fn run_bench(
         Err(source) => Err(BenchError::History { path, source }),
     });
     let history = history.transpose()?;
-    let members = Members::connect(&chain, &keys, &parties, &options).await?;
+    let members = Members::connect(&chain, directory, &keys, &parties, &options).await?;
     let (end_sender, has_ended) = watch::channel(false);
     let monitor = Monitor {
         client_readers: members.clients.values().map(|client| client.reader().clone()).collect(),
@@ -74,7 +80,8 @@ pub async fn run_bench(
     let start = Timestamp::now();
     let start_instant = Instant::now();
     on_event(Event::Started { unix_ms: start });
-    let schedule = workload.into_schedule(&chain, &parties, start, start + time_limit);
+    let schedule =
+        workload.into_schedule(&chain, directory.settings(), &parties, start, start + time_limit);
     let signer_count = if members.agent.is_some() { 1 } else { 2 };
     let config =
         TrackerConfig { start, warm_up: options.warm_up, signer_count, has_repeated_identities };
@@ -95,7 +102,8 @@ pub async fn run_bench(
     let end_height = result_height.max(monitor.get_verified_height());
     let mean_stage_ms = load.tracker.trade_times.attribute_latency(start, &timings, node_times);
     let (mut report, balances) = load.tracker.into_report(unsent);
-    (report.blocks, report.seal_to_final_ms) = (blocks, summarize_seal_to_final(&timings));
+    report.blocks = blocks;
+    report.seal_to_final_ms = summarize_seal_to_final(&timings);
     report.mean_stage_ms = mean_stage_ms;
     report.parties = parties;
     report.failures.append(&mut failures);

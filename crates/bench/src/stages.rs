@@ -22,9 +22,10 @@ pub struct StageReport {
     pub slot_wait: f64,
     /// The producer's execution.
     pub build: f64,
-    /// From the end of the build until the producer sees the proposal, less `replay`.
+    /// From the end of the build until the producer sees the proposal, less `replay`. It is 0 for
+    /// a block that was proposed ahead, whose manifest travels within `votes`.
     pub dissemination: f64,
-    /// One replay on a validator, at most until the proposal.
+    /// One replay on a validator.
     pub replay: f64,
     /// A validator's sync before each of its votes.
     pub fsync: f64,
@@ -108,7 +109,10 @@ impl TradeTimes {
         }
         let [client_queue, ingress, slot_wait, build, proposal, rounds, publication, receipt] =
             sums.map(|sum| sum / f64::max(trade_count, 1.0));
-        let replay = node_times.replay_ms.min(proposal);
+        // A block that was proposed ahead is replayed within its first round.
+        let replay = node_times.replay_ms.min(proposal + rounds);
+        let dissemination = (proposal - replay).max(0.0);
+        let rounds = proposal + rounds - dissemination - replay;
         let aggregation = (ROUND_COUNT * node_times.aggregation_ms).min(rounds);
         let fsync = (ROUND_COUNT * node_times.fsync_ms).min(rounds - aggregation);
         StageReport {
@@ -116,7 +120,7 @@ impl TradeTimes {
             ingress,
             slot_wait,
             build,
-            dissemination: proposal - replay,
+            dissemination,
             replay,
             fsync,
             votes: rounds - aggregation - fsync,
@@ -179,5 +183,13 @@ mod tests {
             "client queue 220.0, ingress 3.0, slot wait 77.0, build 1.0, dissemination 0.5, \
              replay 1.5, fsync 4.0, votes 8.0, aggregation 6.0, publication 3.0, receipt 8.0 ms"
         );
+
+        let timing = BlockTiming { proposed_unix_us: timing.built_unix_us, ..timing };
+        let ahead = times.attribute_latency(
+            Timestamp(1_000),
+            &[TimingRecord { timing, ..record }],
+            node_times,
+        );
+        assert_eq!([ahead.dissemination, ahead.replay, ahead.votes], [0.0, 1.5, 8.5]);
     }
 }

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use csv::StringRecord;
-use hinterland_types::{Chain, Name, QuarterHour, Timestamp, Trade};
+use hinterland_types::{Chain, Directory, Name, QuarterHour, Settings, Timestamp, Trade};
 
 use crate::generator::Generator;
 
@@ -82,10 +82,10 @@ impl Workload {
 
     /// Lists the participants that buy or sell. In generated traffic those are the participants
     /// for which `has_key` is true, except agents.
-    pub fn list_parties(&self, chain: &Chain, has_key: impl Fn(Name) -> bool) -> Vec<Name> {
+    pub fn list_parties(&self, directory: &Directory, has_key: impl Fn(Name) -> bool) -> Vec<Name> {
         let parties: BTreeSet<Name> = match self {
             Self::Generated { .. } => {
-                let participants = chain.genesis_directory().participants();
+                let participants = directory.participants();
                 let agents: BTreeSet<_> = participants.iter().flat_map(|p| &p.agents).collect();
                 let names = participants.iter().map(|participant| participant.name);
                 names.filter(|name| has_key(*name) && !agents.contains(name)).collect()
@@ -101,6 +101,7 @@ impl Workload {
     pub fn into_schedule(
         self,
         chain: &Chain,
+        settings: &Settings,
         parties: &[Name],
         start: Timestamp,
         end: Timestamp,
@@ -109,7 +110,7 @@ impl Workload {
         let duration = self.get_duration();
         match self {
             Self::Generated { seed, .. } => {
-                Box::new(Generator::new(chain, parties, trade_count, duration, seed, end))
+                Box::new(Generator::new(chain, settings, parties, trade_count, duration, seed, end))
             }
             Self::Rows(rows) => {
                 let boundary = QuarterHour::containing(start).0 + 1;
@@ -126,9 +127,9 @@ impl Workload {
     }
 }
 
-/// Parses a workload file, and checks that every trade is well formed on `chain`. Headers ignore
+/// Parses a workload file, and checks that every trade is well formed under `directory`. Headers ignore
 /// case and treat spaces as underscores, and empty rows are skipped.
-pub fn parse_workload(chain: &Chain, input: impl Read) -> Result<Workload, WorkloadError> {
+pub fn parse_workload(directory: &Directory, input: impl Read) -> Result<Workload, WorkloadError> {
     let mut reader =
         csv::ReaderBuilder::new().trim(csv::Trim::All).flexible(true).from_reader(input);
     let header: Vec<_> =
@@ -141,7 +142,7 @@ pub fn parse_workload(chain: &Chain, input: impl Read) -> Result<Workload, Workl
         let record = record?;
         if !record.iter().all(str::is_empty) {
             let line = record.position().map_or(0, csv::Position::line);
-            let row = RowParser { header: &header, record: &record }.parse_row(chain);
+            let row = RowParser { header: &header, record: &record }.parse_row(directory);
             rows.push(row.map_err(|reason| WorkloadError::InvalidRow { line, reason })?);
         }
     }
@@ -160,7 +161,7 @@ impl RowParser<'_> {
         text.parse().map_err(|error| format!("{column} {text:?} is invalid: {error}"))
     }
 
-    fn parse_row(&self, chain: &Chain) -> Result<WorkloadRow, String> {
+    fn parse_row(&self, directory: &Directory) -> Result<WorkloadRow, String> {
         let field_count = self.record.len();
         let expected = self.header.len();
         if field_count != expected {
@@ -186,10 +187,7 @@ impl RowParser<'_> {
             quantity_mwh: self.parse_field("quantity_mwh")?,
             price_per_mwh: self.parse_field("price_per_mwh")?,
         };
-        chain
-            .genesis_directory()
-            .check_trade(trade.buyer, &trade)
-            .map_err(|error| error.to_string())?;
+        directory.check_trade(trade.buyer, &trade).map_err(|error| error.to_string())?;
         Ok(WorkloadRow {
             offset: Duration::from_micros((offset_ms * 1000.0).round() as u64),
             delivery_offset_quarter_hours: delivery_offset_min / 15,

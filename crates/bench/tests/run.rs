@@ -38,7 +38,9 @@ async fn run_workload(
             on_start();
         }
     };
-    wait_for(run_bench(chain, keys, workload, options, on_event)).await.unwrap()
+    wait_for(run_bench(chain.clone(), chain.genesis_directory(), keys, workload, options, on_event))
+        .await
+        .unwrap()
 }
 
 fn assert_all_settled(report: &Report) {
@@ -73,7 +75,9 @@ async fn passes_with_dead_paused_and_stale_nodes() {
 async fn shows_original_results_when_a_workload_file_runs_again() {
     let cluster = Cluster::start();
     let file = tempfile::NamedTempFile::new().unwrap();
-    let workload = parse_workload(&cluster.fixture.chain, WORKLOAD_FILE.as_bytes()).unwrap();
+    let workload =
+        parse_workload(cluster.fixture.chain.genesis_directory(), WORKLOAD_FILE.as_bytes())
+            .unwrap();
     let options = Options { history_file: Some(file.path().into()), ..Options::default() };
     let mut settlements = Vec::new();
     let mut quarter_hours = Vec::new();

@@ -15,8 +15,10 @@ fn create_fixture() -> Fixture {
 }
 
 fn list_trades(chain: &Chain, workload: Workload) -> Vec<ScheduledTrade> {
-    let parties = workload.list_parties(chain, |_| true);
-    workload.into_schedule(chain, &parties, START, END).collect()
+    let parties = workload.list_parties(chain.genesis_directory(), |_| true);
+    workload
+        .into_schedule(chain, chain.genesis_directory().settings(), &parties, START, END)
+        .collect()
 }
 
 fn generate_trades(rate: u32, duration_s: u32, seed: u64) -> Vec<ScheduledTrade> {
@@ -111,7 +113,8 @@ fn schedules_file_rows_by_offset_from_the_next_quarter_hour() {
         "{HEADER}\n20,b,utility-001,utility-002,zone-0,30,60,1.5,-3.25\n\
          0.5,a,utility-002,utility-001,zone-1,-15,15,2,40\n"
     );
-    let rows = list_trades(&chain, parse_workload(&chain, text.as_bytes()).unwrap());
+    let rows =
+        list_trades(&chain, parse_workload(chain.genesis_directory(), text.as_bytes()).unwrap());
     let boundary = QuarterHour::containing(START).0 + 1;
     let actual: Vec<_> = rows
         .iter()
@@ -127,8 +130,9 @@ fn reads_a_spreadsheet_export_like_a_clean_file() {
     let row = "0,a,utility-001,utility-002,zone-0,30,60,1.5,3";
     let exported_header = HEADER.to_uppercase().replace('_', " ");
     let exported = format!("\u{feff}{exported_header}\r\n\r\n{}\r\n,,\r\n", row.replace(',', ", "));
-    let [actual, expected] = [exported, format!("{HEADER}\n{row}")]
-        .map(|text| list_trades(&chain, parse_workload(&chain, text.as_bytes()).unwrap()));
+    let [actual, expected] = [exported, format!("{HEADER}\n{row}")].map(|text| {
+        list_trades(&chain, parse_workload(chain.genesis_directory(), text.as_bytes()).unwrap())
+    });
     assert_eq!((actual, expected.len()), (expected, 1));
 }
 
@@ -144,9 +148,12 @@ fn names_the_line_and_the_field_of_an_invalid_row() {
         ("0,a,utility-001,utility-002,zone-0,30,60,1,3,50", "line 2: the row has 10 fields"),
     ];
     for (row, expected) in cases {
-        let error = parse_workload(&chain, format!("{HEADER}\n{row}").as_bytes()).unwrap_err();
+        let error =
+            parse_workload(chain.genesis_directory(), format!("{HEADER}\n{row}").as_bytes())
+                .unwrap_err();
         assert!(error.to_string().starts_with(expected), "{error}");
     }
-    let error = parse_workload(&chain, HEADER.replace(',', ";").as_bytes()).unwrap_err();
+    let error =
+        parse_workload(chain.genesis_directory(), HEADER.replace(',', ";").as_bytes()).unwrap_err();
     assert!(error.to_string().starts_with("the header has no column offset_ms"), "{error}");
 }

@@ -42,10 +42,12 @@ pub fn write_workload(path: &Path, chain: &Chain, phases: &[LoadPhase], seed: u6
     let mut phase_start_ms = 0;
     for &LoadPhase { rate, duration_s } in phases {
         let workload = Workload::Generated { rate, duration_s, seed };
-        let parties = workload.list_parties(chain, |_| true);
+        let parties = workload.list_parties(chain.genesis_directory(), |_| true);
         ensure!(parties.len() >= 2, "a workload needs 2 parties; there are {}", parties.len());
         let end = now + Duration::from_millis(end_ms);
-        for scheduled in workload.into_schedule(chain, &parties, now, end) {
+        for scheduled in
+            workload.into_schedule(chain, chain.genesis_directory().settings(), &parties, now, end)
+        {
             let trade = scheduled.trade;
             let quarter_hour_count = trade.delivery_start.0 - get_first_boundary(now);
             let mut row = Row {

@@ -8,10 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hinterland_bench::{Event, Options, Report, Signing, Workload, parse_workload, run_bench};
+use hinterland_bench::{
+    Event, Options, Report, Signing, Workload, fetch_directory, parse_workload, run_bench,
+};
+use hinterland_client::Credentials;
 use hinterland_devnet::Devnet;
 use hinterland_provisioning::key_files::{KeyFiles, read_member_secret_key};
-use hinterland_types::{Chain, Name, SigningKey, Timestamp};
+use hinterland_types::{Directory, Name, SigningKey, Timestamp};
 
 use crate::identity::{TlsArgs, load_chain};
 use crate::terminal::print_line;
@@ -93,20 +96,27 @@ pub fn run(args: Args) -> Result<()> {
             (Arc::new(load_chain(&genesis_file)?), key_directory)
         }
     };
+    let client_options = args.tls.create_options()?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    let genesis_keys = read_participant_keys(chain.genesis_directory(), &key_directory)?;
+    let (name, key) = genesis_keys.into_iter().next().expect("there is a key");
+    let credentials = Credentials::Key { name, key };
+    let directory = runtime.block_on(fetch_directory(&chain, credentials, &client_options))?;
     let workload = match (&args.workload, args.rate.zip(args.duration_s)) {
         (Some(path), _) => {
             let context = || format!("cannot read the workload file {}", path.display());
-            parse_workload(&chain, File::open(path).with_context(context)?).with_context(context)?
+            parse_workload(&directory, File::open(path).with_context(context)?)
+                .with_context(context)?
         }
         (None, generated) => {
             let (rate, duration_s) = generated.expect("clap requires --rate and --duration-s");
             Workload::Generated { rate, duration_s, seed: args.seed }
         }
     };
-    let mut keys = read_participant_keys(&chain, &key_directory)?;
+    let mut keys = read_participant_keys(&directory, &key_directory)?;
     if let Some((shard_index, shard_count)) = args.shard {
         // No other run trades with the remaining parties, so their balances are predictable.
-        let parties = workload.list_parties(&chain, |_| true).into_iter().enumerate();
+        let parties = workload.list_parties(&directory, |_| true).into_iter().enumerate();
         for (_, party) in parties.filter(|(index, _)| index % shard_count != shard_index) {
             keys.remove(&party);
         }
@@ -121,18 +131,18 @@ pub fn run(args: Args) -> Result<()> {
         warm_up: Duration::from_secs(args.warm_up_s.into()),
         history_file: args.history,
         start_time: args.start_unix_ms.map(Timestamp),
-        client: args.tls.create_options()?,
+        client: client_options,
     };
     // The file is created first, so that a wrong path does not cost a whole run.
     let report_file = create_report_file(args.report)?;
 
-    let runtime = tokio::runtime::Runtime::new()?;
-    let report = runtime.block_on(run_bench(chain, keys, workload, options, |event| {
-        if let Event::Started { unix_ms } = event {
-            // The run continues without its output. Printing the report returns the same error.
-            print_line(format_args!(r#"{{"event": "started", "unix_ms": {unix_ms}}}"#)).ok();
-        }
-    }))?;
+    let report =
+        runtime.block_on(run_bench(chain, &directory, keys, workload, options, |event| {
+            if let Event::Started { unix_ms } = event {
+                // The run continues without its output. Printing the report returns the same error.
+                print_line(format_args!(r#"{{"event": "started", "unix_ms": {unix_ms}}}"#)).ok();
+            }
+        }))?;
     publish_report(&report, report_file)
 }
 
@@ -155,17 +165,19 @@ pub(super) fn publish_report(report: &Report, report_file: Option<File>) -> Resu
     Ok(())
 }
 
-/// Reads the keys of those participants that have a file in `directory`.
-fn read_participant_keys(chain: &Chain, directory: &Path) -> Result<BTreeMap<Name, SigningKey>> {
+/// Reads the keys of those participants that have a file in `key_directory`.
+fn read_participant_keys(
+    directory: &Directory,
+    key_directory: &Path,
+) -> Result<BTreeMap<Name, SigningKey>> {
     let mut keys = BTreeMap::new();
-    for name in chain.genesis_directory().participants().iter().map(|participant| participant.name)
-    {
-        let path = KeyFiles::from_prefix(&directory.join(name.to_string())).secret_file;
+    for name in directory.participants().iter().map(|participant| participant.name) {
+        let path = KeyFiles::from_prefix(&key_directory.join(name.to_string())).secret_file;
         if path.exists() {
             keys.insert(name, read_member_secret_key(&path)?);
         }
     }
-    ensure!(!keys.is_empty(), "{} has no participant's NAME.secret.json", directory.display());
+    ensure!(!keys.is_empty(), "{} has no participant's NAME.secret.json", key_directory.display());
     Ok(keys)
 }
 

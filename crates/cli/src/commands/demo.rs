@@ -136,7 +136,7 @@ async fn send_load(
     };
     let chain = Arc::clone(devnet.chain());
     let report = tokio::select! {
-        report = run_bench(chain, keys, workload, Options::default(), handle_event) => report?,
+        report = run_bench(chain, devnet.chain().genesis_directory(), keys, workload, Options::default(), handle_event) => report?,
         () = wait_until_interrupted(is_interrupted) => bail!("interrupted by a signal"),
     };
     display.bar.finish_and_clear();
