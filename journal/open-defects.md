@@ -30,10 +30,8 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 
 | Defect | Evidence |
 |---|---|
-| The Rust client's feed and resends use the `network_delay_ms` of the genesis file after a change | Reading |
 | If over 10,000 confirmations expire at once, a client can report `outside_window` for one that expires a block later | [Reasoning](protocol-review.md#fourth-pass-the-known-defects) |
 | A directory and a proven statement's frame are decoded before they are verified | [Reading](protocol-review.md#left-open-in-release-010) |
-| `bench` reports 0 for the stages `dissemination` and `replay` of a block that was proposed ahead, and counts both under `votes` | Every run of `demo` |
 
 ## Members and storage
 

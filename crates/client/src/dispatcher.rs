@@ -15,7 +15,8 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use hinterland_types::{
     Batch, BatchContent, BatchId, Chain, EpochRegistry, MAX_BATCH_CONFIRMATIONS,
-    MAX_BATCH_LIFETIME, Name, ProducerIndex, SigningKey, Slot, Timestamp, VerifiedResults, encode,
+    MAX_BATCH_LIFETIME, Name, ProducerIndex, Settings, SigningKey, Slot, Timestamp,
+    VerifiedResults, encode,
 };
 
 use self::resends::INITIAL_RESEND_DELAY;
@@ -100,6 +101,13 @@ impl Dispatcher {
             requests: BTreeMap::new(),
             next_sequence: 0,
             chain: epochs.get_chain(),
+        }
+    }
+
+    /// Makes the delays of resends follow the `network_delay_ms` of `settings`.
+    pub fn adopt_network_delay(&mut self, settings: &Settings) {
+        if let Some(chain) = self.chain.adopt_network_delay(settings) {
+            self.chain = chain.into();
         }
     }
 

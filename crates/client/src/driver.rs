@@ -88,6 +88,7 @@ pub(crate) async fn run_driver(
     let mut feed_task = JoinSet::new();
     feed_task.spawn(feed.run());
     let mut probes = JoinSet::new();
+    let mut directory_read = JoinSet::new();
     let mut probe_candidates = dispatcher.router.list_producers();
     let mut trades = Vec::new();
     let mut has_block = false;
@@ -95,7 +96,8 @@ pub(crate) async fn run_driver(
     let mut token_signed_at = Instant::now();
     loop {
         if token_signed_at.elapsed() >= TOKEN_REUSE_DURATION {
-            (token, token_signed_at) = (reader.create_token(), Instant::now());
+            token = reader.create_token();
+            token_signed_at = Instant::now();
         }
         for producer in probe_candidates.drain(..) {
             if dispatcher.router.take_due_probe(producer, Instant::now()) {
@@ -126,6 +128,7 @@ pub(crate) async fn run_driver(
                     *inbox.lock_state() = InboxState { stop_cause, ..InboxState::default() };
                     return;
                 };
+                dispatcher.adopt_network_delay(reader.get_directory().settings());
                 let mut delivery = Delivery::new(block.verified_at);
                 let duplicates =
                     dispatcher.handle_block(reader.read_clock(), &block.results, &mut delivery);
@@ -140,6 +143,11 @@ pub(crate) async fn run_driver(
                     round_trips.send_modify(|all| _ = all.remove(&node));
                     continue;
                 };
+                let known_delay_ms = reader.get_directory().settings().network_delay_ms;
+                if ![0, known_delay_ms].contains(&probe.network_delay_ms) && directory_read.is_empty() {
+                    let reader = reader.clone();
+                    directory_read.spawn(async move { reader.refresh_directory().await });
+                }
                 dispatcher.router.record_probe(producer, probe);
                 round_trips.send_modify(|all| _ = all.insert(node, probe.round_trip));
             }
@@ -147,6 +155,7 @@ pub(crate) async fn run_driver(
                 dispatcher.handle_reply(reader.read_clock(), id, reply, received_at);
             }
             Some(_) = tasks.join_next() => {}
+            Some(_) = directory_read.join_next() => {}
             () = inbox.notify.notified() => {}
             () = sleep_until(deadline.unwrap_or(now.instant).into()), if deadline.is_some() => {}
         }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use hinterland_api_types::{EpochsResponse, ErrorCode, MAX_EPOCH_PROOFS_PER_RESPONSE};
-use hinterland_types::{NodeId, ProofError, Role};
+use hinterland_api_types::{EpochsResponse, MAX_EPOCH_PROOFS_PER_RESPONSE};
+use hinterland_types::{NodeId, Role};
 use tokio::time::timeout;
 
 use crate::ChainReader;
@@ -39,15 +39,11 @@ impl ChainReader {
         }
     }
 
-    /// Fetches the epochs of `node` if a change can explain its `error`: a node that has left, or is
-    /// entering an epoch, refuses reads, and a receipt grows with each epoch.
+    /// Fetches the epochs of `node` if a change can explain its `error`.
     pub(crate) async fn follow_epochs(&self, node: NodeId, error: &NodeError) {
-        let may_have_changed = match error {
-            NodeError::Proof(ProofError::UnknownEpoch { .. }) | NodeError::TooLong { .. } => true,
-            NodeError::Refused(refusal) => refusal.code == ErrorCode::Syncing,
-            _ => false,
-        };
-        if may_have_changed && let Err(error) = self.fetch_epochs(node).await {
+        if error.may_follow_epoch_change()
+            && let Err(error) = self.fetch_epochs(node).await
+        {
             tracing::debug!(%node, %error, "cannot fetch epoch proofs");
         }
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hinterland_api_types::StatusResponse;
 use hinterland_types::NodeId;
 use tokio::time::timeout;
 
@@ -16,13 +17,15 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Limits the delay that a producer with a wrong clock adds to the trades of its slots.
 const MAX_CLOCK_OFFSET: Duration = Duration::from_millis(250);
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Probe {
     /// On an open connection.
     pub round_trip: Duration,
     /// How far the node's clock is ahead of the client's. A clock that is behind counts as zero, so
     /// that an error of measurement never makes a flush late.
     pub clock_offset: Duration,
+    /// The node's claim of the current setting, or 0.
+    pub network_delay_ms: u64,
 }
 
 /// Returns the sample with the shortest round trip, or `None` if `node` does not answer.
@@ -39,8 +42,8 @@ pub(crate) async fn probe_node(reader: ChainReader, node: NodeId) -> (NodeId, Op
 
 async fn take_sample(reader: &ChainReader, node: NodeId) -> Result<Probe, NodeError> {
     let sent = reader.read_clock();
-    let time_ms = reader.fetch_status(node).await?.time_ms;
+    let StatusResponse { time_ms, network_delay_ms, .. } = reader.fetch_status(node).await?;
     let round_trip = sent.instant.elapsed();
     let offset = Duration::from_millis(time_ms.0).saturating_sub(sent.estimate + round_trip / 2);
-    Ok(Probe { round_trip, clock_offset: offset.min(MAX_CLOCK_OFFSET) })
+    Ok(Probe { round_trip, clock_offset: offset.min(MAX_CLOCK_OFFSET), network_delay_ms })
 }

@@ -62,6 +62,15 @@ impl NodeError {
         Self::Malformed(error.to_string())
     }
 
+    /// A node that has left, or is entering an epoch, refuses reads, and a receipt grows with each epoch.
+    pub fn may_follow_epoch_change(&self) -> bool {
+        match self {
+            Self::Proof(ProofError::UnknownEpoch { .. }) | Self::TooLong { .. } => true,
+            Self::Refused(refusal) => refusal.code == ErrorCode::Syncing,
+            _ => false,
+        }
+    }
+
     pub fn is_pruned(&self) -> bool {
         matches!(self, Self::Refused(response) if response.code == ErrorCode::Pruned)
     }

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use hinterland_api::Api;
 use hinterland_api::NodeHandle;
 use hinterland_consensus::Event;
 use hinterland_network::{Network, fetch_epoch_proof};
@@ -146,16 +147,17 @@ pub(crate) async fn poll_epoch_proofs(
     registry: EpochRegistry,
     node: NodeId,
     handle: Arc<SharedHandle>,
+    api: Api,
     inbox: Inbox,
 ) {
-    let network_delay = registry
-        .get_chain()
-        .parameters()
-        .network_delay()
-        .max(Parameters::default().network_delay());
     let mut queries = JoinSet::new();
     let mut progress = (Height(0), Instant::now());
     loop {
+        let network_delay = api
+            .get_directory()
+            .settings()
+            .network_delay()
+            .max(Parameters::default().network_delay());
         tokio::time::sleep(network_delay * POLL_INTERVAL_FACTOR).await;
         while queries.try_join_next().is_some() {}
         let (chain, status) = (registry.get_chain(), handle.get_status());

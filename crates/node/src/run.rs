@@ -160,7 +160,8 @@ impl<'a> Startup<'a> {
         let known_height = finalized.as_ref().map(|proof| proof.header().height);
         epochs.connect_peers(known_height.unwrap_or_default() <= chain.start_block().height);
         let mut poller = JoinSet::new();
-        let poll = poll_epoch_proofs(registry, config.node, handle.clone(), inbox.clone());
+        let poll =
+            poll_epoch_proofs(registry, config.node, handle.clone(), api.clone(), inbox.clone());
         poller.spawn_on(poll, runtimes.bulk.handle());
 
         let (checkpoint_jobs, checkpoint_receiver) = mpsc::sync_channel(CHECKPOINT_QUEUE_LENGTH);

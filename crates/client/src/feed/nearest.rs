@@ -42,27 +42,27 @@ impl NearestNodes {
         self.round_trips.send_modify(|round_trips| _ = round_trips.remove(&node));
     }
 
-    /// Lists the indexes of the `nodes` that have answered a probe, with their round trips.
-    pub fn list_probed(&self, nodes: &[NodeId]) -> Vec<(usize, Duration)> {
+    /// Lists the `nodes` that have answered a probe, with their round trips.
+    pub fn list_probed(&self, nodes: &[NodeId]) -> Vec<(NodeId, Duration)> {
         let round_trips = self.round_trips.borrow();
-        let probed = nodes.iter().enumerate();
-        probed.filter_map(|(index, node)| Some((index, *round_trips.get(node)?))).collect()
+        nodes.iter().filter_map(|node| Some((*node, *round_trips.get(node)?))).collect()
     }
 
-    /// Lists the indexes of the `nodes` that are about as near as the nearest.
-    pub fn list_nearest(&self, nodes: &[NodeId]) -> Vec<usize> {
+    /// Lists the `nodes` that are about as near as the nearest.
+    pub fn list_nearest(&self, nodes: &[NodeId]) -> Vec<NodeId> {
         let mut probed = self.list_probed(nodes);
         let minimum = probed.iter().map(|&(_, round_trip)| round_trip).min().unwrap_or_default();
         probed.retain(|&(_, round_trip)| round_trip < minimum + NEAR_ROUND_TRIP);
-        probed.into_iter().map(|(index, _)| index).collect()
+        probed.into_iter().map(|(node, _)| node).collect()
     }
 
-    /// Returns the first of the nearest `nodes`, if that at `index` is not as near and a move is allowed.
-    pub fn take_move(&mut self, nodes: &[NodeId], index: usize) -> Option<usize> {
+    /// Returns the first of the nearest `nodes`, if `current_node` is not as near and a move is allowed.
+    pub fn take_move(&mut self, nodes: &[NodeId], current_node: NodeId) -> Option<NodeId> {
         let nearest = self.list_nearest(nodes);
         let now = Instant::now();
-        let &first =
-            nearest.first().filter(|_| !nearest.contains(&index) && self.next_move_at <= now)?;
+        let &first = nearest
+            .first()
+            .filter(|_| !nearest.contains(&current_node) && self.next_move_at <= now)?;
         self.next_move_at = now + MIN_MOVE_INTERVAL;
         Some(first)
     }

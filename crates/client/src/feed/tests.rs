@@ -9,6 +9,7 @@ use super::*;
 use crate::dispatcher::tests::epochs::replace_producers;
 use crate::dispatcher::tests::harness::{create_ledger, finalize_results};
 use crate::mock_node::{INITIAL_WINDOW_BYTES, connect_to_mock, encode_block, encode_status};
+use crate::transport::Payload;
 use crate::{ClientOptions, Credentials};
 
 fn create_feed(fixture: &Fixture, round_trips: BTreeMap<NodeId, Duration>) -> Feed {
@@ -65,10 +66,10 @@ async fn moves_to_a_near_producer_at_most_once_per_interval() {
     let round_trips = (0..).map(get_producer).zip([80, 6, 2].map(Duration::from_millis));
     let config = FixtureConfig { producer_count: 4, ..Default::default() };
     let mut feed = create_feed(&Fixture::new(&config), round_trips.collect());
-    let mut take_move = |index| feed.nearest.take_move(&feed.nodes, index);
-    assert_eq!([1, 2, 3, 0].map(&mut take_move), [None, None, Some(1), None]);
+    let mut take_move = |index| feed.nearest.take_move(&feed.nodes, get_producer(index));
+    assert_eq!([1, 2, 3, 0].map(&mut take_move), [None, None, Some(get_producer(1)), None]);
     feed.nearest.next_move_at = Instant::now();
-    assert_eq!(feed.nearest.take_move(&feed.nodes, 0), Some(1));
+    assert_eq!(feed.nearest.take_move(&feed.nodes, get_producer(0)), Some(get_producer(1)));
 }
 
 /// Returns the frame of block 1, in which another process of the participant has `trade_count`
@@ -162,12 +163,13 @@ async fn starts_in_a_later_epoch_even_if_every_node_is_slow() {
 }
 
 #[tokio::test]
-async fn a_slow_request_succeeds_after_repeated_timeouts() {
-    let mut feed = create_feed(&Fixture::default(), BTreeMap::new());
-    let round_trip = Duration::from_millis(600);
-    feed.timeout_count = TIMEOUTS_PER_INCREASE - 1;
-    assert!(feed.await_request(std::future::pending::<()>()).await.is_err());
-    assert!(feed.await_request(sleep(round_trip)).await.is_ok());
+async fn opens_the_feed_when_every_node_answers_after_600_ms() {
+    let fixture = Fixture::default();
+    let delay = Duration::from_millis(600);
+    let reader = connect_to_mock(fixture.chain.clone(), delay, |_| Vec::new()).await;
+    let mut feed = Feed { reader, ..create_feed(&fixture, BTreeMap::new()) };
+    let opening = timeout(Duration::from_secs(30), feed.open_feed(None));
+    assert!(opening.await.expect("no feed within 30 s").is_some());
 }
 
 /// Returns a feed whose nodes have block 1, and a round trip that exceeds `SILENCE_TIMEOUT`.
@@ -176,7 +178,7 @@ async fn create_distant_feed(fixture: &Fixture, feed_body: Vec<u8>) -> Feed {
     let create_body =
         move |path: &str| if path == "/v1/status" { status.clone() } else { feed_body.clone() };
     let reader = connect_to_mock(fixture.chain.clone(), 2 * SILENCE_TIMEOUT, create_body).await;
-    Feed { reader, timeout_count: u32::MAX, ..create_feed(fixture, BTreeMap::new()) }
+    Feed { reader, ..create_feed(fixture, BTreeMap::new()) }
 }
 
 #[tokio::test]
@@ -187,7 +189,8 @@ async fn reads_a_frame_that_exceeds_the_initial_window_from_a_distant_node() {
     let mut feed = create_distant_feed(&fixture, frame).await;
     let following = async {
         while feed.next_height == Height(1) {
-            let _ = feed.follow_node(0).await;
+            let opened = feed.open_feed(None).await.unwrap();
+            let _ = feed.follow_node(opened).await;
         }
     };
     timeout(Duration::from_secs(30), following).await.expect("no frame within 30 s");
@@ -196,8 +199,12 @@ async fn reads_a_frame_that_exceeds_the_initial_window_from_a_distant_node() {
 #[tokio::test]
 async fn finds_a_node_that_is_ahead_when_every_node_is_distant() {
     let mut feed = create_distant_feed(&Fixture::default(), Vec::new()).await;
-    assert!(feed.follow_node(0).await.is_err());
-    timeout(Duration::from_secs(30), feed.find_faster_node(0)).await.expect("no node within 30 s");
+    let opened = feed.open_feed(None).await.unwrap();
+    let node = opened.node;
+    assert!(feed.follow_node(opened).await.is_err());
+    timeout(Duration::from_secs(30), feed.find_faster_node(node))
+        .await
+        .expect("no node within 30 s");
 }
 
 #[tokio::test]

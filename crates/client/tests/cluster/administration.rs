@@ -41,6 +41,16 @@ async fn a_rotation_closes_the_client_and_the_new_key_connects() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_client_learns_a_changed_network_delay_from_its_probes() {
+    let cluster = Cluster::start();
+    let action = AdminAction::SetNetworkDelay { network_delay_ms: 200 };
+    apply_action(&cluster, cluster.create_client("utility-001").reader(), action).await;
+    let client = cluster.create_client("utility-000");
+    let get_delay_ms = || client.reader().get_directory().settings().network_delay_ms;
+    cluster.wait_until(|_| get_delay_ms() == 200).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_running_client_trades_with_an_admitted_participant_after_a_refresh() {
     let cluster = Cluster::start();
     let participant = get_utility_name(9);

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use hinterland_api::ApiConfig;
 use hinterland_client::Client;
-use hinterland_types::testing::parse_name;
+use hinterland_types::testing::{FixtureConfig, parse_name};
 use hinterland_types::*;
+use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, get_producer, resolve_trade, wait_for};
 
@@ -57,6 +58,31 @@ async fn settles_when_six_producers_call_the_batch_invalid() {
         cluster.lock_behaviour(node).refusal = Some(refusal.clone())
     })
     .await;
+}
+
+/// In index order, each silent validator would cost at least 450 ms.
+#[tokio::test(flavor = "multi_thread")]
+async fn settles_past_33_consecutive_silent_validators_after_the_last_producer_pauses() {
+    let parameters = Parameters { block_interval_ms: 200, ..Default::default() };
+    let config = FixtureConfig {
+        validator_count: 100,
+        producer_count: 7,
+        genesis_time: Timestamp::now(),
+        parameters,
+        ..Default::default()
+    };
+    let cluster = Cluster::start_chain(&config, |_| ApiConfig::default());
+    let client = cluster.create_client("exchange");
+    assert_settles(&cluster, &client, "before").await;
+    (4..37).for_each(|index| cluster.silence_node(NodeId::new(Role::Validator, index)));
+    (0..6).for_each(|index| cluster.kill_node(get_producer(index)));
+    assert_settles(&cluster, &client, "with one producer").await;
+
+    cluster.silence_node(get_producer(6));
+    sleep(Duration::from_secs(2)).await;
+    cluster.start_node(get_producer(6));
+    let settlement = assert_settles(&cluster, &client, "after");
+    timeout(Duration::from_secs(10), settlement).await.expect("no receipt within 10 s");
 }
 
 #[tokio::test]

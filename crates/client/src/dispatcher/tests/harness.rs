@@ -146,7 +146,7 @@ impl Harness {
     pub fn set_near_producers(&mut self, near: &[u16]) {
         for index in 0..7 {
             let round_trip = Duration::from_millis(if near.contains(&index) { 2 } else { 80 });
-            let probe = Probe { round_trip, clock_offset: Duration::ZERO };
+            let probe = Probe { round_trip, ..Probe::default() };
             self.dispatcher.router.record_probe(ProducerIndex(index), probe);
             self.round_trips[usize::from(index)] = round_trip;
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use hinterland_types::{BlockHeader, ProducerIndex, Slot, Trade};
+use hinterland_types::{BlockHeader, ProducerIndex, Setting, Settings, Slot, Trade};
 
 use super::harness::Harness;
 use crate::probe::Probe;
@@ -63,7 +63,10 @@ fn a_batch_of_an_overdue_primary_is_resent_once_before_the_backups_build() {
 fn a_probe_times_the_first_flushes_to_a_distant_producer_whose_clock_is_ahead() {
     let mut harness = Harness::new();
     let [round_trip, clock_offset] = [80, 25].map(Duration::from_millis);
-    harness.dispatcher.router.record_probe(ProducerIndex(2), Probe { round_trip, clock_offset });
+    harness
+        .dispatcher
+        .router
+        .record_probe(ProducerIndex(2), Probe { round_trip, clock_offset, ..Probe::default() });
     harness.replies[2] = None;
     harness.submit_trades(0..1);
     harness.run_until(1_000);
@@ -73,7 +76,7 @@ fn a_probe_times_the_first_flushes_to_a_distant_producer_whose_clock_is_ahead() 
 #[test]
 fn a_request_that_needs_a_further_connection_has_time_for_a_tls_handshake() {
     let mut harness = Harness::with_parameters(500, 1);
-    let probe = Probe { round_trip: Duration::from_millis(80), clock_offset: Duration::ZERO };
+    let probe = Probe { round_trip: Duration::from_millis(80), ..Probe::default() };
     harness.dispatcher.router.record_probe(ProducerIndex(2), probe);
     harness.replies[2] = None;
     harness.submit_trades(0..3);
@@ -159,6 +162,16 @@ fn another_producers_block_may_omit_a_batch_for_four_network_delays() {
     assert_eq!(harness.sent.len(), 1);
     harness.finalize_block(3, &[]);
     assert_eq!(harness.sent[1].batch, harness.sent[0].batch);
+}
+
+#[test]
+fn a_raised_network_delay_postpones_the_resend_for_an_overdue_block() {
+    let mut harness = Harness::new();
+    let settings = Settings::new(harness.fixture.chain.genesis(), &[Setting::NetworkDelayMs(200)]);
+    harness.dispatcher.adopt_network_delay(&settings);
+    harness.submit_trades(0..1);
+    harness.run_until(3_000);
+    assert_eq!(harness.list_sent(), [(909, 2, 1), (2_000, 5, 1)]);
 }
 
 #[test]

@@ -1,0 +1,119 @@
+//! Opens the feed on the first node that answers.
+
+use std::time::Duration;
+
+use hinterland_api_types::ErrorCode;
+use hinterland_types::NodeId;
+use hyper::body::Incoming;
+use rand::seq::IteratorRandom;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::{Feed, list_feed_nodes};
+use crate::ChainReader;
+use crate::failover::{HEDGE_DELAY, REQUEST_TIMEOUT};
+use crate::transport::{NodeError, Payload};
+
+const RECONNECT_DELAY_STEP: Duration = Duration::from_millis(5);
+pub(super) const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(100);
+
+pub(super) struct OpenFeed {
+    pub node: NodeId,
+    pub body: Incoming,
+    /// The time from the request to the head of its response.
+    pub duration: Duration,
+}
+
+impl Feed {
+    /// Asks `preferred`, and one more node after each failure and while none answers. The earlier
+    /// requests continue, so a distant client connects too. Returns `None` if the key is rotated.
+    pub(super) async fn open_feed(&mut self, mut preferred: Option<NodeId>) -> Option<OpenFeed> {
+        let path = format!(
+            "/v1/feed?from_height={}&session={}&complete={}",
+            self.next_height, self.session.id, self.needs_other_results
+        );
+        let mut requests = JoinSet::new();
+        let mut next_request_at = Instant::now() + self.get_reconnect_delay();
+        loop {
+            tokio::select! {
+                biased;
+                Some(Ok((node, result))) = requests.join_next() => match result {
+                    Ok(opened) => {
+                        self.needs_epochs = false;
+                        self.refresh_nodes();
+                        return opened;
+                    }
+                    Err(error) => {
+                        self.record_failure(node, &error);
+                        next_request_at = next_request_at.min(Instant::now() + self.get_reconnect_delay());
+                    }
+                },
+                () = sleep_until(next_request_at) => {
+                    let node = preferred.take().unwrap_or_else(|| self.select_node());
+                    self.asked_nodes.insert(node);
+                    let request = request_feed(self.reader.clone(), node, path.clone(), self.needs_epochs);
+                    requests.spawn(async move {
+                        (node, timeout(REQUEST_TIMEOUT, request).await.unwrap_or(Err(NodeError::Timeout)))
+                    });
+                    next_request_at = Instant::now() + HEDGE_DELAY / requests.len().min(2) as u32;
+                }
+            }
+        }
+    }
+
+    pub(super) fn record_failure(&mut self, node: NodeId, error: &NodeError) {
+        tracing::debug!(%node, %error, "the feed failed");
+        self.nearest.remove_node(node);
+        self.asked_nodes.insert(node);
+        self.failure_count = self.failure_count.saturating_add(1);
+    }
+
+    fn get_reconnect_delay(&self) -> Duration {
+        MAX_RECONNECT_DELAY.min(RECONNECT_DELAY_STEP * self.failure_count.saturating_sub(1))
+    }
+
+    /// Selects the nearest node that has not been asked, or else a random one, because nodes with
+    /// adjacent indexes share a host or a region, and so fail together.
+    fn select_node(&mut self) -> NodeId {
+        self.refresh_nodes();
+        if self.nodes.iter().all(|node| self.asked_nodes.contains(node)) {
+            self.asked_nodes.clear();
+        }
+        let mut unasked = self.nodes.clone();
+        unasked.retain(|node| !self.asked_nodes.contains(node));
+        let nearest = self.nearest.list_nearest(&unasked).first().copied();
+        nearest
+            .or_else(|| unasked.into_iter().choose(&mut rand::rng()))
+            .expect("there is a producer")
+    }
+
+    fn refresh_nodes(&mut self) {
+        let nodes = list_feed_nodes(&self.reader, self.participant);
+        if !nodes.is_empty() {
+            self.nodes = nodes;
+        }
+    }
+}
+
+/// Returns `None` if `node` refuses the token, and the validators confirm that the key is rotated.
+async fn request_feed(
+    reader: ChainReader,
+    node: NodeId,
+    path: String,
+    needs_epochs: bool,
+) -> Result<Option<OpenFeed>, NodeError> {
+    if needs_epochs {
+        reader.fetch_epochs(node).await?;
+    }
+    let token = reader.create_token();
+    let sent_at = Instant::now();
+    let error =
+        match reader.transport().send_request(node, &path, token.as_ref(), Payload::None).await {
+            Ok(body) => return Ok(Some(OpenFeed { node, body, duration: sent_at.elapsed() })),
+            Err(error) => error,
+        };
+    reader.follow_epochs(node, &error).await;
+    let is_key_rotated = matches!(&error, NodeError::Refused(refusal) if refusal.code == ErrorCode::Unauthenticated)
+        && matches!(reader.is_key_valid(reader.get_verified_height()).await, Ok(false));
+    if is_key_rotated { Ok(None) } else { Err(error) }
+}
