@@ -11,6 +11,9 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Devnet } from "./devnet.js";
 
+const TOPOLOGY = "--validators 4 --producers 2";
+const HEALTHY_OBSERVER_COUNT = `count(hinterland_available_validators{role!="validator"} == 4)`;
+
 async function findFreePort() {
   const server = createServer().listen(0, "127.0.0.1");
   await once(server, "listening");
@@ -34,9 +37,14 @@ async function waitForResponse(url, pattern, timeoutMs) {
   }
 }
 
-test("the alerts name the missing validators within 5 s", async (context) => {
-  const devnet = new Devnet();
-  devnet.start("--validators 4 --producers 2");
+/**
+ * Starts Prometheus, waits until `query` has the value 4, and returns the URL of the alerts. Both
+ * Prometheus and `devnet` stop with the test.
+ * @param {import("node:test").TestContext} context
+ * @param {Devnet} devnet
+ * @param {string} query
+ */
+async function startPrometheus(context, devnet, query) {
   const static_configs = devnet.listNodes().map(({ name, role, api_url }) => ({
     targets: [new URL(api_url).host],
     labels: { node: name, role, ...(role === "validator" ? {} : { __scrape_interval__: "1s" }) },
@@ -52,12 +60,50 @@ test("the alerts name the missing validators within 5 s", async (context) => {
     if (prometheus.kill("SIGKILL")) await once(prometheus, "exit");
     devnet.stop();
   });
-  const query = encodeURIComponent(`count(hinterland_available_validators{role!="validator"} == 4)`);
-  await waitForResponse(`http://${address}/api/v1/query?query=${query}`, /,"4"\]/, 60_000);
+  await waitForResponse(`http://${address}/api/v1/query?query=${encodeURIComponent(query)}`, /,"4"\]/, 60_000);
+  return `http://${address}/api/v1/alerts`;
+}
 
-  const alertsUrl = `http://${address}/api/v1/alerts`;
+test("the alerts name the missing validators within 5 s", async (context) => {
+  const devnet = new Devnet();
+  devnet.start(TOPOLOGY);
+  const alertsUrl = await startPrometheus(context, devnet, HEALTHY_OBSERVER_COUNT);
   devnet.signalNodes("SIGKILL", "validator-3");
   await waitForResponse(alertsUrl, /These are unavailable: validator-3 ?"},"state":"firing"/, 5000);
   devnet.signalNodes("SIGKILL", "validator-2");
   await waitForResponse(alertsUrl, /validators are unavailable: validator-2 validator-3 ?"},"state":"firing"/, 5000);
+});
+
+test("the alerts name the loss of all producers within 5 s", async (context) => {
+  const devnet = new Devnet();
+  devnet.start(TOPOLOGY);
+  const alertsUrl = await startPrometheus(context, devnet, HEALTHY_OBSERVER_COUNT);
+  devnet.signalNodes("SIGKILL", "producer-0", "producer-1");
+  await waitForResponse(alertsUrl, /no producer is available"},"state":"firing"/, 5000);
+});
+
+test("the alerts name a future genesis time within 5 s of the nodes' start", async (context) => {
+  const devnet = new Devnet();
+  devnet.createBeforeGenesis(TOPOLOGY);
+  const alertsUrl = await startPrometheus(context, devnet, `count(up{role!="validator"})`);
+  devnet.startAllNodes();
+  await waitForResponse(alertsUrl, /its genesis time is in the future"},"state":"firing"/, 5000);
+});
+
+test("the alerts name the validators whose clocks stall the chain within 5 s", async (context) => {
+  const devnet = new Devnet();
+  devnet.start(TOPOLOGY);
+  const setClocksBack = devnet.prepareClockStep("validator-2", "validator-3");
+  const alertsUrl = await startPrometheus(context, devnet, HEALTHY_OBSERVER_COUNT);
+  setClocksBack();
+  await waitForResponse(alertsUrl, /^(?=.*clock of validator-2 [^}]*},"state":"firing")(?=.*clock of validator-3 )/, 5000);
+});
+
+test("the alerts name clocks that were all set back within 5 s", async (context) => {
+  const devnet = new Devnet();
+  devnet.start(TOPOLOGY);
+  const setClocksBack = devnet.prepareClockStep(...devnet.listNodes().map((node) => node.name));
+  const alertsUrl = await startPrometheus(context, devnet, HEALTHY_OBSERVER_COUNT);
+  setClocksBack();
+  await waitForResponse(alertsUrl, /the clocks are behind its latest block"},"state":"firing"/, 5000);
 });

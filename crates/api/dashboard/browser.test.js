@@ -185,6 +185,30 @@ test("killed producers are named within 5 s, and no validator is blamed", async 
   assert.equal(await page.locator("#validators [data-kind=available]").count(), 4);
 });
 
+test("a future genesis time is named within 5 s of the nodes' start", async (context) => {
+  const devnet = new Devnet();
+  const page = await createPage();
+  context.after(() => page.close().finally(() => devnet.stop()));
+  devnet.createBeforeGenesis("--validators 4 --producers 2");
+  devnet.startAllNodes();
+  const deadline = performance.now() + WITHIN_5_S.timeout;
+  const openPage = () => page.goto(devnet.findNode("validator-0").api_url).catch(() => null);
+  while (!(await openPage())) assert.ok(performance.now() < deadline, "validator-0 does not answer");
+  const problem = findProblem(page, "critical", /the genesis time .* is in the future/);
+  await problem.waitFor({ timeout: Math.max(1, deadline - performance.now()) });
+  assert.equal(await page.locator("#slots [data-alert=true]").count(), 0);
+});
+
+test("the validators whose clocks stall the chain are named within 5 s", async (context) => {
+  const { devnet, page } = await openOwnDevnet(context, 4, 2);
+  const setClocksBack = devnet.prepareClockStep("validator-2", "validator-3");
+  devnet.waitUntilHealthy();
+  await findFigure(page, "Validators available", "4 / 4").waitFor();
+  setClocksBack();
+  await findProblem(page, "critical", /wrong clock.*validator-2 is 60 s behind, validator-3 is 60 s behind/).waitFor(WITHIN_5_S);
+  assert.equal(await page.locator("#slots [data-alert=true]").count(), 0);
+});
+
 test("catching up is not shown as finality, and a removed node blames nobody", async (context) => {
   const { devnet, page } = await openOwnDevnet(context, 7, 2);
   const absenceMs = 6000;

@@ -1,6 +1,7 @@
 //! What nodes, `status` and `submit` say about a fault of the network.
 #![cfg(all(target_os = "linux", target_env = "gnu"))]
 
+use std::fs::{self, File};
 use std::time::{Duration, Instant};
 
 use hinterland_api_types::{BINARY_MEDIA_TYPE, ProblemKind};
@@ -10,6 +11,7 @@ use serde_json::Value;
 
 use crate::failed_fsync::compile_library;
 use crate::harness::{Workspace, wait_for_value};
+use crate::separate_hosts::NodeProcess;
 
 /// The promised time from a fault to its diagnosis.
 const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -49,10 +51,65 @@ impl Workspace {
         let submit = self.run_command(submit, 1);
         let status = self.run_command("status --genesis net/genesis.json", status_exit_code);
         for output in [submit, status] {
-            let is_cause =
-                |line: &str| line.starts_with("critical: ") && line.contains(expected_cause);
-            assert!(output.stderr.lines().any(is_cause), "{output:?}");
+            assert!(has_cause(&output.stderr, expected_cause), "{output:?}");
         }
+    }
+
+    /// Applies `cause_stall`, and asserts that `status` and a `submit` that starts then both print
+    /// `expected_cause` within `DIAGNOSIS_TIMEOUT`.
+    #[track_caller]
+    fn assert_commands_report_in_time(&self, expected_cause: &str, cause_stall: impl FnOnce()) {
+        self.write_trades("trades.csv", &[("a", "50")]);
+        cause_stall();
+        let start = Instant::now();
+        let arguments = "submit --dir net --as exchange --timeout-s 60 --receipts out trades.csv";
+        let stderr = File::create(self.resolve_path("submit.log")).unwrap();
+        let _submit = NodeProcess(self.create_command(arguments).stderr(stderr).spawn().unwrap());
+        wait_for_value(expected_cause, || {
+            let status = self.create_command("status --genesis net/genesis.json").output().unwrap();
+            let outputs = [status.stderr, fs::read(self.resolve_path("submit.log")).unwrap()];
+            let is_named =
+                |stderr: &Vec<u8>| has_cause(&String::from_utf8_lossy(stderr), expected_cause);
+            outputs.iter().all(is_named).then_some(())
+        });
+        assert!(start.elapsed() < DIAGNOSIS_TIMEOUT, "{expected_cause} took {:?}", start.elapsed());
+    }
+}
+
+fn has_cause(stderr: &str, expected_cause: &str) -> bool {
+    stderr.lines().any(|line| line.starts_with("critical: ") && line.contains(expected_cause))
+}
+
+#[test]
+fn commands_name_killed_validators_and_killed_producers_within_5_s() {
+    for (nodes, expected_cause) in [
+        (&["validator-2", "validator-3"][..], "disconnected: validator-2, validator-3"),
+        (&["producer-0", "producer-1", "producer-2"], "no producer is available"),
+    ] {
+        let workspace = Workspace::with_devnet("");
+        workspace.wait_for_health("validator-0");
+        workspace.assert_commands_report_in_time(expected_cause, || {
+            nodes.iter().for_each(|node| workspace.signal_node(node, Signal::SIGKILL));
+        });
+    }
+}
+
+#[test]
+fn commands_name_clocks_that_are_set_back_within_5_s() {
+    for (first_index, expected_cause) in [
+        (7, "validator-2 is 60 s behind, validator-3 is 60 s behind"),
+        (0, "the clocks are behind the latest final block"),
+    ] {
+        let workspace = Workspace::with_devnet("");
+        let names: Vec<_> =
+            workspace.list_running_nodes().iter().map(ToString::to_string).collect();
+        let nodes: Vec<_> = names[first_index..].iter().map(String::as_str).collect();
+        let step_file = workspace.resolve_path("step");
+        workspace.restart_on_faulty_host(&nodes, ("CLOCK_STEP_FILE", step_file.to_str().unwrap()));
+        workspace.run_command("status --genesis net/genesis.json --wait-s 60", 0);
+        workspace.wait_for_health("validator-0");
+        workspace
+            .assert_commands_report_in_time(expected_cause, || workspace.write_file("step", ""));
     }
 }
 
@@ -128,7 +185,9 @@ fn a_genesis_time_in_the_future_is_named() {
     };
     let devnet = Devnet::create(&workspace.resolve_path("net"), &options).unwrap();
     let names: Vec<_> = devnet.nodes().iter().map(|node| node.name.to_string()).collect();
-    workspace.run_command(&format!("devnet start --dir net {}", names.join(" ")), 0);
+    workspace.assert_commands_report_in_time("is in the future", || {
+        workspace.run_command(&format!("devnet start --dir net {}", names.join(" ")), 0);
+    });
     workspace.wait_for_problem("validator-0", ProblemKind::GenesisInFuture, &[]);
     workspace.assert_commands_report("is in the future", 0);
 }

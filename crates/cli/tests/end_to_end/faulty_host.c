@@ -1,5 +1,6 @@
-// Preloaded into a node. CLOCK_OFFSET_MS shifts its system clock. While the file HANG_FILE exists,
-// fdatasync does not return. With FULL_DISK, 2% of every file system is available.
+// Preloaded into a node. CLOCK_OFFSET_MS shifts its system clock, and while the file CLOCK_STEP_FILE
+// exists, that clock is 60 s behind. While the file HANG_FILE exists, fdatasync does not return. With
+// FULL_DISK, 2% of every file system is available.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -10,16 +11,21 @@
 #include <unistd.h>
 
 static long long offset_ns;
+static const char *step_file;
 
 __attribute__((constructor)) static void read_offset(void) {
     const char *offset_ms = getenv("CLOCK_OFFSET_MS");
     offset_ns = offset_ms ? atoll(offset_ms) * 1000000 : 0;
+    step_file = getenv("CLOCK_STEP_FILE");
 }
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = syscall(SYS_clock_gettime, clock, time);
     if (result == 0 && clock == CLOCK_REALTIME) {
         long long time_ns = time->tv_sec * 1000000000LL + time->tv_nsec + offset_ns;
+        if (step_file && access(step_file, F_OK) == 0) {
+            time_ns -= 60000000000LL;
+        }
         *time = (struct timespec){time_ns / 1000000000, time_ns % 1000000000};
     }
     return result;

@@ -68,7 +68,7 @@ fn operators_change_zones_limits_and_the_quota() {
 fn bench_generates_trades_under_the_current_zones_and_limits() {
     let workspace = Workspace::with_devnet("--block-interval-ms 200");
     let zones = workspace.open_devnet().chain().genesis().zones.clone();
-    zones.iter().for_each(|zone| _ = workspace.apply_action(&format!("suspend-zone {zone}")));
+    zones.iter().for_each(|zone| workspace.apply_action(&format!("suspend-zone {zone}")));
     let bench = "bench --dir net --rate 200 --duration-s 1 --report report.json";
     assert!(workspace.run_command(bench, 1).stderr.contains("a zone that is not suspended"));
     for action in ["add-zone baltic", "set-price-limit 10", "set-quantity-limit 1"] {
