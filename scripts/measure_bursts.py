@@ -17,7 +17,8 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 OTHER_PARTIES = [f"utility-{index:03}" for index in range(40)]
-BUYER, SELLER = "utility-040", "utility-041"
+BUYER = "utility-040"
+SELLER = "utility-041"
 BURST_OFFSET_S = 3
 DURATION_S = 9
 RESUBMITTER_COUNT = 8

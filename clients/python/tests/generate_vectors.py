@@ -19,7 +19,10 @@ TOKEN_EXPIRY_MS = 1_893_459_600_000
 
 
 def create_signing_vectors(devnet: Devnet, trades: list[Trade]) -> dict:
-    chain, signer, nonce, expiry_slot = devnet.load_chain(), devnet.load_signer(SIGNER_NAME), bytes(range(16)), 100
+    chain = devnet.load_chain()
+    signer = devnet.load_signer(SIGNER_NAME)
+    nonce = bytes(range(16))
+    expiry_slot = 100
     [packed_trades] = pack_trades(trades)
     batch = signer.sign_batch(chain, packed_trades, nonce, expiry_slot)
     content = {"signer": SIGNER_NAME, "nonce": nonce.hex(), "expiry_slot": expiry_slot}
@@ -62,8 +65,10 @@ def sign_certificate(chain: Chain, data: dict, secret_keys: list[Scalar]) -> dic
 
 
 def list_alterations(chain: Chain, valid: dict, secret_keys: list[Scalar]) -> list[dict]:
-    settled, zero_hash = valid["settled"], "00" * 32
-    certificate_path, header_path = ["finality_proof", "certificate"], ["finality_proof", "headers"]
+    settled = valid["settled"]
+    zero_hash = "00" * 32
+    certificate_path = ["finality_proof", "certificate"]
+    header_path = ["finality_proof", "headers"]
     data = settled["finality_proof"]["certificate"]["data"]
     signers = int(settled["finality_proof"]["certificate"]["votes"]["signers"], 16)
     later_round = data | {"view": data["view"] | {"round": data["view"]["round"] + 1}}

@@ -14,7 +14,8 @@ from hinterland import verify_receipt
 
 @contextmanager
 def measure_step(name: str) -> Iterator[None]:
-    start, cpu_start = time.perf_counter(), time.process_time()
+    start = time.perf_counter()
+    cpu_start = time.process_time()
     yield
     print(f"{name:24}{time.perf_counter() - start:8.3f} s, of which CPU {time.process_time() - cpu_start:.3f} s")
 

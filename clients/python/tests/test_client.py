@@ -16,7 +16,9 @@ def list_outcomes(submission):
 
 
 def test_trade_settles_when_both_parties_confirm(create_client):
-    buyer, seller, trade = create_client("utility-000"), create_client("utility-001"), create_trade()
+    buyer = create_client("utility-000")
+    seller = create_client("utility-001")
+    trade = create_trade()
     assert buyer.find_trade(*trade.identity).status == "unknown"
     submission = buyer.submit([trade])
     assert list_outcomes(submission) == ["pending"]
@@ -35,7 +37,8 @@ def test_resubmission_returns_the_original_results(create_client):
 
 
 def test_refusals_and_conflicts_are_reported_per_trade(create_client):
-    settled, pending = create_trade(), create_trade()
+    settled = create_trade()
+    pending = create_trade()
     create_client("exchange").submit([settled])
     create_client("utility-001").submit([pending])
     submission = create_client("utility-000").submit(
@@ -49,7 +52,8 @@ def test_refusals_and_conflicts_are_reported_per_trade(create_client):
 
 
 def test_corrected_trade_settles_and_its_earlier_terms_conflict(create_client):
-    buyer, trade = create_client("utility-000"), create_trade()
+    buyer = create_client("utility-000")
+    trade = create_trade()
     correction = replace(trade, price_per_mwh=Decimal("-3.25"))
     earlier_submission = buyer.submit([trade], timeout_s=0)
     assert list_outcomes(earlier_submission) == ["unknown"]
@@ -64,7 +68,9 @@ def find_open_item(client, trade):
 
 
 def test_both_parties_learn_of_a_mismatch_and_old_terms_do_not_undo_the_correction(create_client):
-    buyer, seller, trade = create_client("utility-000"), create_client("utility-001"), create_trade()
+    buyer = create_client("utility-000")
+    seller = create_client("utility-001")
+    trade = create_trade()
     correction = replace(trade, price_per_mwh=Decimal(84))
     buyer.submit([trade])
     assert list_outcomes(seller.submit([correction])) == ["mismatch"]
@@ -86,9 +92,11 @@ def test_resolutions_name_the_differing_fields_and_who_has_to_act(create_client)
         [resolution] = submission.wait_until_resolved(timeout_s=2)
         return resolution.outcome, resolution.open_item.differing_fields, resolution.open_item.action_required_by
 
-    buyer, seller = create_client("utility-000"), create_client("utility-001")
+    buyer = create_client("utility-000")
+    seller = create_client("utility-001")
     trade = create_trade(price_per_mwh=Decimal(85))
-    correction, both_parties = replace(trade, price_per_mwh=Decimal(84)), ["utility-001", "utility-000"]
+    correction = replace(trade, price_per_mwh=Decimal(84))
+    both_parties = ["utility-001", "utility-000"]
     first = buyer.submit([trade])
     assert describe_resolution(seller.submit([correction])) == ("mismatch", ["price_per_mwh"], both_parties)
     assert describe_resolution(first) == ("pending", ["price_per_mwh"], both_parties)
@@ -97,8 +105,11 @@ def test_resolutions_name_the_differing_fields_and_who_has_to_act(create_client)
 
 
 def test_withdrawal_follows_its_confirmation_and_returns_the_result_that_came_first(create_client):
-    buyer, seller = create_client("utility-000"), create_client("utility-001")
-    withdrawn, settled, unknown = create_trade(), create_trade(), create_trade()
+    buyer = create_client("utility-000")
+    seller = create_client("utility-001")
+    withdrawn = create_trade()
+    settled = create_trade()
+    unknown = create_trade()
     seller.submit([settled])
     confirmation = buyer.submit([withdrawn, settled], timeout_s=0)
     withdrawal = buyer.withdraw([withdrawn, settled, unknown])
@@ -111,7 +122,8 @@ def test_withdrawal_follows_its_confirmation_and_returns_the_result_that_came_fi
 
 
 def test_open_items_span_several_pages(create_client):
-    buyer, trades = create_client("utility-000"), [create_trade() for _ in range(1500)]
+    buyer = create_client("utility-000")
+    trades = [create_trade() for _ in range(1500)]
     buyer.submit(trades)
     assert set(trades) <= {item.trade for item in buyer.list_open_items()}
     assert set(list_outcomes(buyer.withdraw(trades))) == {"withdrawn"}
@@ -124,7 +136,8 @@ def test_batches_are_split_at_the_byte_limit(create_client):
 
 @pytest.mark.parametrize("trade_id", ["a/b?c#d %2F+ä", "..", "."])
 def test_lookup_accepts_url_syntax_in_a_trade_id(create_client, trade_id):
-    client, trade = create_client("exchange"), create_trade(trade_id=trade_id)
+    client = create_client("exchange")
+    trade = create_trade(trade_id=trade_id)
     client.submit([trade])
     assert client.find_trade(*trade.identity).result.trade == trade
 
@@ -159,7 +172,8 @@ def test_account_of_another_member_is_denied(create_client):
 
 def test_positions_verify_before_and_after_recent_changes_are_merged(create_client):
     exchange = create_client("exchange")
-    expected_positions, trade_count = set(), 0
+    expected_positions = set()
+    trade_count = 0
     for hours in (range(2), range(2, 42), range(42, 43)):
         starts = [(f"zone-{zone}", DELIVERY_START + timedelta(hours=hour)) for hour in hours for zone in range(8)]
         exchange.submit(
@@ -219,7 +233,8 @@ def test_admitted_member_follows_its_feed_through_every_kind_of_transaction(devn
     ]
     for action in actions:
         devnet.apply_transaction(*action)
-    exchange, trade = create_client("exchange"), create_trade(buyer="admitted")
+    exchange = create_client("exchange")
+    trade = create_trade(buyer="admitted")
     assert list_outcomes(exchange.submit([trade])) == ["unauthorised"]
     client = create_client("admitted", verified_height=exchange.verified_height)
     assert [item["action"]["type"] for block in client.read_feed() for item in block.transactions] == [

@@ -15,7 +15,8 @@ def test_new_client_is_not_misled_by_one_validator(create_client, proxy, certifi
 
     proxy.intercept = record_response
     create_client("utility-000", endpoints=proxy.endpoints).get_account()
-    old_account, old_status = responses["/v1/accounts/utility-000"], responses["/v1/status"][1]
+    old_account = responses["/v1/accounts/utility-000"]
+    old_status = responses["/v1/status"][1]
     [resolution] = create_client("exchange").submit([create_trade()]).get_resolutions()
     account_nodes = []
 

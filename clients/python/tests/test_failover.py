@@ -71,7 +71,8 @@ def test_statement_passes_a_paused_archive(archived_devnet):
 
 
 def test_statement_passes_an_archive_that_sends_only_keep_alive_frames(archived_devnet, tmp_path):
-    genesis, genesis_file = archived_devnet.read_json("genesis.json"), tmp_path / "genesis.json"
+    genesis = archived_devnet.read_json("genesis.json")
+    genesis_file = tmp_path / "genesis.json"
     with serve_endlessly(b"HTTP/1.1 200 OK\r\n\r\n", b"\1\0\0\0\0" * 1000) as url:
         genesis["archives"][0]["api_url"] = url
         genesis_file.write_text(json.dumps(genesis))

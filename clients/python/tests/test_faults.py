@@ -38,7 +38,9 @@ def test_expired_batch_is_signed_again(create_client, proxy, monkeypatch):
 
 @pytest.mark.parametrize(("status", "code"), [(404, "unknown_trade"), (403, "forbidden")])
 def test_one_validator_cannot_hide_a_final_trade(create_client, proxy, status, code):
-    client, trade, nodes = create_client("exchange", endpoints=proxy.endpoints), create_trade(), []
+    client = create_client("exchange", endpoints=proxy.endpoints)
+    trade = create_trade()
+    nodes = []
     client.submit([trade])
 
     def intercept(node, path, forward):
@@ -50,7 +52,8 @@ def test_one_validator_cannot_hide_a_final_trade(create_client, proxy, status, c
 
 
 def test_receipt_of_another_trade_is_refused(create_client, proxy):
-    client, trade = create_client("exchange", endpoints=proxy.endpoints, read_timeout_s=0), create_trade()
+    client = create_client("exchange", endpoints=proxy.endpoints, read_timeout_s=0)
+    trade = create_trade()
     [resolution] = create_client("exchange").submit([trade]).get_resolutions()
     client.synchronize_height()
     proxy.intercept = lambda *_: (200, {"status": "settled", "receipt": resolution.result.create_receipt()})
@@ -116,7 +119,8 @@ def test_feed_with_a_hidden_result_is_read_again_from_another_node(create_client
     first, second = exchange.submit([create_trade(), create_trade()]).get_resolutions()
     exchange.submit([create_trade()])
     # A proof of the summary and the first result alone, which is valid under `results_root`.
-    tree, hidden_index = first.result._proof.tree, second.result.leaf_index
+    tree = first.result._proof.tree
+    hidden_index = second.result.leaf_index
 
     def alter(page):
         proof = page["blocks"][0]["proven_results"]

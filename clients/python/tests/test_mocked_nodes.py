@@ -23,7 +23,8 @@ def create_router():
 def test_batch_expires_after_the_latest_block(block_interval_ms, expected_expiry_slot):
     chain = Chain(GENESIS | {"parameters": GENESIS["parameters"] | {"block_interval_ms": block_interval_ms}})
     trades = [Trade.from_json(SIGNING["batch"]["content"]["trades"][0])]
-    signer, reader = Mock(wraps=SIGNER), Mock(verified_height=10, **{"get_feed_page.side_effect": InterruptedError})
+    signer = Mock(wraps=SIGNER)
+    reader = Mock(verified_height=10, **{"get_feed_page.side_effect": InterruptedError})
     submission = Submission(chain, signer, reader, create_router(), {"height": 10, "slot": 10}, trades)
     with pytest.raises(InterruptedError):
         submission.wait_until_executed()
@@ -56,7 +57,8 @@ def test_new_signer_is_accepted_although_the_first_nodes_lack_its_admission():
 def test_refusal_that_may_be_for_another_process_does_not_resolve_a_trade(blocks, expected_outcomes):
     """Each block executes a batch of another process first. `settled` is the counterparty's, for another trade."""
     trade, other_trade = map(Trade.from_json, SIGNING["batch"]["content"]["trades"][:2])
-    router, reader = create_router(), Mock(verified_height=10)
+    router = create_router()
+    reader = Mock(verified_height=10)
     signer = Mock(wraps=SIGNER, **{"sign_batch.return_value": Mock(id="own")})
     signer.name = SIGNER.name
     submission = Submission(Chain(GENESIS), signer, reader, router, {"height": 10, "slot": 10}, [trade])
@@ -67,7 +69,8 @@ def test_refusal_that_may_be_for_another_process_does_not_resolve_a_trade(blocks
             else ResultLeaf(index, b"", SIGNER.name, outcome, trade)
             for index, outcome in enumerate(outcomes)
         ]
-        header, summary = {"height": height, "slot": height}, {"batch_ids": ["foreign", "own"]}
+        header = {"height": height, "slot": height}
+        summary = {"batch_ids": ["foreign", "own"]}
         block = Mock(header=header, summary=summary, leaves=leaves, list_final_results=list)
         reader.get_feed_page.side_effect = [[(block, [])], InterruptedError]
         with contextlib.suppress(InterruptedError):
@@ -94,7 +97,8 @@ def test_result_with_other_terms_is_a_conflict_only_for_an_executed_confirmation
     submission = Submission(Chain(GENESIS), signer, reader, create_router(), {"height": 10, "slot": 10}, [trade])
     for height, ((is_executed, key, outcome), expected) in enumerate(zip(blocks, expected_outcomes, strict=True), 11):
         results = [Mock(trade=terms[key], outcome=outcome)] if key else []
-        header, summary = {"height": height, "slot": height}, {"batch_ids": ["own"] * is_executed}
+        header = {"height": height, "slot": height}
+        summary = {"batch_ids": ["own"] * is_executed}
         block = Mock(header=header, summary=summary, leaves=[], list_final_results=results.copy)
         reader.get_feed_page.side_effect = [[(block, [])], InterruptedError]
         with contextlib.suppress(InterruptedError):

@@ -19,7 +19,8 @@ BUFFER_BYTES = 4096 - 512
 @pytest.fixture
 def proxied_genesis(devnet, tmp_path):
     """The genesis file, with each `api_url` leading through nginx."""
-    genesis, locations = devnet.read_json("genesis.json"), ""
+    genesis = devnet.read_json("genesis.json")
+    locations = ""
     with ExitStack() as stack:
         listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
         port = listener.getsockname()[1]
@@ -42,14 +43,17 @@ def proxied_genesis(devnet, tmp_path):
 
 def test_feed_is_not_buffered_and_submit_settles(devnet, proxied_genesis, tmp_path):
     token = run_command("token", "--dir", devnet.directory, "--as", "utility-007").strip()
-    url, headers = proxied_genesis["producers"][0]["api_url"], {"Authorization": f"Bearer {token}"}
+    url = proxied_genesis["producers"][0]["api_url"]
+    headers = {"Authorization": f"Bearer {token}"}
     height = httpx.get(f"{url}/v1/status", trust_env=False).json()["finalized_height"]
     query = {"from_height": height + 2}
     with httpx.stream("GET", f"{url}/v1/feed", params=query, headers=headers, trust_env=False, timeout=60) as response:
         assert response.status_code == 200
         assert len(next(response.iter_raw())) < BUFFER_BYTES
 
-    genesis_file, trade_file, row = tmp_path / "genesis.json", tmp_path / "trades.csv", create_trade().to_json()
+    genesis_file = tmp_path / "genesis.json"
+    trade_file = tmp_path / "trades.csv"
+    row = create_trade().to_json()
     genesis_file.write_text(json.dumps(proxied_genesis))
     trade_file.write_text(",".join(row) + "\n" + ",".join(map(str, row.values())))
     identity = ["--genesis", genesis_file, "--key", devnet.directory / "keys/exchange.secret.json", "--as", "exchange"]

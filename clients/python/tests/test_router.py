@@ -58,7 +58,8 @@ def test_distant_producers_get_batches_concurrently_once_the_near_ones_fail(rout
     transport.send_batch.side_effect = NodeError("connection refused")
     assert router.send_batches(dict.fromkeys(near, b"")).keys() == set(near)
     clock.return_value += 1
-    distant, barrier = router.select_producers(), threading.Barrier(2, timeout=30)
+    distant = router.select_producers()
+    barrier = threading.Barrier(2, timeout=30)
     assert sorted(distant) == ["producer-2", "producer-3"]
     transport.send_batch.side_effect = lambda *_: barrier.wait()
     assert router.send_batches(dict.fromkeys(distant, b"")) == {}
@@ -76,7 +77,9 @@ def test_backoff_doubles_up_to_one_second(router, transport, clock):
 
 
 def test_backlog_stays_unsigned_while_producers_refuse_and_then_leaves(router, transport, clock):
-    signer, reader, trades = Mock(wraps=SIGNER), Mock(), [create_trade() for _ in range(6_000)]
+    signer = Mock(wraps=SIGNER)
+    reader = Mock()
+    trades = [create_trade() for _ in range(6_000)]
     submission = Submission(Chain(GENESIS), signer, reader, router, {"height": 10, "slot": 10}, trades)
     transport.send_batch.side_effect = OVERLOADED
     run_blocks(submission, reader, [11, 12])
@@ -90,7 +93,8 @@ def test_backlog_stays_unsigned_while_producers_refuse_and_then_leaves(router, t
 
 
 def test_omitted_batch_reaches_every_producer_and_is_then_resent_ever_more_rarely(router, transport):
-    reader, sends = Mock(), []
+    reader = Mock()
+    sends = []
     transport.send_batch.side_effect = lambda producer, _: sends.append((reader.verified_height, producer))
     submission = Submission(Chain(GENESIS), SIGNER, reader, router, {"height": 0, "slot": 0}, [create_trade()])
     run_blocks(submission, reader, range(1, 55))

@@ -38,5 +38,6 @@ def test_repeated_local_hour_equals_its_json_form():
 def test_decimal_context_does_not_round_the_terms():
     fields = {"trade_id": "T", "quantity_mwh": Decimal("123456.789")}
     with localcontext(prec=2):
-        digest, quantity = create_trade(**fields).compute_digest(), create_trade(**fields).to_json()["quantity_mwh"]
+        digest = create_trade(**fields).compute_digest()
+        quantity = create_trade(**fields).to_json()["quantity_mwh"]
     assert (digest, quantity) == (create_trade(**fields).compute_digest(), "123456.789")

@@ -36,7 +36,8 @@ async function createPage(width = 1440) {
  * @param {number} producerCount
  */
 async function openOwnDevnet(context, validatorCount, producerCount) {
-  const [devnet, page] = [new Devnet(), await createPage()];
+  const devnet = new Devnet();
+  const page = await createPage();
   context.after(() => page.close().finally(() => devnet.stop()));
   devnet.start(`--validators ${validatorCount} --producers ${producerCount}`);
   await page.goto(devnet.findNode("validator-0").api_url);
@@ -70,7 +71,8 @@ after(async () => {
 });
 
 test("the page shows a killed producer, its backup and evidence, from its own node only", async () => {
-  const [page, { api_url }] = [await createPage(), findNode("validator-0")];
+  const page = await createPage();
+  const { api_url } = findNode("validator-0");
   /** @type {string[]} */
   const problems = [];
   page.on("console", (message) => /Content.Security/.test(message.text()) && problems.push(message.text()));
@@ -112,7 +114,8 @@ test("1,000 validators fit the page, and text from the node stays text", async (
 });
 
 test("the page says when its node is unreachable", async () => {
-  const [page, node] = [await createPage(), findNode("validator-3")];
+  const page = await createPage();
+  const node = findNode("validator-3");
   await page.goto(node.api_url);
   await page.locator("#node-name", { hasText: "validator-3" }).waitFor();
   process.kill(node.pid, "SIGKILL");
@@ -231,7 +234,8 @@ test("catching up is not shown as finality, and a removed node blames nobody", a
 });
 
 test("an archive shows how many blocks it lacks", async (context) => {
-  const [devnet, page] = [new Devnet(), await createPage()];
+  const devnet = new Devnet();
+  const page = await createPage();
   context.after(() => page.close().finally(() => devnet.stop()));
   devnet.start("--validators 4 --producers 1 --archives 1");
   await page.goto(devnet.findNode("archive-0").api_url);

@@ -123,7 +123,8 @@ impl Generator {
     }
 
     fn create_trade(&mut self) -> Trade {
-        let ([buyer, seller], trade_id) = (self.draw_parties(), self.create_trade_id());
+        let [buyer, seller] = self.draw_parties();
+        let trade_id = self.create_trade_id();
         let contract = &self.contracts[self.rng.sample(&self.contract_distribution)];
         let price = contract.mid_price.0 + self.rng.random_range(-500..=500);
         // Lots of 0.1 MWh up to 25 MWh, mostly small ones.

@@ -71,7 +71,8 @@ impl Report {
         if difference_ms > MAX_START_DIFFERENCE_MS {
             return Err(MergeError::DifferentStarts { difference_ms });
         }
-        let (actual, expected) = (other.warm_up_s, self.warm_up_s);
+        let actual = other.warm_up_s;
+        let expected = self.warm_up_s;
         if actual != expected {
             return Err(MergeError::DifferentWarmUps { actual, expected });
         }

@@ -76,7 +76,8 @@ impl Monitor {
             longest_gap = longest_gap.max(last_increase.elapsed());
             let verified_height = self.get_verified_height();
             if verified_height > height {
-                (height, last_increase) = (verified_height, Instant::now());
+                height = verified_height;
+                last_increase = Instant::now();
             }
         }
         longest_gap

@@ -104,8 +104,8 @@ impl ChainReader {
         node: NodeId,
         min_height: Height,
     ) -> Result<Arc<Directory>, NodeError> {
-        let (path, token) =
-            (format!("{DIRECTORY_PATH}?min_height={min_height}"), self.create_token());
+        let path = format!("{DIRECTORY_PATH}?min_height={min_height}");
+        let token = self.create_token();
         let response = self.transport().get_json(node, &path, token.as_ref()).await?;
         self.accept_directory(response, min_height).map(|()| self.get_directory())
     }
@@ -212,7 +212,8 @@ impl ChainReader {
         transaction: &Transaction,
         TransactionResponse { result, .. }: TransactionResponse,
     ) -> Result<TransactionReceipt, ProofError> {
-        let (format_version, transaction) = (RECEIPT_FORMAT_VERSION, transaction.clone());
+        let format_version = RECEIPT_FORMAT_VERSION;
+        let transaction = transaction.clone();
         result.finality_proof.verify(&self.chain())?;
         let epoch_proofs = self.chain().list_epoch_proofs(result.finality_proof.get_epoch());
         let receipt = TransactionReceipt { format_version, transaction, result, epoch_proofs };

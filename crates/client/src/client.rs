@@ -80,7 +80,8 @@ impl Client {
         let max_batch_size =
             if options.sign_each_confirmation { 1 } else { MAX_BATCH_CONFIRMATIONS };
         let dispatcher = Dispatcher::new(reader.epochs().clone(), name, key, max_batch_size);
-        let (inbox, (ready_sender, is_ready)) = (Arc::<Inbox>::default(), watch::channel(false));
+        let inbox = Arc::<Inbox>::default();
+        let (ready_sender, is_ready) = watch::channel(false);
         let driver = run_driver(dispatcher, name, reader.clone(), inbox.clone(), ready_sender);
         let driver = tokio::spawn(driver).abort_handle();
         let max_queued_bytes = options.max_queued_bytes;

@@ -41,7 +41,8 @@ mod tests {
 
     #[test]
     fn loads_a_secret_key_and_names_a_file_of_another_kind() {
-        let (directory, key) = (tempfile::tempdir().unwrap(), SigningKey::generate());
+        let directory = tempfile::tempdir().unwrap();
+        let key = SigningKey::generate();
         let path = directory.path().join("a.json");
         assert!(matches!(load_signing_key(&path), Err(LoadError::Io { .. })));
         std::fs::write(&path, serde_json::json!({"signing_key": key}).to_string()).unwrap();

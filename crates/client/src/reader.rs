@@ -120,7 +120,8 @@ impl ChainReader {
         &self,
         participant: Name,
     ) -> Result<Verified<Vec<Position>>, ReadError> {
-        let (min_height, token) = (self.select_min_height().await?, self.create_token());
+        let min_height = self.select_min_height().await?;
+        let token = self.create_token();
         let path = format!("/v1/accounts/{participant}/positions");
         let query = async |node| {
             // The directory names the zones, whose number also limits the response.
@@ -259,7 +260,8 @@ impl ChainReader {
     ) -> Answer<T> {
         let separator = if path.contains('?') { '&' } else { '?' };
         let path = &format!("{path}{separator}min_height={min_height}");
-        let (token, verify) = (&self.create_token(), &verify);
+        let token = &self.create_token();
+        let verify = &verify;
         let query = |node| async move {
             let response = self.transport().get_json(node, path, token.as_ref());
             verify(response.await?, min_height)
@@ -305,7 +307,8 @@ impl ChainReader {
         query: impl Fn(NodeId) -> F,
     ) -> Answer<T> {
         loop {
-            let (chain, epoch_change) = (self.chain(), Notify::new());
+            let chain = self.chain();
+            let epoch_change = Notify::new();
             let nodes = self.list_nodes(roles, first_index);
             let query_node = async |node| {
                 let result = query(node).await;

@@ -177,7 +177,7 @@ impl Router {
     }
 
     /// Returns how long before `slot` a batch must leave by the fastest route, and its timeout there.
-    pub fn get_lead_and_timeout(&self, now: Instant, slot: Slot) -> (Duration, Duration) {
+    pub fn get_lead_time_and_timeout(&self, now: Instant, slot: Slot) -> (Duration, Duration) {
         let primary = self.get_primary(slot);
         let mut candidates = self.list_candidates(now, slot, &[]);
         if candidates.is_empty() {
@@ -328,7 +328,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn late_replies_raise_the_flush_lead_by_little_and_not_for_long() {
+    fn late_replies_raise_the_lead_time_by_little_and_not_for_long() {
         let mut router = Router::new(EpochRegistry::new(Fixture::default().chain));
         let start = Instant::now();
         let exchange = |router: &mut Router, index, sent_ms, received_ms| {
@@ -337,8 +337,8 @@ mod tests {
             router.record_reply(&request, Reply::Accepted, get_instant(received_ms));
         };
         exchange(&mut router, 0, 0, 2_000);
-        assert_eq!(router.get_lead_and_timeout(start, Slot(0)).0, Duration::from_millis(39));
+        assert_eq!(router.get_lead_time_and_timeout(start, Slot(0)).0, Duration::from_millis(39));
         exchange(&mut router, 1, 13_000, 13_002);
-        assert_eq!(router.get_lead_and_timeout(start, Slot(0)).0, Duration::from_millis(5));
+        assert_eq!(router.get_lead_time_and_timeout(start, Slot(0)).0, Duration::from_millis(5));
     }
 }

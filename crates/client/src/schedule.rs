@@ -83,7 +83,8 @@ impl Schedule {
         }
         let is_due = self.get_delay(now, router, queued_count) == Some(Duration::ZERO);
         if is_due {
-            (self.slack, self.flushed_at) = (None, Some(now.instant));
+            self.slack = None;
+            self.flushed_at = Some(now.instant);
         }
         is_due
     }
@@ -103,7 +104,7 @@ impl Schedule {
             return Duration::ZERO;
         }
         let spare_time = self.get_spare_time(now, router);
-        let timeout = router.get_lead_and_timeout(now.instant, self.slot).1;
+        let timeout = router.get_lead_time_and_timeout(now.instant, self.slot).1;
         // The early flush can be resent if its recipient is silent. The longer the time since then,
         // the more a late middle flush costs.
         let early = timeout + RESEND_MARGIN;
@@ -122,7 +123,7 @@ impl Schedule {
 
     /// Returns the time until the last flush for `slot`.
     fn get_spare_time(&self, now: Now, router: &Router) -> Duration {
-        let lead = router.get_lead_and_timeout(now.instant, self.slot).0;
-        get_slot_time(&self.chain, self.slot).saturating_sub(now.estimate + lead)
+        let lead_time = router.get_lead_time_and_timeout(now.instant, self.slot).0;
+        get_slot_time(&self.chain, self.slot).saturating_sub(now.estimate + lead_time)
     }
 }

@@ -76,7 +76,8 @@ impl Tracker {
     }
 
     pub fn insert_trade(&mut self, queued: QueuedTrade) {
-        let (identity_hash, sequence) = (self.hash_identity(&queued.trade), self.next_sequence);
+        let identity_hash = self.hash_identity(&queued.trade);
+        let sequence = self.next_sequence;
         self.next_sequence += 1;
         let entry = Entry {
             queued,
@@ -99,8 +100,10 @@ impl Tracker {
     /// one intent.
     pub fn take_unsigned(&mut self, max_count: usize) -> (Vec<EntryKey>, Vec<Trade>, Intent) {
         let capacity = max_count.min(self.unsigned.len());
-        let (mut keys, mut trades) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
-        let (mut byte_count, mut intent) = (BATCH_OVERHEAD_BYTES, None);
+        let mut keys = Vec::with_capacity(capacity);
+        let mut trades = Vec::with_capacity(capacity);
+        let mut byte_count = BATCH_OVERHEAD_BYTES;
+        let mut intent = None;
         while keys.len() < max_count
             && let Some(&key) = self.unsigned.front()
         {
@@ -176,7 +179,8 @@ impl Tracker {
         block: &Arc<VerifiedResults>,
         delivery: &mut Delivery,
     ) -> Vec<(EntryKey, ResultHandle)> {
-        let (mut superseded, mut matching_keys) = (Vec::new(), Vec::new());
+        let mut superseded = Vec::new();
+        let mut matching_keys = Vec::new();
         for (index, result) in block.results().iter().enumerate() {
             if !result.outcome.is_final() {
                 continue;
@@ -207,7 +211,8 @@ impl Tracker {
     fn retry_ambiguous_entries(&mut self, results: &[ProvenResult], follows_foreign_batch: bool) {
         let last_release_index =
             results.iter().rposition(|r| r.outcome.is_final() && r.submitter != self.signer);
-        let (mut first_outcomes, mut ambiguous) = (HashMap::default(), Vec::new());
+        let mut first_outcomes = HashMap::default();
+        let mut ambiguous = Vec::new();
         for (index, result) in results.iter().enumerate() {
             for (key, entry) in self.iter_candidates(result) {
                 let may_be_stored = match result.outcome {

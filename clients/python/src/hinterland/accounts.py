@@ -76,11 +76,13 @@ def verify_account(header: Json, response: Json, participant: str, positions: li
         + encode_u64(proof["pending_count"])
         + formats.encode_hash(proof["positions_root"]),
     )
-    leaf_count, leaf_index = require_type(proof["leaf_count"], int), require_type(proof["leaf_index"], int)
+    leaf_count = require_type(proof["leaf_count"], int)
+    leaf_index = require_type(proof["leaf_index"], int)
     tree = PartialTree(leaf_count, [(leaf_index, leaf)], map(formats.encode_hash, proof["merkle_path"]))
     state_root = hash_node(tree.root, formats.encode_hash(proof["internal_digest"]))
     require_equal("the computed state_root", state_root.hex(), header["state_root"])
-    cash_balance, credit_limit = parse_decimal(response["cash_balance"]), parse_decimal(response["credit_limit"])
+    cash_balance = parse_decimal(response["cash_balance"])
+    credit_limit = parse_decimal(response["credit_limit"])
     return Account(participant, header["height"], cash_balance, credit_limit, positions)
 
 
@@ -129,5 +131,6 @@ def _compute_trie_root(keys: list[int], quantities: dict[int, int]) -> bytes:
         return hash_leaf(6, b"".join(records))
     bit_index = (keys[0] ^ keys[-1]).bit_length() - 1
     split_index = bisect_left(keys, keys[-1] >> bit_index << bit_index)
-    left_keys, right_keys = keys[:split_index], keys[split_index:]
+    left_keys = keys[:split_index]
+    right_keys = keys[split_index:]
     return hash_node(_compute_trie_root(left_keys, quantities), _compute_trie_root(right_keys, quantities))

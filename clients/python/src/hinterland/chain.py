@@ -94,7 +94,8 @@ class Chain:
         self._verify_finality_cached = lru_cache(maxsize=1024)(self._verify_finality_text)
         self._add_epoch_proof_cached = lru_cache(maxsize=1024)(self._add_epoch_proof_text)
         for validator in genesis["validators"]:
-            key, proof = validator["keys"]["voting_key"], validator["keys"]["proof_of_possession"]
+            key = validator["keys"]["voting_key"]
+            proof = validator["keys"]["proof_of_possession"]
             _verify_signature((key,), bytes.fromhex(key), _POSSESSION_TAG, proof)
 
     @classmethod
@@ -109,7 +110,8 @@ class Chain:
 
     def verify_finality(self, proof: Json) -> FinalBlock:
         block = self._verify_finality_cached(json.dumps(proof))
-        epoch, height = block.header["epoch"], block.header["height"]
+        epoch = block.header["epoch"]
+        height = block.header["height"]
         if epoch < len(self._epoch_end_heights) and height > self._epoch_end_heights[epoch]:
             raise VerificationError(f"height is {height}, but epoch {epoch} ended at {self._epoch_end_heights[epoch]}")
         return block
@@ -121,7 +123,9 @@ class Chain:
     def _verify_finality_text(self, proof_text: str) -> FinalBlock:
         proof = json.loads(proof_text)
         formats.encode_finality_proof(proof)
-        data, votes, headers = proof["certificate"]["data"], proof["certificate"]["votes"], proof["headers"]
+        data = proof["certificate"]["data"]
+        votes = proof["certificate"]["votes"]
+        headers = proof["headers"]
         epoch = data["epoch"]
         if epoch >= len(self.node_sets):
             raise VerificationError(f"epoch is {epoch}, and the latest proven epoch is {len(self.node_sets) - 1}")
@@ -139,7 +143,8 @@ class Chain:
     def _add_epoch_proof_text(self, proof_text: str) -> int:
         proof = json.loads(proof_text)
         formats.encode_epoch_proof(proof)
-        change, header = proof["change"], self.verify_finality(proof["finality_proof"]).header
+        change = proof["change"]
+        header = self.verify_finality(proof["finality_proof"]).header
         epoch: int = header["epoch"]
         require_equal("the number of headers in an epoch proof", len(proof["finality_proof"]["headers"]), 1)
         require_equal("change.epoch", change["epoch"], epoch)
@@ -147,7 +152,8 @@ class Chain:
         require_equal("node_change", header.get("node_change"), change_hash.hex())
         with self._epoch_lock:
             if epoch == len(self.epoch_proof_texts):
-                removals, updates = change["removals"], {update["node"]: update for update in change["updates"]}
+                removals = change["removals"]
+                updates = {update["node"]: update for update in change["updates"]}
                 nodes = {name: node for name, node in self.node_sets[-1].nodes.items() if name not in removals}
                 self._epoch_end_heights.append(header["height"])
                 self.node_sets.append(NodeSet(nodes | updates))

@@ -169,7 +169,8 @@ class Client:
         return deadline
 
     def _check_signer(self, header: Json, directory: dict[str, Json]) -> tuple[Json, dict[str, Json]]:
-        name, public_key = self._signer.name, self._signer.public_key.hex()
+        name = self._signer.name
+        public_key = self._signer.public_key.hex()
         if name not in directory:
             raise InvalidValueError(f"signer {name} is not a participant at height {header['height']}")
         if directory[name]["public_key"] != public_key:

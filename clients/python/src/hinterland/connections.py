@@ -26,7 +26,8 @@ class Exchange:
     def record_bytes(self, byte_count: int) -> None:
         self._byte_count += byte_count
         if self._byte_count >= _PROGRESS_BYTES:
-            self._byte_count, self.blocked_since = 0, time.monotonic()
+            self._byte_count = 0
+            self.blocked_since = time.monotonic()
 
 
 class _ThreadState(threading.local):

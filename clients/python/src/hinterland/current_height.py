@@ -43,7 +43,8 @@ class _StatusRequests:
         self.serving: dict[str, _Status] = {}
         self.syncing_nodes: list[str] = []
         self.errors = dict.fromkeys(nodes, "no response before the timeout")
-        self._chain, self._transport = chain, transport
+        self._chain = chain
+        self._transport = transport
         self._outstanding_count = len(nodes)
         self._unasked_nodes = list(nodes)
         self._answers: SimpleQueue[tuple[str, _Status]] = SimpleQueue()
@@ -96,12 +97,14 @@ class HeightSynchronizer:
         while True:
             node_set = self.chain.node_sets[-1]
             validators = _StatusRequests(self.chain, self.transport, node_set.list_names("validator"))
-            is_verified, errors = self._verify_quorum_height(validators, node_set.get_quorum_size()), validators.errors
+            is_verified = self._verify_quorum_height(validators, node_set.get_quorum_size())
+            errors = validators.errors
             if not is_verified:
                 nodes = [name for name in node_set.nodes if not name.startswith("validator")]
                 others = _StatusRequests(self.chain, self.transport, nodes)
                 others.collect_answers(self._get_timeout_s())
-                is_verified, errors = self._verify_reported_heights(validators, others), errors | others.errors
+                is_verified = self._verify_reported_heights(validators, others)
+                errors = errors | others.errors
             if self.chain.node_sets[-1] is not node_set:
                 continue
             if is_verified:

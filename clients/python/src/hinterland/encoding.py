@@ -19,7 +19,9 @@ T = TypeVar("T")
 
 UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 QUARTER_HOUR = timedelta(minutes=15)
-QUANTITY_SCALE, PRICE_SCALE, AMOUNT_SCALE = 3, 2, 5
+QUANTITY_SCALE = 3
+PRICE_SCALE = 2
+AMOUNT_SCALE = 5
 
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,27}")
 _DECIMAL = re.compile(r"-?[0-9]{1,39}(\.[0-9]{1,39})?")

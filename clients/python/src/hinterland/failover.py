@@ -59,7 +59,8 @@ def query_nodes(
     """
     if deadline == SINGLE_ATTEMPT:
         hedging = NO_HEDGING
-    unasked, answers = deque(nodes), SimpleQueue[Answer[T]]()
+    unasked = deque(nodes)
+    answers = SimpleQueue[Answer[T]]()
     running: dict[str, Exchange] = {}
 
     def run_request(node: str, exchange: Exchange) -> None:
@@ -76,13 +77,15 @@ def query_nodes(
             Thread(target=run_request, args=(node, running[node]), daemon=True).start()
 
     start_requests(hedging.initial_count)
-    hedge_delay_s, answer_count = hedging.first_delay_s, 0
+    hedge_delay_s = hedging.first_delay_s
+    answer_count = 0
     while running:
         now = time.monotonic()
         hedge_at = max(exchange.blocked_since or now for exchange in running.values()) + hedge_delay_s
         if hedge_at <= now:
             start_requests(len(running))
-            hedge_delay_s, hedge_at = _HEDGE_DELAY_S, now + _HEDGE_DELAY_S
+            hedge_delay_s = _HEDGE_DELAY_S
+            hedge_at = now + _HEDGE_DELAY_S
         try:
             answer = answers.get(timeout=None if hedging is NO_HEDGING else max(min(hedge_at, deadline) - now, 0))
         except Empty:
@@ -133,7 +136,8 @@ class Failover:
         denying_validators: set[str] = set()
         while True:
             for answer in query_nodes(self.list_nodes(), request, deadline, hedging or self._hedging):
-                node, result = answer.node, answer.result
+                node = answer.node
+                result = answer.result
                 if not isinstance(result, Exception):
                     self._nodes = sorted(self._nodes, key=lambda name: name != node)
                     return result

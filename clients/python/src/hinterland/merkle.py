@@ -48,7 +48,8 @@ class PartialTree:
                     level[index ^ 1] = unused_siblings.pop()
                 parents[index >> 1] = hash_node(level[index & ~1], level[index | 1])
             self._levels.append(level)
-            width, level = (width + 1) // 2, parents
+            width = (width + 1) // 2
+            level = parents
         require_equal("the number of unused siblings", len(unused_siblings), 0)
         self.root = level[0]
 

@@ -269,7 +269,8 @@ class Reader:
 
     def _read_directory(self, node: str) -> tuple[Json, dict[str, Json]]:
         header, response = self._read_state(node, "/v1/directory", limits.MAX_DIRECTORY_BYTES)
-        entries, overrides = verify_directory(header, response), verify_settings(response)
+        entries = verify_directory(header, response)
+        overrides = verify_settings(response)
         with self._lock:
             if header["height"] > self._settings_height:
                 self._settings_height = header["height"]

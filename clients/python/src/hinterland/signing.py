@@ -53,7 +53,9 @@ def pack_trades(trades: Iterable[Trade], intent: Intent = Intent.CONFIRM) -> Ite
         packed_trade = trade.encode_packed(name_refs)
         if len(batch) == _MAX_BATCH_TRADES or len(encoding) + len(packed_trade) > _MAX_PACKED_BYTES:
             yield PackedTrades(batch, encode_u32(len(batch)) + encoding + intent.value)
-            batch, name_refs, encoding = [], {}, bytearray()
+            batch = []
+            name_refs = {}
+            encoding = bytearray()
             packed_trade = trade.encode_packed(name_refs)
         batch.append(trade)
         encoding += packed_trade

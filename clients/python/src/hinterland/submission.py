@@ -138,7 +138,8 @@ class Submission:
                 if producer in errors:
                     self.last_error = UnavailableError(f"{producer} did not accept a batch: {errors[producer]}")
                     continue
-                batch.producer, batch.send_count = producer, batch.send_count + 1
+                batch.producer = producer
+                batch.send_count = batch.send_count + 1
                 doubling_count = max(batch.send_count + 1 - len(self._router.list_producers()), 0)
                 batch.resend_height = self._reader.verified_height + (_RESEND_AFTER_BLOCKS << doubling_count)
             if time.monotonic() >= deadline:
@@ -214,7 +215,8 @@ class Submission:
         first_outcomes: dict[Identity, Json] = {}
         ambiguous = set()
         for leaf in leaves:
-            identity, outcome = leaf.trade.identity, leaf.outcome
+            identity = leaf.trade.identity
+            outcome = leaf.outcome
             if identity not in self._unresolved or executed_trades.get(identity) != leaf.trade:
                 continue
             if follows_foreign_batch and outcome == "quota_exceeded" and leaf.leaf_index < last_release_index:

@@ -88,9 +88,11 @@ class Transport:
         max_bytes: int,
         extend_limit: LimitExtension | None = None,
     ) -> Json:
-        method, url = "GET" if body is None else "POST", self._get_url(node) + target
+        method = "GET" if body is None else "POST"
+        url = self._get_url(node) + target
         extensions = {"timeout": {"connect": _CONNECT_TIMEOUT_S, "read": timeout_s, "write": timeout_s}}
-        exchange, content = thread_state.exchange, bytearray()
+        exchange = thread_state.exchange
+        content = bytearray()
         # `extend_limit` sends requests while this one is open.
         outer_state = exchange.deadline, exchange.blocked_since
         exchange.blocked_since = time.monotonic()
@@ -101,13 +103,15 @@ class Transport:
             ) as response:
                 is_success = 200 <= response.status < 300
                 if not is_success:
-                    max_bytes, extend_limit = MAX_SMALL_BODY_BYTES, None
+                    max_bytes = MAX_SMALL_BODY_BYTES
+                    extend_limit = None
                 is_long = max_bytes > MAX_SMALL_BODY_BYTES or extend_limit
                 exchange.deadline = time.monotonic() + (_LONG_BODY_TIMEOUT_S if is_long else timeout_s)
                 for chunk in response.iter_stream():
                     content += chunk
                     if len(content) > max_bytes and extend_limit:
-                        max_bytes, extend_limit = extend_limit(content), None
+                        max_bytes = extend_limit(content)
+                        extend_limit = None
                     if len(content) > max_bytes:
                         raise NodeError(f"the response exceeds {max_bytes} bytes")
         except _HTTP_ERRORS as error:

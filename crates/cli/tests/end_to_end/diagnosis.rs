@@ -30,7 +30,8 @@ impl Workspace {
 
     /// Posts a batch with the first trade of `trades.csv`, and returns the body of the response.
     fn post_batch(&self, node: &str) -> Value {
-        let (devnet, signer) = (self.open_devnet(), "exchange".parse().unwrap());
+        let devnet = self.open_devnet();
+        let signer = "exchange".parse().unwrap();
         let output = self.run_command("submit --dir net --as exchange --dry-run trades.csv", 0);
         let trades = vec![serde_json::from_str(&output.stdout).unwrap()];
         let expiry_slot = devnet.chain().get_slot_at(Timestamp::now());

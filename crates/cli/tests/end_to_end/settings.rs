@@ -34,7 +34,8 @@ impl Workspace {
 fn operators_change_zones_limits_and_the_quota() {
     let workspace = Workspace::with_devnet("--block-interval-ms 200");
     let submit = |trade, edit, status| workspace.submit_edited("exchange", trade, edit, status);
-    let (baltic, large) = (("zone-0", "baltic"), (",15,2,", ",15,1500000,"));
+    let baltic = ("zone-0", "baltic");
+    let large = (",15,2,", ",15,1500000,");
     assert!(submit(("a", "20000"), baltic, 1).contains("baltic"));
     for action in ["add-zone baltic", "set-price-limit 20000", "set-quantity-limit 2000000"] {
         workspace.apply_action(action);

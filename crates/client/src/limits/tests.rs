@@ -20,14 +20,18 @@ fn create_page(fixture: &Fixture, trade_count: u32) -> FeedPage {
     let trade_id = "\u{10000}".repeat(TradeId::MAX_CHARACTERS);
     let trade = Trade { delivery_start: QuarterHour(1), ..fixture.create_trade(&trade_id, 0, 1) };
     let sign_batch = |index: u32| {
-        let (signer, nonce) = (trade.buyer, Nonce(u128::from(index).to_le_bytes()));
+        let signer = trade.buyer;
+        let nonce = Nonce(u128::from(index).to_le_bytes());
         let trades = vec![trade.clone(); 250];
         let content = BatchContent { signer, nonce, expiry_slot: Slot(9), trades };
         Arc::new(Batch::sign(&fixture.chain, &fixture.member_keys[&signer], content))
     };
     let batches = Vec::from_iter((0..trade_count / 250).map(sign_batch));
-    let (chain, slot, mut ledger) = (&fixture.chain, Slot(1), create_ledger(fixture));
-    let (parent, producer) = (chain.genesis_block(), chain.get_producer(slot, 0));
+    let chain = &fixture.chain;
+    let slot = Slot(1);
+    let mut ledger = create_ledger(fixture);
+    let parent = chain.genesis_block();
+    let producer = chain.get_producer(slot, 0);
     let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit: 50_000 };
     let key = fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
     let block = ledger.build_block(&template, &batches, key).unwrap();
@@ -40,8 +44,8 @@ fn create_page(fixture: &Fixture, trade_count: u32) -> FeedPage {
 
 /// Returns a reader whose nodes send `page`, padded with zeros to `min_length`.
 async fn serve_page(fixture: &Fixture, page: &FeedPage, min_length: usize) -> ChainReader {
-    let (block, mut bytes) =
-        (encode_block(&page.blocks[0].proven_results.finality_proof), encode(page));
+    let block = encode_block(&page.blocks[0].proven_results.finality_proof);
+    let mut bytes = encode(page);
     bytes.resize(min_length.max(bytes.len()), 0);
     let create_body =
         move |path: &str| if path.contains("/page") { bytes.clone() } else { block.clone() };
@@ -130,8 +134,11 @@ async fn refuses_positions_beyond_the_limit_for_the_zones_of_the_directory() {
 async fn reads_a_trade_whose_length_only_a_later_epoch_justifies() {
     let fixture = Fixture::default();
     let trade = fixture.create_trade("a", 0, 1);
-    let (chain, identity) = (fixture.chain.to_genesis(), trade.to_identity());
-    let (height, epoch, submitter) = (Height(1), Epoch(1), get_utility_name(0));
+    let chain = fixture.chain.to_genesis();
+    let identity = trade.to_identity();
+    let height = Height(1);
+    let epoch = Epoch(1);
+    let submitter = get_utility_name(0);
     let epochs = EpochsResponse {
         height,
         epoch,
@@ -154,16 +161,20 @@ async fn reads_a_trade_whose_length_only_a_later_epoch_justifies() {
 
 #[test]
 fn the_longest_values_fit_their_limits() {
-    let (fixture, name) = (Fixture::default(), parse_name(&"n".repeat(Name::MAX_LENGTH)));
+    let fixture = Fixture::default();
+    let name = parse_name(&"n".repeat(Name::MAX_LENGTH));
     let ProvenResults { mut results, mut finality_proof, .. } =
         create_page(&fixture, 250).blocks.remove(0).proven_results;
     let mut result = results.remove(0);
     result.outcome = Outcome::Duplicate(ResultLocation { height: Height(1), leaf_index: 0 });
-    (result.submitter, result.trade.zone) = (name, name);
-    (result.trade.buyer, result.trade.seller) = (name, name);
+    result.submitter = name;
+    result.trade.zone = name;
+    result.trade.buyer = name;
+    result.trade.seller = name;
     assert!(encode(&result).len() + size_of::<Hash>() <= MAX_BYTES_PER_LEAF);
 
-    let (delivery_start, net_quantity_mwh) = (QuarterHour(2_000_000), Amount(-i128::MAX));
+    let delivery_start = QuarterHour(2_000_000);
+    let net_quantity_mwh = Amount(-i128::MAX);
     let position = Position { zone: name, delivery_start, net_quantity_mwh };
     assert!(serde_json::to_vec(&position).unwrap().len() < MAX_POSITION_JSON_BYTES);
 

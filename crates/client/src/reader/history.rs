@@ -43,8 +43,8 @@ impl ChainReader {
         if height == Height(0) {
             return Ok(cursor);
         }
-        let (path, verify) =
-            (format!("/v1/blocks/{height}"), |response, _| self.verify_block(&response, height));
+        let path = format!("/v1/blocks/{height}");
+        let verify = |response, _| self.verify_block(&response, height);
         let header = convert_answer(&path, self.query_json_from(height, &path, verify).await)?;
         cursor.check_block(header.compute_id())?;
         Ok((&header).into())
@@ -58,7 +58,8 @@ impl ChainReader {
         cursor: FeedCursor,
     ) -> Result<Vec<BlockActivity>, FeedError> {
         let from_height = cursor.height.next();
-        let (min_height, token) = (self.select_min_height().await?, self.create_token());
+        let min_height = self.select_min_height().await?;
+        let token = self.create_token();
         let path = format!("/v1/feed/page?from_height={from_height}&min_height={min_height}");
         let query = async |node| {
             let request =
@@ -110,7 +111,8 @@ impl ChainReader {
         participant: Name,
         from_height: Height,
     ) -> Result<Vec<BlockActivity>, NodeError> {
-        let (mut verified, mut child) = (Vec::new(), None);
+        let mut verified = Vec::new();
+        let mut child = None;
         for FeedPageBlock { proven_results, awaiting, .. } in blocks.into_iter().rev() {
             let summary = proven_results.summary.as_ref().map(|proven| &proven.summary);
             let summary = summary.ok_or_else(|| NodeError::from_malformed("summary is absent"))?;

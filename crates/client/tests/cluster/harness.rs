@@ -208,7 +208,8 @@ impl Cluster {
     /// Resumes as if the stall had lasted `skipped_time` longer and every queue had been lost.
     pub fn resume_chain(&self, skipped_time: Duration) {
         let mut replica = self.replica.lock().unwrap();
-        (replica.is_stalled, replica.skipped_time) = (false, skipped_time);
+        replica.is_stalled = false;
+        replica.skipped_time = skipped_time;
         self.mempool.lock().unwrap().clear();
     }
 

@@ -38,7 +38,8 @@ async fn measure_slot_wait() {
     for index in 0..trade_count {
         let scheduled_at = start + Duration::from_secs(index.into()) / TRADES_PER_SECOND;
         std::thread::sleep(scheduled_at.saturating_duration_since(Instant::now()));
-        let (buyer, seller) = (rand::random_range(0..20), rand::random_range(20..40));
+        let buyer = rand::random_range(0..20);
+        let seller = rand::random_range(20..40);
         let trade = cluster.fixture.create_trade(&format!("{index:036}"), buyer, seller);
         for party in [buyer, seller] {
             submitters[usize::from(party)].submit(trade.clone(), Timestamp::now().0).unwrap();

@@ -13,8 +13,8 @@ use crate::harness::{Cluster, get_producer, resolve_trade, wait_for};
 #[tokio::test]
 async fn both_parties_get_a_receipt_that_verifies() {
     let cluster = Cluster::start();
-    let (buyer, seller) =
-        (cluster.create_client("utility-000"), cluster.create_client("utility-001"));
+    let buyer = cluster.create_client("utility-000");
+    let seller = cluster.create_client("utility-001");
     let trade = cluster.create_trade("../a b?ü%");
     let reader = buyer.reader();
     let identity = trade.to_identity();

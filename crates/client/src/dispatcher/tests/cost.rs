@@ -21,7 +21,8 @@ fn measure_cost_per_trade() {
     let fixture = Fixture::default();
     let signer = parse_name("exchange");
     let mut ledger = create_ledger(&fixture);
-    let (mut tracker, (sender, mut updates)) = (Tracker::new(signer), mpsc::unbounded_channel());
+    let mut tracker = Tracker::new(signer);
+    let (sender, mut updates) = mpsc::unbounded_channel();
     let sender = Arc::new(sender);
     let session = Session::new();
     for slot in 1..=20 {

@@ -29,14 +29,16 @@ fn create_receipts(archive_count: u16) -> (Fixture, Vec<Receipt>, Ledger) {
     let genesis_time = Timestamp(Timestamp::now().0 - 4 * day_ms);
     let fixture =
         Fixture::new(&FixtureConfig { genesis_time, archive_count, ..Default::default() });
-    let (chain, mut ledger) = (&fixture.chain, create_ledger(&fixture));
+    let chain = &fixture.chain;
+    let mut ledger = create_ledger(&fixture);
     let settle_trade = |day: u32| {
         let mut trade = fixture.create_trade("a", 0, 1);
         trade.delivery_start.0 += 96 * day;
         let slot = chain.get_slot_at(Timestamp(genesis_time.0 + u64::from(day) * day_ms)).next();
         let batch = fixture.sign_batch(parse_name("exchange"), slot, vec![trade]);
         let mut append_block = |slot, batches: &[_]| {
-            let (parent, producer) = (ledger.get_view().block(), chain.get_producer(slot, 0));
+            let parent = ledger.get_view().block();
+            let producer = chain.get_producer(slot, 0);
             let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit: 9 };
             let key = fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
             let block = ledger.build_block(&template, batches, key).unwrap();
@@ -60,8 +62,10 @@ async fn find_trade(
     validators: [Reply; 4],
     archives: &[Reply],
 ) -> Option<Reply> {
-    let (served_receipts, archives) = (receipts.clone(), archives.to_vec());
-    let (height, epoch) = (Height(3), fixture.chain.epoch());
+    let served_receipts = receipts.clone();
+    let archives = archives.to_vec();
+    let height = Height(3);
+    let epoch = fixture.chain.epoch();
     let epochs =
         EpochsResponse { height, epoch, epoch_proofs: fixture.chain.list_epoch_proofs(epoch) };
     let respond = move |node: NodeId, path: &str| {
