@@ -48,6 +48,11 @@ pub trait SignatureScheme: Send + Sync {
         signature: &CompressedSignature,
     ) -> bool;
 
+    /// Verifies the proof of possession of a voting key that joins the node set.
+    fn verify_possession(&self, key: &VotingPublicKey, proof: &CompressedSignature) -> bool {
+        key.verify_possession(proof)
+    }
+
     /// Returns the scheme of another epoch, given its keys by validator index. Returns `None` if
     /// one is malformed.
     fn with_voting_keys(

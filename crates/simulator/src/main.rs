@@ -10,6 +10,9 @@ use std::{iter, thread};
 use clap::Parser;
 use hinterland_simulator::{Coverage, ScheduleOptions, run_schedule};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Simulates clusters under random faults, and exits 1 if a schedule breaks a promise.
 #[derive(Parser)]
 struct Arguments {

@@ -64,6 +64,10 @@ impl SignatureScheme for InsecureScheme {
         Some(Box::new(Self::from_keys(keys.iter().copied())))
     }
 
+    fn verify_possession(&self, _: &VotingPublicKey, _: &CompressedSignature) -> bool {
+        true
+    }
+
     fn sign(&self, key: &SigningKey, digest: &Hash) -> Signature {
         create_signature(key.public_key(), digest)
     }

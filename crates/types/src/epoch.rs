@@ -102,7 +102,7 @@ impl Chain {
             let expected = self.epoch();
             return Err(NodeChangeError::WrongEpoch { epoch, expected });
         }
-        self.nodes().apply_change(self.genesis(), change)
+        self.nodes().apply_change(self.genesis(), self.scheme(), change)
     }
 
     /// Verifies `proof` under the epoch that it ends. Returns the chain in the next epoch, or `self`

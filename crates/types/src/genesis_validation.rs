@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use crate::{
-    ChainId, GENESIS_FORMAT_VERSION, Genesis, GenesisNode, MAX_BATCH_CONFIRMATIONS,
-    MAX_BLOCK_CONFIRMATIONS, MAX_CREDIT_LIMIT, MAX_OPERATOR_COUNT, MAX_PARTICIPANT_COUNT,
-    MAX_ZONE_COUNT, Name, NodeId, NodePublicKeys, Parameters, Participant, Price, PublicKey,
-    Quantity, Role,
+    ChainId, CompressedSignature, GENESIS_FORMAT_VERSION, Genesis, GenesisNode,
+    MAX_BATCH_CONFIRMATIONS, MAX_BLOCK_CONFIRMATIONS, MAX_CREDIT_LIMIT, MAX_OPERATOR_COUNT,
+    MAX_PARTICIPANT_COUNT, MAX_ZONE_COUNT, Name, NodeId, NodePublicKeys, Parameters, Participant,
+    Price, PublicKey, Quantity, Role, VotingPublicKey,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -159,7 +159,9 @@ impl Genesis {
     }
 
     pub(crate) fn verify_proofs_of_possession(&self) -> Result<(), GenesisError> {
-        self.iter_nodes().try_for_each(|(id, node)| verify_possession(id, &node.keys))
+        self.iter_nodes().try_for_each(|(id, node)| {
+            verify_possession(id, &node.keys, VotingPublicKey::verify_possession)
+        })
     }
 }
 
@@ -178,9 +180,13 @@ pub(crate) fn reject_small_order_node_keys(keys: &NodePublicKeys) -> Result<(), 
     keys.iter_signing_keys().try_for_each(reject_small_order_key)
 }
 
-pub(crate) fn verify_possession(node: NodeId, keys: &NodePublicKeys) -> Result<(), GenesisError> {
+pub(crate) fn verify_possession(
+    node: NodeId,
+    keys: &NodePublicKeys,
+    is_valid: impl Fn(&VotingPublicKey, &CompressedSignature) -> bool,
+) -> Result<(), GenesisError> {
     match keys.voting_key.zip(keys.proof_of_possession) {
-        Some((key, proof)) if !key.verify_possession(&proof) => {
+        Some((key, proof)) if !is_valid(&key, &proof) => {
             Err(GenesisError::InvalidProofOfPossession { node })
         }
         _ => Ok(()),

@@ -9,7 +9,8 @@ use crate::genesis_validation::{
     check_node_counts, reject_small_order_node_keys, verify_possession,
 };
 use crate::{
-    Epoch, Genesis, GenesisError, GenesisNode, Hash, NodeId, NodePublicKeys, Role, VotingPublicKey,
+    Epoch, Genesis, GenesisError, GenesisNode, Hash, NodeId, NodePublicKeys, Role, SignatureScheme,
+    VotingPublicKey,
 };
 
 /// Bounds the size of an epoch proof, and the proofs of possession that one block verifies.
@@ -118,6 +119,7 @@ impl NodeSet {
     pub(crate) fn apply_change(
         &self,
         genesis: &Genesis,
+        scheme: &dyn SignatureScheme,
         change: &NodeChange,
     ) -> Result<Self, NodeChangeError> {
         check_change_structure(change)?;
@@ -137,7 +139,7 @@ impl NodeSet {
         genesis.validate_keys(next.iter())?;
         for NodeUpdate { node, keys, .. } in &change.updates {
             reject_small_order_node_keys(keys)?;
-            verify_possession(*node, keys)?;
+            verify_possession(*node, keys, |key, proof| scheme.verify_possession(key, proof))?;
         }
         Ok(next)
     }
