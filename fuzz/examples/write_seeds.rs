@@ -63,7 +63,8 @@ fn write_message_seeds() {
     cluster.run_for_ms(1_000).unwrap();
 
     let block = &BLOCKS[0].0.block;
-    let (height, block_id) = (block.header().height, block.id());
+    let height = block.header().height;
+    let block_id = block.id();
     let archive = NodeId::new(Role::Archive, 0);
     let status = ArchiveStatus { archive, height, timestamp: Timestamp(0) };
     let messages = [
@@ -80,7 +81,8 @@ fn write_message_seeds() {
 
 /// The request targets of every route with a parameter.
 fn write_http_seeds() {
-    let (id, account) = ("0".repeat(64), "/v1/accounts/utility-000");
+    let id = "0".repeat(64);
+    let account = "/v1/accounts/utility-000";
     let targets = [
         format!("{account}?min_height=1"),
         format!("{account}/positions"),

@@ -16,7 +16,8 @@ use tokio::runtime::{Builder, Runtime};
 static SERVER: LazyLock<(Runtime, TestServer)> = LazyLock::new(|| {
     let runtime = Builder::new_current_thread().enable_all().build().unwrap();
     let config = create_config(|limits| {
-        (limits.read_timeout, limits.batch_timeout) = (Duration::ZERO, Duration::ZERO);
+        limits.read_timeout = Duration::ZERO;
+        limits.batch_timeout = Duration::ZERO;
         limits.cpu_time_us.per_second = 1_000_000_000;
     });
     let server = runtime.block_on(async {

@@ -32,8 +32,10 @@ pub enum Step {
 }
 
 pub fn run_steps(id: NodeId, steps: impl Iterator<Item = Step>) {
-    let (mut node, mut last_digest) = (TestNode::new(&FIXTURE, id), Hash::ZERO);
-    let (chain, block) = (&FIXTURE.chain, &BLOCKS[1].0.block);
+    let mut node = TestNode::new(&FIXTURE, id);
+    let mut last_digest = Hash::ZERO;
+    let chain = &FIXTURE.chain;
+    let block = &BLOCKS[1].0.block;
     for step in steps {
         match step {
             Step::Deliver(sender, message) if sender != id && chain.get_node(sender).is_some() => {
@@ -76,8 +78,10 @@ fn get_key(block: &Block) -> BlockKey {
 
 /// Returns steps with every kind of message, which deliver a block by its index and by its manifest.
 pub fn create_valid_steps() -> Vec<Step> {
-    let (mut stream, block) = (STREAM.clone(), &BLOCKS[1].0.block);
-    let (header, batches) = (block.signed_header().clone(), block.batches());
+    let mut stream = STREAM.clone();
+    let block = &BLOCKS[1].0.block;
+    let header = block.signed_header().clone();
+    let batches = block.batches();
     let write_run = |run| stream.write_run(&FIXTURE.chain, run);
     let chunks: Vec<_> = batches.chunks(2).flat_map(write_run).collect();
     let batch_keys = batches.iter().map(|batch| (batch.id(), batch.signature())).collect();

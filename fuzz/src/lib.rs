@@ -19,7 +19,8 @@ const SESSION: SessionId = SessionId::ZERO;
 /// repeats a settled trade, and the first utility confirms one that stays pending.
 pub static BLOCKS: LazyLock<Vec<(FinalizedBlock, Arc<ResultTree>)>> = LazyLock::new(|| {
     let mut ledger = Ledger::new(FIXTURE.chain.clone(), Arc::new(MemoryIndex::default()));
-    let (mut parent, producer) = (FIXTURE.chain.genesis_block(), ProducerIndex(0));
+    let mut parent = FIXTURE.chain.genesis_block();
+    let producer = ProducerIndex(0);
     let key = FIXTURE.node_keys[&producer.into()].producer_key.as_ref().unwrap();
     let create_block = |slot| {
         let trades = (1..4).map(|seller| FIXTURE.create_trade(&format!("t{slot}"), 0, seller));
@@ -34,7 +35,8 @@ pub static BLOCKS: LazyLock<Vec<(FinalizedBlock, Arc<ResultTree>)>> = LazyLock::
         let block = ledger.build_block(&template, &batches, key).unwrap();
         let tree = ledger.finalize_block(block.id()).tree;
         parent = block.to_ref();
-        let (results, proof) = (tree.results().clone(), FIXTURE.prove_finality(&block));
+        let results = tree.results().clone();
+        let proof = FIXTURE.prove_finality(&block);
         (FinalizedBlock { block, results, proof }, tree)
     };
     (1..4).map(Slot).map(create_block).collect()

@@ -69,8 +69,8 @@ impl Cluster {
         let iter_role =
             |role| (0..config.count_hosts(role)).map(move |index| NodeId::new(role, index));
         for node in Role::ALL.into_iter().flat_map(iter_role) {
-            let (fault, has_twin) =
-                (config.faults.get(&node).copied(), config.twins.contains(&node));
+            let fault = config.faults.get(&node).copied();
+            let has_twin = config.twins.contains(&node);
             let is_honest = is_benign(fault) && !has_twin && !config.scripted_nodes.contains(&node);
             let first_index = hosts.len();
             for is_twin in [false, true].into_iter().filter(|&is_twin| has_twin || !is_twin) {

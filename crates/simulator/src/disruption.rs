@@ -81,7 +81,8 @@ impl Cluster {
     pub fn remove_fault(&mut self, node: NodeId) {
         self.find_hosts(node).for_each(|index| self.kill_process(self.hosts[index].id));
         let index = self.begin_disruption("remove fault of", node);
-        (self.hosts[index].fault, self.hosts[index].is_honest) = (None, true);
+        self.hosts[index].fault = None;
+        self.hosts[index].is_honest = true;
         self.start_process(index);
     }
 

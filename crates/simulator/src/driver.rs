@@ -28,7 +28,8 @@ impl Cluster {
         let chain = self.fixture.chain.with_epochs(&self.hosts[index].disk.epoch_proofs);
         let chain = Arc::new(chain.expect("a stored epoch proof verifies"));
         let keys = self.get_keys(&chain, self.hosts[index].id.node);
-        let (now, host) = (self.now(), &mut self.hosts[index]);
+        let now = self.now();
+        let host = &mut self.hosts[index];
         let restored = restore_executor(&host.disk, &chain, keys.producer_key.clone(), || false);
         let RestoredExecutor { executor, finalized, checkpoint_writer: journal, .. } =
             restored.expect("a stored final block applies").expect("nothing cancels the restore");
@@ -76,7 +77,8 @@ impl Cluster {
     }
 
     pub(crate) fn handle_input(&mut self, index: usize, input: Input) -> Result<(), Violation> {
-        let (now, host) = (self.now(), &mut self.hosts[index]);
+        let now = self.now();
+        let host = &mut self.hosts[index];
         let Some(process) = &mut host.process else { return Ok(()) };
         if let Some(backlog) = &mut process.backlog {
             backlog.push_back(input);
@@ -117,7 +119,8 @@ impl Cluster {
                 event
             }
             Input::Scrub => {
-                let (time, gaps) = (host.read_clock(now), host.disk.list_gaps());
+                let time = host.read_clock(now);
+                let gaps = host.disk.list_gaps();
                 let heights = host.get_process().gap_selector.select_heights(time.monotonic, &gaps);
                 self.schedule_input(now + SCRUB_INTERVAL, index, Input::Scrub);
                 heights.map(|heights| Event::BlocksMissing { heights })
@@ -138,13 +141,17 @@ impl Cluster {
     }
 
     fn deliver_event(&mut self, index: usize, event: Event) -> Result<(), Violation> {
-        let (now, host) = (self.now(), &mut self.hosts[index]);
+        let now = self.now();
+        let host = &mut self.hosts[index];
         self.trace.record_event(now, host.id, &event);
         if let Event::Executed(report) = &event {
             self.checker.record_execution(host.id.node, report);
         }
-        let (id, is_honest, time) = (host.id, host.is_honest, host.read_clock(now));
-        let (process, is_tick) = (host.get_process(), matches!(event, Event::Tick));
+        let id = host.id;
+        let is_honest = host.is_honest;
+        let time = host.read_clock(now);
+        let process = host.get_process();
+        let is_tick = matches!(event, Event::Tick);
         let output = process.protocol.handle_event(time, event);
         process.wake_at =
             output.wake_at.map(|wake_at| process.started_at.saturating_add(wake_at.0));
@@ -251,7 +258,8 @@ impl Cluster {
         };
         let duration = self.sample_duration(Duration::ZERO, MAX_TASK_OVERHEAD)
             + EXECUTION_TIME_PER_CONFIRMATION * confirmation_count;
-        let (now, host) = (self.now(), &mut self.hosts[index]);
+        let now = self.now();
+        let host = &mut self.hosts[index];
         let delay = host.fault.map(|fault| fault.get_execution_delay(&task)).unwrap_or_default();
         let process = host.get_process();
         let finished_at = process.executor_busy_until.max(now) + duration.max(delay);
@@ -283,7 +291,8 @@ impl Cluster {
         let max_time = self.config.max_fsync_time;
         let finished_at = self.now() + self.sample_duration(max_time / 10, max_time);
         let host = &mut self.hosts[index];
-        let (record_count, process) = (host.disk.record_count(), host.get_process());
+        let record_count = host.disk.record_count();
+        let process = host.get_process();
         process.disk_busy_until = process.disk_busy_until.max(finished_at);
         let finished_at = process.disk_busy_until;
         self.schedule_input(finished_at, index, Input::Synced { record_count, event });

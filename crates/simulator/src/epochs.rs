@@ -59,7 +59,8 @@ impl Cluster {
         removals: &[NodeId],
         updates: &[NodeId],
     ) -> Result<(), Violation> {
-        let (epoch, deadline) = (self.get_current_epoch().epoch(), self.now() + CHANGE_TIMEOUT);
+        let epoch = self.get_current_epoch().epoch();
+        let deadline = self.now() + CHANGE_TIMEOUT;
         while self.now() < deadline {
             self.submit_node_change(epoch, removals, updates);
             let has_ended = |cluster: &Self| cluster.get_current_epoch().epoch() > epoch;
@@ -87,8 +88,8 @@ impl Cluster {
 
     pub(crate) fn enter_epoch(&mut self, index: usize, chain: &Arc<Chain>) {
         self.hosts[index].get_process().chain = chain.clone();
-        let (node, proof) =
-            (self.hosts[index].id.node, chain.start_proof().expect("an epoch ended"));
+        let node = self.hosts[index].id.node;
+        let proof = chain.start_proof().expect("an epoch ended");
         self.hosts[index].disk.append_record(Record::Epoch(proof.clone()));
         self.sync_disk(index, None);
         if proof.change.updates.iter().any(|update| update.node == node) {

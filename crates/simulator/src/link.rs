@@ -78,7 +78,9 @@ impl LaneQueue {
         let (&id, _) =
             self.flows.range(self.next_flow..).next().or(self.flows.first_key_value())?;
         self.next_flow = id.wrapping_add(1);
-        let (flow, mut frames, mut turn_bytes) = (self.flows.get_mut(&id)?, Vec::new(), 0);
+        let flow = self.flows.get_mut(&id)?;
+        let mut frames = Vec::new();
+        let mut turn_bytes = 0;
         while turn_bytes < MIN_TURN_BYTES
             && let Some(frame) = flow.frames.front_mut()
         {
@@ -209,7 +211,8 @@ impl Cluster {
     }
 
     pub(crate) fn queue_message(&mut self, route: Route, message: Message) {
-        let (now, is_remote) = (self.now(), self.is_remote(route));
+        let now = self.now();
+        let is_remote = self.is_remote(route);
         let links = &mut self.links;
         let is_limited = links.uplinks[route.sender].bytes_per_s.is_some()
             || links.downlinks[route.recipient].bytes_per_s.is_some()
@@ -239,7 +242,8 @@ impl Cluster {
     }
 
     pub(crate) fn start_turn(&mut self, route: Route) {
-        let (now, is_open) = (self.now(), self.network.is_open(route));
+        let now = self.now();
+        let is_open = self.network.is_open(route);
         let Links { queues, statistics, sent_bytes, .. } = &mut self.links;
         let queue = queues.get_mut(&route).expect("a queue lasts as long as its turns");
         if route.lane_index == STREAM_LANE {
@@ -258,7 +262,8 @@ impl Cluster {
     /// Returns when the bytes have passed both ports. The timers allow for δ with queueing, so the
     /// network is not timely until a message that takes longer has arrived.
     fn send_frames(&mut self, route: Route, frames: Vec<Frame>, byte_count: usize) -> Duration {
-        let (now, is_remote) = (self.now(), self.is_remote(route));
+        let now = self.now();
+        let is_remote = self.is_remote(route);
         let sent_at = self.links.reserve_bytes(now, route, byte_count);
         let delay =
             self.sample_distance(is_remote) + self.sample_retransmission(is_remote, byte_count);
@@ -282,7 +287,8 @@ mod tests {
     fn create_queue(frames: &[(u16, usize, u64)]) -> LaneQueue {
         let mut queue = LaneQueue::default();
         for &(flow_id, remaining_bytes, queued_at_ms) in frames {
-            let (message, queued_at) = (Message::Heartbeat, Duration::from_millis(queued_at_ms));
+            let message = Message::Heartbeat;
+            let queued_at = Duration::from_millis(queued_at_ms);
             let flow = queue.flows.entry(flow_id).or_default();
             flow.byte_count += remaining_bytes;
             flow.frames.push_back(Frame { message, queued_at, remaining_bytes });

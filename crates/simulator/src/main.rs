@@ -82,7 +82,8 @@ fn main() -> ExitCode {
     }
     let options = ScheduleOptions { validator_count: validators, prints_trace: trace };
     let thread_count = threads.or(thread::available_parallelism().ok()).map_or(1, usize::from);
-    let (started_at, next_index) = (Instant::now(), AtomicU64::new(0));
+    let started_at = Instant::now();
+    let next_index = AtomicU64::new(0);
     let take_seed = || {
         let index = next_index.fetch_add(1, Ordering::Relaxed);
         (index < count).then(|| seed.wrapping_add(index))

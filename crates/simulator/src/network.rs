@@ -168,7 +168,8 @@ impl Cluster {
     }
 
     pub(crate) fn update_timeliness(&mut self) {
-        let (now, network) = (self.now(), &mut self.network);
+        let now = self.now();
+        let network = &mut self.network;
         let is_timely = network.link.max_delay + self.config.region_delay
             <= self.fixture.chain.parameters().network_delay()
             && network.link.loss_probability == 0.0
@@ -204,7 +205,8 @@ impl Cluster {
     }
 
     pub(crate) fn send_message(&mut self, sender: usize, recipient: NodeId, message: &Message) {
-        let (now, node) = (self.now(), self.hosts[sender].id.node);
+        let now = self.now();
+        let node = self.hosts[sender].id.node;
         let envelope = Envelope { now, sender: node, recipient, message };
         let interceptor = self.network.interceptor.as_mut();
         let Some(delay) = interceptor.map_or(Some(Duration::ZERO), |i| i(envelope)) else { return };
@@ -212,7 +214,8 @@ impl Cluster {
             if delay.is_zero() {
                 self.transmit_message(sender, recipient, message);
             } else {
-                let (incarnation, message) = (self.hosts[sender].incarnation, message.clone());
+                let incarnation = self.hosts[sender].incarnation;
+                let message = message.clone();
                 let event = NetworkEvent::Send { sender, recipient, incarnation, message };
                 self.schedule_network(delay, event);
             }
@@ -220,8 +223,10 @@ impl Cluster {
     }
 
     fn transmit_message(&mut self, sender: usize, recipient: usize, message: &Message) {
-        let (link, endpoint) = (self.network.link, self.network.get_endpoint(sender, recipient));
-        let (generation, lane_index) = (endpoint.generation, get_lane_and_flow(message).0);
+        let link = self.network.link;
+        let endpoint = self.network.get_endpoint(sender, recipient);
+        let generation = endpoint.generation;
+        let lane_index = get_lane_and_flow(message).0;
         let route = Route { sender, recipient, generation, lane_index };
         if !self.network.is_open(route) || self.sample_event(link.loss_probability) {
             return;

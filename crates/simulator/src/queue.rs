@@ -17,7 +17,8 @@ pub struct EventQueue<T> {
 
 impl<T> EventQueue<T> {
     pub fn new() -> Self {
-        let (events, free_indexes) = (Vec::new(), Vec::new());
+        let events = Vec::new();
+        let free_indexes = Vec::new();
         Self { now: Duration::ZERO, heap: BinaryHeap::new(), events, free_indexes, sequence: 0 }
     }
 

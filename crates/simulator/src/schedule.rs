@@ -57,8 +57,10 @@ pub fn run_schedule(seed: u64, options: ScheduleOptions) -> ScheduleReport {
             Err(Violation::Panic { message: message.into() })
         });
     let cluster = schedule.cluster;
-    let (trace_hash, final_height) = (cluster.get_trace_hash(), cluster.get_final_height());
-    let (virtual_time, coverage) = (cluster.now(), cluster.compute_coverage());
+    let trace_hash = cluster.get_trace_hash();
+    let final_height = cluster.get_final_height();
+    let virtual_time = cluster.now();
+    let coverage = cluster.compute_coverage();
     ScheduleReport { result, trace_hash, virtual_time, final_height, coverage }
 }
 
@@ -198,7 +200,8 @@ fn create_plan(random: &mut Random, seed: u64, options: ScheduleOptions) -> (Clu
     if is_loaded && single_target.is_none() {
         disruptions.extend([LimitBandwidth, LimitBandwidth, LosePackets, SubmitBurst]);
     }
-    let (step_count, unreliable_validators) = (random.random_range(0..=24), budget.to_vec());
+    let step_count = random.random_range(0..=24);
+    let unreliable_validators = budget.to_vec();
     (config, Plan { disruptions, step_count, single_target, unreliable_validators, market })
 }
 
@@ -293,7 +296,8 @@ impl Schedule {
     }
 
     fn disrupt_host(&mut self, disruption: Disruption, host: HostId) {
-        let (cluster, random) = (&mut self.cluster, &mut self.random);
+        let cluster = &mut self.cluster;
+        let random = &mut self.random;
         let is_unreliable = host.node.role != Role::Validator
             || self.plan.unreliable_validators.contains(&host.node);
         match disruption {
@@ -329,7 +333,8 @@ impl Schedule {
                 if host.is_twin { !is_inside } else { self.random.random_bool(probability) };
             is_inside
         });
-        let (side, is_one_way) = (side.collect(), self.random.random_ratio(1, 3));
+        let side = side.collect();
+        let is_one_way = self.random.random_ratio(1, 3);
         let detection_ms = self.choose_item(&[None, Some(0), Some(1_000)]);
         let detection_time = detection_ms.map(Duration::from_millis);
         self.cluster.add_partition(&Partition { side, is_one_way, detection_time });
@@ -339,7 +344,8 @@ impl Schedule {
     /// one epoch may compete.
     fn submit_random_change(&mut self) {
         let chain = self.cluster.get_current_epoch();
-        let (mut removals, mut updates) = (Vec::new(), Vec::new());
+        let mut removals = Vec::new();
+        let mut updates = Vec::new();
         for role in [Role::Leader, Role::Producer, Role::Validator] {
             let hosts = (0..self.cluster.config.count_hosts(role)).map(|i| NodeId::new(role, i));
             let (mut members, mut spares): (Vec<_>, Vec<_>) =

@@ -51,7 +51,8 @@ impl Journal {
         let ledger = match checkpoint {
             None => Ledger::new(chain, Arc::new(MemoryIndex::default())),
             Some(checkpoint) => {
-                let (header, height) = (checkpoint.proof.header(), checkpoint.get_height());
+                let header = checkpoint.proof.header();
+                let height = checkpoint.get_height();
                 let importer = SnapshotImporter::new(chain, header, height, &checkpoint.manifest);
                 let mut importer = importer.expect("a stored manifest verifies");
                 for chunk in checkpoint.state_chunks.iter().rev() {
@@ -71,7 +72,8 @@ impl Journal {
 
     /// `proof` is that of the block that was appended last.
     pub fn create_checkpoint(&self, proof: FinalityProof) -> Arc<Checkpoint> {
-        let (mut state_chunks, index_chunks) = (Vec::new(), self.chunks.clone());
+        let mut state_chunks = Vec::new();
+        let index_chunks = self.chunks.clone();
         let Ok(manifest) = self.view.export_snapshot(&mut |chunk| {
             state_chunks.push(chunk);
             Ok::<_, Infallible>(())
@@ -119,8 +121,8 @@ impl Cluster {
         publication: Box<Publication>,
         is_snapshot: bool,
     ) -> Input {
-        let (journal, finalized) =
-            (&mut self.hosts[index].get_process().journal, &publication.finalized);
+        let journal = &mut self.hosts[index].get_process().journal;
+        let finalized = &publication.finalized;
         let checkpoint = self.config.snapshot_threshold.and_then(|threshold| {
             journal.append_block(&publication);
             // Hosts take checkpoints at different heights.
@@ -132,8 +134,10 @@ impl Cluster {
     }
 
     pub(crate) fn import_snapshot(&mut self, index: usize, task: ImportTask) {
-        let (now, host) = (self.now(), &mut self.hosts[index]);
-        let (node, process) = (host.id.node, host.get_process());
+        let now = self.now();
+        let host = &mut self.hosts[index];
+        let node = host.id.node;
+        let process = host.get_process();
         let finished_at = process.executor_busy_until.max(now);
         let Ok(output) = process.executor.run_import(task, &mut process.journal);
         let input = match output {

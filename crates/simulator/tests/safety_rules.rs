@@ -63,16 +63,8 @@ impl Adversary {
         });
         cluster.run_for_ms(1_500)?;
 
-        let fixture = cluster.fixture();
-        let mut ledger = Ledger::new(fixture.chain.clone(), Arc::new(MemoryIndex::default()));
-        let key = fixture.node_keys[&PRODUCER].producer_key.as_ref().unwrap();
-        let (parent, producer) = (fixture.chain.genesis_block(), ProducerIndex(0));
-        let [x, y] = [0, 1].map(|attempt| {
-            let template =
-                BlockTemplate { parent, slot: Slot(3), producer, attempt, size_limit: 0 };
-            ledger.build_block(&template, &[], key).unwrap()
-        });
-        let genesis_qc = QuorumCertificate::for_genesis(&fixture.chain);
+        let [x, y] = [0, 1].map(|attempt| build_block(&cluster, None, Slot(3), attempt));
+        let genesis_qc = QuorumCertificate::for_genesis(cluster.chain());
         Ok((Self { cluster, network, byzantine_validator }, x, y, genesis_qc))
     }
 
@@ -95,8 +87,14 @@ impl Adversary {
         voters: &[u16],
     ) -> TestResult<Option<QuorumCertificate>> {
         self.send_proposal(data, block, justify, voters);
+        self.collect_votes(data)
+    }
+
+    /// Returns the certificate if a quorum votes for `data`.
+    fn collect_votes(&mut self, data: VoteData) -> TestResult<Option<QuorumCertificate>> {
         self.cluster.run_for_ms(30)?;
-        let (fixture, chain) = (self.cluster.fixture(), self.cluster.chain());
+        let fixture = self.cluster.fixture();
+        let chain = self.cluster.chain();
         let votes = std::mem::take(&mut self.network.borrow_mut().votes);
         let votes = votes.into_iter().filter(|(_, vote)| vote.data == data);
         let own_vote = self.byzantine_validator.map(|node| {
@@ -130,6 +128,22 @@ impl Adversary {
         }
     }
 
+    /// Cuts the power of a validator, and waits for its recovery.
+    fn restart_validator(&mut self, index: u16) -> TestResult {
+        self.cluster.cut_power(validator(index));
+        self.cluster.restore_process(validator(index));
+        self.cluster.run_for_ms(1_000)
+    }
+
+    /// Returns the blocks for which a validator has voted in `view`, and forgets all votes.
+    fn take_voted_blocks(&self, view: View) -> Vec<BlockRef> {
+        let votes = std::mem::take(&mut self.network.borrow_mut().votes);
+        let votes = votes.into_iter().filter(|(_, vote)| vote.data.view == view);
+        let mut blocks: Vec<_> = votes.map(|(_, vote)| vote.data.block).collect();
+        blocks.dedup();
+        blocks
+    }
+
     /// Runs the commit round after `qc`, and shows its certificate to the first of `voters`.
     /// Returns whether that certificate formed.
     fn finalize_block(
@@ -139,8 +153,8 @@ impl Adversary {
         voters: &[u16],
     ) -> TestResult<bool> {
         let Some(qc) = qc else { return Ok(false) };
-        let confirmation = self.propose_block(qc.view().round.0 + 1, block, &qc, voters)?;
-        self.reveal_certificate(confirmation, voters[0])
+        let commit_qc = self.propose_block(qc.view().round.0 + 1, block, &qc, voters)?;
+        self.reveal_certificate(commit_qc, voters[0])
     }
 
     /// Returns whether there is a certificate to reveal.
@@ -154,6 +168,25 @@ impl Adversary {
         self.cluster.inject_message(LEADER, validator(index), Message::Progress(progress.into()));
         self.cluster.run_for_ms(30).map(|()| true)
     }
+}
+
+/// Returns an empty block. Its `parent` is a child of the genesis block, or else that block.
+fn build_block(
+    cluster: &Cluster,
+    parent: Option<&Arc<Block>>,
+    slot: Slot,
+    attempt: u32,
+) -> Arc<Block> {
+    let fixture = cluster.fixture();
+    let mut ledger = Ledger::new(fixture.chain.clone(), Arc::new(MemoryIndex::default()));
+    let key = fixture.node_keys[&PRODUCER].producer_key.as_ref().unwrap();
+    if let Some(parent) = parent {
+        ledger.replay_block(parent).unwrap();
+    }
+    let parent = parent.map_or(fixture.chain.genesis_block(), |parent| parent.to_ref());
+    let template =
+        BlockTemplate { parent, slot, producer: ProducerIndex(0), attempt, size_limit: 0 };
+    ledger.build_block(&template, &[], key).unwrap()
 }
 
 fn create_view(round: u64) -> View {
@@ -213,13 +246,80 @@ fn validator_that_loses_power_during_a_vote_sends_no_conflicting_vote() -> TestR
         let (mut adversary, x, y, genesis_qc) = Adversary::start(Some(validator(0)))?;
         adversary.send_proposal(create_vote_data(1, &x, &genesis_qc), &x, &genesis_qc, &[2]);
         adversary.cluster.run_for(offset)?;
-        adversary.cluster.cut_power(validator(2));
-        adversary.cluster.restore_process(validator(2));
-        adversary.cluster.run_for_ms(1_000)?;
+        adversary.restart_validator(2)?;
         let y_qc = adversary.propose_block(1, &y, &genesis_qc, &[2, 3])?;
         conflicting_qc_counts[usize::from(y_qc.is_some())] += 1;
     }
     assert!(!conflicting_qc_counts.contains(&0), "the offsets must be on both sides of the fsync");
+    Ok(())
+}
+
+/// No proposal names the commit round of a block that was proposed ahead.
+#[test]
+fn proposal_in_an_implicit_commit_round_gets_no_second_vote() -> TestResult {
+    let (mut adversary, x, _, genesis_qc) = Adversary::start(Some(validator(0)))?;
+    let header = x.header();
+    let block = Proposal::create_assignment(genesis_qc.block(), header.producer, header.slot);
+    let data = create_vote_data(1, &x, &genesis_qc);
+    adversary.send_proposal(VoteData { block, ..data }, &x, &genesis_qc, &[1, 2]);
+    let x_qc = adversary.collect_votes(data)?.unwrap();
+    assert!(adversary.reveal_certificate(Some(x_qc.clone()), 2)?);
+    assert_eq!(adversary.take_voted_blocks(create_view(2)), [x.to_ref()]);
+
+    adversary.restart_validator(2)?;
+    let child = build_block(&adversary.cluster, Some(&x), Slot(4), 0);
+    adversary.cluster.inject_message(LEADER, validator(3), Message::Block(x.clone()));
+    adversary.send_proposal(create_vote_data(2, &child, &x_qc), &child, &x_qc, &[2, 3]);
+    adversary.cluster.run_for_ms(30)?;
+    let votes = &adversary.network.borrow().votes;
+    let voters = votes.iter().filter(|(_, vote)| vote.data.block == child.to_ref());
+    assert_eq!(Vec::from_iter(voters.map(|&(voter, _)| voter)), [validator(3)]);
+    Ok(())
+}
+
+/// What an attempt has accepted is not durable, so a restart can change its choice.
+#[test]
+fn validator_that_restarts_in_an_attempt_votes_for_no_other_choice() -> TestResult {
+    let (mut adversary, x, _, genesis_qc) = Adversary::start(Some(validator(0)))?;
+    let x_qc = adversary.propose_block(1, &x, &genesis_qc, &[1, 3])?.unwrap();
+    let fallback = build_block(&adversary.cluster, None, Slot(1), BlockHeader::FALLBACK_ATTEMPT);
+    let data = TimeoutData { epoch: Epoch(0), term: Term::for_first_attempt(Height(0)) };
+    let timeouts = adversary.cluster.fixture().sign_aggregate(&data, 3);
+    let timeout_certificate = Some(TimeoutCertificate { data, timeouts });
+    let progress = Progress { high_qc: genesis_qc, finalizing_qc: None, timeout_certificate };
+    for message in [
+        Message::FallbackBlock(fallback.signed_header().clone().into()),
+        Message::Progress(progress.into()),
+    ] {
+        adversary.cluster.inject_message(PRODUCER, validator(2), message);
+    }
+    adversary.cluster.run_for_ms(30)?;
+    let view = View { term: data.term, round: Round(1) };
+    assert_eq!(adversary.take_voted_blocks(view), [fallback.to_ref()]);
+
+    adversary.cluster.cut_power(validator(2));
+    adversary.cluster.restore_process(validator(2));
+    // X must arrive as soon as the validator has connected, while the attempt accepts it.
+    for _ in 0..40 {
+        adversary.cluster.inject_message(LEADER, validator(2), Message::Block(x.clone()));
+        adversary.reveal_certificate(Some(x_qc.clone()), 2)?;
+    }
+    let votes = &adversary.network.borrow().votes;
+    let own_votes =
+        votes.iter().filter(|(voter, vote)| *voter == validator(2) && vote.data.view == view);
+    assert_eq!(own_votes.count(), 0);
+    let status = adversary.cluster.get_status(validator(2)).unwrap();
+    assert_eq!((status.term, status.certified_height), (data.term, Height(1)));
+    Ok(())
+}
+
+#[test]
+fn certificate_with_a_forged_signature_finalizes_nothing() -> TestResult {
+    let (mut adversary, x, _, genesis_qc) = Adversary::start(Some(validator(0)))?;
+    let x_qc = adversary.propose_block(1, &x, &genesis_qc, &[1, 2])?.unwrap();
+    let forged = QuorumCertificate { data: create_vote_data(2, &x, &x_qc), ..x_qc };
+    adversary.reveal_certificate(Some(forged), 1)?;
+    assert_eq!(adversary.cluster.get_final_height(), Height(0));
     Ok(())
 }
 

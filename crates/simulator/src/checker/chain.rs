@@ -15,7 +15,8 @@ impl Checker {
         node: NodeId,
         finalized: &FinalizedBlock,
     ) -> Result<(), Violation> {
-        let (height, actual) = (finalized.block.header().height, finalized.block.id());
+        let height = finalized.block.header().height;
+        let actual = finalized.block.id();
         let to_violation = |reason| Violation::InvalidFinalBlock { node, height, reason };
         if finalized.proof.verify(&self.chain) != Ok(finalized.block.header()) {
             return Err(to_violation("the finality proof does not prove the block".into()));
@@ -62,7 +63,8 @@ impl Checker {
         let trade_ids: Vec<_> = settled.map(|result| result.trade.to_trade_id()).collect();
         if let Some(trade_id) = trade_ids.iter().find(|&id| !self.settled_trades.insert(id.clone()))
         {
-            let (trade_id, height) = (trade_id.clone(), reference.block.header().height);
+            let trade_id = trade_id.clone();
+            let height = reference.block.header().height;
             return Err(Violation::SettledTwice { trade_id, height });
         }
         self.reference_blocks.push((reference, trade_ids));

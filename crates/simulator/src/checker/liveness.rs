@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hinterland_consensus::Fault;
 use hinterland_types::testing::FIXTURE_GENESIS_TIME;
 use hinterland_types::{Height, Parameters, Role, TradeId};
 
@@ -82,12 +83,14 @@ impl Checker {
         timely_since: Option<Duration>,
     ) -> Result<Vec<TradeId>, Violation> {
         let (reference, settled) = &mut self.reference_blocks[self.final_blocks.len()];
-        let (block, term) = (reference.block.clone(), reference.proof.certificate.view().term);
+        let block = reference.block.clone();
+        let term = reference.proof.certificate.view().term;
         let settled = std::mem::take(settled);
         if let Some(parent) = self.final_blocks.last()
             && self.checks_slots
             && let slot = parent.block.header().slot.next()
-            && (block.header().slot != slot || block.header().is_fallback())
+            && (block.header().slot != slot
+                || (block.header().is_fallback() && !has_byzantine_producer(hosts)))
             && block.header().epoch.0 == 0
             && self.chain.parameters().block_interval_ms >= Parameters::default().block_interval_ms
             && !parent.term.is_attempt()
@@ -100,6 +103,16 @@ impl Checker {
         self.final_blocks.push(FinalBlock { block, term, finalized_at: now });
         Ok(settled)
     }
+}
+
+/// Returns whether a producer may send a block or a stream that only some nodes can use. Its slot and
+/// a backup's block may then be lost to a fallback block. P6 covers dead, mute and slow producers.
+fn has_byzantine_producer(hosts: &[Host]) -> bool {
+    let mut producers = hosts.iter().filter(|host| host.id.node.role == Role::Producer);
+    producers.any(|host| {
+        host.id.is_twin
+            || matches!(host.fault, Some(Fault::Withhold | Fault::Equivocate | Fault::Invalid))
+    })
 }
 
 /// Returns since when all nodes but one producer have been faultless on a timely network.

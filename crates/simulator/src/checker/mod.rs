@@ -121,7 +121,8 @@ impl Checker {
         status: &NodeStatus,
         durable_height: Height,
     ) -> Result<(), Violation> {
-        let (node, height) = (status.name, status.finalized_height);
+        let node = status.name;
+        let height = status.finalized_height;
         if height > durable_height {
             return Err(Violation::HeightNotDurable { node, height, durable_height });
         }
@@ -138,7 +139,8 @@ impl Checker {
         match action {
             Action::Send { message: Message::Vote(vote), .. } => self.check_vote(host, vote.data),
             Action::Execute(Task::Finalize(proof)) => {
-                let (node, height) = (host.id.node, proof.header().height);
+                let node = host.id.node;
+                let height = proof.header().height;
                 // The process may stop before its executor reports the block.
                 if let Err(error) = proof.verify(&self.chain) {
                     return Err(Violation::InvalidFinalBlock {
@@ -171,7 +173,8 @@ impl Checker {
     }
 
     fn check_vote(&mut self, host: &Host, vote: VoteData) -> Result<(), Violation> {
-        let (node, VoteData { epoch, view, justify_view, block, .. }) = (host.id.node, vote);
+        let node = host.id.node;
+        let VoteData { epoch, view, justify_view, block, .. } = vote;
         if host.disk.epoch_proofs.len() != epoch.0 as usize {
             return Err(Violation::VoteOutsideEpoch { node, epoch });
         }

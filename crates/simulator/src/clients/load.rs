@@ -66,7 +66,8 @@ impl Cluster {
     }
 
     fn send_submission(&mut self, submission: Submission) {
-        let (producer, batch) = (submission.producer, submission.batch.clone());
+        let producer = submission.producer;
+        let batch = submission.batch.clone();
         let request_id = self.send_request(producer, batch, Self::sample_delay);
         self.clients.submissions.insert(request_id, submission);
         self.schedule_client(RESEND_TIMEOUT, ClientEvent::Resend { request_id });

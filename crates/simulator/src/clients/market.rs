@@ -89,7 +89,8 @@ impl Cluster {
             let buyer = parties.next().expect("the samples are endless");
             let seller = parties.find(|&party| party != buyer).expect("the samples are endless");
             let trade_index = self.create_trade((buyer, seller), market.trade_id_length);
-            let (agent, parties) = ([self.get_agent_index()], [buyer, seller]);
+            let agent = [self.get_agent_index()];
+            let parties = [buyer, seller];
             for &signer in if market.uses_agent { &agent[..] } else { &parties } {
                 self.append_to_backlog(signer, trade_index);
             }

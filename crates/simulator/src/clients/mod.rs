@@ -109,16 +109,15 @@ pub struct Clients {
 
 impl Clients {
     pub fn new(load: Load) -> Self {
-        let (statistics, trades, submissions, markets, participants, requests) = Default::default();
         Self {
             load,
-            statistics,
-            trades,
+            statistics: ClientStatistics::default(),
+            trades: Vec::new(),
             request_count: 0,
-            submissions,
-            markets,
-            participants,
-            requests,
+            submissions: Default::default(),
+            markets: Vec::new(),
+            participants: BTreeMap::new(),
+            requests: Default::default(),
             unexecuted_batches: HashSet::default(),
         }
     }
@@ -214,7 +213,8 @@ impl Cluster {
 
     /// Returns the index of a new trade at a random price.
     fn create_trade(&mut self, (buyer, seller): (u16, u16), id_length: usize) -> usize {
-        let (created_at, price) = (self.now(), Price(self.random.random_range(-1_000..10_000)));
+        let created_at = self.now();
+        let price = Price(self.random.random_range(-1_000..10_000));
         let record = TradeRecord { buyer, seller, created_at, settled_at: None, price, id_length };
         self.clients.trades.push(record);
         self.clients.statistics.trade_count += 1;
@@ -243,7 +243,8 @@ impl Cluster {
         sample_delay: impl FnOnce(&mut Self) -> Duration,
     ) -> u64 {
         self.clients.request_count += 1;
-        let (request_id, hosts) = (self.clients.request_count, self.find_hosts(producer.into()));
+        let request_id = self.clients.request_count;
+        let hosts = self.find_hosts(producer.into());
         let running_hosts = hosts.clone().filter(|&host| self.hosts[host].process.is_some());
         let host = running_hosts.choose(&mut self.random).unwrap_or(hosts.start);
         let arrival = self.now() + sample_delay(self);

@@ -17,7 +17,7 @@ use crate::Cluster;
 const BATCH_LIFETIME_SLOTS: u64 = 60;
 const FLUSH_PERIOD: Duration = Duration::from_millis(100);
 /// How long before a slot a client flushes to its primary, if that is near.
-const LAST_FLUSH_LEAD: Duration = Duration::from_millis(10);
+const LAST_FLUSH_MARGIN: Duration = Duration::from_millis(10);
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// How long a request may stay unanswered once it has been sent.
@@ -137,7 +137,7 @@ impl Cluster {
         }
         let elapsed = (self.now() + self.get_participant(participant).phase).as_nanos();
         let delay = FLUSH_PERIOD - Duration::from_nanos_u128(elapsed % FLUSH_PERIOD.as_nanos());
-        let last_delay = self.get_time_to_next_slot().saturating_sub(LAST_FLUSH_LEAD);
+        let last_delay = self.get_time_to_next_slot().saturating_sub(LAST_FLUSH_MARGIN);
         let delay = if last_delay.is_zero() { delay } else { delay.min(last_delay) };
         self.schedule_client(delay, ClientEvent::Flush { participant });
     }
@@ -169,7 +169,8 @@ impl Cluster {
 
     /// Returns `None` if the next retry has been executed meanwhile.
     fn take_batch(&mut self, participant: u16) -> Option<SignedTrades> {
-        let (slot, is_agent) = (self.get_current_slot(), participant == self.get_agent_index());
+        let slot = self.get_current_slot();
+        let is_agent = participant == self.get_agent_index();
         let client = self.get_participant(participant);
         let (trade_indexes, failed_producers) = match client.retries.pop_front() {
             None => {
@@ -200,12 +201,13 @@ impl Cluster {
         trades: &SignedTrades,
         is_spread: bool,
     ) -> ProducerIndex {
-        let (now, client) = (self.now(), &self.clients.participants[&participant]);
+        let now = self.now();
+        let client = &self.clients.participants[&participant];
         let chain = self.get_current_epoch();
         let list_all =
             || chain.iter_node_ids(Role::Producer).filter_map(NodeId::as_producer).collect();
         let mut producers = client.profile.producers.clone().unwrap_or_else(list_all);
-        let is_last_flush = self.get_time_to_next_slot() <= LAST_FLUSH_LEAD;
+        let is_last_flush = self.get_time_to_next_slot() <= LAST_FLUSH_MARGIN;
         let primary = chain.get_producer(self.get_current_slot().next(), 0);
         let get_cost = |producer: &ProducerIndex| {
             let connection = client.connections.get(producer);
@@ -223,7 +225,8 @@ impl Cluster {
     }
 
     fn send_batch(&mut self, participant: u16, producer: ProducerIndex, trades: SignedTrades) {
-        let (now, length) = (self.now(), trades.batch.encoded_length());
+        let now = self.now();
+        let length = trades.batch.encoded_length();
         let is_remote = self.is_remote_producer(participant, producer);
         let pacing_time = self.get_pacing_time(is_remote, length);
         let delay = self.sample_distance(is_remote) + self.sample_retransmission(is_remote, length);
@@ -250,7 +253,8 @@ impl Cluster {
 
     pub(super) fn receive_answer(&mut self, request_id: u64, result: Result<(), SubmissionError>) {
         let Some(mut request) = self.clients.requests.remove(&request_id) else { return };
-        let (now, participant) = (self.now(), request.participant);
+        let now = self.now();
+        let participant = request.participant;
         let may_be_full = self.may_last_block_be_full();
         let client = self.get_participant(participant);
         client.request_count -= 1;
@@ -280,7 +284,8 @@ impl Cluster {
     }
 
     pub(super) fn handle_request_timeout(&mut self, request_id: u64) {
-        let (now, requests) = (self.now(), &mut self.clients.requests);
+        let now = self.now();
+        let requests = &mut self.clients.requests;
         if requests.get(&request_id).is_none_or(|request| request.resend_at > Some(now)) {
             return;
         }

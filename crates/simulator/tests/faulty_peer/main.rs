@@ -22,8 +22,11 @@ use self::frames::{Frames, mutate_frame};
 use self::peer::FaultyPeer;
 
 const MESSAGES_PER_FLOOD: usize = 20_000;
-/// The limit on what a flood adds to the memory of all ten nodes together. It is 6 bytes per message.
+/// The limit on what a flood adds to the memory of all ten nodes together: 6 bytes per message.
+/// The capacities of their buffers differ by up to 100 KB between runs.
 const MAX_ADDED_BYTES: i64 = 256 * 1024;
+/// The nodes also hold a producer's blocks up to their quota, and its chunks of the last second.
+const MAX_ADDED_PRODUCER_BYTES: i64 = 640 * 1024;
 
 type CreateMessage = fn(&mut FaultyPeer, &Cluster) -> Option<Message>;
 
@@ -224,8 +227,9 @@ fn check_faulty_peer(seed: u64, node: NodeId) -> Result<(), Violation> {
     assert_eq!(warnings.lines().find(is_penalty), None);
     attack.assert_handlers_reached();
     let added_bytes = attack.measure_node_memory() - baseline_bytes;
-    println!("{node} {baseline_bytes} {added_bytes}");
-    assert!(baseline_bytes > 0 && added_bytes < MAX_ADDED_BYTES, "added_bytes is {added_bytes}");
+    let limit =
+        if node.role == Role::Producer { MAX_ADDED_PRODUCER_BYTES } else { MAX_ADDED_BYTES };
+    assert!(baseline_bytes > 0 && added_bytes < limit, "added_bytes is {added_bytes}");
 
     // A recipient ignores the peer for 1 s after each message that fails verification.
     let interval = Duration::from_millis(100);
@@ -242,10 +246,8 @@ fn check_faulty_peer(seed: u64, node: NodeId) -> Result<(), Violation> {
 
 #[test]
 fn faulty_peer_of_any_role_causes_no_panic_no_violation_and_no_memory_growth() {
-    let first: u64 = std::env::var("FIRST").map_or(0, |v| v.parse().unwrap());
-    for (seed, role) in (0..).zip(Role::ALL.into_iter().cycle()).skip(first as usize).take(8) {
-        println!("seed {seed}");
-        assert_eq!(check_faulty_peer(seed, NodeId::new(role, 0)), Ok(()));
+    for (seed, role) in (0..8).zip(Role::ALL.into_iter().cycle()) {
+        assert_eq!(check_faulty_peer(seed, NodeId::new(role, 0)), Ok(()), "seed {seed}");
     }
 }
 

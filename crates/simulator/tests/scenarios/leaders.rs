@@ -32,7 +32,8 @@ fn standby_leads_while_the_dedicated_leaders_are_dead_and_then_hands_back() -> T
 
 #[test]
 fn validators_get_about_one_certificate_per_block_at_a_short_interval() -> TestResult {
-    let (link, max_fsync_time) = (LinkQuality::with_delay_ms(0, 1), Duration::from_millis(1));
+    let link = LinkQuality::with_delay_ms(0, 1);
+    let max_fsync_time = Duration::from_millis(1);
     let config = ClusterConfig { block_interval_ms: 25, link, max_fsync_time, ..create_config(16) };
     let mut cluster = start_cluster(config)?;
     let views = Rc::new(RefCell::new(BTreeSet::new()));

@@ -55,7 +55,8 @@ fn stall_with_paused_validators_creates_no_blocks_and_keeps_memory_flat() -> Tes
 
 /// Sends messages that are validly signed for `index`, each with a new view, term or digest.
 fn inject_flood(cluster: &mut Cluster, proposal: &hinterland_consensus::Proposal, index: u64) {
-    let (fixture, chain) = (cluster.fixture(), cluster.chain());
+    let fixture = cluster.fixture();
+    let chain = cluster.chain();
     let mut data = proposal.signed.data;
     data.block.id = BlockId(Hash::of_value("flood", &index).0);
     data.view.round.0 += index % 2 * index;

@@ -16,13 +16,15 @@ fn get_region(node: NodeId) -> usize {
 
 /// Requires that the next leader finalizes a block before the validators turn to the standbys.
 fn check_cut(cut_ms: u64) -> TestResult {
-    let (link, uplink_bytes_per_s) = (LinkQuality::with_delay_ms(0, 1), Some(50_000_000));
+    let link = LinkQuality::with_delay_ms(0, 1);
+    let uplink_bytes_per_s = Some(50_000_000);
     let load = Load { interval: Duration::from_millis(10), trade_count: 0 };
     let mut cluster =
         Cluster::new(ClusterConfig { link, uplink_bytes_per_s, load, ..create_config(4) });
     cluster.allow_missed_slots();
     cluster.set_interceptor(move |Envelope { now, sender, recipient, .. }| {
-        let (source, target) = (get_region(sender), get_region(recipient));
+        let source = get_region(sender);
+        let target = get_region(recipient);
         let cut_at = Duration::from_millis(cut_ms + CUT_DELAYS_MS[source.max(target)]);
         let is_cut = (source == 0) != (target == 0) && now >= cut_at;
         (!is_cut).then(|| Duration::from_millis(ROUND_TRIPS_MS[source][target] / 2))

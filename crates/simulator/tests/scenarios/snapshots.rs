@@ -91,7 +91,8 @@ fn lying_and_stalling_peers_are_replaced() -> TestResult {
                     return Some(Duration::ZERO);
                 }
                 if sender.role == Role::Producer {
-                    let (request, part) = (*request, Some(alter_part(part)));
+                    let request = *request;
+                    let part = Some(alter_part(part));
                     shared_parts.borrow_mut().push((sender, Message::Snapshot { request, part }));
                 }
                 None

@@ -122,7 +122,8 @@ pub fn sign_proposal(cluster: &Cluster, proposal: &Proposal, data: VoteData) -> 
 }
 
 pub fn create_progress(high_qc: QuorumCertificate) -> Message {
-    let (finalizing_qc, timeout_certificate) = (None, None);
+    let finalizing_qc = None;
+    let timeout_certificate = None;
     let progress = hinterland_consensus::Progress { high_qc, finalizing_qc, timeout_certificate };
     Message::Progress(progress.into())
 }
