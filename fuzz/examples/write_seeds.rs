@@ -7,10 +7,12 @@ use std::time::Duration;
 use hinterland_api_types::FeedFrame;
 use hinterland_consensus::{ArchiveStatus, Fault, Message};
 use hinterland_dissemination::{DataMessage, Item};
-use hinterland_fuzz::data_path::create_valid_steps;
+use hinterland_fuzz::data_path::{Step, create_valid_steps};
 use hinterland_fuzz::{BLOCKS, FIXTURE, iter_compact_results, iter_proven_results};
-use hinterland_simulator::{Cluster, ClusterConfig};
-use hinterland_types::{Epoch, NodeId, Role, SessionId, Signature, Term, Timestamp, encode};
+use hinterland_simulator::{Cluster, ClusterConfig, Partition};
+use hinterland_types::{
+    Epoch, NodeId, QuorumCertificate, Role, SessionId, Signature, Timestamp, View, encode,
+};
 
 fn write_seed(target: &str, name: &str, bytes: &[u8]) {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target);
@@ -38,13 +40,13 @@ fn write_message_seed(message: &Message) {
     write_seed("wire_decoder", &format!("message-{}-{}", frame[0], frame.len()), &frame);
 }
 
-/// Runs a cluster with relays and an archive through equivocation, a timeout, a snapshot and a new
-/// epoch, and adds the messages that it may not send.
+/// Runs a cluster with relays and an archive through equivocation, a timeout, a snapshot, an
+/// attempt and a new epoch, and adds the messages that it may not send.
 fn write_message_seeds() {
     let faulty_nodes = [Role::Leader, Role::Producer].map(|role| NodeId::new(role, 0));
     let config = ClusterConfig {
         archive_count: 1,
-        region_count: 1,
+        region_count: 2,
         snapshot_threshold: Some(8),
         ..ClusterConfig::default()
     };
@@ -59,6 +61,13 @@ fn write_message_seeds() {
     cluster.wipe_disk(validator);
     cluster.restore_process(validator);
     cluster.run_for_ms(4_000).unwrap();
+    cluster.add_partition(&Partition {
+        side: vec![validator.into(), NodeId::new(Role::Validator, 1).into()],
+        ..Partition::default()
+    });
+    cluster.run_for_ms(2_000).unwrap();
+    cluster.heal_cluster();
+    cluster.run_for_ms(3_000).unwrap();
     cluster.change_nodes(&[], &[validator]).unwrap();
     cluster.run_for_ms(1_000).unwrap();
 
@@ -69,6 +78,10 @@ fn write_message_seeds() {
     let status = ArchiveStatus { archive, height, timestamp: Timestamp(0) };
     let messages = [
         Message::Complaint,
+        Message::Resume,
+        Message::Block(block.clone()),
+        Message::Lock(QuorumCertificate::for_genesis(&FIXTURE.chain).into()),
+        Message::ProposedBlock { view: View::default(), block: block.to_ref() },
         Message::ArchiveStatus(status, Signature::ZERO),
         Message::EpochRequest(Epoch(0)),
         Message::Data(DataMessage::Batches(
@@ -77,6 +90,11 @@ fn write_message_seeds() {
         )),
     ];
     messages.iter().for_each(write_message_seed);
+    for step in create_valid_steps() {
+        if let Step::Deliver(_, message) = step {
+            write_message_seed(&Message::Data(message));
+        }
+    }
 }
 
 /// The request targets of every route with a parameter.
