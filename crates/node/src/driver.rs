@@ -17,7 +17,7 @@ use crate::epochs::EpochFollower;
 use crate::execution::Job;
 use crate::handle::{Reply, SharedHandle, Submission};
 use crate::health::LocalHealth;
-use crate::inbox::Input;
+use crate::inbox::{Input, Inputs};
 use crate::metrics::Metrics;
 use crate::outbound::MessageSender;
 use crate::serving::{Repairer, SyncServer};
@@ -71,7 +71,7 @@ impl Driver {
     /// Runs until another thread reports a failure.
     pub async fn run_protocol(
         mut self,
-        mut inputs: mpsc::UnboundedReceiver<Input>,
+        Inputs { mut events, mut chunks }: Inputs,
         mut submissions: mpsc::Receiver<Submission>,
     ) -> Result<Infallible, NodeError> {
         let mut timer = pin!(sleep_until(self.handle_event(Event::Tick).await));
@@ -80,10 +80,11 @@ impl Driver {
         loop {
             // The unbiased selection keeps any source from starving the others.
             let (event, _credit) = tokio::select! {
-                Some(input) = inputs.recv() => match input {
+                Some(input) = events.recv() => match input {
                     Input::Event(event, credit) => (event, credit),
                     Input::Failure(error) => return Err(*error),
                 },
+                Some((event, credit)) = chunks.recv() => (event, Some(credit)),
                 Some((batch, reply)) = submissions.recv() => {
                     request_id += 1;
                     self.dispatcher.replies.insert(request_id, reply);
@@ -91,7 +92,7 @@ impl Driver {
                 }
                 () = &mut timer => (Event::Tick, None),
             };
-            self.dispatcher.metrics.protocol_queue_length.set(inputs.len() as u64);
+            self.dispatcher.metrics.protocol_queue_length.set((events.len() + chunks.len()) as u64);
             let wake_at = self.handle_event(event).await;
             timer.as_mut().reset(wake_at);
             if sampled_at.elapsed() >= SAMPLING_INTERVAL {

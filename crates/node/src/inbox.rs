@@ -1,4 +1,4 @@
-//! The queue of the protocol thread, and the decoding of peers' frames into it.
+//! The queues of the protocol thread, and the decoding of peers' frames into them.
 
 use std::sync::Arc;
 
@@ -19,15 +19,25 @@ pub(crate) enum Input {
     Failure(Box<NodeError>),
 }
 
-/// The sending end of the queue. Each peer's share is bounded by its receive windows, and every
+/// The receiving ends. Chunks have their own queue, so that no vote or heartbeat waits behind them.
+pub(crate) struct Inputs {
+    pub events: mpsc::UnboundedReceiver<Input>,
+    pub chunks: mpsc::UnboundedReceiver<(Event, Credit)>,
+}
+
+/// The sending ends of the queues. Each peer's share is bounded by its receive windows, and every
 /// other event answers an action of the protocol.
 #[derive(Clone)]
-pub(crate) struct Inbox(mpsc::UnboundedSender<Input>);
+pub(crate) struct Inbox {
+    events: mpsc::UnboundedSender<Input>,
+    chunks: mpsc::UnboundedSender<(Event, Credit)>,
+}
 
 impl Inbox {
-    pub fn new() -> (Self, mpsc::UnboundedReceiver<Input>) {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        (Self(sender), receiver)
+    pub fn new() -> (Self, Inputs) {
+        let (events, event_receiver) = mpsc::unbounded_channel();
+        let (chunks, chunk_receiver) = mpsc::unbounded_channel();
+        (Self { events, chunks }, Inputs { events: event_receiver, chunks: chunk_receiver })
     }
 
     pub fn push_event(&self, event: Event) {
@@ -40,7 +50,7 @@ impl Inbox {
 
     /// The input is discarded if the node is stopping.
     fn push_input(&self, input: Input) {
-        let _ = self.0.send(input);
+        let _ = self.events.send(input);
     }
 }
 
@@ -75,7 +85,11 @@ impl Handler for PeerHandler {
         match decode_message(lane, &frame) {
             Ok(message) => {
                 let event = Event::MessageReceived { sender, message };
-                self.inbox.push_input(Input::Event(event, Some(credit)));
+                if lane == Lane::Stream {
+                    let _ = self.inbox.chunks.send((event, credit));
+                } else {
+                    self.inbox.push_input(Input::Event(event, Some(credit)));
+                }
             }
             Err(error) => {
                 self.metrics.dropped_messages.inc();
