@@ -143,9 +143,19 @@ impl QuorumTracker {
         self.streams.get(&id).map_or(0, |progress| progress.position)
     }
 
-    /// Returns when `validator` last acknowledged anything.
-    pub fn get_report_time(&self, validator: NodeId) -> Instant {
-        self.latest_reports.get(&validator).map(|&(reported_at, _)| reported_at).unwrap_or_default()
+    /// Returns the time up to which `validator` is known to hold the stream `id`: the arrival of the
+    /// first chunk that it has not acknowledged or, if there is none, of its latest acknowledgement.
+    pub fn get_acknowledged_time(
+        &self,
+        id: StreamId,
+        stream: &Stream,
+        validator: NodeId,
+    ) -> Instant {
+        let report = self.streams.get(&id).and_then(|progress| progress.reports.get(&validator));
+        let matched_count = report.map_or(0, |report| report.matched_count);
+        let reported_at = self.latest_reports.get(&validator).map(|&(reported_at, _)| reported_at);
+        let sent_at = stream.chunks.range(matched_count..).next().map(|(_, next)| next.arrived_at);
+        reported_at.unwrap_or_default().min(sent_at.unwrap_or(Instant(Duration::MAX)))
     }
 
     pub fn get_bytes_per_s(&self, id: StreamId) -> usize {

@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_types::clock::Instant;
-use hinterland_types::{Batch, NodeId, ProducerIndex, SigningKey};
+use hinterland_types::{Batch, NodeId, ProducerIndex, RelayGroup, SigningKey};
 
 use super::quorum::QuorumTracker;
-use crate::acknowledgement::MAX_ACKNOWLEDGEMENT_DELAY;
 use crate::chunk::ChunkWriter;
 use crate::context::Context;
-use crate::store::{ChunkStore, Run};
+use crate::store::{ChunkStore, Run, Stream};
 use crate::{Chunk, DataMessage, RelayDuty, StreamId, StreamStatus};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
@@ -64,30 +63,42 @@ impl OwnStream {
     ) -> Run {
         let (mut chunks, mut run) = (self.writer.write_run(&context.chain, &batches), None);
         chunks.last_mut().expect("a run has a chunk").batches = batches.into();
+        let relays = self.select_relays(context, &store.streams[&self.id], quorum);
         for chunk in chunks.into_iter().map(Arc::new) {
-            self.send_chunk(context, quorum, &chunk);
+            self.send_chunk(context, &relays, &chunk);
             run = store.insert_chunk(context, chunk);
         }
         run.expect("the last chunk completes the run")
     }
 
-    /// Selects the relays in rotation, among the validators that have acknowledged about as recently as
-    /// the rest of their group. How far they have got does not count: preferring those that are ahead
-    /// would overload them.
-    fn send_chunk(&self, context: &mut Context, quorum: &QuorumTracker, chunk: &Arc<Chunk>) {
-        let max_silence = context.get_acknowledgement_period().max(MAX_ACKNOWLEDGEMENT_DELAY)
-            + context.get_network_delay();
-        let [mut first_relays, mut second_relays, mut others]: [Vec<NodeId>; 3] =
-            Default::default();
-        for group in context.topology.groups() {
+    /// Returns the validators of each group that keep up with the stream about as well as its fastest
+    /// quarter. One relay with a queue would delay the whole group, whose positions wait for each chunk.
+    fn select_relays(
+        &self,
+        context: &Context,
+        stream: &Stream,
+        quorum: &QuorumTracker,
+    ) -> Vec<Vec<NodeId>> {
+        let max_lag = context.get_acknowledgement_period() + context.get_network_delay();
+        let get_time = |validator| quorum.get_acknowledged_time(self.id, stream, validator);
+        let select_in_group = |group: &RelayGroup| {
             let mut relays = group.validators.clone();
             relays.retain(|&validator| context.is_connected(validator));
-            let mut times: Vec<_> =
-                relays.iter().map(|&relay| quorum.get_report_time(relay)).collect();
+            let mut times: Vec<_> = relays.iter().copied().map(get_time).collect();
             if let Some(index) = times.len().checked_sub(MIN_RELAY_COUNT.max(times.len() / 4)) {
-                let min_time = *times.select_nth_unstable(index).1 - max_silence;
-                relays.retain(|&relay| quorum.get_report_time(relay) >= min_time);
+                let min_time = *times.select_nth_unstable(index).1 - max_lag;
+                relays.retain(|&relay| get_time(relay) >= min_time);
             }
+            relays
+        };
+        context.topology.groups().iter().map(select_in_group).collect()
+    }
+
+    /// Sends `chunk` to two of each group's `relays`, in rotation.
+    fn send_chunk(&self, context: &mut Context, relays: &[Vec<NodeId>], chunk: &Arc<Chunk>) {
+        let [mut first_relays, mut second_relays, mut others]: [Vec<NodeId>; 3] =
+            Default::default();
+        for (group, relays) in context.topology.groups().iter().zip(relays) {
             if relays.len() < MIN_RELAY_COUNT {
                 others.extend(group.iter_members());
                 continue;

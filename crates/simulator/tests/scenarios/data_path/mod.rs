@@ -41,5 +41,6 @@ mod attacks;
 mod clients;
 mod congestion;
 mod floods;
+mod relays;
 mod restarts;
 mod support;
