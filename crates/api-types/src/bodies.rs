@@ -270,7 +270,8 @@ impl DirectoryResponse {
     /// `settings`, which would let a node conceal every change of them.
     pub fn verify(&self, genesis: &Genesis, header: &BlockHeader) -> Result<Directory, ProofError> {
         let Some(SettingsProof { overrides, secret_digest }) = self.settings.clone() else {
-            let (actual, expected) = ("absent".to_owned(), "a proof".to_owned());
+            let actual = "absent".to_owned();
+            let expected = "a proof".to_owned();
             return Err(ProofError::WrongField { field: "settings", actual, expected });
         };
         let directory = Directory::from_state(genesis, self.directory.clone(), overrides);

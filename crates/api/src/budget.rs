@@ -52,9 +52,14 @@ struct Accounts {
 
 impl Budgets {
     pub fn new(limits: Limits) -> Self {
-        let (accounts, connections, next_connection_id, reserved_bytes, recent_ids) =
-            Default::default();
-        Self { limits, accounts, connections, next_connection_id, reserved_bytes, recent_ids }
+        Self {
+            limits,
+            accounts: Default::default(),
+            connections: Default::default(),
+            next_connection_id: Default::default(),
+            reserved_bytes: Default::default(),
+            recent_ids: Default::default(),
+        }
     }
 
     fn get_account(&self, client: ClientId) -> Arc<Account> {

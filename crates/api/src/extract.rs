@@ -135,7 +135,8 @@ impl Caller {
     ) -> ApiResult<Self> {
         let token = parse_token(headers)?;
         let view = state.get_readable_view(min_height).await?;
-        let (directory, now) = (view.directory().clone(), state.get_token_time());
+        let directory = view.directory().clone();
+        let now = state.get_token_time();
         if now >= token.expiry() {
             state.check_clock(token.expiry())?;
         }
@@ -242,7 +243,9 @@ impl FromRequest<Arc<ServerState>> for RequestBody {
 
 async fn read_body(body: Body, max_bytes: usize) -> ApiResult<RequestBody> {
     let declared_length = body.size_hint().lower().try_into().unwrap_or(usize::MAX);
-    let (mut chunks, mut bytes, mut length) = (body.into_data_stream(), Vec::new(), 0);
+    let mut chunks = body.into_data_stream();
+    let mut bytes = Vec::new();
+    let mut length = 0;
     let connection = Connection::get_current();
     let mut reservation = connection.reserve_memory(0);
     while length.max(declared_length) / MAX_DISCARD_FACTOR <= max_bytes

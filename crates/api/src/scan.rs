@@ -78,7 +78,8 @@ impl ChunkSender {
 
 impl Write for ChunkSender {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let (Self(scan), length) = (self, bytes.len().min(CHUNK_BYTES));
+        let Self(scan) = self;
+        let length = bytes.len().min(CHUNK_BYTES);
         let chunk = scan.connection.reserve_bytes(Bytes::copy_from_slice(&bytes[..length]));
         scan.queued_bytes.send_modify(|bytes| *bytes += length);
         scan.chunks.send(Ok(chunk)).map(|()| length).map_err(|_| io::ErrorKind::BrokenPipe.into())
@@ -98,7 +99,8 @@ pub async fn stream_scan(
     write_output: impl FnOnce(&ServerState, &mut ScanOutput) -> ApiResult<()> + Send + 'static,
 ) -> ApiResult<Response> {
     let (chunks, mut receiver) = mpsc::unbounded_channel();
-    let (connection, queued_bytes) = (Connection::get_current(), watch::Sender::new(0));
+    let connection = Connection::get_current();
+    let queued_bytes = watch::Sender::new(0);
     let scan = Arc::new(Scan {
         chunks,
         queued_bytes: queued_bytes.clone(),
@@ -108,7 +110,8 @@ pub async fn stream_scan(
         runtime: Handle::current(),
     });
     let Limits { max_scans, max_scans_per_member, read_timeout, scan_timeout, .. } = state.limits;
-    let (member, account) = (caller.subject(), connection.get_account());
+    let member = caller.subject();
+    let account = connection.get_account();
     timeout(read_timeout, account.disk_read_bytes.wait_for_balance()).await.map_err(|_| {
         ApiError::new(ErrorCode::Overloaded, format_args!("{member} has used up its disk reads"))
     })?;

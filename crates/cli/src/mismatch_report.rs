@@ -76,7 +76,8 @@ impl<'a> MismatchReporter<'a> {
 
 /// Returns `None` if the confirmation of `name` is pending and the other party has not answered it.
 fn explain_item(name: Name, submitted: &Trade, item: &OpenItem) -> Option<String> {
-    let (first, second) = (item.submitter, item.trade.get_other_party(item.submitter));
+    let first = item.submitter;
+    let second = item.trade.get_other_party(item.submitter);
     if first == name && item.trade != *submitted {
         let differences =
             format_differences([&item.trade, submitted], ["on the ledger", "in the file"]);

@@ -31,7 +31,8 @@ pub struct Session {
 impl SessionArgs {
     pub fn open(&self) -> Result<Session> {
         let Identity { chain, name, key } = self.identity.load()?;
-        let (options, timeout) = (self.connection.create_options()?, self.connection.timeout());
+        let options = self.connection.create_options()?;
+        let timeout = self.connection.timeout();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let credentials = Credentials::Key { name, key };
         let reader =

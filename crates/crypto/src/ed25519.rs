@@ -36,8 +36,8 @@ struct ParsedSignature {
 }
 
 fn parse_signature(claim: &SignatureClaim) -> Option<ParsedSignature> {
-    let (&commitment, &response) =
-        (claim.signature.0.first_chunk()?, claim.signature.0.last_chunk()?);
+    let &commitment = claim.signature.0.first_chunk()?;
+    let &response = claim.signature.0.last_chunk()?;
     let hash = Sha512::new_with_prefix(commitment)
         .chain_update(claim.public_key.0)
         .chain_update(claim.digest.0);

@@ -164,7 +164,8 @@ impl Transition<'_> {
 
     /// Also finds the participants that this block has admitted.
     fn find_participant_index(&self, name: Name) -> ActionResult<usize> {
-        let (inherited, entries) = (&self.parent.directory, &self.directory.participants);
+        let inherited = &self.parent.directory;
+        let entries = &self.directory.participants;
         let mut admitted = inherited.participants().len()..entries.len();
         let index = inherited.find_participant_index(name);
         let index = index.or_else(|| admitted.find(|&index| entries[index].name == name));

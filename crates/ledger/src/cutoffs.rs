@@ -26,7 +26,8 @@ pub struct Cutoffs {
 
 impl Cutoffs {
     pub fn new(chain: &Chain, directory: &Directory, slot: Slot) -> Self {
-        let (timestamp, parameters) = (chain.get_slot_start(slot), chain.parameters());
+        let timestamp = chain.get_slot_start(slot);
+        let parameters = chain.parameters();
         let gate_closure = Duration::from_mins(parameters.gate_closure_min.into());
         let horizon = parameters.delivery_horizon_days * QUARTER_HOURS_PER_DAY;
         let current = QuarterHour::containing(timestamp).0;

@@ -104,7 +104,8 @@ impl Ledger {
         candidates: &[Arc<Batch>],
         producer_key: &SigningKey,
     ) -> Result<Arc<Block>, ExecutionError> {
-        let (chain, (_, parent)) = (&*self.finalized.chain, self.get_parent(template.parent.id)?);
+        let chain = &*self.finalized.chain;
+        let (_, parent) = self.get_parent(template.parent.id)?;
         let mut validator = PayloadValidator::new(chain, parent, template.slot, template.producer)?;
         let are_all_valid =
             Batch::verify_all(chain, &parent.directory, candidates.iter().map(Arc::as_ref)).is_ok();

@@ -28,7 +28,8 @@ impl Parallelism {
         match self {
             Self::Sequential => (run_first(), run_second()),
             Self::Threads => thread::scope(|scope| {
-                let (first, second) = (scope.spawn(run_first), run_second());
+                let first = scope.spawn(run_first);
+                let second = run_second();
                 (first.join().expect("no stage panics"), second)
             }),
         }

@@ -9,7 +9,8 @@ use crate::transition::Transition;
 /// the outcome.
 #[inline]
 pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outcome {
-    let (trade, cutoffs) = (&request.trade, transition.cutoffs());
+    let trade = &request.trade;
+    let cutoffs = transition.cutoffs();
     let directory = &*transition.parent.directory;
     let [buyer, seller, signer] =
         [request.indexes.buyer, request.indexes.seller, request.submitter]
@@ -38,8 +39,8 @@ pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outc
     }
 
     // 4. A party withdraws its own confirmation, even during a suspension.
-    let (intent, pending) =
-        (request.batch.intent(), transition.pending().find_confirmation(request.identity_index));
+    let intent = request.batch.intent();
+    let pending = transition.pending().find_confirmation(request.identity_index);
     if intent == Intent::Withdraw {
         return match pending.filter(|pending| pending.submitter == request.submitter) {
             Some(own) if own.trade_digest == request.trade_digest => Outcome::Withdrawn,

@@ -149,6 +149,7 @@ where
     if actual == expected {
         return Ok(());
     }
-    let (actual, expected) = (actual.to_string(), expected.to_string());
+    let actual = actual.to_string();
+    let expected = expected.to_string();
     Err(InvalidBlock::WrongHeaderField { field, actual, expected })
 }

@@ -54,7 +54,8 @@ impl LedgerView {
 
     /// A state under rules version 1 has no settings.
     pub fn prove_directory(&self) -> (DirectoryProof, Option<SettingsProof>) {
-        let (directory, rules_version) = (self.directory(), self.rules_version());
+        let directory = self.directory();
+        let rules_version = self.rules_version();
         let secret_digest = self.state.compute_secret_digest(&mut LeafHasher::default());
         let private_digest = directory.compute_private_digest(rules_version, secret_digest);
         let settings = (rules_version >= RulesVersion::V2)

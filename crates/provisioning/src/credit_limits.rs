@@ -27,8 +27,8 @@ impl Manifest {
         let mut actions = Vec::new();
         if !self.development && !self.operators.is_empty() {
             for entry in self.participants.iter_mut().filter(|e| e.credit_limit != Amount(0)) {
-                let (participant, credit_limit) =
-                    (entry.name, std::mem::take(&mut entry.credit_limit));
+                let participant = entry.name;
+                let credit_limit = std::mem::take(&mut entry.credit_limit);
                 let action = AdminAction::SetCreditLimit { participant, credit_limit };
                 action.check_values().with_context(|| format!("participant {participant}"))?;
                 actions.push(action);
@@ -75,6 +75,7 @@ pub(crate) fn create_proposal(
     action: AdminAction,
     expires_at: DateTime,
 ) -> SignedTransaction {
-    let (chain_id, nonce) = (chain.id(), Nonce(rand::random()));
+    let chain_id = chain.id();
+    let nonce = Nonce(rand::random());
     SignedTransaction::new(Transaction { chain_id, nonce, expires_at, action })
 }

@@ -33,7 +33,8 @@ pub fn decode_envelope<T: BorshDeserialize>(bytes: &[u8], path: &Path) -> Result
         .filter(|(content, checksum)| xxh3_64(content) == u64::from_le_bytes(**checksum))
         .and_then(|(content, _)| content.split_first_chunk());
     let Some((version, value)) = content else { return Ok(None) };
-    let (actual, expected) = (u32::from_le_bytes(*version), FORMAT_VERSION);
+    let actual = u32::from_le_bytes(*version);
+    let expected = FORMAT_VERSION;
     if actual != expected {
         return Err(StorageError::UnsupportedVersion { path: path.into(), actual, expected });
     }

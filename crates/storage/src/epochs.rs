@@ -30,7 +30,8 @@ pub fn store_epochs(data_directory: &Path, chain: &Chain) -> Result<()> {
 /// proof is not verified.
 pub fn rebuild_epoch_proof(log: &StoreReader, epoch: Epoch) -> Result<Option<EpochProof>> {
     // A binary search for the last stored block of `epoch`, which is in `low..=high`.
-    let (mut low, mut high) = (Height(0), log.get_greatest_height());
+    let mut low = Height(0);
+    let mut high = log.get_greatest_height();
     while low < high {
         let base = Height(low.0.midpoint(high.0));
         match read_next_epoch(log, base)? {

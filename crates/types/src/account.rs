@@ -74,7 +74,8 @@ impl AccountProof {
         self.verify_account(header, account)?;
         let create_record = |&Position { zone, delivery_start, net_quantity_mwh }| {
             let zone_index = directory.find_zone_index(zone).ok_or_else(|| {
-                let (actual, expected) = (zone.to_string(), "a zone of the chain".to_owned());
+                let actual = zone.to_string();
+                let expected = "a zone of the chain".to_owned();
                 ProofError::WrongField { field: "zone", actual, expected }
             })?;
             Ok(PositionRecord { zone_index: zone_index as u16, delivery_start, net_quantity_mwh })

@@ -326,8 +326,10 @@ impl Batch {
         directory: &Directory,
         batches: impl IntoIterator<Item = &'a Self>,
     ) -> Result<(), BatchError> {
-        let (chain_id, directory_digest) = (chain.id(), directory.digest());
-        let (mut verdicts, mut signed_claims) = (Vec::new(), Vec::new());
+        let chain_id = chain.id();
+        let directory_digest = directory.digest();
+        let mut verdicts = Vec::new();
+        let mut signed_claims = Vec::new();
         for batch in batches.into_iter().filter(|batch| !batch.is_verified(chain, directory)) {
             let earlier = batch.verdict.get().filter(|verdict| verdict.chain_id == chain_id);
             let claims = batch.list_claims(chain, directory)?;
@@ -357,7 +359,9 @@ impl Batch {
         chain: &Chain,
         directory: &Directory,
     ) -> Result<Vec<(Name, SignatureClaim)>, BatchError> {
-        let (signer, count, length) = (self.signer(), self.trade_count(), self.encoded_length());
+        let signer = self.signer();
+        let count = self.trade_count();
+        let length = self.encoded_length();
         if let Some(transaction) = &self.transaction {
             let claims = transaction.list_claims(chain, directory)?;
             let actual = (signer, count, self.nonce, self.signature);

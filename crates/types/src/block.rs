@@ -140,8 +140,8 @@ impl Block {
         signed_header: SignedHeader,
         batches: Vec<Arc<Batch>>,
     ) -> Result<Self, PayloadMismatch> {
-        let (actual, expected) =
-            (compute_payload_root(&batches), signed_header.header.payload_root);
+        let actual = compute_payload_root(&batches);
+        let expected = signed_header.header.payload_root;
         if actual != expected {
             return Err(PayloadMismatch { actual, expected });
         }

@@ -57,7 +57,8 @@ impl Chain {
         scheme: Box<dyn SignatureScheme>,
     ) -> Result<Self, GenesisError> {
         genesis.validate_structure()?;
-        let (id, directory) = (genesis.compute_chain_id(), Arc::new(Directory::new(&genesis)));
+        let id = genesis.compute_chain_id();
+        let directory = Arc::new(Directory::new(&genesis));
         let current = Arc::new(EpochState {
             epoch: Epoch(0),
             nodes: NodeSet::for_genesis(&genesis),

@@ -34,8 +34,14 @@ pub struct DirectoryEntry {
 
 impl DirectoryEntry {
     pub fn new(name: Name, public_key: PublicKey, admission_height: Height) -> Self {
-        let (agents, revoked_agents) = Default::default();
-        Self { name, public_key, admission_height, is_suspended: false, agents, revoked_agents }
+        Self {
+            name,
+            public_key,
+            admission_height,
+            is_suspended: false,
+            agents: Default::default(),
+            revoked_agents: Default::default(),
+        }
     }
 
     pub fn has_ever_authorised(&self, agent: Name) -> bool {

@@ -66,8 +66,8 @@ pub(crate) fn check_pending_quota(pending_quota: u32) -> Result<(), GenesisError
 impl Parameters {
     fn validate(&self) -> Result<(), GenesisError> {
         let base_block_size = i128::from(self.base_block_size);
-        let (batch_size, max_size) =
-            (MAX_BATCH_CONFIRMATIONS as i128, MAX_BLOCK_CONFIRMATIONS.into());
+        let batch_size = MAX_BATCH_CONFIRMATIONS as i128;
+        let max_size = MAX_BLOCK_CONFIRMATIONS.into();
         check_range("block_interval_ms", self.block_interval_ms, 10..=60_000)?;
         check_network_delay(self.network_delay_ms)?;
         check_range("base_block_size", base_block_size, batch_size..=max_size)?;

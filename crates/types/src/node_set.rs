@@ -95,7 +95,8 @@ impl NodeSet {
 
     /// Returns the offset of `node` among its role, or else the offset at which it would join.
     pub(crate) fn find_offset(&self, node: NodeId) -> Result<usize, usize> {
-        let (nodes, index) = (self.get_role(node.role), usize::from(node.index));
+        let nodes = self.get_role(node.role);
+        let index = usize::from(node.index);
         match nodes.get(index) {
             Some((id, _)) if *id == node => Ok(index),
             _ => nodes.binary_search_by_key(&node, |(id, _)| *id),

@@ -92,7 +92,8 @@ impl Fixture {
         let validators = create_nodes(Role::Validator, config.validator_count);
         let archives = create_nodes(Role::Archive, config.archive_count);
 
-        let (exchange, auditor) = (parse_name("exchange"), parse_name("auditor"));
+        let exchange = parse_name("exchange");
+        let auditor = parse_name("auditor");
         let names = (0..config.participant_count).map(get_utility_name).chain([exchange]);
         let operators = [0, 1, 2].map(get_operator_name);
         let member_keys: BTreeMap<Name, SigningKey> = names

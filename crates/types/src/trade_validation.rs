@@ -88,7 +88,9 @@ impl Directory {
         }
         let is_agent = buyer.has_authorised_signer && seller.has_authorised_signer;
         if !(buyer.is_signer | seller.is_signer | is_agent) {
-            let (signer, buyer, seller) = (*signer, *trade.buyer, *trade.seller);
+            let signer = *signer;
+            let buyer = *trade.buyer;
+            let seller = *trade.seller;
             return Err(TradeError::Unauthorised { signer, buyer, seller });
         }
         Ok(TradeIndexes { buyer: buyer_index, seller: seller_index, zone: zone_index })

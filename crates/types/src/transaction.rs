@@ -332,8 +332,10 @@ impl SignedTransaction {
         chain: &Chain,
         directory: &Directory,
     ) -> Result<Vec<(Name, SignatureClaim)>, TransactionError> {
-        let (transaction, signatures) = (&self.transaction, &self.signatures);
-        let (actual, expected) = (transaction.chain_id, chain.id());
+        let transaction = &self.transaction;
+        let signatures = &self.signatures;
+        let actual = transaction.chain_id;
+        let expected = chain.id();
         if actual != expected {
             return Err(TransactionError::WrongChain { actual, expected });
         }
@@ -342,7 +344,8 @@ impl SignedTransaction {
             return Err(TransactionError::RepeatedSigner { signer: pair[1].signer });
         }
         let authority = transaction.action.get_authority();
-        let (count, threshold) = (signatures.len(), directory.get_threshold(authority));
+        let count = signatures.len();
+        let threshold = directory.get_threshold(authority);
         if count < threshold {
             return Err(TransactionError::TooFewSignatures { count, threshold });
         }

@@ -40,7 +40,8 @@ impl Connection {
         let header = headers.get(header::AUTHORIZATION)?;
         let directory = state.blocks.get_directory();
         let now = state.get_token_time();
-        let (directory_digest, mut cached) = (directory.digest(), self.verified_token.lock());
+        let directory_digest = directory.digest();
+        let mut cached = self.verified_token.lock();
         if let Some(token) = &*cached
             && (&token.header, token.directory_digest) == (header, directory_digest)
             && now < token.expiry
@@ -154,7 +155,8 @@ pub async fn admit_transaction(transaction: &Transaction) -> ApiResult<()> {
     admit_signed_request(signer, id).await?;
     let budgets = &Connection::get_current().budgets;
     let account = budgets.get_account(ClientId::Member(signer));
-    let (mut recent_ids, admission_id) = (budgets.recent_ids.lock(), ("admitted", id));
+    let mut recent_ids = budgets.recent_ids.lock();
+    let admission_id = ("admitted", id);
     if recent_ids.contains_id(admission_id) {
         return Ok(());
     }

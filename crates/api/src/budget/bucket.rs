@@ -27,7 +27,8 @@ impl TokenBucket {
     }
 
     pub fn charge_amount(&self, amount: u64) {
-        let (now, mut full_at) = (Instant::now(), self.full_at.lock());
+        let now = Instant::now();
+        let mut full_at = self.full_at.lock();
         let latest = now + self.compute_refill_time(self.rate.burst) + MAX_OVERDRAFT;
         *full_at = latest.min(now.max(*full_at) + self.compute_refill_time(amount));
     }

@@ -49,8 +49,15 @@ impl Connection {
     pub(super) fn new(id: u64, budgets: Arc<Budgets>, account: Arc<Account>) -> Self {
         let address_account = account.clone();
         let usage = Mutex::new(Usage { account, charged_until_us: 0, active_at: Instant::now() });
-        let (verified_token, reserved_bytes, close_request) = Default::default();
-        Self { id, budgets, address_account, verified_token, usage, reserved_bytes, close_request }
+        Self {
+            id,
+            budgets,
+            address_account,
+            verified_token: Default::default(),
+            usage,
+            reserved_bytes: Default::default(),
+            close_request: Default::default(),
+        }
     }
 
     /// Returns the connection for which this task or thread works.
@@ -86,7 +93,8 @@ impl Connection {
 
     /// Only the connection's own task may call it.
     pub(super) fn charge_cpu_time(&self) {
-        let (now_us, mut usage) = (read_cpu_clock_us(), self.usage.lock());
+        let now_us = read_cpu_clock_us();
+        let mut usage = self.usage.lock();
         usage.account.cpu_time_us.charge_amount(now_us.saturating_sub(usage.charged_until_us));
         usage.charged_until_us = now_us;
     }

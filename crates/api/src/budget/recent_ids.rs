@@ -20,8 +20,12 @@ pub struct RecentIds {
 
 impl Default for RecentIds {
     fn default() -> Self {
-        let (hasher, current, previous) = Default::default();
-        Self { hasher, current, previous, rotated_at: Instant::now() }
+        Self {
+            hasher: Default::default(),
+            current: Default::default(),
+            previous: Default::default(),
+            rotated_at: Instant::now(),
+        }
     }
 }
 

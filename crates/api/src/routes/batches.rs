@@ -55,7 +55,8 @@ pub async fn submit_batch(
         return Err(BatchError::InvalidTradeCount { count: 0 }.into());
     }
     batch.verify(&state.chain, &*state.get_directory(query.min_height).await?)?;
-    let (batch_id, signer) = (batch.id(), batch.signer());
+    let batch_id = batch.id();
+    let signer = batch.signer();
     if batch.expiry_slot() >= state.chain.get_slot_at(state.get_block_timestamp()) {
         admit_signed_request(signer, batch_id).await?;
     }
@@ -118,7 +119,8 @@ async fn wait_for_later_block(
         if contains_batch(&block, batch) {
             return Ok(block);
         }
-        let (expiry_slot, slot) = (batch.expiry_slot(), block.block.header().slot);
+        let expiry_slot = batch.expiry_slot();
+        let slot = block.block.header().slot;
         if slot > expiry_slot {
             return Err(BatchError::Expired { expiry_slot, slot }.into());
         }
@@ -158,7 +160,8 @@ async fn collect_results(
         batches.find(|(other, ..)| other.id() == batch.id()).expect("block contains batch");
     let mut leaf_index = leaves.start;
 
-    let (mut results, mut originals) = (Vec::new(), Vec::<(ResultLocation, usize)>::new());
+    let mut results = Vec::new();
+    let mut originals = Vec::<(ResultLocation, usize)>::new();
     for (trade, &outcome) in batch.iter_trades().zip(outcomes) {
         if let Outcome::Duplicate(location) = outcome {
             originals.push((location, results.len()));

@@ -38,7 +38,8 @@ pub async fn open_feed(
     caller: Caller,
     query: QueryParameters,
 ) -> ApiResult<Response> {
-    let (subject, participant_index) = (caller.subject(), find_feed_index(&caller)?);
+    let subject = caller.subject();
+    let participant_index = find_feed_index(&caller)?;
     let permit = state.acquire_feed_permit(subject).ok_or_else(|| {
         let limit = state.limits.max_feeds_per_participant;
         ApiError::new(
@@ -124,7 +125,8 @@ impl Prover {
     /// Returns the encoded frame of the next block, or `None` if the node cannot read the block.
     async fn wait_for_results(mut self) -> Option<(Vec<u8>, Self)> {
         self.state.wait_for_height(self.next_height).await;
-        let (blocks, height) = (self.state.blocks.clone(), self.next_height);
+        let blocks = self.state.blocks.clone();
+        let height = self.next_height;
         self.next_height = height.next();
         if self.session.is_none() && blocks.find_cached(height).is_none() {
             let read_frame = move || {
@@ -146,7 +148,8 @@ impl Prover {
     }
 
     fn create_frame(&mut self, block: &ProvableBlock) -> FeedFrame {
-        let (index, proof) = (self.participant_index, block.proof.clone());
+        let index = self.participant_index;
+        let proof = block.proof.clone();
         let Some(session) = self.session else {
             let results = block.tree.prove_participant(index, proof);
             return FeedFrame::Results(Box::new(self.state.apply_fault(results)));

@@ -162,7 +162,8 @@ fn find_first_height(
     heights: Range<u64>,
     predicate: impl Fn(Slot) -> bool,
 ) -> ApiResult<u64> {
-    let (store, Range { start: mut low, end: mut high }) = (state.blocks.get_store(), heights);
+    let store = state.blocks.get_store();
+    let Range { start: mut low, end: mut high } = heights;
     let mut is_predecessor_absent = false;
     while low < high {
         let middle = low.midpoint(high);

@@ -31,7 +31,8 @@ pub async fn get_trade(
     path: PathParameters,
     query: QueryParameters,
 ) -> ApiResult<Json<TradeResponse>> {
-    let (buyer, seller) = (path.parse("buyer")?, path.parse("seller")?);
+    let buyer = path.parse("buyer")?;
+    let seller = path.parse("seller")?;
     let identity = TradeIdentity { buyer, seller, trade_id: path.parse("trade_id")? };
     caller.authorise_parties(buyer, seller)?;
     let view = state.get_readable_view(query.min_height).await?;

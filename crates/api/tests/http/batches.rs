@@ -81,7 +81,8 @@ async fn each_refusal_of_the_node_has_its_status_and_code() {
     let config = create_config(|limits| limits.batch_refusal_time = Duration::ZERO);
     let server = TestServer::start_with(config).await;
     let batch = server.sign_batch("exchange", vec![server.fixture.create_trade("t", 0, 1)]);
-    let (expiry_slot, slot) = (Slot(1), Slot(2));
+    let expiry_slot = Slot(1);
+    let slot = Slot(2);
     let cases = [
         (
             SubmissionError::Overloaded { signer: batch.signer(), queued_count: 9 },
@@ -194,9 +195,12 @@ fn documented_test_vector_matches_the_batch_encoding() {
     let batch = fixture.sign_batch(parse_name("utility-000"), Slot(100), trades);
     let document: String = include_str!("../../../../docs/api.md").split_whitespace().collect();
     let content = hex::encode(batch.to_content().encode());
-    let (chain, id, signature) = (&fixture.chain, batch.id(), batch.signature());
-    let (chain_id, digest, key) =
-        (chain.id(), chain.compute_digest(&id), &fixture.member_keys[&batch.signer()]);
+    let chain = &fixture.chain;
+    let id = batch.id();
+    let signature = batch.signature();
+    let chain_id = chain.id();
+    let digest = chain.compute_digest(&id);
+    let key = &fixture.member_keys[&batch.signer()];
     let token = Token::sign(chain, key, batch.signer(), Timestamp(1_893_459_600_000));
     let expected = format!(
         "chain_id{chain_id}BatchContent{content}batch_id{id}batchdigest{digest}signature{signature}token{token}"

@@ -79,7 +79,8 @@ async fn an_invalid_transaction_is_refused_with_its_cause() {
 #[tokio::test]
 async fn a_rotation_ends_the_tokens_feeds_and_batches_of_the_old_key() {
     let mut server = TestServer::start().await;
-    let (participant, key) = (get_utility_name(0), SigningKey::generate());
+    let participant = get_utility_name(0);
+    let key = SigningKey::generate();
     let feed = FeedReader::open(&server, "", "utility-000").await;
     server.apply_action(RotateKey { participant, public_key: key.public_key() });
     feed.assert_end().await;
@@ -112,7 +113,8 @@ async fn a_revoked_agent_reads_no_earlier_trade() {
 #[tokio::test]
 async fn an_admitted_participant_is_in_the_proven_directory_and_its_feed_starts_after_admission() {
     let mut server = TestServer::start().await;
-    let (participant, key) = (parse_name("newcomer"), SigningKey::generate());
+    let participant = parse_name("newcomer");
+    let key = SigningKey::generate();
     server.apply_action(AdmitParticipant {
         participant,
         public_key: key.public_key(),
@@ -203,9 +205,10 @@ fn documented_test_vector_matches_the_transaction_encoding() {
     let SignedTransaction { transaction, signatures } =
         fixture.sign_transaction(create_payment(), Slot(0));
     let document: String = include_str!("../../../../docs/api.md").split_whitespace().collect();
-    let (content, id) = (hex::encode(encode(&transaction)), transaction.compute_id());
-    let (seed, signature) =
-        (to_value(&fixture.member_keys[&signatures[0].signer]).unwrap(), signatures[0].signature);
+    let content = hex::encode(encode(&transaction));
+    let id = transaction.compute_id();
+    let seed = to_value(&fixture.member_keys[&signatures[0].signer]).unwrap();
+    let signature = signatures[0].signature;
     let seed = seed.as_str().unwrap();
     let expected =
         format!("Ed25519seed{seed}Transaction{content}transaction_id{id}signature{signature}");

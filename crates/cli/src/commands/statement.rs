@@ -59,7 +59,8 @@ pub fn run(args: Args) -> Result<()> {
     let (summary, are_sums_proven) = session.try_nodes(|node| {
         let output = BufWriter::new(File::create(file.path())?);
         let mut writer = StatementWriter::new(&session.chain, scope.clone(), args.format, output)?;
-        let (chain, body) = (session.reader.chain(), session.download(node, &path)?);
+        let chain = session.reader.chain();
+        let body = session.download(node, &path)?;
         let frames = FrameReader::new(body, &chain, height, session.timeout);
         add_proven_results(&chain, height, frames, &mut writer)?;
         let are_sums_proven = writer.check_positions(&positions)?;

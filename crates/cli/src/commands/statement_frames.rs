@@ -50,7 +50,8 @@ impl<R: Read> FrameReader<R> {
 
     /// Returns an empty group at the end of the statement.
     pub fn read_group(&mut self) -> Result<Vec<ProvenResults>> {
-        let (mut group, mut byte_count) = (Vec::new(), 0);
+        let mut group = Vec::new();
+        let mut byte_count = 0;
         while group.len() < MAX_GROUP_LENGTH
             && byte_count < MAX_GROUP_BYTES
             && !self.input.fill_buf()?.is_empty()

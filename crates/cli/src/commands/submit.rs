@@ -260,7 +260,8 @@ fn report_statuses<'a>(rows: impl Iterator<Item = (&'a Trade, &'a TradeStatus)>)
             usize::from(counted_trades.insert(trade));
     }
     stdout.flush()?;
-    let (mut trade_count, mut failed_count) = (0, 0);
+    let mut trade_count = 0;
+    let mut failed_count = 0;
     for (result, (count, outcome)) in counts {
         eprintln!("{count} {result}{}", explain_outcome(outcome));
         trade_count += count;

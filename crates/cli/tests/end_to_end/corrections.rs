@@ -60,7 +60,8 @@ fn following_the_open_items_shows_each_party_the_mismatch_the_correction_and_the
         let mut command =
             workspace.create_command(&format!("open-items --dir net --follow --as {party}"));
         let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
-        let (stdout, (sender, lines)) = (child.stdout.take().unwrap(), mpsc::channel());
+        let stdout = child.stdout.take().unwrap();
+        let (sender, lines) = mpsc::channel();
         std::thread::spawn(move || BufReader::new(stdout).lines().try_for_each(|l| sender.send(l)));
         (child, lines, Vec::new())
     });

@@ -111,7 +111,8 @@ fn launch_rotates_back_to_leader_0_after_a_slow_start_has_ended_its_term() {
         });
         let executable = env!("CARGO_BIN_EXE_hinterland");
         let timeout = Duration::from_mins(1);
-        let (faults, is_interrupted) = Default::default();
+        let faults = Default::default();
+        let is_interrupted = Default::default();
         devnet.launch_cluster(executable.as_ref(), &faults, timeout, &is_interrupted).unwrap();
     });
     for node in devnet.nodes() {

@@ -19,7 +19,8 @@ const MEMBERS: &str =
     "leader-0 producer-0 producer-1 validator-0 validator-1 validator-2 validator-3 archive-0";
 
 fn unpack_archive(name: &str) -> Workspace {
-    let (workspace, path) = (Workspace::new(), format!("{FIXTURE_DIRECTORY}/{name}.tar.gz"));
+    let workspace = Workspace::new();
+    let path = format!("{FIXTURE_DIRECTORY}/{name}.tar.gz");
     let status =
         Command::new("tar").args(["-xzf", &path]).current_dir(workspace.resolve_path("")).status();
     assert!(status.unwrap().success());

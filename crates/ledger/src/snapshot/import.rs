@@ -58,7 +58,8 @@ impl SnapshotImporter {
                     || (manifest.setting_overrides.is_empty() && manifest.expiry_hold.is_none()))
         });
         let manifest = manifest.ok_or(SnapshotError::MalformedManifest)?;
-        let (mut hasher, mut state) = (LeafHasher::default(), State::for_genesis(&chain));
+        let mut hasher = LeafHasher::default();
+        let mut state = State::for_genesis(&chain);
         let mut state_chunks = Vec::new();
         let mut expect_chunks = |destination, chunk_roots: &ChunkRoots| {
             state_chunks.extend(chunk_roots.0.iter().flatten().map(|&root| (destination, root)));
@@ -71,11 +72,13 @@ impl SnapshotImporter {
             manifest.setting_overrides,
         ));
         state.expiry_hold = manifest.expiry_hold;
-        let (mut accounts, mut leaves) = (Vec::new(), Vec::new());
+        let mut accounts = Vec::new();
+        let mut leaves = Vec::new();
         for (participant, account) in state.directory.participants().iter().zip(&manifest.accounts)
         {
             let mut entry = AccountEntry::new(leaves.len(), participant.name, account.credit_limit);
-            let (salt, pending_count) = (account.salt, account.pending_count);
+            let salt = account.salt;
+            let pending_count = account.pending_count;
             (entry.salt, entry.pending_count) = (salt, pending_count);
             entry.account.cash_balance = account.cash_balance;
             let destination = Destination::Positions { participant_index: leaves.len() };
@@ -201,7 +204,9 @@ impl SnapshotImporter {
         }
         self.state.accounts = Trie::from_sorted(&mut self.hasher, self.accounts);
         self.state.pending = PendingSet::new(self.pending);
-        let (chain, block, state) = (self.chain, self.block, Arc::new(self.state));
+        let chain = self.chain;
+        let block = self.block;
+        let state = Arc::new(self.state);
         Ok(Ledger::from_view(LedgerView { chain, index, block, state }))
     }
 }

@@ -99,7 +99,8 @@ impl ChunkRoots {
         let mut stack = Vec::new();
         for item in &self.0 {
             let digest = item.or_else(|| {
-                let (right, left) = (stack.pop()?, stack.pop()?);
+                let right = stack.pop()?;
+                let left = stack.pop()?;
                 Some(hash_node(&left, &right))
             });
             stack.push(digest.ok_or(SnapshotError::MalformedManifest)?);

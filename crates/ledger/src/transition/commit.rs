@@ -25,7 +25,8 @@ impl Transition<'_> {
         batches: &[Arc<Batch>],
         parallelism: Parallelism,
     ) -> (State, ResultTree, BlockEntries) {
-        let (parent, fixed_state) = (self.parent, self.commit_fixed_state(batches));
+        let parent = self.parent;
+        let fixed_state = self.commit_fixed_state(batches);
         let results = Arc::new(BlockResults {
             salt_seed: fixed_state.salt_seed,
             expired: mem::take(&mut self.expired),
@@ -93,8 +94,8 @@ impl Transition<'_> {
         drafts: Vec<Option<AccountDraft>>,
         salt_seed: Hash,
     ) -> Trie<AccountEntry> {
-        let (hasher, oldest_position) =
-            (&mut LeafHasher::default(), self.cutoffs.oldest_position.0.into());
+        let hasher = &mut LeafHasher::default();
+        let oldest_position = self.cutoffs.oldest_position.0.into();
         let mut changes = Vec::new();
         for (index, draft) in drafts.into_iter().enumerate() {
             let Some(draft) = draft else { continue };

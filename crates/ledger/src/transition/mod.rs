@@ -189,13 +189,15 @@ impl<'a> Transition<'a> {
             self.remove_pending(identity_index);
             let draft = self.edit_account(submitter);
             draft.pending_count += u64::from(count_quota_units(trade));
-            let (old_peak, new_peak) = (draft.peak_pending_count, draft.pending_count);
+            let old_peak = draft.peak_pending_count;
+            let new_peak = draft.pending_count;
             draft.peak_pending_count = old_peak.max(new_peak);
             self.quota.record_peak(old_peak, new_peak);
             return self.pending.add_confirmation(request, self.outcomes.len() - 1);
         }
         if outcome == Outcome::Settled {
-            let (amount, indexes) = (trade.compute_amount().0, request.indexes);
+            let amount = trade.compute_amount().0;
+            let indexes = request.indexes;
             self.settle_side(indexes.buyer, request, -amount, trade.quantity_mwh.0);
             self.settle_side(indexes.seller, request, amount, -trade.quantity_mwh.0);
         }

@@ -27,13 +27,15 @@ pub fn create_payment(
     amount: i128,
     reference: &str,
 ) -> AdminAction {
-    let (participant, amount) = (get_utility_name(utility), Amount(amount));
+    let participant = get_utility_name(utility);
+    let amount = Amount(amount);
     RecordPayment { participant, direction, amount, reference: reference.parse().unwrap() }
 }
 
 /// Admits the utility with the key `create_key(seed)`.
 pub fn create_admission(utility: u16, seed: u8) -> AdminAction {
-    let (participant, public_key) = (get_utility_name(utility), create_key(seed).public_key());
+    let participant = get_utility_name(utility);
+    let public_key = create_key(seed).public_key();
     AdmitParticipant { participant, public_key, credit_limit: Amount(TRADE_AMOUNT) }
 }
 
@@ -73,8 +75,10 @@ impl Harness {
 #[test]
 fn a_refused_action_changes_neither_the_directory_nor_an_account() {
     let mut harness = Harness::new(Parameters::default(), Amount(100));
-    let (known, participant) = (get_utility_name(0), get_utility_name(9));
-    let (public_key, credit_limit) = (create_key(1).public_key(), Amount(1));
+    let known = get_utility_name(0);
+    let participant = get_utility_name(9);
+    let public_key = create_key(1).public_key();
+    let credit_limit = Amount(1);
     let get_key = |name| harness.fixture.member_keys[&parse_name(name)].public_key();
     let admit_as =
         |name| AdmitParticipant { participant: parse_name(name), public_key, credit_limit };
@@ -113,7 +117,8 @@ fn a_refused_action_changes_neither_the_directory_nor_an_account() {
 #[test]
 fn an_admitted_participant_trades_from_the_next_block_and_old_trees_keep_their_roots() {
     let mut harness = Harness::default();
-    let (participant, trade) = (get_utility_name(9), harness.fixture.create_trade("t", 9, 1));
+    let participant = get_utility_name(9);
+    let trade = harness.fixture.create_trade("t", 9, 1);
     harness.fixture.member_keys.insert(participant, create_key(1));
     let actions = [
         create_admission(9, 1),
@@ -143,8 +148,9 @@ fn an_admitted_participant_trades_from_the_next_block_and_old_trees_keep_their_r
     let latest = harness.append_block(3, &[]);
     let (account, proof) = latest.view.prove_account(participant).unwrap();
     proof.verify_account(latest.block.header(), &account).unwrap();
-    let (directory, proof) = (latest.view.directory(), latest.view.prove_directory());
-    let (proof, secret_digest) = (proof.0, proof.1.unwrap().secret_digest);
+    let directory = latest.view.directory();
+    let (proof, settings) = latest.view.prove_directory();
+    let secret_digest = settings.unwrap().secret_digest;
     proof.verify(latest.block.header(), directory, secret_digest).unwrap();
     assert!(
         proof
@@ -158,7 +164,8 @@ fn an_admitted_participant_trades_from_the_next_block_and_old_trees_keep_their_r
 #[test]
 fn a_suspension_refuses_only_the_new_confirmations_that_involve_the_participant() {
     for name in ["utility-000", "utility-001", "exchange"] {
-        let (mut harness, participant) = (Harness::default(), parse_name(name));
+        let mut harness = Harness::default();
+        let participant = parse_name(name);
         let [old, new] = ["old", "new"].map(|id| harness.fixture.create_trade(id, 0, 1));
         let unrelated = harness.fixture.create_trade("unrelated", 2, 3);
         harness.submit_confirmations(1, &[(AGENT, &old)]);
@@ -177,7 +184,8 @@ fn a_suspension_refuses_only_the_new_confirmations_that_involve_the_participant(
 #[test]
 fn a_revocation_hides_earlier_results_and_does_not_invalidate_the_agents_batch() {
     let mut harness = Harness::default();
-    let (participant, agent) = (get_utility_name(0), parse_name("exchange"));
+    let participant = get_utility_name(0);
+    let agent = parse_name("exchange");
     let trades = [("old", 0), ("new", 0), ("other", 2)]
         .map(|(id, buyer)| harness.fixture.create_trade(id, buyer, 1));
     harness.submit_confirmations(1, &[(AGENT, &trades[0])]);
@@ -237,7 +245,8 @@ fn a_rotation_frees_the_agent_slots_that_a_stolen_key_has_filled() {
 #[test]
 fn a_credit_limit_applies_from_the_next_block_even_below_the_debt() {
     let mut harness = Harness::default();
-    let (participant, trades) = (get_utility_name(0), harness.create_trades("t", 3));
+    let participant = get_utility_name(0);
+    let trades = harness.create_trades("t", 3);
     let set_limit = |amount| SetCreditLimit { participant, credit_limit: Amount(amount) };
     let batches =
         [harness.wrap_actions(1, &[set_limit(0)]), harness.sign_batches(AGENT, 1, &trades[..1])];

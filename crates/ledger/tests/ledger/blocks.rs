@@ -93,8 +93,8 @@ fn size_limit_is_four_times_the_largest_of_fourteen_ancestors_within_base_and_ma
         for _ in 0..empty_count {
             harness.append_block(harness.get_view().block().slot.0 + 1, &[]);
         }
-        let (parent, batches) =
-            (harness.get_view().block(), harness.sign_batches(AGENT, 99, &trades[..=limit]));
+        let parent = harness.get_view().block();
+        let batches = harness.sign_batches(AGENT, 99, &trades[..=limit]);
         let block = harness.build_block(parent, parent.slot.0 + 1, &batches);
         assert_eq!(block.header().confirmation_count as usize, limit);
         let expected = InvalidBlock::TooManyConfirmations { confirmation_count: limit + 1, limit };
@@ -131,7 +131,8 @@ fn only_the_first_batch_may_exceed_the_leaders_size_limit() {
 #[test]
 fn forks_are_isolated_and_finalization_discards_the_others() {
     let mut harness = Harness::default();
-    let (genesis, trades) = (harness.get_view(), harness.create_trades("t", 1));
+    let genesis = harness.get_view();
+    let trades = harness.create_trades("t", 1);
     let [first, second] = [(); 2].map(|()| harness.sign_batches(AGENT, 9, &trades));
     let left = harness.build_block(genesis.block(), 1, &first);
     let left_child = harness.build_block(left.to_ref(), 3, &second);
@@ -147,7 +148,8 @@ fn forks_are_isolated_and_finalization_discards_the_others() {
     assert_eq!(harness.validator.replay_block(&right_child), unknown_parent(&right));
     harness.finalize_block(&right);
     assert_eq!(harness.validator.replay_block(&left_child), unknown_parent(&left));
-    let (identity, earlier_view) = (trades[0].to_identity(), harness.get_view());
+    let identity = trades[0].to_identity();
+    let earlier_view = harness.get_view();
     let view = harness.finalize_block(&right_child).view;
     let location = ResultLocation { height: Height(2), leaf_index: 5 };
     assert_eq!(view.find_trade(&identity), TradeStatus::Final(location));

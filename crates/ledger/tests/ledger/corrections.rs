@@ -34,7 +34,8 @@ impl Harness {
 
     /// Returns the batch that rotates the key of `utility`, which signs with the new key from now.
     fn rotate_key(&mut self, slot: u64, utility: u16) -> Vec<Arc<Batch>> {
-        let (participant, key) = (get_utility_name(utility), create_key(utility as u8));
+        let participant = get_utility_name(utility);
+        let key = create_key(utility as u8);
         let action = AdminAction::RotateKey { participant, public_key: key.public_key() };
         self.fixture.member_keys.insert(participant, key);
         self.wrap_actions(slot, &[action])
@@ -43,7 +44,9 @@ impl Harness {
 
 /// Returns the items of all pages, and the number of pages.
 pub fn list_open_items(view: &LedgerView, utility: u16) -> (Vec<OpenItem>, usize) {
-    let (mut items, mut page_count, mut next) = (Vec::new(), 0, Some(OpenItemCursor::default()));
+    let mut items = Vec::new();
+    let mut page_count = 0;
+    let mut next = Some(OpenItemCursor::default());
     while let Some(cursor) = next {
         let page = view.list_open_items(get_utility_name(utility), cursor);
         assert!(page.open_items.len() <= MAX_OPEN_ITEMS_PER_PAGE);
@@ -129,7 +132,8 @@ fn only_the_signer_withdraws_its_exact_terms_and_may_do_so_while_suspended() {
 #[test]
 fn the_signature_covers_the_intent() {
     let harness = Harness::default();
-    let (chain, trade) = (&harness.fixture.chain, harness.fixture.create_trade("a", 0, 1));
+    let chain = &harness.fixture.chain;
+    let trade = harness.fixture.create_trade("a", 0, 1);
     for signed_intent in [Confirm, Replace, Withdraw] {
         let batch = harness.sign_intent(1, (0, signed_intent, &trade));
         assert_eq!(borsh::from_slice::<Batch>(&encode(&batch)).unwrap().intent(), signed_intent);
@@ -232,8 +236,8 @@ fn mismatch_survives_a_snapshot_and_a_correction_and_ends_with_its_confirmation(
 fn pages_of_open_items_are_bounded_and_hold_only_the_trades_of_the_participant() {
     let parameters = Parameters { base_block_size: 100_000, ..Parameters::default() };
     let mut harness = Harness::new(parameters, Amount(0));
-    let (trades, last) =
-        (harness.create_trades("t", 21_500), harness.fixture.create_trade("z", 2, 3));
+    let trades = harness.create_trades("t", 21_500);
+    let last = harness.fixture.create_trade("z", 2, 3);
     let batches = [
         harness.sign_batches(0, 1, &trades),
         harness.sign_batches(2, 1, std::slice::from_ref(&last)),

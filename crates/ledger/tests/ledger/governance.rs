@@ -33,7 +33,8 @@ fn sign_suspension(harness: &Harness, signers: &[(&str, &SigningKey)]) -> std::s
 #[test]
 fn each_change_sees_the_earlier_ones_of_its_block() {
     let mut harness = Harness::default();
-    let (operator, public_key) = (parse_name("dora"), create_key(3).public_key());
+    let operator = parse_name("dora");
+    let public_key = create_key(3).public_key();
     let auditor_key = harness.fixture.member_keys[&parse_name("auditor")].public_key();
     let (actions, expected): (Vec<_>, Vec<_>) = [
         (SetOperatorThreshold { operator_threshold: 4 }, TooFewOperators),
@@ -73,7 +74,9 @@ fn signatures_count_under_the_current_operators_even_if_they_were_verified_befor
     let chain = harness.fixture.chain.clone();
     let [first, third] = ["operator-0", "operator-2"]
         .map(|name| (name, harness.fixture.member_keys[&parse_name(name)].clone()));
-    let (first, third, new_key) = ((first.0, &first.1), (third.0, &third.1), create_key(1));
+    let first = (first.0, &first.1);
+    let third = (third.0, &third.1);
+    let new_key = create_key(1);
     let old = sign_suspension(&harness, &[first, third]);
     old.verify(&chain, chain.genesis_directory()).unwrap();
     let get_error = |harness: &Harness, batch: &Batch| {
@@ -94,7 +97,8 @@ fn signatures_count_under_the_current_operators_even_if_they_were_verified_befor
 fn a_directory_with_changed_settings_verifies_as_in_the_first_release() {
     let mut harness = Harness::default();
     let latest = harness.append_block(1, &harness.wrap_actions(1, &[add_auditor("dora", 1)]));
-    let (header, state) = (latest.block.header(), latest.view.directory().state());
+    let header = latest.block.header();
+    let state = latest.view.directory().state();
     let (proof, settings) = latest.view.prove_directory();
     let digest =
         Hash::of_value("hinterland/directory", &(&state.participants, &state.gate_extensions));
@@ -102,10 +106,12 @@ fn a_directory_with_changed_settings_verifies_as_in_the_first_release() {
     assert_eq!(merkle::hash_node(&proof.accounts_root, &internal_digest), header.state_root);
 
     // A node cannot conceal the change from a current client.
-    let (genesis, settings) = (harness.fixture.chain.genesis(), settings.unwrap());
+    let genesis = harness.fixture.chain.genesis();
+    let settings = settings.unwrap();
     let verify = |settings| {
         let finality_proof = harness.fixture.prove_finality(&latest.block);
-        let (height, directory) = (header.height, state.clone());
+        let height = header.height;
+        let directory = state.clone();
         hinterland_api_types::DirectoryResponse {
             height,
             directory,

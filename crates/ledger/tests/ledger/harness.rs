@@ -112,7 +112,8 @@ impl Harness {
     pub fn sign_batches(&self, signer: u16, expiry_slot: u64, trades: &[Trade]) -> Vec<Arc<Batch>> {
         let sign_batch = |trades: &[Trade]| {
             let nonce = u128::from(self.next_nonce.fetch_add(1, Ordering::Relaxed));
-            let (signer, nonce) = (get_signer_name(signer), Nonce(nonce.to_le_bytes()));
+            let signer = get_signer_name(signer);
+            let nonce = Nonce(nonce.to_le_bytes());
             let content = BatchContent {
                 signer,
                 nonce,
@@ -131,7 +132,8 @@ impl Harness {
         size_limit: u32,
         batches: &[Arc<Batch>],
     ) -> Arc<Block> {
-        let (slot, producer) = (Slot(slot), ProducerIndex(0));
+        let slot = Slot(slot);
+        let producer = ProducerIndex(0);
         let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit };
         let key = self.fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
         self.producer.build_block(&template, batches, key).unwrap()

@@ -135,7 +135,8 @@ impl Model {
     }
 
     fn settle(&mut self, trade: &Trade) -> Outcome {
-        let (amount, sides) = (trade.compute_amount().0, [(trade.buyer, 1), (trade.seller, -1)]);
+        let amount = trade.compute_amount().0;
+        let sides = [(trade.buyer, 1), (trade.seller, -1)];
         if sides
             .iter()
             .any(|(party, sign)| self.cash.get(party).unwrap_or(&0) - sign * amount < -CREDIT_LIMIT)
@@ -170,7 +171,8 @@ impl Model {
             self.pending.values().all(|pending| expiry_time < get_gate_closure(&pending.trade))
         );
         for (batch, &outcome) in block.batches().iter().zip(&results.outcomes) {
-            let (submitter, trade) = ((batch.signer(), batch.intent()), batch.get_trade(0));
+            let submitter = (batch.signer(), batch.intent());
+            let trade = batch.get_trade(0);
             assert_eq!(
                 outcome,
                 self.execute(now, submitter, &trade.to_trade(), location),
@@ -182,9 +184,11 @@ impl Model {
     }
 
     fn check_state(&self, harness: &Harness, header: &BlockHeader) {
-        let (view, chain) = (harness.get_view(), &harness.fixture.chain);
-        let (mut cash_sum, mut position_sums, mut all_positions) =
-            (0, BTreeMap::new(), BTreeMap::new());
+        let view = harness.get_view();
+        let chain = &harness.fixture.chain;
+        let mut cash_sum = 0;
+        let mut position_sums = BTreeMap::new();
+        let mut all_positions = BTreeMap::new();
         for &DirectoryEntry { name, .. } in chain.genesis_directory().participants() {
             let (account, proof) = view.prove_account(name).unwrap();
             let positions = view.list_positions(name).unwrap();
@@ -261,9 +265,12 @@ pub fn run_traffic(
     let parent_time = harness.fixture.chain.get_slot_start(Slot(0)).0;
     let expiry_clock = ExpiryClock { has_operators, parent_time, ..Default::default() };
     let mut model = Model { expiry_clock, ..Default::default() };
-    let (mut history, mut old_batches) = (Vec::new(), Vec::<Arc<Batch>>::new());
-    let (mut tip, mut unfinalized) = (harness.get_view().block(), Vec::new());
-    let (mut last_header, mut outcome_names) = (None, Vec::new());
+    let mut history = Vec::new();
+    let mut old_batches = Vec::<Arc<Batch>>::new();
+    let mut tip = harness.get_view().block();
+    let mut unfinalized = Vec::new();
+    let mut last_header = None;
+    let mut outcome_names = Vec::new();
     for remaining_count in (0..block_count).rev() {
         let gaps = [
             (1, 60),
@@ -306,7 +313,8 @@ pub fn run_traffic(
             continue;
         }
         for block in unfinalized.drain(..) {
-            let (tree, header) = (harness.finalize_block(&block).tree, block.header());
+            let tree = harness.finalize_block(&block).tree;
+            let header = block.header();
             model.check_block(
                 harness.fixture.chain.get_slot_start(header.slot).0,
                 &block,

@@ -14,7 +14,8 @@ fn create_harness() -> Harness {
 }
 
 fn create_trade(harness: &Harness, buyer: u16, index: usize) -> Trade {
-    let (buyer, seller) = (get_utility_name(buyer), get_utility_name((buyer + 1) % 3));
+    let seller = get_utility_name((buyer + 1) % 3);
+    let buyer = get_utility_name(buyer);
     Trade { buyer, seller, ..harness.create_sized_trade(index, 400) }
 }
 

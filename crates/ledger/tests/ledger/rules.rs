@@ -22,14 +22,20 @@ fn outcomes_follow_the_rules_within_a_block_and_across_blocks() {
     let parameters = Parameters { pending_quota: 1, ..Parameters::default() };
     let create_harness = || Harness::new(parameters.clone(), Amount(TRADE_AMOUNT));
     let fixture = create_harness().fixture;
-    let (trade, second) = (&fixture.create_trade("a", 0, 1), &fixture.create_trade("b", 0, 1));
+    let trade = &fixture.create_trade("a", 0, 1);
+    let second = &fixture.create_trade("b", 0, 1);
     let with_price = |price| Trade { price_per_mwh: Price(price), ..trade.clone() };
-    let (cheaper, too_expensive) = (&with_price(4_999), &with_price(5_001));
-    let (negative, too_negative, free) = (&with_price(-5_000), &with_price(-5_001), &with_price(0));
-    let (reversed, uppercase) =
-        (&fixture.create_trade("a", 1, 0), &fixture.create_trade("A", 0, 1));
-    let (closed, first_open) = (&shift_delivery(trade, -96), &shift_delivery(trade, -95));
-    let (last_open, too_far) = (&shift_delivery(trade, 576), &shift_delivery(trade, 577));
+    let cheaper = &with_price(4_999);
+    let too_expensive = &with_price(5_001);
+    let negative = &with_price(-5_000);
+    let too_negative = &with_price(-5_001);
+    let free = &with_price(0);
+    let reversed = &fixture.create_trade("a", 1, 0);
+    let uppercase = &fixture.create_trade("A", 0, 1);
+    let closed = &shift_delivery(trade, -96);
+    let first_open = &shift_delivery(trade, -95);
+    let last_open = &shift_delivery(trade, 576);
+    let too_far = &shift_delivery(trade, 577);
     let duplicate = Duplicate(FIRST_RESULT);
     type Step<'a> = (u16, &'a Trade, Outcome);
     let cases: &[(&str, &[Step])] = &[
@@ -205,7 +211,8 @@ fn block_on_several_threads_sees_its_own_results_and_those_of_all_ancestors() {
 
 #[test]
 fn confirmations_of_many_blocks_are_each_matched_once_and_only_in_their_fork() {
-    let (mut harness, mut pending) = (Harness::default(), Vec::new());
+    let mut harness = Harness::default();
+    let mut pending = Vec::new();
     let sizes = [2_000, 300, 60, 10, 1, 1, 1, 5, 40, 0, 0, 700, 3, 0, 0, 0, 0, 0];
     for (slot, size) in (1..).step_by(2).zip(sizes) {
         let matched: Vec<_> = pending.iter().step_by(3).cloned().collect();
@@ -264,8 +271,9 @@ fn account_proof_rejects_any_other_account_or_positions() {
     assert_eq!(proof.recent_changes.len(), 2);
     type Mutation = fn(&mut Account, &mut AccountProof, &mut Vec<Position>);
     let is_accepted = |mutate: Mutation| {
-        let (mut account, mut proof, mut positions) =
-            (account.clone(), proof.clone(), harness.list_positions(0));
+        let mut account = account.clone();
+        let mut proof = proof.clone();
+        let mut positions = harness.list_positions(0);
         mutate(&mut account, &mut proof, &mut positions);
         proof
             .verify_positions(
@@ -294,7 +302,8 @@ fn account_proof_rejects_any_other_account_or_positions() {
         },
         |_, _, positions| positions[0].net_quantity_mwh.0 = i128::MIN,
         |_, _, positions| {
-            let (zone, net_quantity_mwh) = (parse_name("zone-1"), Amount(0));
+            let zone = parse_name("zone-1");
+            let net_quantity_mwh = Amount(0);
             positions.push(Position { zone, net_quantity_mwh, ..positions[0] });
         },
         |_, _, positions| positions.clear(),
@@ -320,7 +329,8 @@ fn salts_depend_on_the_nonces_of_other_batches() {
         harness.submit_confirmations(1, &[(AGENT, &trades[0])]);
         harness.get_view().prove_account(get_utility_name(0)).unwrap()
     };
-    let ((account, proof), (other_account, other_proof)) = (prove_account(0), prove_account(1));
+    let (account, proof) = prove_account(0);
+    let (other_account, other_proof) = prove_account(1);
     assert_eq!(account, other_account);
     assert_ne!(proof.merkle_path[0], other_proof.merkle_path[0]);
     assert_ne!(proof.internal_digest, other_proof.internal_digest);

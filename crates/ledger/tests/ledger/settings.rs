@@ -30,7 +30,8 @@ fn a_zone_is_added_suspended_and_reinstated() {
 
 #[test]
 fn a_lowered_limit_refuses_new_confirmations_and_invalidates_no_batch() {
-    let (price_limit, quantity_limit) = (Price(2_000_000), Quantity(2_000_000_000));
+    let price_limit = Price(2_000_000);
+    let quantity_limit = Quantity(2_000_000_000);
     let cases = [
         (
             Price(-price_limit.0),

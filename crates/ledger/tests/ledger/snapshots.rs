@@ -21,7 +21,9 @@ pub fn export_snapshot(
     (view, header): (&LedgerView, &BlockHeader),
     indexed_height: Height,
 ) -> Snapshot {
-    let (chain, mut state_chunks, mut entries) = (view.chain().clone(), Vec::new(), Vec::new());
+    let chain = view.chain().clone();
+    let mut state_chunks = Vec::new();
+    let mut entries = Vec::new();
     let Ok(manifest) = view.export_snapshot(&mut |chunk| {
         state_chunks.push(chunk);
         Ok::<_, Infallible>(())
@@ -70,8 +72,8 @@ pub fn import_snapshot(
 fn imported_ledger_replays_the_next_block() {
     let parameters = Parameters { base_block_size: 100_000, ..Parameters::default() };
     let mut harness = Harness::new(parameters, Amount(10i128.pow(11)));
-    let (settled, pending) =
-        (harness.create_trades("t", 90_000), harness.create_trades("p", 5_000));
+    let settled = harness.create_trades("t", 90_000);
+    let pending = harness.create_trades("p", 5_000);
     let first =
         [harness.sign_batches(AGENT, 9, &settled), harness.sign_batches(0, 9, &pending)].concat();
     let Finalization { block, view, .. } = harness.append_block(1, &first);
@@ -104,7 +106,8 @@ fn imported_state_has_the_root_of_the_incrementally_updated_state() {
 fn partly_matched_batches_survive_an_import_and_expire_in_order_of_execution() {
     let mut harness = Harness::default();
     let mut random = ChaCha8Rng::seed_from_u64(1);
-    let (mut pending, mut imported) = (Vec::<Trade>::new(), None::<Ledger>);
+    let mut pending = Vec::<Trade>::new();
+    let mut imported = None::<Ledger>;
     let first_delivery = harness.fixture.create_trade("a", 0, 1).delivery_start.0;
     let open_blocks = (1..=20).map(|slot| (slot, 0));
     let closing_blocks = (0..4).map(|index| (GATE_SLOT + index * QUARTER_HOUR, index as u32 + 1));
@@ -143,8 +146,10 @@ fn partly_matched_batches_survive_an_import_and_expire_in_order_of_execution() {
 fn replay_apply_and_import_agree_on_the_quota_units_of_long_trade_ids() {
     let parameters = Parameters { pending_quota: 600, ..Parameters::default() };
     let mut harness = Harness::new(parameters, Amount(10i128.pow(11)));
-    let (mut random, mut imported) = (ChaCha8Rng::seed_from_u64(1), None::<Ledger>);
-    let (mut pending, mut refused_count) = (Vec::<Trade>::new(), 0);
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let mut imported = None::<Ledger>;
+    let mut pending = Vec::<Trade>::new();
+    let mut refused_count = 0;
     let count_units = |trades: &[Trade]| -> u64 {
         trades.iter().map(|trade| trade.trade_id.as_str().len().div_ceil(40) as u64).sum()
     };

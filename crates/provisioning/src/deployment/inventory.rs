@@ -62,15 +62,14 @@ pub(super) struct HostEntry {
 
 impl Default for HostEntry {
     fn default() -> Self {
-        let (address, region, listen_ip) = Default::default();
         let [leaders, producers, validators, archives] = [0; 4];
         let name = String::new();
         let first_port = 7000;
         Self {
             name,
-            address,
-            region,
-            listen_ip,
+            address: Default::default(),
+            region: Default::default(),
+            listen_ip: Default::default(),
             first_port,
             leaders,
             producers,

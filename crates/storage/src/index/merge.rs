@@ -74,7 +74,8 @@ fn merge_newest_runs(shared: &Shared, min_index: usize) -> Result<()> {
         Some(entry)
     });
     let entries = entries.filter(|entry| decode_delivery_start(&entry.bytes) >= oldest_retained);
-    let (first, last) = (inputs[0].heights.first, inputs[inputs.len() - 1].heights.last);
+    let first = inputs[0].heights.first;
+    let last = inputs[inputs.len() - 1].heights.last;
     let heights = RunHeights { first, last };
     let is_synced = count_entries(inputs) >= shared.read_state().min_synced_entry_count;
     let mut output = Run::create(&shared.directory, shared.salt, heights, is_synced, entries)?;

@@ -53,8 +53,15 @@ pub struct Run {
 impl Run {
     fn new(path: PathBuf, file: File, salt: IndexSalt, heights: RunHeights) -> Self {
         let checksum_seed = xxh3_64(&encode(&(salt, heights.first, heights.last)));
-        let (summary, is_summary_stored) = Default::default();
-        Self { heights, summary, path, file, salt, checksum_seed, is_summary_stored }
+        Self {
+            heights,
+            summary: Default::default(),
+            path,
+            file,
+            salt,
+            checksum_seed,
+            is_summary_stored: Default::default(),
+        }
     }
 
     /// Writes `entries`, which are sorted, to a temporary file. If the caller will sync the run,

@@ -24,7 +24,8 @@ pub struct JournalFile {
 impl JournalFile {
     fn parse_name(name: &str) -> Option<Self> {
         let mut numbers = name.strip_suffix(".entries")?.split('-').map(|text| text.parse().ok());
-        let (first, last) = (Height(numbers.next()??), Height(numbers.next()??));
+        let first = Height(numbers.next()??);
+        let last = Height(numbers.next()??);
         Some(Self { first, last, part: numbers.next()?? })
     }
 }

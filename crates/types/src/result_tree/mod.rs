@@ -80,10 +80,11 @@ impl ResultTree {
             count,
             count.min(directory.participants().len()),
         )?;
-        let (actual, expected) = (results.outcomes.len(), header.confirmation_count as usize);
+        let actual = results.outcomes.len();
+        let expected = header.confirmation_count as usize;
         ProofError::check_field("the number of outcomes", actual, expected)?;
-        let (actual, expected) =
-            (results.transaction_outcomes.len(), iter_transactions(batches).count());
+        let actual = results.transaction_outcomes.len();
+        let expected = iter_transactions(batches).count();
         ProofError::check_field("the number of transaction_outcomes", actual, expected)?;
         ProofError::check_field("the presence of summaries", count > 0, true)?;
         let tree = Self::new(directory, batches, results.clone());

@@ -97,7 +97,8 @@ pub fn run(args: Args) -> Result<()> {
             })
         }
         Command::Submit { chain, connection, receipts, files } => {
-            let (chain, transactions) = (chain.load()?, merge_files(&files)?);
+            let chain = chain.load()?;
+            let transactions = merge_files(&files)?;
             create_private_directory(&receipts)?;
             submit_transactions(
                 chain,
@@ -133,9 +134,11 @@ fn create_transaction(
 
 fn sign_file(Identity { chain, name, key }: &Identity, path: &Path) -> Result<()> {
     let mut signed: SignedTransaction = read_json(path)?;
-    let (actual, expected) = (signed.transaction.chain_id, chain.id());
+    let actual = signed.transaction.chain_id;
+    let expected = chain.id();
     ensure!(actual == expected, TransactionError::WrongChain { actual, expected });
-    let (signer, authority) = (*name, signed.transaction.action.get_authority());
+    let signer = *name;
+    let authority = signed.transaction.action.get_authority();
     // The current members are not known offline, but a name of the genesis file keeps its role.
     let directory = chain.genesis_directory();
     let may_sign = match authority {
@@ -152,7 +155,8 @@ fn sign_file(Identity { chain, name, key }: &Identity, path: &Path) -> Result<()
 }
 
 fn print_progress(chain: &Chain, path: &Path, signed: &SignedTransaction) -> Result<()> {
-    let (transaction, count) = (&signed.transaction, signed.signatures.len());
+    let transaction = &signed.transaction;
+    let count = signed.signatures.len();
     print_line(format_args!("{}", serde_json::to_string_pretty(&transaction.action)?))?;
     print_line(format_args!(
         "Transaction {} expires at {}.",
