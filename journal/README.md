@@ -71,6 +71,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 
 - [What tests of the data path found](data-path-findings.md)
 - [What the simulator found](simulation-findings.md)
+- [What random schedules found in the fallback](fallback-search.md)
 - [Review of the protocol against faulty peers](protocol-review.md)
 - [What the fault scenarios found](scenario-findings.md)
 - [Faults on separate machines](real-machine-faults.md)

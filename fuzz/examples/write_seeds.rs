@@ -113,6 +113,12 @@ fn write_http_seeds() {
         "/v1/trades/utility-000/utility-001/settled?from_height=1".into(),
         "/v1/epochs?first_epoch=1".into(),
         "/v1/blocks/1".into(),
+        "/v1/chain?from_height=1".into(),
+        "/v1/clearing?min_height=1".into(),
+        "/v1/directory?min_height=1".into(),
+        "/v1/evidence".into(),
+        "/v1/timings?from_height=1".into(),
+        "/v1/results?min_height=1\n{\"height\":1,\"leaf_indexes\":[0]}".into(),
     ];
     for (index, target) in targets.iter().enumerate() {
         write_seed("http_parameters", &format!("target-{index}"), target.as_bytes());

@@ -1,4 +1,5 @@
-//! The input is the path and query of a member's request to a server in this process.
+//! The input is the path and query of a request to a server in this process. A line feed and a JSON
+//! body make it a POST. A participant and an auditor each send it.
 #![no_main]
 
 #[expect(dead_code)]
@@ -29,9 +30,14 @@ static SERVER: LazyLock<(Runtime, TestServer)> = LazyLock::new(|| {
     (runtime, server)
 });
 
-libfuzzer_sys::fuzz_target!(|target: &str| {
+libfuzzer_sys::fuzz_target!(|input: &str| {
     let (runtime, server) = &*SERVER;
-    if let Ok(request) = server.create_request("GET", target, "utility-000").body(Body::empty()) {
+    let (method, (target, body)) =
+        input.split_once('\n').map_or(("GET", (input, "")), |parts| ("POST", parts));
+    for subject in ["utility-000", "auditor"] {
+        let builder = server.create_request(method, target, subject);
+        let builder = builder.header("content-type", "application/json");
+        let Ok(request) = builder.body(Body::from(body.to_owned())) else { return };
         let status = runtime.block_on(async {
             let stream = TcpStream::connect(server.address).await.unwrap();
             // Sockets in TIME_WAIT would exhaust the ports.

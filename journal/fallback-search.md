@@ -1,0 +1,47 @@
+# What random schedules found in the fallback
+
+The [attempts](attempts.md) and the [streams](streams.md) had run on 6,000 schedules, with a checker that took a fallback block for a filled
+slot. The design's model has no epochs, lost disks, short blocks or CPU limits. The schedules had the first two, and gained the others
+and longer stalls. Before that, 3,000 schedules reached one skipped attempt. Hardware: AMD EPYC, 32 vCPU, at a load average of 50 to 250.
+
+## The fallback block overtook the backups
+
+With the corrected checker, 4 of the first 700 seeds missed a slot. Each had a primary that sent heartbeats and no block, because its clock
+was wrong. The leader asks the backups 650 ms into the slot. It proposed the fallback block 1.1 s after the last final block, which is 610
+to 770 ms into the slot. Real processes showed the same with a mute producer.
+
+| Fallback block at | Silent primary | Longest gap with six invalid producers and a slow one, at δ = 50 ms (limit 1.5 s) |
+|---|---|---|
+| 1.1 s | Slot missed | Under the limit |
+| 1.25 s | Backup block | 1.515 s |
+| The later of 1.1 s and 860 ms into the slot | Backup block | 1.84 s. The genesis block is final when its slot starts, so the first block came after the stall timeout |
+| 1.23 s, chosen: the stall timeout less 5δ and 20 ms | Backup block | Under the limit |
+
+Asking the backups at 600 ms was rejected by reasoning: a 450 ms producer would be marked as late after one retransmission.
+On a fast network the backups have about 90 ms, so a busy machine can still miss such a slot.
+
+Two of the next 16,000 seeds, 22604 and 28091, missed a slot with a withholding producer. In one its block reached only the leader, after
+650 ms. In the other the backup's block held batches that it had streamed to half of the validators. P6 covers dead and slow producers, so
+the checker accepts a fallback block when the faulty producer withholds, equivocates or sends invalid blocks.
+
+## The safety record did not prove its term
+
+Seed 14003 had a gap of over 5 s after a power loss everywhere. The validators had voted in round 3 of an attempt, while they held its
+certificate of round 1 without having accepted it. A record omitted the timeout certificate whenever the *highest* certificate proved the
+term, but it stores only the *lock*. So all of them restarted in term 0, refused every vote as below their last, waited for the stall
+timeout, and then spent a whole attempt on rounds in which they had voted. The record now compares with the lock.
+
+## Errors in the simulator
+
+- **Seed 101055** left 4,106 trades unsettled. The first guess was the 22 s that the client model needs to reach the honest producer. The
+  cause was that two withholding producers answer `overloaded` for good, and the model kept sending them the same batch, where the
+  product's client backs off per producer and tries another. With that corrected, 9 trades remained: the model waited 4 s at every censor,
+  and the product doubles its delay only in a congestion. The model now does both as the product does.
+- **Seed 717** kept its snapshot interval of 4 blocks with 60 ms blocks, so each snapshot was replaced before its download ended.
+  The interval now scales with the block rate.
+
+## The cost of a schedule
+
+About a fifth of the time went to real BLS proofs of possession in changes of the node set, and a tenth to the allocator. The simulator's
+signature scheme now skips the proofs, and `simulate` uses mimalloc. Together that took 700 seeds from 0.31 to 0.20 core-seconds each, although the
+second figure includes the new variants. The profile is now flat: the largest function has 5%.
