@@ -36,7 +36,6 @@ pub enum BackupReason {
     /// The leader holds evidence against the producer.
     ProducerFaulty,
     ProducerTimeout,
-    RepeatedFallback,
     /// The producer of the leading standby has a batch that other producers have omitted.
     OwnBatchWaiting,
 }

@@ -138,11 +138,11 @@ impl Behaviour for Equivocate {
                     (block.header().slot.0 / 2, Message::Block(conflicting.clone()))
                 })
             }
-            Message::FallbackBlock(signed) => {
-                let id = signed.header.compute_id();
+            _ if let Some(header) = context.find_own_fallback_header(&message) => {
+                let id = header.compute_id();
                 let entry = self.conflicting_blocks.iter().find(|(block_id, _)| *block_id == id);
-                entry.map(|(_, conflicting)| {
-                    (signed.header.slot.0, Message::for_fallback_block(conflicting))
+                entry.map(|(_, block)| {
+                    (header.slot.0, context.replace_fallback_block(&message, block))
                 })
             }
             Message::Proposal(proposal) => {

@@ -104,9 +104,12 @@ impl Behaviour for Invalid {
             Message::Block(block) if context.is_own_block(block) => {
                 vec![Message::Block(corrupt_block(context, block))]
             }
-            Message::FallbackBlock(signed) if context.node == signed.header.producer.into() => {
-                let header = BlockHeader { state_root: Hash::ZERO, ..signed.header.clone() };
-                vec![Message::for_fallback_block(&context.sign_block(header, Vec::new()))]
+            _ if let Some(header) = context.find_own_fallback_header(&message) => {
+                let header = BlockHeader { state_root: Hash::ZERO, ..header.clone() };
+                vec![
+                    context
+                        .replace_fallback_block(&message, &context.sign_block(header, Vec::new())),
+                ]
             }
             Message::Proposal(proposal) => match self.find_substitute(context, proposal) {
                 Some(block) => {

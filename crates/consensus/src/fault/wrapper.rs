@@ -10,8 +10,8 @@ use hinterland_types::{
 };
 
 use crate::{
-    Action, Event, ExecutionReport, Instant, Message, Node, NodeSetup, Output, Proposal, Protocol,
-    Task, Time,
+    Action, EndorsedItem, Event, ExecutionReport, Instant, Item, Message, Node, NodeSetup, Output,
+    Proposal, Protocol, Task, Time,
 };
 
 const RECENT_BLOCK_COUNT: usize = 16;
@@ -84,6 +84,28 @@ impl Context {
     pub fn is_relaying(&self, message: &Message) -> bool {
         self.node.as_validator().is_some()
             && matches!(message, Message::Data(DataMessage::Chunk(..)))
+    }
+
+    /// Returns this producer's fallback block, if `message` carries it alone or as an item.
+    pub fn find_own_fallback_header<'a>(&self, message: &'a Message) -> Option<&'a BlockHeader> {
+        let signed = match message {
+            Message::FallbackBlock(signed) => signed,
+            Message::Item(endorsed) if let Item::Block(signed) = &endorsed.item => signed,
+            _ => return None,
+        };
+        Some(&signed.header).filter(|header| self.node == header.producer.into())
+    }
+
+    /// Returns a message of the same kind as `message`, with the own fallback block `block`.
+    pub fn replace_fallback_block(&self, message: &Message, block: &Block) -> Message {
+        let (Message::Item(original), Some(key)) = (message, &self.keys.leader_key) else {
+            return Message::for_fallback_block(block);
+        };
+        let item = Item::Block(block.signed_header().clone());
+        let mut endorsed =
+            EndorsedItem { term: original.term, item, endorsements: Default::default() };
+        endorsed.add_endorsement(&self.chain, block.header().producer, key);
+        Message::Item(endorsed.into())
     }
 
     pub fn is_own_block(&self, block: &Block) -> bool {

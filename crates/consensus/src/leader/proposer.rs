@@ -16,7 +16,7 @@ use hinterland_types::{
 };
 
 use super::failure_detector::FailureDetector;
-use super::scheduler::{Scheduler, SlotPolicy};
+use super::scheduler::Scheduler;
 use super::votes::VoteAggregator;
 use crate::context::{Context, PeerError, Ticker};
 use crate::fallback::FallbackBlocks;
@@ -25,8 +25,6 @@ use crate::{Decision, Instant, Message, Proposal, ReplacementReason};
 
 /// More than the rounds that a leader uses in a row without a certificate.
 const MAX_UNCERTIFIED_ROUNDS: u64 = 64;
-/// After this many fallback blocks in a row, every producer is asked for the next block.
-const MAX_FALLBACK_COUNT: u32 = 2;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -62,8 +60,6 @@ pub(crate) struct Proposer {
     ahead_view: Option<View>,
     /// The highest lock with which a validator has refused a proposal.
     reported_lock: View,
-    /// The number of fallback blocks since the last regular one.
-    fallback_count: u32,
     /// Whether a regular block of this standby's producer has been certified in the term.
     has_own_block: bool,
 }
@@ -167,28 +163,19 @@ impl Proposer {
         {
             return Phase::Named(parent);
         }
-        if let Some(producer) = inputs.replica.tree().find_regular_producer(parent) {
-            self.fallback_count = 0;
-            self.has_own_block |= context.node == producer;
-        }
+        self.has_own_block |= inputs.replica.tree().is_regular_block_of(parent, context.node);
         self.assign_slot(context, inputs, parent)
     }
 
     /// Asks for a child of `parent`, and returns the phase that waits for it.
     fn assign_slot(&mut self, context: &mut Context, inputs: &Inputs, parent: BlockRef) -> Phase {
-        let parent_producer = inputs.replica.tree().find_regular_producer(parent);
         let is_own_batch_late = (context.data.get_oldest_admission())
             .is_some_and(|admitted_at| context.is_due(admitted_at + context.timing.stall_timeout));
-        let policy =
-            if is_own_batch_late && !self.has_own_block && parent_producer != Some(context.node) {
-                SlotPolicy::Own
-            } else if self.fallback_count >= MAX_FALLBACK_COUNT && parent_producer.is_none() {
-                SlotPolicy::All
-            } else {
-                SlotPolicy::Ranked
-            };
+        let prefers_own = is_own_batch_late
+            && !self.has_own_block
+            && !inputs.replica.tree().is_regular_block_of(parent, context.node);
         let (producer, slot) =
-            self.scheduler.request_block(context, inputs, self.term, parent, policy);
+            self.scheduler.request_block(context, inputs, self.term, parent, prefers_own);
         Phase::Assigned { producer, slot }
     }
 
@@ -279,7 +266,6 @@ impl Proposer {
             }
             Phase::Named(block) | Phase::Fallback(block) => (block, now),
         };
-        self.fallback_count += u32::from(matches!(phase, Phase::Fallback(_)));
         let data = justify.create_vote_data(view, block);
         let signed = SignedProposal::sign(context.chain, leader_key, data);
         let message = Arc::new(Proposal { signed, justify: QuorumCertificate::clone(&justify) });

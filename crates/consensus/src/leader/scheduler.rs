@@ -16,20 +16,11 @@ use crate::{BackupReason, BuildRequest, Decision, Instant, Message};
 /// A slot that is further behind the current one is skipped.
 const MAX_SLOT_LAG: u64 = 2;
 
-/// Whom the leader asks first.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum SlotPolicy {
-    /// The primary, and then the backups in order.
-    Ranked,
-    /// The producer of the leading standby.
-    Own,
-    All,
-}
-
 /// The search for one child of one parent.
 struct Assignment {
     request: BuildRequest,
-    policy: SlotPolicy,
+    /// Whether the producer of the leading standby is asked before the primary.
+    prefers_own: bool,
     /// When every producer is asked.
     deadline: Instant,
     asked_producers: BTreeSet<ProducerIndex>,
@@ -61,14 +52,14 @@ impl Scheduler {
     }
 
     /// Asks producers for a child of `parent`. Returns the producer that is expected to deliver it,
-    /// and the slot. `policy` applies if the search starts with this call.
+    /// and the slot. `prefers_own` applies if the search starts with this call.
     pub(super) fn request_block(
         &mut self,
         context: &mut Context,
         Inputs { replica, detector, .. }: &Inputs,
         term: Term,
         parent: BlockRef,
-        policy: SlotPolicy,
+        prefers_own: bool,
     ) -> (ProducerIndex, Slot) {
         let Context { chain, timing, .. } = *context;
         let overdue = self.deadlines.extract_if(.., |_, deadline| context.poll_deadline(*deadline));
@@ -81,13 +72,13 @@ impl Scheduler {
         let assignment = self.assignment.get_or_insert_with(|| {
             let request = BuildRequest { term, slot: choose_slot(context, parent), parent };
             let deadline = get_deadline(context, request.slot);
-            Assignment { request, policy, deadline, asked_producers: BTreeSet::new() }
+            Assignment { request, prefers_own, deadline, asked_producers: BTreeSet::new() }
         });
         let request @ BuildRequest { slot, .. } = assignment.request;
         let ranks = 0..chain.count_nodes(Role::Producer) as u16;
         let mut producers = Vec::from_iter(ranks.map(|rank| chain.get_producer(slot, rank)));
         let mut reason = None;
-        if assignment.policy == SlotPolicy::Own {
+        if assignment.prefers_own {
             producers.sort_by_key(|&producer| context.node != producer.into());
             reason = Some(BackupReason::OwnBatchWaiting);
         }
@@ -99,16 +90,10 @@ impl Scheduler {
             return result;
         }
 
-        let reason_for_all = match assignment.policy {
-            SlotPolicy::All => Some(BackupReason::RepeatedFallback),
-            _ => {
-                context.poll_deadline(assignment.deadline).then_some(BackupReason::ProducerTimeout)
-            }
-        };
+        let is_overdue = context.poll_deadline(assignment.deadline);
         for producer in producers {
             let is_alive = detector.is_alive(context, producer.into());
-            if (is_alive || reason_for_all.is_some()) && assignment.asked_producers.insert(producer)
-            {
+            if (is_alive || is_overdue) && assignment.asked_producers.insert(producer) {
                 context.send(producer.into(), Message::BuildRequest(request));
                 if let Some(reason) = reason {
                     let detail = format_args!("producer {producer}, slot {slot}");
@@ -137,7 +122,9 @@ impl Scheduler {
                 None
             };
             let backup = backup.filter(|&(_, due_at)| context.poll_deadline(due_at));
-            reason = backup.map(|(reason, _)| reason).or(reason_for_all);
+            reason = backup
+                .map(|(reason, _)| reason)
+                .or(is_overdue.then_some(BackupReason::ProducerTimeout));
             if reason.is_none() {
                 break;
             }

@@ -86,10 +86,9 @@ impl BlockTree {
         Some(&self.get_entry(get_key(block))?.block)
     }
 
-    /// Returns `None` if `block` is absent or a fallback block.
-    pub fn find_regular_producer(&self, block: BlockRef) -> Option<NodeId> {
-        let header = self.find_block(block)?.header();
-        (!header.is_fallback()).then(|| header.producer.into())
+    pub fn is_regular_block_of(&self, block: BlockRef, producer: NodeId) -> bool {
+        let header = self.find_block(block).map(|block| block.header());
+        header.is_some_and(|header| !header.is_fallback() && producer == header.producer.into())
     }
 
     pub fn iter_entries(&self) -> impl Iterator<Item = &Entry> {

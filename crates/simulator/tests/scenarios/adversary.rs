@@ -57,8 +57,9 @@ pub enum Payload {
     },
     Tc,
     Resume,
-    /// The faulty validator reconnects, so that the honest standby sends `Resume` too early.
+    /// The faulty validator reconnects, and sends certificates. The standby then sends `Resume`.
     Reconnection,
+    ValidatorProgress,
 }
 
 /// `payload` reaches `recipients` at `offset_ms` after each occurrence of `anchor`.
@@ -101,6 +102,8 @@ pub struct Adversary {
     observed: BTreeMap<NodeId, (Term, Height, Duration)>,
     /// The longest time that an honest validator has had one final height.
     pub longest_gap: Duration,
+    /// The certified blocks of the attack whose certificates the honest standby has sent.
+    pub forwarded_blocks: BTreeSet<BlockId>,
 }
 
 impl Adversary {
@@ -122,7 +125,9 @@ impl Adversary {
         let shared_flag = is_attacking.clone();
         cluster.set_interceptor(move |Envelope { sender, message, .. }| {
             let is_honest = HONEST.contains(&sender);
-            if is_honest && matches!(message, Message::Vote(_) | Message::Timeout(_)) {
+            if is_honest
+                && matches!(message, Message::Vote(_) | Message::Timeout(_) | Message::Progress(_))
+            {
                 message_sender.send((sender, message.clone())).ok()?;
             }
             let delay = Duration::from_millis(delay_ms * u64::from(shared_flag.get()));
@@ -153,6 +158,7 @@ impl Adversary {
             first_height: cluster.get_final_height(),
             observed: BTreeMap::new(),
             longest_gap: Duration::ZERO,
+            forwarded_blocks: BTreeSet::new(),
             cluster,
         })
     }
@@ -202,6 +208,11 @@ impl Adversary {
                 Message::Vote(vote) => {
                     let entry = self.voters.entry((vote.data.view, vote.data.block.id));
                     entry.or_insert((vote.data, BTreeSet::new())).1.insert(sender);
+                }
+                Message::Progress(progress) if sender == producer(6) => {
+                    let block = progress.high_qc.block();
+                    self.forwarded_blocks
+                        .extend((block.height > self.first_height).then_some(block.id));
                 }
                 Message::Timeout(timeout) if timeout.term.is_attempt() => {
                     let signers = self.timeout_signers.entry(timeout.term).or_default();
@@ -263,7 +274,7 @@ impl Adversary {
                     self.build_block(parent.block.to_ref(), index, None)?.header().clone();
                 header.state_root.0[0] ^= u8::from(!is_valid);
                 let block = self.cluster.fixture().sign_block(header, Vec::new());
-                sender = producer(index);
+                sender = if endorsement_count == 0 { producer(index) } else { sender };
                 let item = Item::Block(block.signed_header().clone());
                 vec![match endorsement_count {
                     0 => Message::for_fallback_block(&block),
@@ -287,9 +298,12 @@ impl Adversary {
                 vec![Message::Resume]
             }
             Payload::Reconnection => {
-                sender = validator(3);
-                self.cluster.reset_connections(sender);
+                self.cluster.reset_connections(validator(3));
                 Vec::new()
+            }
+            Payload::ValidatorProgress => {
+                sender = validator(3);
+                vec![create_progress(QuorumCertificate::for_genesis(self.cluster.chain()))]
             }
         };
         messages.into_iter().for_each(|m| self.cluster.inject_message(sender, recipient, m));

@@ -240,6 +240,53 @@ fn first_attempt_survives_random_attacks() -> TestResult {
     Ok(())
 }
 
+/// The honest producer has signed the invalid block before its repair, and is the only eligible one.
+#[test]
+fn old_invalid_block_does_not_disqualify_a_repaired_producer() -> TestResult {
+    let create_block = |producer, is_valid, endorsement_count| FallbackBlock {
+        producer,
+        is_valid,
+        endorsement_count,
+    };
+    let deliveries = [
+        deliver(Anchor::Height, 900, create_block(0, true, 0), FIRST),
+        deliver(Clock, 1, create_block(6, false, 6), HONEST),
+    ];
+    let gap = measure_gap(TIMELY, &deliveries.concat(), 1)?;
+    assert!((3 * SECOND..MAX_GAP).contains(&gap), "gap is {gap:?}, and round 3 must decide");
+    Ok(())
+}
+
+/// A withheld certificate could name a child of either block, which must then be the only replay left.
+#[test]
+fn certificates_of_two_siblings_spread_from_one_validator() -> TestResult {
+    let deliveries = [
+        hide_block(Anchor::Height, 400, 0),
+        deliver(Anchor::Height, 850, SHOW_QC, FIRST),
+        hide_block(Anchor::Height, 860, 1),
+        deliver(Anchor::Height, 1_300, SHOW_QC, FIRST),
+    ];
+    let mut adversary = Adversary::start(TIMELY, &deliveries.concat())?;
+    adversary.run_until_final(1, MAX_GAP)?;
+    assert_eq!(adversary.forwarded_blocks.len(), 2);
+    Ok(())
+}
+
+/// The sum after a partition counts seven steps for such an attempt.
+#[test]
+fn attempt_without_a_choice_ends_at_its_close() -> TestResult {
+    let deliveries = [offer_block(5, false, HONEST), deliver(Anchor::Timeout, 0, Tc, HONEST)];
+    let mut adversary = Adversary::start(TIMELY, &deliveries.concat())?;
+    adversary.cluster.kill_process(producer(6));
+    // The stall timeout, the eight steps of attempt 0, and seven for each of two more.
+    for (duration_ms, expected) in [(1_500 + 22 * STEP_MS - 50, 2), (100, 3)] {
+        adversary.run_until_final(1, Duration::from_millis(duration_ms))?;
+        let term = get_status(&adversary.cluster, validator(0)).term;
+        assert_eq!(term.find_attempt_number(), Some(expected));
+    }
+    Ok(())
+}
+
 #[derive(Debug, Clone, Copy)]
 struct Outage {
     node: NodeId,
@@ -304,14 +351,16 @@ fn block_is_final_within_5_s_of_a_long_outage_under_attack() -> TestResult {
     let deliveries = [
         offer_block(5, false, HONEST),
         deliver(Anchor::Timeout, 0, Tc, HONEST),
-        deliver(Clock, 10, Reconnection, STANDBY),
+        deliver(Anchor::Height, 20_000, Reconnection, STANDBY),
+        deliver(Anchor::Height, 21_000, ValidatorProgress, STANDBY),
     ];
     let environment = Environment { has_slow_fault: true, ..TIMELY };
     let mut gaps = Vec::new();
-    for (is_crash, duration_ms) in
-        [true, true, false].into_iter().cycle().zip((60_000..70_000).step_by(1_100))
+    let causes = [(producer(6), true), (producer(6), false), (validator(2), false)];
+    for ((node, is_crash), duration_ms) in
+        causes.into_iter().cycle().zip((60_000..80_000).step_by(1_100))
     {
-        let outage = Outage { node: producer(6), start_ms: 100, duration_ms, is_crash };
+        let outage = Outage { node, start_ms: 100, duration_ms, is_crash };
         gaps.push(measure_recovery(environment, &deliveries.concat(), outage)?);
     }
     assert_gaps(&gaps, Duration::from_millis(4_900));

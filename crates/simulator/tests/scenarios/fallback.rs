@@ -1,5 +1,10 @@
 //! Stalls that combine several faults, and the time to the next final block.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
+use hinterland_consensus::Timing;
+
 use crate::support::*;
 
 fn create_slow_config() -> ClusterConfig {
@@ -165,6 +170,7 @@ fn replay_of_up_to_20_s_ends_no_term() -> TestResult {
         let mut cluster = start_cluster(config.with_fault((0..4).map(validator), fault))?;
         cluster.run_for_ms(25_000)?;
         assert_eq!(get_status(&cluster, validator(0)).term, Term(0), "replay_ms {replay_ms}");
+        assert_gap("slow replay", &cluster, Duration::ZERO, SECOND * 3 / 2);
     }
     Ok(())
 }
@@ -178,6 +184,68 @@ fn lengthened_attempts_finalize_on_a_network_far_slower_than_assumed() -> TestRe
         cluster.run_for_ms(60_000)?;
         assert_gap("slow network", &cluster, Duration::ZERO, 10 * SECOND);
     }
+    Ok(())
+}
+
+#[test]
+fn stall_ends_once_one_of_seven_invalid_producers_is_repaired() -> TestResult {
+    let mut cluster =
+        start_cluster(create_config(4).with_fault((0..7).map(producer), Fault::Invalid))?;
+    cluster.run_for_ms(20_000)?;
+    assert_eq!(cluster.get_final_height(), Height(0));
+    cluster.remove_fault(producer(6));
+    assert!(cluster.run_until(MAX_FINALITY_GAP, |cluster| cluster.get_final_height() > Height(0))?);
+    cluster.run_until_converged()
+}
+
+#[test]
+fn each_further_producer_adds_420_ms_to_the_bound_after_a_partition() {
+    let bounds_ms = [7, 8, 9].map(|producer_count| {
+        let cluster = Cluster::new(ClusterConfig { producer_count, ..create_config(4) });
+        Timing::new(cluster.chain()).compute_max_gap_after_partition().as_millis()
+    });
+    assert_eq!(bounds_ms, [4_800, 5_220, 5_640]);
+}
+
+#[test]
+fn gap_stays_under_11_s_with_33_validators_down_nine_mute_leaders_and_retransmissions() -> TestResult
+{
+    let link = LinkQuality { packet_loss_probability: 0.01, ..LinkQuality::with_delay_ms(5, 10) };
+    let region_delay = Duration::from_millis(40);
+    let config = ClusterConfig {
+        link,
+        region_count: 4,
+        region_delay,
+        load: NO_LOAD,
+        ..ClusterConfig::for_devnet()
+    };
+    let mut cluster = Cluster::new(config.with_fault(list_nodes(0..3, 0..6, 0..0), Fault::Mute));
+    (0..33).for_each(|index| cluster.kill_process(validator(index)));
+    cluster.run_for_ms(20_000)?;
+    assert_gap("retransmissions", &cluster, Duration::ZERO, 11 * SECOND);
+    Ok(())
+}
+
+#[test]
+fn standbys_of_a_healthy_chain_forward_no_finality_proof() -> TestResult {
+    let mut cluster = start_cluster(create_config(10))?;
+    let counts = Rc::new(Cell::new([0, 0]));
+    let shared_counts = counts.clone();
+    cluster.set_interceptor(move |Envelope { sender, recipient, message, .. }| {
+        let [to_standbys, to_validators] = shared_counts.get();
+        match (message, sender.role, recipient.role) {
+            (Message::Progress(_), Role::Validator, _) => {
+                shared_counts.set([to_standbys + 1, to_validators])
+            }
+            (Message::Progress(_), Role::Producer, _) => {
+                shared_counts.set([to_standbys, to_validators + 1])
+            }
+            _ => {}
+        }
+        Some(Duration::ZERO)
+    });
+    cluster.run_for_ms(5_000)?;
+    assert_eq!(counts.get(), [10 * 10 * 7, 0]);
     Ok(())
 }
 

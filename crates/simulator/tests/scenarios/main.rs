@@ -20,6 +20,7 @@ mod relays;
 mod replay_lag;
 mod snapshots;
 mod stalls;
+mod starvation;
 mod support;
 mod validators;
 mod worst_case;

@@ -81,6 +81,7 @@ fn leader_keeps_its_term_when_a_large_proposed_block_gets_no_votes() -> TestResu
     cluster.run_for_ms(5_000)?;
     let mut headers = cluster.final_blocks().iter().map(|entry| entry.block.header());
     assert!(headers.any(|header| header.slot == Slot(8) && header.is_fallback()));
+    assert_eq!(list_irregular_slots(&cluster), [(Slot(8), None)]);
     assert_eq!(get_status(&cluster, validator(0)).term, Term(0));
     cluster.run_until_converged()
 }

@@ -62,3 +62,39 @@ fn validator_that_joined_a_later_term_still_asks_for_the_next_leader() {
         assert_eq!(validator.count_sent(is_timeout), 1, "timeouts for term {term}");
     }
 }
+
+/// Otherwise a faulty leader could keep its term by sending blocks that are too large to be in time.
+#[test]
+fn only_the_slow_replay_of_a_small_block_excuses_a_leader_from_a_complaint() {
+    let base_block_size = FIXTURE.chain.parameters().base_block_size;
+    for (confirmation_count, is_excused) in [(base_block_size, true), (base_block_size + 1, false)]
+    {
+        let trades = Vec::from_iter(
+            (0..confirmation_count).map(|i| FIXTURE.create_trade(&format!("t{i}"), 0, 1)),
+        );
+        let sign_batch = |trades: &[Trade]| {
+            FIXTURE.sign_batch(testing::parse_name("exchange"), Slot(9), trades.to_vec())
+        };
+        let batches = Vec::from_iter(trades.chunks(500).map(sign_batch));
+        let payload_root = compute_payload_root(&batches);
+        let header =
+            BlockHeader { confirmation_count, payload_root, ..build_block(0).header().clone() };
+        let block = FIXTURE.sign_block(header, batches);
+        let mut validator = TestNode::start_recovered(VALIDATOR);
+        validator.deliver_message(LEADER, create_proposal(1, block.to_ref(), &create_genesis_qc()));
+        // The replay starts, and never ends.
+        validator.list_actions(Event::MessageReceived {
+            sender: PRODUCER,
+            message: Message::Block(block),
+        });
+        validator.advance_time_ms(8_000);
+        validator.deliver_message(
+            LEADER,
+            Message::LeaderHeartbeat { term: Term(0), handback_term: None },
+        );
+        validator.sent_messages.clear();
+        validator.deliver_message(PRODUCER, Message::Complaint);
+        let timeout_count = validator.count_sent(|message| matches!(message, Message::Timeout(_)));
+        assert_eq!(timeout_count == 0, is_excused, "confirmation_count {confirmation_count}");
+    }
+}
