@@ -8,6 +8,10 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [The consensus protocol](consensus.md)
 - [Finality in three network delays](three-delays.md)
 - [Ending a stall with attempts that have no leader](attempts.md)
+- [Replaying blocks concurrently](concurrent-replay.md)
+- [Forwarding finality proofs](forwarding.md)
+- [A repaired producer's old fallback block](repaired-producer.md)
+- [How long faulty leaders can omit trades](trade-starvation.md)
 - [Changing the set of nodes](epochs.md)
 - [The cost of signatures](signatures.md)
 - [Naming the cause of a stall](diagnosis.md)

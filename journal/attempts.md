@@ -21,13 +21,21 @@ eventually fit any delay. With 2¹⁸ terms per height, terms stay below 2⁵³,
 
 ## Where the code differs from the model
 
-- **Invalid fallback blocks are forgotten between attempts.** Five of the first 2,000 schedules stalled. In each, every producer had signed a bad fallback
-  block, and one was then repaired. Its old block disqualified it in every later attempt. A faulty node that keeps sending the old block still can.
-- **Replay is serial.** The executor has one thread. So a replay beyond 400 ms defers the stall timeout, no uncertified block with trades starts after 1.1 s,
-  and a withheld QC extends the attempt by 800 ms. One replay of 6 s still makes a gap of over 5 s.
-- **The leader proposes a fallback block at 1.1 s,** which leaves a 450 ms producer some slack. After the loss of a region, a new leader's first block held 76,800
+- **A fallback block needs its [producer's endorsement](repaired-producer.md)** in each attempt.
+- **Standbys [forward a finality proof](forwarding.md) only to validators that have not reported it.**
+- **The omission timeout [runs across dedicated leaders](trade-starvation.md),** and no rule asks every producer after a fallback block.
+- **The leader proposes a fallback block at 1.23 s,** which leaves a 450 ms producer some slack. After the loss of a region, a new leader's first block held 76,800
   confirmations, and the gap was 1.35 s. A new leader therefore waits only 900 ms.
 - **Certificates are repeated on connecting only while finality is late.** Otherwise a starting node fetched blocks from whichever peer connected first.
   Delaying its fetch by 150 ms fixed only one of the two cases.
+
+## The model's attacks in the simulator
+
+The first port sent only fallback blocks and one QC, with a delay of δ, and reached 3.56 s. An adversary without latency that also proposes, hides blocks of 400 ms
+and reveals TCs reaches 4.09 s, against a sum of 4.10. Of 26 weakened variants, ten passed all of these attacks and the older tests at first, so each needed a case of its own.
+One of them, forwarding only the highest QC, lengthened no gap, probably because timeouts carry their sender's highest QC. Its test checks the forwarding itself.
+The attacks after a partition reach 3.2 s, so the model's 4.78 s has not been reproduced.
+
+We found no better rule for `Resume`. Any limit on skips that ends the attack on a slow network sooner also lets a faulty validator use up the honest standby's skips.
 
 [Promises](../docs/promises.md#limits-of-p5) lists the limits that the model showed.

@@ -7,9 +7,7 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 
 | Defect | Evidence |
 |---|---|
-| Replay is serial, so P5 holds only if all unfinalized blocks together replay in 400 ms. One replay of 6 s makes a gap of over 5 s | [Simulator](attempts.md#where-the-code-differs-from-the-model) |
-| Faulty standbys can starve trades while blocks finalize | One simulated schedule with six faulty producers left 1,123 trades unsettled after 30 s |
-| A faulty node that keeps sending a producer's old, invalid fallback block disqualifies that producer in every attempt | [Reasoning](attempts.md#where-the-code-differs-from-the-model) |
+| A chain that is two slots behind can discard a block that takes over 200 ms, because its slot expires first | [Simulator trace](trade-starvation.md#asking-every-producer-after-a-fallback-block) |
 | Slots are missed when the leader and the producers are paused at the same instant, against P6 | `worst-case-paused` missed 3 on [release 0.1.0](baseline-0.1.0.md#fault-scenarios-on-loopback) |
 | Setting all clocks back stalls the chain for as long as they were ahead | [Separate machines](baseline-0.1.0.md#fault-schedules-on-separate-machines), release 0.1.0 |
 | A leader that restarts with its clock set back to exactly the millisecond of its first round repeats a view. That is evidence against it, and no threat to safety | [Reasoning](simulation-findings.md#remaining-risk) |

@@ -35,6 +35,12 @@ fn voting_rules_are_safe_with_one_byzantine_validator_of_four() {
     assert_safe("--byzantine 1 --max-open-votes 2");
 }
 
+/// The rounds of an attempt restart at 1, and follow or precede a regular term or another attempt.
+#[test]
+fn voting_rules_are_safe_across_two_terms_with_the_four_rounds_of_an_attempt() {
+    assert_safe("--byzantine 1 --terms 2 --rounds 4 --max-height 1 --max-open-votes 0");
+}
+
 #[test]
 fn voting_rules_are_safe_with_two_byzantine_validators_of_seven() {
     assert_safe("--validators 7 --byzantine 2 --terms 2 --rounds 3 --max-open-votes 0");

@@ -14,7 +14,7 @@
 //! | `producer` | Checks submissions and builds blocks |
 //! | `epochs` | Passes epoch proofs on, and drops the messages of other epochs |
 //! | `node` | Passes each event to the modules above and to the data path, `hinterland-dissemination` |
-//! | `executor` | Runs the ledger's tasks, on a thread that the driver provides |
+//! | `executor` | Runs the ledger's tasks, on threads that the driver provides |
 //! | `history` | Restores, serves and repairs what a driver has stored |
 //! | `fault` | Faulty behaviour for tests |
 //!

@@ -5,7 +5,8 @@
 //! | The caller's | The protocol, heartbeats, and the control and stream lanes of every peer |
 //! | `bulk` | Handshakes, the bulk lane, and serving blocks and snapshots |
 //! | `verifier` | Verifying the batches of the streams |
-//! | `executor` | Replaying, building and finalizing blocks, and importing a snapshot |
+//! | `executor` | Executing empty blocks, finalizing, and importing a snapshot |
+//! | `executor-worker` | Replaying or building one block with batches. Another starts when all are busy |
 //! | `storage` | Appends, `fdatasync` and pruning |
 //! | `checkpoint` | Writing checkpoints |
 //! | `member-index` | Indexing final results by member |

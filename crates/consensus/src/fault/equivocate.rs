@@ -63,8 +63,8 @@ impl Equivocate {
         push_recent(&mut self.conflicting_blocks, (block.id(), conflicting));
     }
 
-    /// Proposes a sibling of the proposed block, the confirmation of its parent, or else a
-    /// confirmation on the previous justification.
+    /// Proposes a sibling of the proposed block, its parent again, or else the block of the previous
+    /// justification.
     fn create_conflicting_proposal(
         &mut self,
         context: &Context,
@@ -82,7 +82,8 @@ impl Equivocate {
             return Some(context.sign_proposal(proposal, VoteData { block, ..data }));
         }
         let justify = previous_justify?;
-        let (block, justify_view) = (justify.block(), justify.view());
+        let block = justify.block();
+        let justify_view = justify.view();
         let data = VoteData { block, justify_view, justify_block: block, ..data };
         Some(context.sign_proposal(&Proposal { justify, ..proposal.clone() }, data))
     }
@@ -112,7 +113,9 @@ impl Behaviour for Equivocate {
                 if let (Some(header), Some(data)) = (message.find_block_header(), self.ahead_data)
                     && header.parent_id == data.justify_block.id
                 {
-                    let (height, slot, id) = (header.height, header.slot, header.compute_id());
+                    let height = header.height;
+                    let slot = header.slot;
+                    let id = header.compute_id();
                     send_vote(context, VoteData { block: BlockRef { height, slot, id }, ..data });
                 }
             }

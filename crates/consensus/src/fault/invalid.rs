@@ -20,7 +20,8 @@ pub struct Invalid {
 
 /// Returns a batch that names an agent or a buyer as its signer, but has a forged signature.
 fn forge_batch(context: &Context, slot: Slot) -> Option<Arc<Batch>> {
-    let (chain, directory) = (&context.chain, context.chain.genesis_directory());
+    let chain = &context.chain;
+    let directory = context.chain.genesis_directory();
     let [buyer, seller, ..] = directory.participants() else { return None };
     let trade = Trade {
         trade_id: format!("forged-{slot}").parse().ok()?,
@@ -40,7 +41,8 @@ fn forge_batch(context: &Context, slot: Slot) -> Option<Arc<Batch>> {
 
 /// Returns an invalid version of `block`. The defect changes with each turn of the producer.
 fn corrupt_block(context: &Context, block: &Block) -> Arc<Block> {
-    let (mut header, mut batches) = (block.header().clone(), block.batches().to_vec());
+    let mut header = block.header().clone();
+    let mut batches = block.batches().to_vec();
     let turn = header.slot.0 / context.chain.count_nodes(Role::Producer) as u64;
     let extra_batch = match (turn + u64::from(context.node.index)) % 5 {
         0 => forge_batch(context, header.slot),
@@ -81,7 +83,9 @@ impl Invalid {
             // A proposal that is sent ahead has no block yet, so the parent is the model.
             None => {
                 let model = context.find_block(block.id).or(context.find_block(justify_block.id))?;
-                let (height, slot, parent_id) = (block.height, block.slot, justify_block.id);
+                let height = block.height;
+                let slot = block.slot;
+                let parent_id = justify_block.id;
                 let header = BlockHeader { height, slot, parent_id, ..model.header().clone() };
                 Some(corrupt_block(context, &context.sign_block(header, model.batches().to_vec())))
             }

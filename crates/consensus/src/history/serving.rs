@@ -14,7 +14,8 @@ pub fn answer_sync_request<S: HistoryStore>(
     first_height: Height,
     max_count: u32,
 ) -> Result<Message, S::Error> {
-    let (mut blocks, mut byte_count) = (Vec::new(), 0);
+    let mut blocks = Vec::new();
+    let mut byte_count = 0;
     for height in (first_height.0..=u64::MAX).take(max_count as usize) {
         let Some(block) = store.read_finalized(Height(height))? else { break };
         byte_count += borsh::object_length(&block).expect("a stored block is encodable");

@@ -59,7 +59,8 @@ impl Replica {
     /// Returns whether `block` and the other held blocks of its producer are within the limits.
     fn fits_quota(&self, block: &Block) -> bool {
         let header = block.header();
-        let (mut slot_count, mut byte_count) = (1, block.count_payload_bytes());
+        let mut slot_count = 1;
+        let mut byte_count = block.count_payload_bytes();
         for Entry { block: held, .. } in self.tree.iter_entries() {
             if held.header().producer == header.producer && held.id() != block.id() {
                 slot_count += usize::from(held.header().slot == header.slot);

@@ -44,7 +44,8 @@ impl Replica {
     /// Returns the highest finalizing certificate of the epoch of the next block, if it finalizes
     /// that block. A finality proof does not cross an epoch.
     fn find_finalizing_qc(&self, context: &Context) -> Option<QuorumCertificate> {
-        let (chain, height) = (context.chain, self.tree.finalized().height);
+        let chain = context.chain;
+        let height = self.tree.finalized().height;
         if height >= chain.start_block().height {
             let is_ahead = self.certificates.final_block().height > height;
             return self.certificates.finalizing_qc().filter(|_| is_ahead).map(|qc| (**qc).clone());

@@ -191,7 +191,8 @@ impl Replica {
     }
 
     fn is_lagging(&self, chain: &Chain, timing: &Timing) -> bool {
-        let (finalized, target) = (self.tree.finalized(), self.certificates.final_block());
+        let finalized = self.tree.finalized();
+        let target = self.certificates.final_block();
         let lag =
             chain.get_slot_start(target.slot).duration_since(chain.get_slot_start(finalized.slot));
         let height_lag = target.height.0.saturating_sub(finalized.height.0);

@@ -74,7 +74,8 @@ impl Replica {
 
     /// Returns the greatest height whose final block the node needs from a peer's store, if any.
     fn find_last_needed_height(&self, context: &mut Context) -> Option<Height> {
-        let (final_block, finalized) = (self.certificates.final_block(), self.tree.finalized());
+        let final_block = self.certificates.final_block();
+        let finalized = self.tree.finalized();
         let is_replay_slow = self.catch_up.is_replay_slow();
         match self.tree.get_branch(final_block) {
             Branch::Complete(branch) => {
@@ -104,7 +105,8 @@ impl Replica {
     /// Requests the final blocks that the node needs, and newer certificates once those held are old.
     /// Returns the greatest requested height.
     pub(super) fn request_final_blocks(&mut self, context: &mut Context) -> Option<Height> {
-        let (last_height, position) = (self.find_last_needed_height(context), self.get_position());
+        let last_height = self.find_last_needed_height(context);
+        let position = self.get_position();
         self.catch_up.send_requests(context, &position, last_height);
 
         let target = self.certificates.final_block();
@@ -127,7 +129,8 @@ impl Replica {
         let FinalizedBlock { block, proof, .. } = finalized;
         ProofError::check_field("parent_id", block.header().parent_id, self.tree.finalized().id)?;
         if proof.headers.len() > MAX_PROOF_HEADERS {
-            let (header_count, limit) = (proof.headers.len(), MAX_PROOF_HEADERS);
+            let header_count = proof.headers.len();
+            let limit = MAX_PROOF_HEADERS;
             return Err(PeerError::ProofTooLong { header_count, limit });
         }
         ProofError::check_field("block_id", proof.verify_headers()?.compute_id(), block.id())?;

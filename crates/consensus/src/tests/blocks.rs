@@ -4,7 +4,8 @@ use super::harness::*;
 
 #[test]
 fn conflicting_block_of_another_epoch_does_not_block_the_proposed_one() {
-    let (mut validator, block) = (TestNode::start_recovered(VALIDATOR), build_block(0));
+    let mut validator = TestNode::start_recovered(VALIDATOR);
+    let block = build_block(0);
     let conflicting =
         FIXTURE.sign_block(BlockHeader { epoch: Epoch(1), ..block.header().clone() }, vec![]);
     validator.deliver_message(PRODUCER, Message::Block(conflicting));
@@ -15,7 +16,8 @@ fn conflicting_block_of_another_epoch_does_not_block_the_proposed_one() {
 
 #[test]
 fn proposed_block_is_admitted_although_its_producer_has_used_its_quota() {
-    let (mut validator, block) = (TestNode::start_recovered(VALIDATOR), build_block(0));
+    let mut validator = TestNode::start_recovered(VALIDATOR);
+    let block = build_block(0);
     for attempt in 1..10 {
         validator.deliver_message(PRODUCER, Message::Block(build_block(attempt)));
     }
@@ -43,7 +45,8 @@ fn stored_final_blocks_are_replayed_if_no_peer_serves_them() {
 
 #[test]
 fn only_a_final_block_makes_a_producer_refuse_a_batch_as_expired() {
-    let (mut producer, final_block) = (TestNode::start_recovered(PRODUCER), &build_chain(1, 0)[0]);
+    let mut producer = TestNode::start_recovered(PRODUCER);
+    let final_block = &build_chain(1, 0)[0];
     let progress = create_progress(final_block.proof.certificate.clone());
     producer.deliver_message(LEADER, Message::Progress(progress.into()));
     assert_eq!(producer.get_current_slot(), Slot(3));
@@ -65,7 +68,8 @@ fn only_a_final_block_makes_a_producer_refuse_a_batch_as_expired() {
 /// The leader's signature does not cover `justify`.
 #[test]
 fn copy_of_a_proposal_from_another_peer_does_not_displace_the_leaders() {
-    let (mut validator, block) = (TestNode::start_recovered(VALIDATOR), build_block(0));
+    let mut validator = TestNode::start_recovered(VALIDATOR);
+    let block = build_block(0);
     let justify = FIXTURE.certify(create_vote_data(1, block.to_ref(), &create_genesis_qc()));
     let message = create_proposal(2, block.to_ref(), &justify);
     let Message::Proposal(proposal) = &message else { unreachable!() };
@@ -87,7 +91,8 @@ fn list_votes(validator: &TestNode) -> Vec<(u64, BlockRef)> {
 
 #[test]
 fn only_a_proposal_that_is_sent_ahead_has_an_implicit_commit_round() {
-    let (block, justify) = (build_block(0), create_genesis_qc());
+    let block = build_block(0);
+    let justify = create_genesis_qc();
     let assignment = Proposal::create_assignment(justify.block(), ProducerIndex(0), Slot(1));
     let qc = FIXTURE.certify(create_vote_data(1, block.to_ref(), &justify));
     for (proposed, expected_rounds) in [(assignment, &[1, 2][..]), (block.to_ref(), &[1])] {
@@ -117,7 +122,8 @@ fn assignment_gets_a_vote_only_for_a_block_of_its_producer_and_slot() {
 
 #[test]
 fn validator_votes_for_no_block_more_than_two_above_its_final_height() {
-    let (mut validator, mut justify) = (TestNode::start_recovered(VALIDATOR), create_genesis_qc());
+    let mut validator = TestNode::start_recovered(VALIDATOR);
+    let mut justify = create_genesis_qc();
     for (round, FinalizedBlock { block, .. }) in (2..).step_by(2).zip(build_chain(3, 0)) {
         validator.deliver_message(PRODUCER, Message::Block(block.clone()));
         validator.deliver_message(LEADER, create_proposal(round, block.to_ref(), &justify));

@@ -45,7 +45,8 @@ fn create_ledger() -> Ledger {
 
 /// Returns a valid chain of empty blocks of `PRODUCER` in slots 1 to `length`.
 pub fn build_chain(length: u64, attempt: u32) -> Vec<FinalizedBlock> {
-    let (mut ledger, mut parent) = (create_ledger(), FIXTURE.chain.genesis_block());
+    let mut ledger = create_ledger();
+    let mut parent = FIXTURE.chain.genesis_block();
     let key = FIXTURE.node_keys[&PRODUCER].producer_key.as_ref().unwrap();
     let build_block = |slot| {
         let producer = ProducerIndex(0);
@@ -64,7 +65,8 @@ pub fn build_block(attempt: u32) -> Arc<Block> {
 }
 
 pub fn create_vote_data(round: u64, block: BlockRef, justify: &QuorumCertificate) -> VoteData {
-    let (justify_view, justify_block) = (justify.view(), justify.block());
+    let justify_view = justify.view();
+    let justify_block = justify.block();
     VoteData { epoch: Epoch(0), view: create_view(round), block, justify_view, justify_block }
 }
 

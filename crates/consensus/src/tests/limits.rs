@@ -21,7 +21,8 @@ fn assert_bounded_memory(node: &mut TestNode, mut run_step: impl FnMut(&mut Test
 
 /// Returns a signed, invalid child of `parent`.
 fn sign_child(parent: &Block, slot: Slot) -> Arc<Block> {
-    let (height, parent_id) = (parent.header().height.next(), parent.id());
+    let height = parent.header().height.next();
+    let parent_id = parent.id();
     FIXTURE.sign_block(BlockHeader { height, slot, parent_id, ..parent.header().clone() }, vec![])
 }
 
@@ -84,7 +85,8 @@ fn uncertified_chain_that_a_leader_makes_a_producer_build_is_evicted() {
 
 #[test]
 fn flood_of_proposals_causes_one_pending_write() {
-    let (mut validator, justify) = (TestNode::start_recovered(VALIDATOR), create_genesis_qc());
+    let mut validator = TestNode::start_recovered(VALIDATOR);
+    let justify = create_genesis_qc();
     validator.is_disk_responsive = false;
     for round in 1..=50 {
         validator.deliver_message(LEADER, create_proposal(round, justify.block(), &justify));
@@ -98,7 +100,8 @@ fn flood_of_proposals_causes_one_pending_write() {
 
 #[test]
 fn catch_up_waits_for_the_disk() {
-    let (mut validator, chain) = (TestNode::start_recovered(VALIDATOR), build_chain(100, 0));
+    let mut validator = TestNode::start_recovered(VALIDATOR);
+    let chain = build_chain(100, 0);
     validator.is_disk_responsive = false;
     let progress = create_progress(chain[99].proof.certificate.clone());
     validator.deliver_message(LEADER, Message::Progress(progress.into()));
@@ -124,7 +127,8 @@ fn flood_of_status_requests_gets_one_signature_per_sender_and_interval() {
 /// Any leader can sign proposals for its own future terms, each with another old certificate.
 #[test]
 fn proposal_that_does_not_prove_its_future_term_costs_no_certificate_verification() {
-    let (mut validator, block) = (TestNode::start_recovered(VALIDATOR), build_block(0));
+    let mut validator = TestNode::start_recovered(VALIDATOR);
+    let block = build_block(0);
     let justify = FIXTURE.prove_finality(&block).certificate;
     let view = View { term: Term(1), round: Round(1) };
     let data = VoteData { view, ..create_vote_data(1, block.to_ref(), &justify) };
@@ -138,7 +142,8 @@ fn proposal_that_does_not_prove_its_future_term_costs_no_certificate_verificatio
 
 #[test]
 fn node_with_an_unresponsive_disk_does_not_hold_every_final_block() {
-    let (mut validator, chain) = (TestNode::start_recovered(VALIDATOR), build_chain(400, 0));
+    let mut validator = TestNode::start_recovered(VALIDATOR);
+    let chain = build_chain(400, 0);
     validator.is_disk_responsive = false;
     for FinalizedBlock { block, proof, .. } in &chain {
         validator.deliver_message(PRODUCER, Message::Block(block.clone()));

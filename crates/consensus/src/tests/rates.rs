@@ -19,8 +19,8 @@ fn count_blocks(node: &TestNode) -> usize {
 
 #[test]
 fn flood_of_build_requests_is_limited_and_the_last_one_is_answered() {
-    let (mut producer, parent) =
-        (TestNode::start_recovered(PRODUCER), FIXTURE.chain.genesis_block());
+    let mut producer = TestNode::start_recovered(PRODUCER);
+    let parent = FIXTURE.chain.genesis_block();
     let request = BuildRequest { term: Term(0), slot: Slot(3), parent };
     flood_node(&mut producer, |_| Message::BuildRequest(request));
     producer.deliver_message(LEADER, Message::BuildRequest(request));
@@ -31,8 +31,9 @@ fn flood_of_build_requests_is_limited_and_the_last_one_is_answered() {
 }
 
 #[test]
-fn flood_of_confirmation_rounds_is_limited_and_the_last_one_gets_a_vote() {
-    let (mut validator, justify) = (TestNode::start_recovered(VALIDATOR), create_genesis_qc());
+fn flood_of_commit_rounds_is_limited_and_the_last_one_gets_a_vote() {
+    let mut validator = TestNode::start_recovered(VALIDATOR);
+    let justify = create_genesis_qc();
     flood_node(&mut validator, |round| create_proposal(round, justify.block(), &justify));
     let vote_count = validator.count_sent(|message| matches!(message, Message::Vote(_)));
     assert!((1..=49).contains(&vote_count), "vote_count is {vote_count}");
@@ -58,7 +59,8 @@ fn false_recovery_certificate_is_penalized_and_one_for_an_earlier_start_is_not()
 
 #[test]
 fn flood_of_conflicting_votes_is_stored_once_per_offender() {
-    let (mut validator, justify) = (TestNode::start_recovered(VALIDATOR), create_genesis_qc());
+    let mut validator = TestNode::start_recovered(VALIDATOR);
+    let justify = create_genesis_qc();
     let blocks = [0, 1].map(|attempt| build_block(attempt).to_ref());
     let mut count_records = |voter: u16, round: u64| {
         let votes = Box::new(blocks.map(|block| {

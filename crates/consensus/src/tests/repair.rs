@@ -4,7 +4,8 @@ use super::harness::*;
 
 /// Returns a validator that has lost its only final block, that block, and the peer that it asked.
 fn start_repair() -> (TestNode, Vec<FinalizedBlock>, NodeId) {
-    let (mut validator, chain) = (TestNode::start_recovered(VALIDATOR), build_chain(1, 0));
+    let mut validator = TestNode::start_recovered(VALIDATOR);
+    let chain = build_chain(1, 0);
     let progress = create_progress(chain[0].proof.certificate.clone());
     validator.deliver_message(LEADER, Message::Progress(progress.into()));
     // Until then it expects the block from the data path.

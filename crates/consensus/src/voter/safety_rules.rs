@@ -148,7 +148,8 @@ fn check_last_vote(data: &VoteData, record: &SafetyRecord) -> Result<(), SafetyE
 
 /// Rule 2: the justification is at least as high as the lock.
 fn check_lock(data: &VoteData, record: &SafetyRecord) -> Result<(), SafetyError> {
-    let (justify_view, locked_view) = (data.justify_view, record.locked_qc.view());
+    let justify_view = data.justify_view;
+    let locked_view = record.locked_qc.view();
     if justify_view < locked_view {
         return Err(SafetyError::BelowLock { justify_view, locked_view });
     }

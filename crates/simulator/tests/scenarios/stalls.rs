@@ -7,7 +7,8 @@ const HIGH_LOAD: Load = Load { trade_count: 200, ..FULL_LOAD };
 
 /// Starts a cluster with `HIGH_LOAD` in which six producers send data to producer-6 alone.
 fn start_with_withheld_streams(config: ClusterConfig) -> Result<Cluster, Violation> {
-    let (config, faulty) = (ClusterConfig { load: HIGH_LOAD, ..config }, (0..6).map(producer));
+    let config = ClusterConfig { load: HIGH_LOAD, ..config };
+    let faulty = (0..6).map(producer);
     // The fault only tells the checker which nodes the interceptor makes faulty.
     let mut cluster = start_cluster(config.with_fault(faulty, Fault::Slow(Duration::ZERO)))?;
     cluster.set_interceptor(|Envelope { sender, recipient, message, .. }| {

@@ -70,7 +70,8 @@ fn withhold_finality(
     heartbeat_time: Duration,
     withholds_blocks: bool,
 ) {
-    let (start, height) = (cluster.now(), cluster.get_final_height().next());
+    let start = cluster.now();
+    let height = cluster.get_final_height().next();
     cluster.set_interceptor(move |Envelope { now, sender, recipient, message }| match message {
         _ if !faulty.contains(&sender) => Some(Duration::ZERO),
         _ if sender.role == Role::Validator => None,
@@ -156,7 +157,8 @@ fn collect_handover_certificates(cluster: &mut Cluster) -> Result<[Message; 3], 
         cluster.run_for_ms(1_500)?;
     }
     assert_eq!(get_status(cluster, producer(6)).term, term);
-    let (chain, timeouts) = (cluster.chain(), Vec::from_iter(timeouts.try_iter()));
+    let chain = cluster.chain();
+    let timeouts = Vec::from_iter(timeouts.try_iter());
     Ok(handback_terms.map(|term| {
         let (signers, shares): (Vec<_>, Vec<_>) = (timeouts.iter())
             .filter(|(_, timeout)| timeout.term == term)

@@ -46,7 +46,8 @@ impl BlockWindow {
 
     /// Returns what an answer to a request from `first_height` holds, and its size.
     pub fn read_blocks(&self, first_height: Height, max_count: u32) -> (Vec<FinalizedBlock>, u64) {
-        let (mut blocks, mut byte_count) = (Vec::new(), 0);
+        let mut blocks = Vec::new();
+        let mut byte_count = 0;
         for height in (first_height.0..=u64::MAX).take(max_count as usize) {
             let block = self.blocks.get(&Height(height));
             let Some(block) = block.filter(|_| byte_count <= SYNC_RESPONSE_BYTES as u64) else {
@@ -106,7 +107,8 @@ impl BlockWindow {
         let is_full = unapplied.map(|(_, block)| block.byte_count).sum::<u64>() > WINDOW_BYTES;
         let transfers = downloader.iter_pending_transfers().filter(|transfer| !transfer.is_repair);
         let requested: Vec<_> = transfers.filter_map(|t| t.item.get_heights()).collect();
-        let (mut demands, mut first) = (Vec::new(), position.finalized.height.next());
+        let mut demands = Vec::new();
+        let mut first = position.finalized.height.next();
         while first.0 <= end && !(is_full && first > position.finalized.height.next()) {
             if self.blocks.contains_key(&first) {
                 first = first.next();

@@ -159,7 +159,8 @@ impl Downloader {
         for failure in self.transfers.expire_transfers(context) {
             self.record_failure(failure.peer, failure.item, failure.was_slow);
         }
-        let (now, mut previous) = (context.now.monotonic, std::mem::take(&mut self.downloads));
+        let now = context.now.monotonic;
+        let mut previous = std::mem::take(&mut self.downloads);
         for demand in demands {
             let index = previous.iter().position(|d| d.item.has_same_start(demand.item));
             let mut download = index.map(|index| previous.swap_remove(index)).unwrap_or(Download {
@@ -229,7 +230,8 @@ impl Downloader {
         demand: &Demand,
         download: &mut Download,
     ) -> Selection {
-        let (now, item) = (context.now.monotonic, demand.item);
+        let now = context.now.monotonic;
+        let item = demand.item;
         let fetching_count = self.region.count_fetching_peers(item);
         if fetching_count > 0 && context.poll_deadline(download.round_start + REFUSAL_LIFETIME) {
             download.refusers.retain(|&peer| !is_near(context, peer));
@@ -238,7 +240,8 @@ impl Downloader {
         let near_refusal_count = download.refusers.iter().filter(|&&p| is_near(context, p)).count();
         let is_archive =
             |peer: NodeId| demand.source == Source::Archives && peer.role == Role::Archive;
-        let (mut providers, mut others) = (Vec::new(), Vec::new());
+        let mut providers = Vec::new();
+        let mut others = Vec::new();
         for &peer in context.connected_peers.difference(&download.refusers) {
             let is_likely = match self.region.get_availability(peer, item, self.published_height) {
                 Availability::Held => true,
@@ -268,7 +271,8 @@ impl Downloader {
         )) {
             return Selection::Wait;
         }
-        let (topology, own_region) = (context.topology, context.topology.find_region(context.node));
+        let topology = context.topology;
+        let own_region = context.topology.find_region(context.node);
         let get_cost = |peer| {
             let is_near = topology.find_region(peer) == own_region;
             (self.transfers.is_suspected(peer), is_near, is_coordinator(peer))

@@ -96,7 +96,8 @@ impl Region {
 
     /// `status` is `None` unless the node is catching up. A new remote item is announced at once.
     pub fn announce_status(&mut self, context: &mut Context, status: Option<SyncStatus>) {
-        let (previous, announced_at) = (self.announced.0.as_deref(), self.announced.1);
+        let previous = self.announced.0.as_deref();
+        let announced_at = self.announced.1;
         let interval = match (previous, &status) {
             (None, None) => return,
             (Some(previous), Some(status)) if previous == status => MAX_ANNOUNCEMENT_INTERVAL,

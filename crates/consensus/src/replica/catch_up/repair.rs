@@ -44,7 +44,8 @@ impl Repair {
             }
             _ => {}
         }
-        (self.gap, self.answer) = (Some((item, now + REPORT_LIFETIME)), None);
+        self.gap = Some((item, now + REPORT_LIFETIME));
+        self.answer = None;
     }
 
     pub fn record_answer(&mut self, context: &Context, sender: NodeId, item: SyncItem) {

@@ -92,7 +92,8 @@ impl SnapshotSync {
                 ) => Source::Only(*peer),
                 _ => Source::Any,
             };
-            let (item, expected_bytes) = (SyncItem::Snapshot(request), SYNC_RESPONSE_BYTES as u64);
+            let item = SyncItem::Snapshot(request);
+            let expected_bytes = SYNC_RESPONSE_BYTES as u64;
             Demand { item, is_repair: false, source, expected_bytes }
         };
         parts.iter().filter(|part| part.verifying.is_none()).map(create_demand).collect()

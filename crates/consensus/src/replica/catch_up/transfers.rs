@@ -117,11 +117,13 @@ impl Transfers {
         (item, is_repair): (SyncItem, bool),
         timeout_factor: u32,
     ) {
-        let (stage_start, is_near) = (context.now.monotonic, is_near(context, peer));
+        let stage_start = context.now.monotonic;
+        let is_near = is_near(context, peer);
         let deadline = stage_start + context.timing.resend_interval;
         context.set_timer(deadline);
         context.send(peer, item.create_request());
-        let (stage, deadline) = (Stage::Requested, Deadline::Active(deadline));
+        let stage = Stage::Requested;
+        let deadline = Deadline::Active(deadline);
         let transfer =
             Transfer { item, is_repair, is_near, timeout_factor, stage, stage_start, deadline };
         self.transfers.insert(peer, transfer);
@@ -153,7 +155,8 @@ impl Transfers {
             }
         };
         if stage > transfer.stage {
-            (transfer.stage, transfer.stage_start) = (stage, now);
+            transfer.stage = stage;
+            transfer.stage_start = now;
             transfer.deadline = Deadline::Active(now + timeout);
         }
     }
@@ -183,7 +186,8 @@ impl Transfers {
     /// Returns the transfers that have just timed out or lost their connection. A slow transfer
     /// halves the limit, because the node's own link may be the cause.
     pub fn expire_transfers(&mut self, context: &mut Context) -> Vec<Failure> {
-        let (now, mut failures) = (context.now.monotonic, Vec::new());
+        let now = context.now.monotonic;
+        let mut failures = Vec::new();
         self.suspicion_expiries.retain(|_, expiry| now < *expiry);
         self.busy_expiries.retain(|_, expiry| now < *expiry);
         self.transfers.retain(|peer, _| context.connected_peers.contains(peer));

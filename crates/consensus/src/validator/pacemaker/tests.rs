@@ -6,7 +6,8 @@ fn each_state_has_its_targets_and_reasons() {
     use AttemptPhase::*;
     use TimeoutReason::*;
     let first = Term::for_first_attempt(Height(1));
-    let (stall, next) = ((first, Stall), first.next());
+    let stall = (first, Stall);
+    let next = first.next();
     let failure = (Term(1), HeartbeatMissing);
     let last_failure = (Term(Term::FIRST_ATTEMPT_OFFSET), HeartbeatMissing);
     let following = |replacement, is_stalled| State::Following { replacement, is_stalled };
@@ -45,7 +46,8 @@ fn validator_times_out_for_an_attempt_only_once_it_holds_a_fallback_block() {
 
 #[test]
 fn validator_that_joined_a_later_term_still_asks_for_the_next_leader() {
-    let (chain, joined_term) = (&FIXTURE.chain, Term(5));
+    let chain = &FIXTURE.chain;
+    let joined_term = Term(5);
     let data = TimeoutData { epoch: Epoch(0), term: joined_term };
     let shares = [1, 2].map(|index| chain.sign_share(get_voting_key(index), &data));
     let timeouts = AggregateSignature {

@@ -30,7 +30,7 @@ impl Setup {
         Self { rules: SafetyRules::new(get_voting_key(0).clone(), record), tree, x, y, x_qc }
     }
 
-    /// Returns a validator that has confirmed X in round 6.
+    /// Returns a validator that has cast its commit vote for X in round 6.
     fn with_lock_on_x() -> Self {
         let mut setup = Self::new(Some(SafetyRecord::for_genesis(&FIXTURE.chain)));
         setup.request_vote(6, setup.x, setup.x_qc.clone()).unwrap();
@@ -99,7 +99,8 @@ fn vote_must_name_the_epoch_view_and_block_of_its_justify() {
 fn justify_must_be_from_an_earlier_view() {
     let mut setup = Setup::new(Some(SafetyRecord::for_genesis(&FIXTURE.chain)));
     for round in [4, 5] {
-        let (justify_view, view) = (create_view(5), create_view(round));
+        let justify_view = create_view(5);
+        let view = create_view(round);
         let result = setup.request_vote(round, setup.x, setup.x_qc.clone());
         assert_eq!(result, Err(SafetyError::JustifyNotEarlier { justify_view, view }));
     }
@@ -119,7 +120,8 @@ fn second_vote_in_a_view_or_in_an_earlier_one_is_refused() {
     let mut setup = Setup::new(Some(SafetyRecord::for_genesis(&FIXTURE.chain)));
     setup.request_vote(2, setup.x, create_genesis_qc()).unwrap();
     for round in [1, 2] {
-        let (view, last_voted_view) = (create_view(round), create_view(2));
+        let view = create_view(round);
+        let last_voted_view = create_view(2);
         let result = setup.request_vote(round, setup.y, create_genesis_qc());
         assert_eq!(result, Err(SafetyError::AlreadyVoted { view, last_voted_view }));
     }
@@ -131,7 +133,8 @@ fn only_a_justify_at_or_above_the_lock_is_accepted() {
     // Recovery never lowers the lock.
     setup.rules.raise_lock(&FIXTURE.chain, &verify_qc(&create_genesis_qc()));
     let certify_y = |round| FIXTURE.certify(create_vote_data(round, setup.y, &create_genesis_qc()));
-    let (lower_qc, higher_qc) = (certify_y(4), certify_y(7));
+    let lower_qc = certify_y(4);
+    let higher_qc = certify_y(7);
     let expected =
         SafetyError::BelowLock { justify_view: create_view(4), locked_view: create_view(5) };
     assert_eq!(setup.request_vote(8, setup.y, lower_qc), Err(expected));
@@ -142,7 +145,8 @@ fn only_a_justify_at_or_above_the_lock_is_accepted() {
 #[test]
 fn vote_must_name_the_id_height_and_slot_of_the_executed_block() {
     let mut setup = Setup::new(Some(SafetyRecord::for_genesis(&FIXTURE.chain)));
-    let (x, justify) = (setup.x, create_genesis_qc());
+    let x = setup.x;
+    let justify = create_genesis_qc();
     for block in [setup.y, BlockRef { height: Height(2), ..x }, BlockRef { slot: Slot(2), ..x }] {
         let result = setup.sign_vote(create_vote_data(1, block, &justify), &justify, x);
         assert_eq!(result, Err(SafetyError::NotExecuted { block }));
@@ -163,7 +167,9 @@ fn status_never_understates_the_lock() {
 #[test]
 fn child_in_the_next_epoch_gets_no_vote() {
     let mut setup = Setup::with_lock_on_x();
-    let (height, slot, parent_id) = (setup.x.height.next(), setup.x.slot.next(), setup.x.id);
+    let height = setup.x.height.next();
+    let slot = setup.x.slot.next();
+    let parent_id = setup.x.id;
     let header =
         BlockHeader { epoch: Epoch(1), height, slot, parent_id, ..build_block(0).header().clone() };
     let child = FIXTURE.sign_block(header, vec![]);
