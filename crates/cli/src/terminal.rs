@@ -43,6 +43,15 @@ pub fn print_line(line: impl Display) -> Result<()> {
     result.context("cannot write to standard output")
 }
 
+/// Prints each of `values` as one line of JSON, and flushes once.
+pub fn print_json_lines(values: &[impl serde::Serialize]) -> Result<()> {
+    let mut output = open_standard_output();
+    for value in values {
+        writeln!(output, "{}", serde_json::to_string(value)?)?;
+    }
+    Ok(output.flush()?)
+}
+
 /// Formats a table cell that may have no value.
 pub fn format_cell(value: Option<impl ToString>) -> String {
     value.map_or("-".into(), |value| value.to_string())

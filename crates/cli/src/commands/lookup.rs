@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::receipt_files::ReceiptVerifier;
 use crate::session::SessionArgs;
-use crate::terminal::print_line;
+use crate::terminal::{print_json_lines, print_line};
 
 #[derive(clap::Args)]
 pub struct AccountArgs {
@@ -84,14 +84,12 @@ pub fn print_open_items(OpenItemsArgs { account, follow }: OpenItemsArgs) -> Res
     let participant = session.select_participant(account.participant)?;
     let items = session.runtime.block_on(session.reader.list_open_items(participant))?;
     if !follow {
-        return items.iter().try_for_each(|item| print_line(serde_json::to_string(item)?));
+        return print_json_lines(&items);
     }
     let mut watcher = session.reader.watch_open_items(participant);
     loop {
         match session.runtime.block_on(watcher.wait_for_changes()) {
-            Ok(changes) => {
-                changes.iter().try_for_each(|c| print_line(serde_json::to_string(c)?))?
-            }
+            Ok(changes) => print_json_lines(&changes)?,
             Err(error) => eprintln!("warning: {error}"),
         }
     }

@@ -21,7 +21,8 @@ use crate::mismatch_report::MismatchReporter;
 use crate::receipt_bundle::BundleWriter;
 use crate::receipt_files::ReceiptVerifier;
 use crate::terminal::{
-    create_progress_bar, intercept_termination, open_standard_output, wait_until_interrupted,
+    create_progress_bar, intercept_termination, open_standard_output, print_json_lines,
+    wait_until_interrupted,
 };
 use crate::trade_file::{ReadOptions, read_trades};
 
@@ -101,7 +102,7 @@ pub fn run(args: Args) -> Result<()> {
         (_, Some(path)) if !args.dry_run => {
             ReceiptOutput::Bundle(BundleWriter::create(path, identity.chain.id())?)
         }
-        _ => return print_trades(&rows),
+        _ => return print_json_lines(&rows),
     };
 
     // A repeated row is sent once, and is reported with the result of its first occurrence.
@@ -148,14 +149,6 @@ async fn check_file(args: &Args, Identity { chain, name, key }: &Identity) -> Re
         }
         Err(error) => Err(error.into()),
     }
-}
-
-fn print_trades(trades: &[Trade]) -> Result<()> {
-    let mut stdout = open_standard_output();
-    for trade in trades {
-        writeln!(stdout, "{}", serde_json::to_string(trade)?)?;
-    }
-    Ok(stdout.flush()?)
 }
 
 /// Returns the status of each of `trades` once all are resolved, or on a timeout or a signal.
