@@ -26,8 +26,9 @@ eventually fit any delay. With 2¹⁸ terms per height, terms stay below 2⁵³,
 - **The omission timeout [runs across dedicated leaders](trade-starvation.md),** and no rule asks every producer after a fallback block.
 - **The leader proposes a fallback block at 1.23 s,** which leaves a 450 ms producer some slack. After the loss of a region, a new leader's first block held 76,800
   confirmations, and the gap was 1.35 s. A new leader therefore waits only 900 ms.
+- **Each timeout expires 1 s after its last repetition.** Only an idle set of them did. At 0.5% loss, heartbeats that different validators lost then added up to a term change.
 - **Certificates are repeated on connecting only while finality is late.** Otherwise a starting node fetched blocks from whichever peer connected first.
-  Delaying its fetch by 150 ms fixed only one of the two cases.
+  Delaying its fetch by 150 ms fixed only one of the two cases. The leader still sends its own, so a node without a near peer also delays its first fetch by 250 ms.
 
 ## The model's attacks in the simulator
 

@@ -16,7 +16,6 @@ const MAX_OTHER_TARGET_COUNT: usize = 6;
 /// The timeouts for one term.
 struct TimeoutSet {
     collector: SignatureCollector,
-    updated_at: Instant,
     join_certificate: Option<Arc<TimeoutCertificate>>,
     join_resend: Ticker,
     suspect_check: Ticker,
@@ -25,8 +24,8 @@ struct TimeoutSet {
 #[derive(Default)]
 pub(crate) struct TimeoutAggregator {
     sets: BTreeMap<Term, Box<TimeoutSet>>,
-    /// Each validator's latest targets, oldest first. `sets` holds the shares of no others.
-    recent_terms: BTreeMap<ValidatorIndex, VecDeque<Term>>,
+    /// Each validator's latest targets with their times, oldest first. `sets` holds the shares of no others.
+    recent_terms: BTreeMap<ValidatorIndex, VecDeque<(Term, Instant)>>,
 }
 
 /// Returns whether an honest validator with the certificates of `certificates` may ask for `term`.
@@ -54,26 +53,19 @@ impl TimeoutAggregator {
         }
 
         if is_needed(chain, certificates, timeout.term) {
-            let recent = self.recent_terms.entry(sender).or_default();
-            recent.retain(|&term| term != timeout.term);
-            recent.push_back(timeout.term);
-            if recent.len() > chain.count_nodes(Role::Leader) + MAX_OTHER_TARGET_COUNT
-                && let Some(oldest) = recent.pop_front()
-            {
-                self.sets.retain(|&term, set| term != oldest || set.collector.remove_share(sender));
-            }
             let now = context.now.monotonic;
+            let recent = self.recent_terms.entry(sender).or_default();
+            recent.retain(|&(term, _)| term != timeout.term);
+            recent.push_back((timeout.term, now));
             let data = TimeoutData { epoch: chain.epoch(), term: timeout.term };
             let set = self.sets.entry(timeout.term).or_insert_with(|| {
                 Box::new(TimeoutSet {
                     collector: SignatureCollector::new(chain, &data),
-                    updated_at: now,
                     join_certificate: None,
                     join_resend: Ticker::default(),
                     suspect_check: Ticker::starting_at(now + context.timing.resend_interval),
                 })
             });
-            set.updated_at = now;
             set.collector.insert_share(sender, timeout.share, suspects);
         }
         Ok(())
@@ -87,10 +79,19 @@ impl TimeoutAggregator {
     ) {
         let chain = context.chain;
         let interval = context.timing.resend_interval;
-        // Validators repeat a timeout while its cause lasts, so an idle set is obsolete.
-        self.sets.retain(|&term, set| {
-            is_needed(chain, certificates, term) && !context.is_due(set.updated_at + interval * 4)
+        // A validator repeats a timeout while its cause lasts. Without the expiry, heartbeats that
+        // different validators lose at different times would add up to a certificate.
+        let max_count = chain.count_nodes(Role::Leader) + MAX_OTHER_TARGET_COUNT;
+        self.recent_terms.retain(|&sender, recent| {
+            while let Some(&(oldest, sent_at)) = recent.front()
+                && (recent.len() > max_count || context.is_due(sent_at + interval * 4))
+            {
+                recent.pop_front();
+                self.sets.retain(|&term, set| term != oldest || set.collector.remove_share(sender));
+            }
+            !recent.is_empty()
         });
+        self.sets.retain(|&term, _| is_needed(chain, certificates, term));
 
         for (&term, set) in self.sets.iter_mut().rev() {
             let data = TimeoutData { epoch: chain.epoch(), term };

@@ -207,3 +207,20 @@ fn leader_cannot_keep_the_blocks_of_honest_producers_empty() -> TestResult {
     assert!(unsettled_count < 200, "{unsettled_count} trades wait");
     Ok(())
 }
+
+/// Every 600 ms, another validator misses the heartbeats for 300 ms.
+#[test]
+fn heartbeats_that_validators_miss_at_different_times_end_no_term() -> TestResult {
+    let mut cluster = start_cluster(create_config(7))?;
+    cluster.set_interceptor(|Envelope { now, recipient, message, .. }| {
+        let period = now.as_millis() / 300;
+        let is_lost = matches!(message, Message::LeaderHeartbeat { .. })
+            && period % 14 == 2 * u128::from(recipient.index);
+        (!is_lost).then_some(Duration::ZERO)
+    });
+    cluster.run_for_ms(9_000)?;
+    let reason = hinterland_consensus::TimeoutReason::HeartbeatMissing;
+    assert!(cluster.count_decisions(hinterland_consensus::Decision::Timeout(reason)) >= 14);
+    assert_eq!(get_status(&cluster, validator(0)).term, Term(0));
+    Ok(())
+}

@@ -74,6 +74,8 @@ pub struct Downloader {
     published_height: Height,
     /// When a near peer last sent an item.
     near_answer_at: Instant,
+    /// When the node first needed an item.
+    first_demand_at: Option<Instant>,
 }
 
 impl Downloader {
@@ -162,6 +164,7 @@ impl Downloader {
         let now = context.now.monotonic;
         let mut previous = std::mem::take(&mut self.downloads);
         for demand in demands {
+            self.first_demand_at.get_or_insert(now);
             let index = previous.iter().position(|d| d.item.has_same_start(demand.item));
             let mut download = index.map(|index| previous.swap_remove(index)).unwrap_or(Download {
                 item: demand.item,
@@ -258,7 +261,7 @@ impl Downloader {
             return Selection::Exhausted;
         }
         // The links of leaders and producers are on the path of every block.
-        let is_coordinator = |peer: NodeId| matches!(peer.role, Role::Leader | Role::Producer);
+        let is_coordinator = |peer: NodeId| peer.role.can_lead();
         let get_cost = |peer| (!is_archive(peer), is_coordinator(peer));
         if let Some(peer) = self.select_ready_peer(context, &providers, get_cost) {
             return Selection::Peer(peer);
@@ -269,6 +272,13 @@ impl Downloader {
             download,
             providers.len() + fetching_count,
         )) {
+            return Selection::Wait;
+        }
+        // A node that has just started may learn of its lag before a near peer has connected.
+        if !context.connected_peers.iter().any(|&peer| is_near(context, peer))
+            && !context
+                .poll_deadline(self.first_demand_at.unwrap_or(now) + context.timing.resend_interval)
+        {
             return Selection::Wait;
         }
         let topology = context.topology;
