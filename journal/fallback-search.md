@@ -39,6 +39,8 @@ timeout, and then spent a whole attempt on rounds in which they had voted. The r
   and the product doubles its delay only in a congestion. The model now does both as the product does.
 - **Seed 717** kept its snapshot interval of 4 blocks with 60 ms blocks, so each snapshot was replaced before its download ended.
   The interval now scales with the block rate.
+- **Seed 51250** had 1,096 trades left after 30 s, with six faulty producers and a quorum that replays about 2,000 trades/s. It was still
+  settling them. A schedule with a slow quorum now gets the replay time of its backlog besides the 30 s.
 
 ## The cost of a schedule
 

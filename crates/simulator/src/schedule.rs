@@ -93,9 +93,11 @@ struct Plan {
     /// The validators that may lose data or have a wrong clock. With the Byzantine ones, at most f.
     unreliable_validators: Vec<NodeId>,
     market: Option<Market>,
+    /// The longest replay time per 1,500 trades among the validators that are not faulty.
+    quorum_replay_time: Duration,
 }
 
-/// Returns a replay time per 1,500 trades at which the backlog of a schedule still settles in time.
+/// Returns a replay time per 1,500 trades that makes the validators the bottleneck of a backlog.
 fn choose_quorum_replay_time(random: &mut Random, is_loaded: bool) -> Duration {
     let max_time_ms = if is_loaded { 600 } else { 6_000 };
     Duration::from_millis(random.random_range(max_time_ms / 10..=max_time_ms))
@@ -178,12 +180,13 @@ fn create_plan(random: &mut Random, seed: u64, options: ScheduleOptions) -> (Clu
             config.faults.insert(node, choose_fault(random, node.role, is_loaded));
         }
     }
+    let mut quorum_replay_time = Duration::ZERO;
     if seed % CPU_LIMITED_SEED_PERIOD == 4 {
         let others = &validators[budget.len()..];
         for &node in &others[..random.random_range(1..=others.len())] {
-            config
-                .faults
-                .insert(node, Fault::SlowReplay(choose_quorum_replay_time(random, is_loaded)));
+            let replay_time = choose_quorum_replay_time(random, is_loaded);
+            config.faults.insert(node, Fault::SlowReplay(replay_time));
+            quorum_replay_time = quorum_replay_time.max(replay_time);
         }
     }
     let mut disruptions = vec![Kill, CutPower, Pause, WipeDisk, RollBackDisk, CorruptBlock];
@@ -202,7 +205,17 @@ fn create_plan(random: &mut Random, seed: u64, options: ScheduleOptions) -> (Clu
     }
     let step_count = random.random_range(0..=24);
     let unreliable_validators = budget.to_vec();
-    (config, Plan { disruptions, step_count, single_target, unreliable_validators, market })
+    (
+        config,
+        Plan {
+            disruptions,
+            step_count,
+            single_target,
+            unreliable_validators,
+            market,
+            quorum_replay_time,
+        },
+    )
 }
 
 struct Schedule {
@@ -245,7 +258,16 @@ impl Schedule {
         if has_changes || producers.all(|host| host.get_available_since().is_none()) {
             self.cluster.remove_fault(NodeId::new(Role::Producer, 0));
         }
+        self.wait_for_slow_replay()?;
         self.cluster.run_until_converged()
+    }
+
+    /// Gives a slow quorum the time to replay the backlog, which the convergence timeout omits.
+    fn wait_for_slow_replay(&mut self) -> Result<(), Violation> {
+        self.cluster.stop_load();
+        let count_unsettled = |cluster: &Cluster| cluster.clients.count_unsettled_trades() as u32;
+        let timeout = self.plan.quorum_replay_time * count_unsettled(&self.cluster) / 1_500;
+        self.cluster.run_until(timeout, |cluster| count_unsettled(cluster) == 0).map(drop)
     }
 
     fn choose_item<T: Copy>(&mut self, items: &[T]) -> T {
