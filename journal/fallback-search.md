@@ -31,6 +31,13 @@ certificate of round 1 without having accepted it. A record omitted the timeout 
 term, but it stores only the *lock*. So all of them restarted in term 0, refused every vote as below their last, waited for the stall
 timeout, and then spent a whole attempt on rounds in which they had voted. The record now compares with the lock.
 
+## Seven slow producers fell behind
+
+`producers-slow` missed three slots in a row on the `ordinary` network. A producer built only on request, so each block took 450 ms and a
+round trip through the leader, and the leader skipped ahead whenever the chain was three slots late. The simulator's test had delays of
+at most 5 ms. At 25, 35 and 50 ms it missed 0, 6 and 15 slots of 120. A primary whose slot has started now builds as soon as it has
+replayed the proposed parent, which saves one delay, and no slot is missed at 45 ms. The delay, the build and the replay must still fit in 50 ms.
+
 ## Errors in the simulator
 
 - **Seed 101055** left 4,106 trades unsettled. The first guess was the 22 s that the client model needs to reach the honest producer. The

@@ -13,6 +13,7 @@ use axum::body::Body;
 use harness::{TestServer, create_config, send_request};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
 
 static SERVER: LazyLock<(Runtime, TestServer)> = LazyLock::new(|| {
     let runtime = Builder::new_current_thread().enable_all().build().unwrap();
@@ -22,6 +23,8 @@ static SERVER: LazyLock<(Runtime, TestServer)> = LazyLock::new(|| {
         limits.cpu_time_us.per_second = 1_000_000_000;
     });
     let server = runtime.block_on(async {
+        // Rust's own `main` ignores SIGPIPE, and libFuzzer's does not.
+        drop(signal(SignalKind::pipe()).unwrap());
         let mut server = TestServer::start_with(config).await;
         server.confirm_trade("exchange", "settled");
         server.confirm_trade("utility-000", "pending");

@@ -7,7 +7,7 @@ use std::time::Duration;
 use hinterland_dissemination::DataMessage;
 use hinterland_ledger::BlockTemplate;
 use hinterland_types::clock::RateLimiter;
-use hinterland_types::{Block, BlockHeader, NodeId, Nonce, ProducerIndex, Role, Term};
+use hinterland_types::{Block, BlockHeader, NodeId, Nonce, ProducerIndex, Role, Slot, Term};
 
 pub(crate) use self::admission::handle_submission;
 use crate::context::{Context, Ticker};
@@ -18,6 +18,8 @@ pub(crate) struct Producer {
     index: ProducerIndex,
     /// The latest unanswered request.
     request: Option<BuildRequest>,
+    /// The slot of the latest request, answered or not.
+    requested_slot: Slot,
     is_building: bool,
     request_limiter: RateLimiter<Term>,
     /// The `attempt` of the latest build. It starts at a random value, so that a producer that
@@ -33,6 +35,7 @@ impl Producer {
         Self {
             index,
             request: None,
+            requested_slot: Slot(0),
             is_building: false,
             request_limiter: RateLimiter::default(),
             attempt: u32::from_le_bytes(nonce.0.as_chunks().0[0]),
@@ -88,6 +91,8 @@ impl Producer {
     /// Builds the requested block once its slot has started and its parent is executed.
     pub fn advance(&mut self, context: &mut Context, replica: &Replica, demand: &mut Demand) {
         self.complain_if_omitted(context);
+        self.request = self.request.or_else(|| self.predict_request(context, replica));
+        self.requested_slot = self.request.map_or(self.requested_slot, |request| request.slot);
         let tree = replica.tree();
         self.request.take_if(|request| {
             request.parent.height < tree.finalized().height
@@ -117,6 +122,22 @@ impl Producer {
         let Self { index: producer, attempt, .. } = *self;
         let template = BlockTemplate { parent, slot, producer, attempt, size_limit: u32::MAX };
         demand.builds.push((template, context.data.select_batches(slot, &ancestors)));
+    }
+
+    /// Returns the request that the leader is about to send, if this producer's slot has started.
+    /// Waiting for it would add δ to every block of a chain that is late, so that producers which
+    /// take 450 ms would fall ever further behind.
+    fn predict_request(&self, context: &Context, replica: &Replica) -> Option<BuildRequest> {
+        let proposal = replica.get_proposal()?;
+        let tree = replica.tree();
+        let parent = proposal.find_block(tree).filter(|&block| tree.is_executed(block))?;
+        let slot = parent.slot.next();
+        let age = context.get_slot_age(slot);
+        let is_due = slot != self.requested_slot
+            && context.chain.get_producer(slot, 0) == self.index
+            && !age.is_zero()
+            && age < 2 * context.chain.parameters().block_interval();
+        is_due.then_some(BuildRequest { term: proposal.data().view.term, slot, parent })
     }
 
     /// Asks the validators for another leader if a batch has waited for the omission timeout while

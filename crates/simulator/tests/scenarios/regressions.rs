@@ -143,3 +143,13 @@ fn validators_restart_in_the_attempt_of_their_last_vote() -> TestResult {
     assert_eq!(get_status(&cluster, validator(0)).term, term);
     cluster.run_until_converged()
 }
+
+/// A round trip through the leader and 450 ms are more than a slot.
+#[test]
+fn seven_producers_that_take_450_ms_keep_their_slots_on_a_wide_area_network() -> TestResult {
+    let config = ClusterConfig { link: LinkQuality::with_delay_ms(45, 45), ..create_config(4) };
+    let mut cluster = start_cluster(config.with_fault((0..7).map(producer), SLOW_BLOCKS))?;
+    cluster.run_for_ms(60_000)?;
+    assert_slots_filled(&cluster, &[]);
+    Ok(())
+}
