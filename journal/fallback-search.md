@@ -23,6 +23,8 @@ On a fast network the backups have about 90 ms, so a busy machine can still miss
 Two of the next 16,000 seeds, 22604 and 28091, missed a slot with a withholding producer. In one its block reached only the leader, after
 650 ms. In the other the backup's block held batches that it had streamed to half of the validators. P6 covers dead and slow producers, so
 the checker accepts a fallback block when the faulty producer withholds, equivocates or sends invalid blocks.
+In seed 207221 a producer whose clock was 27 s ahead built nothing and complained. The new leader proposed a fallback block after its
+900 ms, before it asked the backups. The checker accepts that too.
 
 ## The safety record did not prove its term
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use hinterland_consensus::{Action, ExecutionReport, Message, Task, select_verified_blocks};
+use hinterland_consensus::{Action, Decision, ExecutionReport, Message, Task, TimeoutReason, select_verified_blocks};
 use hinterland_ledger::{Ledger, MemoryIndex};
 use hinterland_types::{
     Block, BlockId, Chain, Epoch, Evidence, FinalizedBlock, Height, NodeId, NodeStatus, Term,
@@ -65,6 +65,8 @@ pub struct Checker {
     pub evidence: BTreeMap<NodeId, Evidence>,
     pub snapshot_count: usize,
     pub checks_slots: bool,
+    /// Whether a validator has timed out on a producer's complaint.
+    has_complaint: bool,
 }
 
 impl Checker {
@@ -85,6 +87,7 @@ impl Checker {
             evidence: BTreeMap::new(),
             snapshot_count: 0,
             checks_slots: true,
+has_complaint: false,
         }
     }
 
@@ -159,6 +162,10 @@ impl Checker {
                 self.chain =
                     result.map_err(|error| Violation::FalseEpochProof { node, error })?.into();
                 self.reference_ledger.set_chain(self.chain.clone());
+                Ok(())
+            }
+            Action::CountDecision(Decision::Timeout(TimeoutReason::ProducerComplaint)) => {
+                self.has_complaint = true;
                 Ok(())
             }
             Action::StoreEvidence(evidence) => self.check_evidence(host.id.node, evidence),
