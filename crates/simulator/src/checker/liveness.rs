@@ -91,7 +91,7 @@ impl Checker {
             && let slot = parent.block.header().slot.next()
             // After a faulty producer's complaint, the new leader has to detect its fault again.
             && let is_replaced = self.has_complaint && term != parent.term
-            && let may_fall_back = is_replaced || has_byzantine_producer(hosts)
+            && let may_fall_back = (is_replaced || has_byzantine_producer(hosts))
             && (block.header().slot != slot || (block.header().is_fallback() && !may_fall_back))
             && block.header().epoch.0 == 0
             && self.chain.parameters().block_interval_ms >= Parameters::default().block_interval_ms

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use hinterland_consensus::{Action, Decision, ExecutionReport, Message, Task, TimeoutReason, select_verified_blocks};
+use hinterland_consensus::{
+    Action, Decision, ExecutionReport, Message, Task, TimeoutReason, select_verified_blocks,
+};
 use hinterland_ledger::{Ledger, MemoryIndex};
 use hinterland_types::{
     Block, BlockId, Chain, Epoch, Evidence, FinalizedBlock, Height, NodeId, NodeStatus, Term,
@@ -87,7 +89,7 @@ impl Checker {
             evidence: BTreeMap::new(),
             snapshot_count: 0,
             checks_slots: true,
-has_complaint: false,
+            has_complaint: false,
         }
     }
 
@@ -186,8 +188,11 @@ has_complaint: false,
             return Err(Violation::VoteOutsideEpoch { node, epoch });
         }
         let history = self.get_history(node);
-        if *history.votes.entry((epoch, view)).or_insert(vote) != vote {
-            return Err(Violation::ConflictingVotes { node, view });
+        match history.votes.insert((epoch, view), vote) {
+            // The checks held when the vote first left. A snapshot may have replaced its block since.
+            Some(previous) if previous == vote => return Ok(()),
+            Some(_) => return Err(Violation::ConflictingVotes { node, view }),
+            None => {}
         }
         let previous_vote =
             history.votes.range((epoch, View::default())..(epoch, view)).next_back();
