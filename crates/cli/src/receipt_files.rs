@@ -115,6 +115,11 @@ impl ReceiptVerifier {
 
     /// Returns false, and writes nothing, if `path` proves another result of the same identity.
     fn try_save_receipt(&self, path: &Path, receipt: &Receipt) -> Result<bool> {
+        let text = serde_json::to_string(receipt)? + "\n";
+        let has_text = || {
+            let has_length = fs::metadata(path).is_ok_and(|file| file.len() == text.len() as u64);
+            has_length && fs::read(path).is_ok_and(|bytes| bytes == text.as_bytes())
+        };
         let save = || {
             let mut options = File::options();
             options.write(true).mode(SECRET_MODE);
@@ -122,6 +127,7 @@ impl ReceiptVerifier {
             let mut file = match options.clone().create_new(true).open(path) {
                 Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error)?,
                 Err(_) if !path.is_file() => options.create(true).open(path)?,
+                Err(_) if has_text() => return Ok(true),
                 Err(_) => match self.verify_file(path) {
                     Ok(VerifiedReceipt::Trade(saved))
                         if saved.trade.to_identity() == receipt.trade.to_identity() =>
@@ -138,7 +144,7 @@ impl ReceiptVerifier {
                 },
                 Ok(file) => file,
             };
-            file.write_all((serde_json::to_string(receipt)? + "\n").as_bytes())?;
+            file.write_all(text.as_bytes())?;
             Ok(true)
         };
         save().with_context(|| format!("cannot write {}", path.display()))
