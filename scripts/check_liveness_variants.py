@@ -173,6 +173,13 @@ VARIANTS = [
         "starvation::trades_wait_under_60_s_although_each_faulty_leader_uses_up_its_term",
     ),
     Variant(
+        "empty-block-ends-omission",
+        "producer/mod.rs",
+        "!block.batches().is_empty()",
+        "(WEAK || OLD)",
+        "starvation::only_producer_complains_although_its_fallback_blocks_are_final",
+    ),
+    Variant(
         "no-early-backup",
         "leader/scheduler.rs",
         "self.unreliable_producers.contains(&producer)",
@@ -184,7 +191,7 @@ VARIANTS = [
         "replica/execution.rs",
         "context.data.record_replay(block, duration",
         "OLD * u32::from(!WEAK)",
-        "replay_lag::slow_quorum_gets_smaller_blocks_and_the_busiest_signer_gets_refusals",
+        "replay_lag::f_slow_validators_cost_no_latency_and_take_over_when_a_fast_one_dies",
     ),
     Variant(
         "no-overload-exemption",

@@ -109,3 +109,14 @@ fn slow_producer_gets_regular_blocks_among_six_mute_ones() -> TestResult {
     assert!(fallback_count <= 2, "fallback_count is {fallback_count}");
     Ok(())
 }
+
+#[test]
+fn only_producer_complains_although_its_fallback_blocks_are_final() -> TestResult {
+    let mut cluster = start_censoring_cluster(create_config(4), |_, _| Some(Duration::ZERO));
+    (0..6).for_each(|index| cluster.kill_process(producer(index)));
+    wait_for_trade("only fallback blocks", &mut cluster, 20 * SECOND)?;
+    let is_own_fallback =
+        |header: &BlockHeader| header.is_fallback() && header.producer == ProducerIndex(6);
+    assert!(cluster.final_blocks()[..3].iter().all(|entry| is_own_fallback(entry.block.header())));
+    Ok(())
+}
