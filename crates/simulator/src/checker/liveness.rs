@@ -86,13 +86,15 @@ impl Checker {
         let block = reference.block.clone();
         let term = reference.proof.certificate.view().term;
         let settled = std::mem::take(settled);
+        // After a faulty producer's complaint, the new leader has to detect its fault again.
+        let may_fall_back = |parent: &FinalBlock| {
+            (self.has_complaint && term != parent.term) || has_byzantine_producer(hosts)
+        };
         if let Some(parent) = self.final_blocks.last()
             && self.checks_slots
             && let slot = parent.block.header().slot.next()
-            // After a faulty producer's complaint, the new leader has to detect its fault again.
-            && let is_replaced = self.has_complaint && term != parent.term
-            && let may_fall_back = (is_replaced || has_byzantine_producer(hosts))
-            && (block.header().slot != slot || (block.header().is_fallback() && !may_fall_back))
+            && (block.header().slot != slot
+                || (block.header().is_fallback() && !may_fall_back(parent)))
             && block.header().epoch.0 == 0
             && self.chain.parameters().block_interval_ms >= Parameters::default().block_interval_ms
             && !parent.term.is_attempt()
