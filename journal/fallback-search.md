@@ -18,7 +18,8 @@ to 770 ms into the slot. Real processes showed the same with a mute producer.
 | 1.23 s, chosen: the stall timeout less 5δ and 20 ms | Backup block | Under the limit |
 
 Asking the backups at 600 ms was rejected by reasoning: a 450 ms producer would be marked as late after one retransmission.
-On a fast network the backups have about 90 ms, so a busy machine can still miss such a slot.
+That left the backups about 90 ms on a fast network. Seed 2300532, at 10,000 trades/s, and `producer-mute` on four cores still replaced a backup's
+block that awaited its votes. A proposed backup block now gets 150 ms first. If it fails at δ = 50 ms, an attempt may end the stall instead.
 
 Two of the next 16,000 seeds, 22604 and 28091, missed a slot with a withholding producer. In one its block reached only the leader, after
 650 ms. In the other the backup's block held batches that it had streamed to half of the validators. P6 covers dead and slow producers, so
@@ -46,6 +47,10 @@ replayed the proposed parent, which saves one delay, and no slot is missed at 45
   cause was that two withholding producers answer `overloaded` for good, and the model kept sending them the same batch, where the
   product's client backs off per producer and tries another. With that corrected, 9 trades remained: the model waited 4 s at every censor,
   and the product doubles its delay only in a congestion. The model now does both as the product does.
+- **Seeds 208400 and 3000098** had six faulty producers. The correction above made a batch that the honest one had refused visit all six
+  before it came back, so it now avoids a refusing producer for only 4 s. With 100 ms blocks the model's batches also expired after 6 s, not 30 s.
+- **Seed 3001215** reported a vote without a replay. The validator had repeated an earlier vote to a new peer after it had loaded a snapshot.
+  The checker now checks a vote when it first leaves, and requires only that a repetition is identical.
 - **Seed 717** kept its snapshot interval of 4 blocks with 60 ms blocks, so each snapshot was replaced before its download ended.
   The interval now scales with the block rate.
 - **Seed 51250** had 1,096 trades left after 30 s, with six faulty producers and a quorum that replays about 2,000 trades/s. It was still

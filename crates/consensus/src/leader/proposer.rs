@@ -185,18 +185,23 @@ impl Proposer {
         inputs: &Inputs,
     ) -> Option<(ReplacementReason, Phase)> {
         let replica = inputs.replica;
-        let OpenProposal { phase, proposal, .. } = self.open.as_ref()?;
+        let OpenProposal { phase, proposal, proposed_at, .. } = self.open.as_ref()?;
         let parent = proposal.justify.block();
         let fallback_delay = match proposal.justify.view().term < self.term {
             true => context.timing.first_fallback_proposal_delay,
             false => context.timing.fallback_proposal_delay,
         };
+        let mut fallback_at = replica.progress_at() + fallback_delay;
+        // A backup's block gets a round trip for its certificate, however late it was proposed.
+        if matches!(phase, Phase::Named(_)) {
+            fallback_at = fallback_at.max(*proposed_at + context.timing.reply_timeout);
+        }
         // An offender could keep replacing its block by one that awaits replay.
         let blocks =
             inputs.fallback_blocks.iter().filter(|b| !replica.tree().is_invalid(b.to_ref()));
         if !matches!(phase, Phase::Fallback(_))
             && parent == replica.certificates().final_block()
-            && context.poll_deadline(replica.progress_at() + fallback_delay)
+            && context.poll_deadline(fallback_at)
             && let Some(block) = blocks.min_by_key(|b| replica.is_offender(b.header().producer))
         {
             return Some((ReplacementReason::FallbackBlock, Phase::Fallback(block.to_ref())));

@@ -14,7 +14,7 @@ use rand::seq::IndexedRandom;
 use super::ClientEvent;
 use crate::Cluster;
 
-const BATCH_LIFETIME_SLOTS: u64 = 60;
+const BATCH_LIFETIME_MS: u64 = 30_000;
 const FLUSH_PERIOD: Duration = Duration::from_millis(100);
 /// How long before a slot a client flushes to its primary, if that is near.
 const LAST_FLUSH_MARGIN: Duration = Duration::from_millis(10);
@@ -24,6 +24,8 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long an accepted batch may stay unexecuted. In a congestion it is twice as long after a resend.
 const RESEND_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a batch prefers other producers to one that has refused it for overload.
+const REFUSAL_AVOIDANCE_TIME: Duration = Duration::from_secs(4);
 /// How long a producer is not used after a failed connection.
 const AVOIDANCE_TIME: Duration = Duration::from_secs(2);
 
@@ -50,6 +52,8 @@ struct SignedTrades {
     trade_indexes: Vec<usize>,
     /// The producers that have failed to get them executed. Each is tried again last.
     failed_producers: Vec<ProducerIndex>,
+    /// Until when it avoids each producer that has refused it for overload.
+    avoided_until: BTreeMap<ProducerIndex, Duration>,
 }
 
 impl SignedTrades {
@@ -184,9 +188,15 @@ impl Cluster {
             Some(retry) => (retry.trade_indexes, retry.failed_producers),
         };
         let signer = if is_agent { parse_name("exchange") } else { get_utility_name(participant) };
-        let batch = self.sign_trades(signer, &trade_indexes, BATCH_LIFETIME_SLOTS);
+        let lifetime_slots = BATCH_LIFETIME_MS / u64::from(self.config.block_interval_ms);
+        let batch = self.sign_trades(signer, &trade_indexes, lifetime_slots);
         self.clients.unexecuted_batches.insert(batch.id());
-        Some(SignedTrades { batch, trade_indexes, failed_producers })
+        Some(SignedTrades {
+            batch,
+            trade_indexes,
+            failed_producers,
+            avoided_until: BTreeMap::new(),
+        })
     }
 
     fn is_remote_producer(&self, participant: u16, producer: ProducerIndex) -> bool {
@@ -212,6 +222,7 @@ impl Cluster {
         let get_cost = |producer: &ProducerIndex| {
             let connection = client.connections.get(producer);
             (
+                trades.avoided_until.get(producer).filter(|&&until| now < until),
                 trades.failed_producers.iter().position(|failed| failed == producer),
                 connection.is_some_and(|connection| now < connection.avoided_until),
                 connection.map_or(now, |connection| connection.busy_until.max(now)),
@@ -259,19 +270,26 @@ impl Cluster {
         let client = self.get_participant(participant);
         client.request_count -= 1;
         let connection = client.connections.entry(request.producer).or_default();
-        if matches!(result, Err(SubmissionError::Overloaded { .. })) {
+        let is_overloaded = matches!(result, Err(SubmissionError::Overloaded { .. }));
+        if is_overloaded {
             connection.congested_until = now + RESEND_TIMEOUT;
         }
         if result.is_ok() {
             client.backoff = Duration::ZERO;
             let is_congested = may_be_full || now < connection.congested_until;
-            let is_doubled = is_congested && !request.trades.failed_producers.is_empty();
+            let SignedTrades { failed_producers, avoided_until, .. } = &request.trades;
+            let is_doubled =
+                is_congested && !(failed_producers.is_empty() && avoided_until.is_empty());
             let timeout = RESEND_TIMEOUT * (1 << u32::from(is_doubled));
             request.resend_at = Some(now + timeout);
             self.clients.requests.insert(request_id, request);
             self.schedule_client(timeout, ClientEvent::Timeout { request_id });
         } else {
-            request.trades.record_failure(request.producer);
+            if is_overloaded {
+                request.trades.avoided_until.insert(request.producer, now + REFUSAL_AVOIDANCE_TIME);
+            } else {
+                request.trades.record_failure(request.producer);
+            }
             client.insert_retry(request.trades);
             if now >= client.backoff_until {
                 client.backoff = (client.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);

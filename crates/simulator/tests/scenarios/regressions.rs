@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use hinterland_consensus::{BackupReason, Decision};
+use hinterland_consensus::{BackupReason, Decision, ReplacementReason};
 
 use crate::support::*;
 
@@ -151,5 +151,18 @@ fn seven_producers_that_take_450_ms_keep_their_slots_on_a_wide_area_network() ->
     let mut cluster = start_cluster(config.with_fault((0..7).map(producer), SLOW_BLOCKS))?;
     cluster.run_for_ms(60_000)?;
     assert_slots_filled(&cluster, &[]);
+    Ok(())
+}
+
+/// The block holds over a second of trades, and is proposed just before the fallback block is due.
+#[test]
+fn large_backup_block_gets_its_certificate_before_a_fallback_block_replaces_it() -> TestResult {
+    let link = LinkQuality::with_delay_ms(30, 30);
+    let load = Load { trade_count: 400, ..FULL_LOAD };
+    let mut cluster = start_cluster(ClusterConfig { link, load, ..create_config(4) })?;
+    cluster.set_clock_offset(producer(2), -60_000);
+    cluster.run_for_ms(4_000)?;
+    assert_slots_filled(&cluster, &[producer(2)]);
+    assert!(cluster.count_decisions(Decision::Replacement(ReplacementReason::BackupBlock)) > 0);
     Ok(())
 }
