@@ -91,6 +91,8 @@ pub struct BlockOverview {
     pub producer: ProducerIndex,
     /// 0 for the slot's primary.
     pub producer_rank: u16,
+    /// Whether it is the empty block that ends a stall. Any producer may have built that.
+    pub is_fallback: bool,
     pub trade_count: u32,
     /// The validators whose votes are in the certificate that finalized the block.
     pub signers: SignerSet,

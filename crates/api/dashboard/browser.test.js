@@ -188,6 +188,24 @@ test("killed producers are named within 5 s, and no validator is blamed", async 
   assert.equal(await page.locator("#validators [data-kind=available]").count(), 4);
 });
 
+test("the block that ends a stall counts for and against no producer", async (context) => {
+  const { devnet, page } = await openOwnDevnet(context, 4, 7);
+  /** @returns {Promise<import("./model.js").Overview>} */
+  const fetchOverview = async () => (await fetch(`${devnet.findNode("validator-0").api_url}/v1/overview`)).json();
+  // Just after a block, no other is certified that could end the stall instead.
+  const { height } = await fetchOverview();
+  while ((await fetchOverview()).height === height) await sleep(5);
+  devnet.signalNodes("SIGKILL", "validator-2", "validator-3");
+  await page.locator("#slots [data-kind=empty]").nth(6).waitFor();
+  devnet.runCommand("start validator-2 validator-3");
+  await page.locator("#figures dd", { hasText: /^0 s old/ }).waitFor();
+  const { blocks } = await fetchOverview();
+  const fallback = blocks.findLast((block) => block.is_fallback) ?? assert.fail("no block is a fallback block");
+  await page.locator("details", { has: page.locator("#slot-table") }).locator("summary").click();
+  const row = page.locator("#slot-table tr", { has: page.locator(`td:first-child:text-is("${fallback.slot}")`) });
+  assert.match(await row.innerText(), /no regular block/);
+});
+
 test("a future genesis time is named within 5 s of the nodes' start", async (context) => {
   const devnet = new Devnet();
   const page = await createPage();

@@ -2,7 +2,8 @@
 
 /**
  * @typedef {{epoch: number, height: number, slot: number, timestamp_ms: number, published_ms: number,
- *   was_syncing: boolean, producer: number, producer_rank: number, trade_count: number, signers: string}} Block
+ *   was_syncing: boolean, producer: number, producer_rank: number, is_fallback: boolean, trade_count: number,
+ *   signers: string}} Block
  * @typedef {{name: string, state: string, term: number, leader: string, finalized_height: number | null,
  *   sync_height?: number, known_height: number}} Status
  * @typedef {{kind: string, is_critical: boolean, message: string}} Problem
@@ -39,7 +40,7 @@ export function listLatencies(blocks) {
 
 /**
  * Returns the latest decided slots, oldest first. A slot before the first known block is unknown,
- * not missed, so it is left out.
+ * not missed, so it is left out. A fallback block ends a stall, so its slot counts as empty.
  * @param {Overview} overview
  * @returns {Column[]}
  */
@@ -50,7 +51,7 @@ export function listColumns({ blocks, current_slot, status, diagnosis }) {
   const lastSlot = Math.max(blocks.at(-1)?.slot ?? 0, isFollowing ? current_slot - GRACE_SLOTS : 0);
   const firstSlot = Math.max(blocks[0]?.slot ?? Infinity, lastSlot - SLOT_COUNT + 1);
   const latencies = listLatencies(blocks);
-  const indexes = new Map(blocks.map(({ slot }, index) => [slot, index]));
+  const indexes = new Map(blocks.map(({ slot, is_fallback }, index) => [slot, is_fallback ? -1 : index]));
   return Array.from({ length: Math.max(0, lastSlot - firstSlot + 1) }, (_, offset) => {
     const index = indexes.get(firstSlot + offset) ?? -1;
     return { slot: firstSlot + offset, block: blocks[index], latency: latencies[index] };

@@ -59,7 +59,7 @@ function renderSlots(columns, { producers, diagnosis }) {
     columns.toReversed().map(({ slot, block, latency }) => [
       `${slot}`,
       formatNumber(block?.height),
-      block ? `producer-${block.producer}${block.producer_rank ? " (backup)" : ""}` : "no block",
+      block ? `producer-${block.producer}${block.producer_rank ? " (backup)" : ""}` : "no regular block",
       formatNumber(block?.trade_count),
       formatNumber(latency),
     ]),

@@ -25,6 +25,7 @@ impl RecentBlocks {
             was_syncing: !node.get_status().state.may_answer_reads(),
             producer,
             producer_rank: chain.get_header_rank(proof.header()),
+            is_fallback: proof.header().is_fallback(),
             trade_count,
             signers: proof.certificate.votes.signers.clone(),
         };
