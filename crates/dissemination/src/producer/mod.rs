@@ -44,6 +44,8 @@ const MIN_FLUSH_DELAY: Duration = Duration::from_millis(3);
 const MAX_FLUSH_DELAY: Duration = Duration::from_millis(100);
 /// The streams together hold this many blocks of unexecuted batches.
 const BACKLOG_BLOCK_COUNT: usize = 3;
+/// They hold of one signer at most twice what the final blocks of this period have executed.
+const SIGNER_BACKLOG_PERIOD_MS: u64 = 1_000;
 /// One signer gets this fraction of what a quorum replays in time, because all others in the block wait
 /// for its build and its replay (`journal/bursts.md`).
 const SIGNER_SHARE_DIVISOR: u32 = 4;
@@ -309,14 +311,28 @@ impl Producer {
         (BACKLOG_BLOCK_COUNT * self.get_size_limit(context, &[])).min(2 * max_block_size)
     }
 
+    /// Without this limit the nodes would receive and verify a whole burst at once, ahead of the other
+    /// signers' batches (`journal/bursts.md`).
+    fn get_signer_backlog_limit(&self, context: &Context) -> usize {
+        let parameters = context.chain.parameters();
+        let block_count = (SIGNER_BACKLOG_PERIOD_MS / parameters.block_interval_ms).max(2) as usize;
+        let sizes = self.recent_sizes.iter().take(block_count).map(|&size| size as usize);
+        (2 * sizes.sum::<usize>()).max(BACKLOG_BLOCK_COUNT * parameters.base_block_size as usize)
+    }
+
     /// A full backlog holds back neither a stream nor a signer that has less than an equal share of it.
     fn may_extend_backlog(&self, context: &Context, signer: Name, backlog_limit: usize) -> bool {
         let producer_count = context.chain.count_nodes(Role::Producer);
         let own_size = self.pool.get_producer_size(self.stream.id.producer);
         let signer_share = backlog_limit / 2 / (self.pool.count_signers() + 1);
-        self.pool.size() < backlog_limit
+        let signer_size = self.pool.get_signer_size(signer);
+        let has_space = self.pool.size() < backlog_limit
             || own_size < backlog_limit / producer_count
-            || (own_size < 2 * backlog_limit && self.pool.get_signer_size(signer) < signer_share)
+            || (own_size < 2 * backlog_limit && signer_size < signer_share);
+        // Other streams may hold forgeries in the signer's name, so they never stop it entirely.
+        let signer_limit = self.get_signer_backlog_limit(context);
+        let own_signer_size = self.pool.get_streamed_size(self.stream.id.producer, signer);
+        has_space && (signer_size < signer_limit || own_signer_size < signer_limit / producer_count)
     }
 
     /// Returns whether another stream is delivering `batch`, or it is a participant's transaction that

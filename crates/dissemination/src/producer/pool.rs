@@ -44,6 +44,7 @@ pub(super) struct Pool {
     size: usize,
     signer_sizes: BTreeMap<Name, usize>,
     producer_sizes: BTreeMap<ProducerIndex, usize>,
+    streamed_sizes: BTreeMap<(ProducerIndex, Name), usize>,
 }
 
 impl Pool {
@@ -57,6 +58,11 @@ impl Pool {
 
     pub fn get_signer_size(&self, signer: Name) -> usize {
         self.signer_sizes.get(&signer).copied().unwrap_or_default()
+    }
+
+    /// Returns the size of the batches of `signer` in the streams of `producer`.
+    pub fn get_streamed_size(&self, producer: ProducerIndex, signer: Name) -> usize {
+        self.streamed_sizes.get(&(producer, signer)).copied().unwrap_or_default()
     }
 
     pub fn count_signers(&self) -> usize {
@@ -112,6 +118,8 @@ impl Pool {
                 self.size += size;
                 *self.signer_sizes.entry(batch.signer()).or_default() += size;
                 *self.producer_sizes.entry(run.stream.producer).or_default() += size;
+                *self.streamed_sizes.entry((run.stream.producer, batch.signer())).or_default() +=
+                    size;
             } else if locations.is_empty() {
                 self.locations.remove(&batch.id());
             }
@@ -136,6 +144,7 @@ impl Pool {
         self.size -= size;
         subtract_size(&mut self.signer_sizes, batch.signer(), size);
         subtract_size(&mut self.producer_sizes, location.0.stream.producer, size);
+        subtract_size(&mut self.streamed_sizes, (location.0.stream.producer, batch.signer()), size);
     }
 
     pub fn remove_matching(&mut self, must_remove: impl Fn(ChunkId, &Batch) -> bool) {

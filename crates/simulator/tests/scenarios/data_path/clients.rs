@@ -30,6 +30,23 @@ fn burst_from_a_region_without_producers_uses_several_connections(size: Size) ->
     cluster.run_until_converged()
 }
 
+/// The first burst raises the size limit, so three blocks would hold all of the second.
+#[test]
+fn burst_is_streamed_only_as_fast_as_blocks_execute_it() -> TestResult {
+    let link = LinkQuality::with_delay_ms(0, 1);
+    let mut cluster = start_cluster(ClusterConfig { link, load: NO_LOAD, ..create_config(4) })?;
+    let market = Market { uses_agent: true, ..Market::new(0..2, 0) };
+    cluster.add_burst(&market, 3 * BURST_SIZE);
+    cluster.run_for_ms(5_050)?;
+    let log = record_streams(&mut cluster, |_| DELIVER);
+    cluster.add_burst(&market, 5 * BURST_SIZE);
+    cluster.run_for_ms(400)?;
+    let count_bytes = |index| log.borrow().count_bytes(producer(index), Duration::ZERO);
+    let streamed_count = (0..7).map(count_bytes).sum::<usize>() / 128;
+    assert!((10_000..45_000).contains(&streamed_count), "streamed_count is {streamed_count}");
+    cluster.run_until_converged()
+}
+
 test_at_both_sizes!(load_moves_when_one_of_the_two_near_producers_is_killed, FOUR_REGIONS);
 
 fn load_moves_when_one_of_the_two_near_producers_is_killed(size: Size) -> TestResult {
