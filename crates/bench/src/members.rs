@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::TryFutureExt;
 use futures_util::future::join_all;
 use hinterland_client::{
     ChainReader, Client, ClientOptions, ConfigError, Credentials, ReadError, Verified,
@@ -86,9 +87,11 @@ impl Members {
         &self,
         min_height: Height,
     ) -> Vec<(Name, Result<Verified<Amount>, ReadError>)> {
+        let Some(first_reader) = self.readers.values().next() else { return Vec::new() };
+        first_reader.raise_verified_height(min_height);
         let reads = self.readers.iter().map(|(&party, reader)| async move {
-            reader.raise_verified_height(min_height);
-            let account = reader.get_account(party).await;
+            let account =
+                reader.inherit_height(first_reader).and_then(|()| reader.get_account(party)).await;
             (party, account.map(|a| Verified { height: a.height, value: a.value.cash_balance }))
         });
         join_all(reads).await

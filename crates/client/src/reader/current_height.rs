@@ -30,6 +30,14 @@ impl ChainReader {
         convert_answer(STATUS_PATH, self.find_current_height().await)
     }
 
+    /// Makes later reads include what those of `other` do, in place of this reader's own first
+    /// synchronization. The readers of one process then ask the validators once in all.
+    pub async fn inherit_height(&self, other: &Self) -> Result<(), ReadError> {
+        self.raise_verified_height(other.select_min_height().await?);
+        self.0.is_synchronized.get_or_init(|| async {}).await;
+        Ok(())
+    }
+
     /// Synchronizes the height unless that has been done, and returns the `min_height` of a read.
     pub(crate) async fn select_min_height(&self) -> Result<Height, ReadError> {
         self.0.is_synchronized.get_or_try_init(|| self.synchronize_height()).await?;
