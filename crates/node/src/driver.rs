@@ -127,7 +127,7 @@ impl Driver {
             self.dispatcher.metrics.aggregation_seconds.observe(start.elapsed().as_secs_f64());
         }
         if has_sent {
-            // The control lane shares this thread. It writes before the next event is handled.
+            // The control lane usually shares this thread. It writes before the next event is handled.
             tokio::task::yield_now().await;
         }
         let latest = now.monotonic + MAX_TICK_INTERVAL;

@@ -83,7 +83,8 @@ pub fn run_node_until(
     let chain = Chain::from_validated(config.read_genesis()?, config.chain_id)?;
     let keys = config.validate(&chain)?;
     let chain = Arc::new(load_epochs(&config.data_directory, &chain)?);
-    let runtimes = Runtimes::new(config.node.role).map_err(NodeError::during("start a runtime"))?;
+    let runtimes =
+        Runtimes::new(config.node.role, &chain).map_err(NodeError::during("start a runtime"))?;
     let metrics = Arc::new(Metrics::new());
     let handle = Arc::new(SharedHandle::new(&chain, config.node, metrics.clone()));
     let registry = EpochRegistry::new(chain.clone());
