@@ -25,8 +25,9 @@ pub(crate) struct Producer {
     /// The `attempt` of the latest build. It starts at a random value, so that a producer that
     /// restarts does not repeat one, whatever its clock and its disk hold.
     attempt: u32,
-    /// When the epoch started, or a block of this producer with a batch last became final.
-    included_at: Instant,
+    /// When the epoch started, a block of this producer with a batch last became final, or the
+    /// producer last could not have produced one.
+    waiting_since: Instant,
     complaint: Ticker,
 }
 
@@ -39,7 +40,7 @@ impl Producer {
             is_building: false,
             request_limiter: RateLimiter::default(),
             attempt: u32::from_le_bytes(nonce.0.as_chunks().0[0]),
-            included_at: now,
+            waiting_since: now,
             complaint: Ticker::default(),
         }
     }
@@ -79,18 +80,18 @@ impl Producer {
 
     pub fn end_epoch(&mut self, context: &Context) {
         self.request = None;
-        self.included_at = context.now.monotonic;
+        self.waiting_since = context.now.monotonic;
     }
 
     pub fn handle_final_block(&mut self, context: &Context, block: &Block) {
         if block.header().producer == self.index && !block.batches().is_empty() {
-            self.included_at = context.now.monotonic;
+            self.waiting_since = context.now.monotonic;
         }
     }
 
     /// Builds the requested block once its slot has started and its parent is executed.
     pub fn advance(&mut self, context: &mut Context, replica: &Replica, demand: &mut Demand) {
-        self.complain_if_omitted(context);
+        self.complain_if_omitted(context, replica);
         self.request = self.request.or_else(|| self.predict_request(context, replica));
         self.requested_slot = self.request.map_or(self.requested_slot, |request| request.slot);
         let tree = replica.tree();
@@ -141,10 +142,15 @@ impl Producer {
     }
 
     /// Asks the validators for another leader if a batch has waited for the omission timeout while
-    /// no block of this producer became final.
-    fn complain_if_omitted(&mut self, context: &mut Context) {
+    /// no block of this producer became final. Its own partition or lag is no fault of the leader.
+    fn complain_if_omitted(&mut self, context: &mut Context, replica: &Replica) {
+        if context.connected_peers.len() < context.chain.quorum_threshold()
+            || !replica.is_caught_up(context.chain, context.timing)
+        {
+            self.waiting_since = context.now.monotonic;
+        }
         if let Some(admitted_at) = context.data.get_oldest_admission()
-            && context.is_due(admitted_at.max(self.included_at) + context.timing.omission_timeout)
+            && context.is_due(admitted_at.max(self.waiting_since) + context.timing.omission_timeout)
             && self.complaint.poll_tick(context, context.timing.resend_interval * 2)
         {
             context.send_to_role(Role::Validator, Message::Complaint);

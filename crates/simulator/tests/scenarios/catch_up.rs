@@ -168,3 +168,19 @@ fn false_claims_to_fetch_every_block_only_delay_a_region() -> TestResult {
     assert_catches_up(&mut cluster, &nodes, SECOND / 2)?;
     cluster.run_until_converged()
 }
+
+#[test]
+fn producer_that_returns_with_waiting_batches_ends_no_term() -> TestResult {
+    let mut cluster = start_cluster(ClusterConfig { load: FULL_LOAD, ..create_regional_config() })?;
+    let mut nodes = list_nodes(0..3, 0..7, 0..24);
+    nodes.retain(|&node| get_region(node) == 1);
+    let side = nodes.iter().map(|&node| node.into()).collect();
+    cluster.add_partition(&Partition { side, is_one_way: false, detection_time: Some(2 * SECOND) });
+    cluster.run_for_ms(12_000)?;
+    let statistics = cluster.get_data_statistics(producer(1)).and_then(|data| data.producer);
+    assert!(statistics.is_some_and(|statistics| statistics.oldest_batch_age > 7 * SECOND));
+    cluster.heal_partitions();
+    cluster.run_for_ms(10_000)?;
+    assert_eq!(cluster.final_blocks().iter().map(|entry| entry.term).max(), Some(Term(0)));
+    cluster.run_until_converged()
+}
