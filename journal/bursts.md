@@ -25,5 +25,30 @@ averages of 11 to 96, so the evidence is weak: the limit wins two pairs and lose
 | All | 2018, 3273, 829 | 6591, 9734, 4196 |
 | A quarter | 927, 1707, 1153 | 7730, 9835, 6058 |
 
-With 120,000 trades per process, one run each gave 1,893 and 1,180 ms. The aim of 800 ms is not reached. In that run the burst's first block had
-126,000 confirmations, twice as many as the next ones, and almost none of the others' trades. Why it lacked them is not known.
+With 120,000 trades per process, one run each gave 1,893 and 1,180 ms. In that run the burst's first block had 126,000 confirmations, twice as many as the
+next ones, and almost none of the others' trades.
+
+## Limiting what the streams hold of one signer
+
+A log of each seal and a profile of the nodes showed three causes:
+
+- A duplicate costs about three times as much as a new trade, because it reads a page of the index. The capacity that validators had estimated from small
+  blocks therefore gave the burst's first block 55,000 to 89,000 confirmations, and it was final after 540 to 960 ms.
+- The backlog limit was three times the size limit, which the file's first settlement had raised. All 18 nodes received and verified most of the 400,000
+  confirmations in the first second. The others' batches waited behind them in the streams, beyond the quorum position, so a block could lack all of them.
+- Each `submit` verified its 50,000 existing receipt files, in about 3 of its 5 CPU-seconds. It now compares their bytes first.
+
+The same command without CPU affinity, alternately. Only the figures within a row are comparable.
+
+| Change | Load average | Others' p99 before (ms) | After (ms) | Verdict |
+|---|---|---|---|---|
+| A signer's share is at most three times the latest blocks | 56 to 82 | 1311, 1044, 1692 | 1433, 1170, 944 | No gain: blocks of 14,000 still took 1.2 s while the nodes received the rest |
+| That, and a sixth of the capacity | 54 to 82 | The same | 1973, 780, 1434 | No gain |
+| All streams hold at most three of the latest blocks | 87 to 159 | 1603, 2236, 1809 | 1222, 1397, 977 | A variant of it failed the simulator's tests of saturated links |
+| They hold of one signer at most twice the last second's blocks | 31 to 40 | 749, 1333, 843 | 768, 735, 731 | Chosen |
+
+Forged batches count toward a signer's backlog, so a producer still streams a seventh of the limit whatever the other streams hold. With that exception
+three runs gave 757, 761 and 864 ms, at load averages of 22 to 32.
+
+It does not help 200,000 two-sided trades on a saturated host. At a load average of 75 the others' p99 was 1.8 to 2.7 s, and 2.1 s in one run without it. Once blocks exceed
+10,000 confirmations, clients use all producers, and their batches miss up to three blocks behind 0.5 MB of unacknowledged chunks.
