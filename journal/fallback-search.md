@@ -41,6 +41,14 @@ round trip through the leader, and the leader skipped ahead whenever the chain w
 at most 5 ms. At 25, 35 and 50 ms it missed 0, 6 and 15 slots of 120. A primary whose slot has started now builds as soon as it has
 replayed the proposed parent, which saves one delay, and no slot is missed at 45 ms. The delay, the build and the replay must still fit in 50 ms.
 
+## An overstated replay capacity stopped all trades
+
+In seed 400690 a Byzantine validator reported a high capacity and sent no valid vote, so the quorum needed a slow one that the size limit
+ignored. Every block of 5,000 confirmations lost to a fallback block, and a producer's own limit never fell below `base_block_size`.
+A scripted case settled no trade in 30 s. A producer now halves its limit without that floor from its second such loss in a row. One loss is
+not enough, because an ordinary stall would then slow the recovery. A faulty leader can use the rule to shrink blocks, which then grow
+by a quarter each. Counting only the capacities of recent signers was rejected by reasoning: a faulty validator can vote for the fallback blocks.
+
 ## Errors in the simulator
 
 - **Seed 101055** left 4,106 trades unsettled. The first guess was the 22 s that the client model needs to reach the honest producer. The
@@ -51,6 +59,8 @@ replayed the proposed parent, which saves one delay, and no slot is missed at 45
   before it came back, so it now avoids a refusing producer for only 4 s. With 100 ms blocks the model's batches also expired after 6 s, not 30 s.
 - **Seed 3001215** reported a vote without a replay. The validator had repeated an earlier vote to a new peer after it had loaded a snapshot.
   The checker now checks a vote when it first leaves, and requires only that a repetition is identical.
+- **A gap after a change of the node set**, in a search with six faulty producers in every schedule. The new quorum was loading its second snapshot.
+  P5 does not count a validator that is catching up, so the checker's 5 s now start at the last part that it has imported.
 - **Seed 717** kept its snapshot interval of 4 blocks with 60 ms blocks, so each snapshot was replaced before its download ended.
   The interval now scales with the block rate.
 - **Seed 51250** had 1,096 trades left after 30 s, with six faulty producers and a quorum that replays about 2,000 trades/s. It was still

@@ -7,7 +7,6 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 
 | Defect | Evidence |
 |---|---|
-| A faulty validator that reports a high replay capacity can make the quorum depend on a slow one. If that needs over 1 s for `base_block_size`, few regular blocks are final | One simulated schedule left 5,399 trades unsettled after 30 s |
 | If every producer takes 450 ms, slots are missed once the network delay, the build and the replay together exceed 50 ms | Reasoning: each block needs its parent |
 | A chain that is two slots behind can discard a block that takes over 200 ms, because its slot expires first | [Simulator trace](trade-starvation.md#asking-every-producer-after-a-fallback-block) |
 | Slots are missed when the leader and the producers are paused at the same instant, against P6 | `worst-case-paused` missed 3 on [release 0.1.0](baseline-0.1.0.md#fault-scenarios-on-loopback) |

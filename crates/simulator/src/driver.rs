@@ -144,6 +144,10 @@ impl Cluster {
         let now = self.now();
         let host = &mut self.hosts[index];
         self.trace.record_event(now, host.id, &event);
+        // P5 counts a validator only once it has caught up.
+        if matches!(event, Event::Imported(_, Ok(_))) && host.id.node.role == Role::Validator {
+            host.undisturbed_since = now;
+        }
         if let Event::Executed(report) = &event {
             self.checker.record_execution(host.id.node, report);
         }

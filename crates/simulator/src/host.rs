@@ -83,7 +83,7 @@ pub struct Host {
     /// Counts the starts, so that a process receives no input of an earlier one.
     pub incarnation: u32,
     pub clock_offset_ms: i64,
-    /// When the process last started, resumed or had its clock set.
+    /// When the process last started, resumed, had its clock set or, as a validator, imported a part of a snapshot.
     pub undisturbed_since: Duration,
     /// When the disk last went from no safety record to one.
     pub has_record_since: Duration,

@@ -166,3 +166,16 @@ fn large_backup_block_gets_its_certificate_before_a_fallback_block_replaces_it()
     assert!(cluster.count_decisions(Decision::Replacement(ReplacementReason::BackupBlock)) > 0);
     Ok(())
 }
+
+/// The quorum needs a validator that takes over 2 s for a block of the reported capacity.
+#[test]
+fn blocks_shrink_although_a_byzantine_validator_overstates_the_replay_capacity() -> TestResult {
+    let config = ClusterConfig { participant_count: 24, ..create_config(4) }
+        .with_fault([validator(2)], Fault::Invalid)
+        .with_fault([validator(3)], Fault::SlowReplay(SECOND));
+    let mut cluster = start_cluster(config)?;
+    cluster.add_burst(&Market { uses_agent: true, ..Market::new(0..24, 0) }, 8_000);
+    cluster.run_until_converged()?;
+    assert!(cluster.count_decisions(Decision::Replacement(ReplacementReason::FallbackBlock)) > 1);
+    Ok(())
+}
