@@ -25,7 +25,8 @@ Two of the next 16,000 seeds, 22604 and 28091, missed a slot with a withholding 
 650 ms. In the other the backup's block held batches that it had streamed to half of the validators. P6 covers dead and slow producers, so
 the checker accepts a fallback block when the faulty producer withholds, equivocates or sends invalid blocks.
 In seed 207221 a producer whose clock was 27 s ahead built nothing and complained. The new leader proposed a fallback block after its
-900 ms, before it asked the backups. The checker accepts that too.
+900 ms, before it asked the backups. The checker accepts that too, and seed 407612: a restarted primary built 610 ms into its slot,
+when it had connected only to the leaders.
 
 ## The safety record did not prove its term
 

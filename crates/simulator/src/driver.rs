@@ -149,7 +149,7 @@ impl Cluster {
             host.undisturbed_since = now;
         }
         if let Event::Executed(report) = &event {
-            self.checker.record_execution(host.id.node, report);
+            self.checker.record_execution(now, host.id.node, report);
         }
         let id = host.id;
         let is_honest = host.is_honest;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hinterland_consensus::Fault;
 use hinterland_types::testing::FIXTURE_GENESIS_TIME;
-use hinterland_types::{Height, Parameters, Role, TradeId};
+use hinterland_types::{BlockHeader, Height, Parameters, Role, TradeId};
 
 use super::{Checker, FinalBlock, Violation};
 use crate::host::Host;
@@ -12,6 +12,8 @@ use crate::host::Host;
 pub const MAX_FINALITY_GAP: Duration = Duration::from_secs(5);
 /// How long after the last other disruption every slot must have a block.
 const SLOT_SETTLING_TIME: Duration = Duration::from_secs(3);
+/// The time per block up to which a producer keeps its slots.
+const MAX_BLOCK_TIME: Duration = Duration::from_millis(450);
 
 /// Returns the time since which `count` of the intervals that start at `starts` have overlapped.
 fn find_overlap_start(starts: impl Iterator<Item = Duration>, count: usize) -> Option<Duration> {
@@ -75,6 +77,14 @@ impl Checker {
         starts.into_iter().max()
     }
 
+    pub(super) fn record_build(&mut self, now: Duration, header: &BlockHeader) {
+        let deadline = self.chain.get_slot_start(header.slot) + MAX_BLOCK_TIME;
+        let is_primary = header.producer == self.chain.get_producer(header.slot, 0);
+        if is_primary && !header.is_fallback() && FIXTURE_GENESIS_TIME + now > deadline {
+            self.late_slot = Some(header.slot);
+        }
+    }
+
     /// Records the first publication of the next block, and returns the trades that it settles.
     pub fn publish_block(
         &mut self,
@@ -88,7 +98,9 @@ impl Checker {
         let settled = std::mem::take(settled);
         // After a faulty producer's complaint, the new leader has to detect its fault again.
         let may_fall_back = |parent: &FinalBlock| {
-            (self.has_complaint && term != parent.term) || has_byzantine_producer(hosts)
+            (self.has_complaint && term != parent.term)
+                || self.late_slot == Some(block.header().slot)
+                || has_byzantine_producer(hosts)
         };
         if let Some(parent) = self.final_blocks.last()
             && self.checks_slots

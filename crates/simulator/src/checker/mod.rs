@@ -14,7 +14,7 @@ use hinterland_consensus::{
 };
 use hinterland_ledger::{Ledger, MemoryIndex};
 use hinterland_types::{
-    Block, BlockId, Chain, Epoch, Evidence, FinalizedBlock, Height, NodeId, NodeStatus, Term,
+    Block, BlockId, Chain, Epoch, Evidence, FinalizedBlock, Height, NodeId, NodeStatus, Slot, Term,
     TradeId, View, VoteData,
 };
 
@@ -69,6 +69,8 @@ pub struct Checker {
     pub checks_slots: bool,
     /// Whether a validator has timed out on a producer's complaint.
     has_complaint: bool,
+    /// The latest slot whose primary has built its block later than P6 allows.
+    late_slot: Option<Slot>,
 }
 
 impl Checker {
@@ -90,6 +92,7 @@ impl Checker {
             snapshot_count: 0,
             checks_slots: true,
             has_complaint: false,
+            late_slot: None,
         }
     }
 
@@ -115,9 +118,15 @@ impl Checker {
         history.votes.clear();
     }
 
-    pub fn record_execution(&mut self, node: NodeId, report: &ExecutionReport) {
-        if let ExecutionReport::Replayed { block, result: Ok(()) } = report {
-            self.get_history(node).replayed.insert(block.id());
+    pub fn record_execution(&mut self, now: Duration, node: NodeId, report: &ExecutionReport) {
+        match report {
+            ExecutionReport::Replayed { block, result: Ok(()) } => {
+                self.get_history(node).replayed.insert(block.id());
+            }
+            ExecutionReport::Built { result: Ok(block), .. } => {
+                self.record_build(now, block.header());
+            }
+            _ => {}
         }
     }
 
