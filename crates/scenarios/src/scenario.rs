@@ -97,6 +97,8 @@ pub enum Target {
     NoBackupBlock,
     /// `leader-0` leads at the start of the load and not at its end.
     LeaderIsReplaced,
+    /// `LeaderIsReplaced`, or else the p99 is within the limit, because other collectors form the certificates.
+    LeaderIsReplacedOrP99(u64),
     /// No honest node is ever more than this many blocks behind, unless it was killed or paused.
     MaxLag(u64),
     /// In the last half of the run, blocks hold fewer trades on average than a slot's load.

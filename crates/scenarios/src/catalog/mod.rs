@@ -171,7 +171,7 @@ fn list_leader_scenarios(Topology { leaders, .. }: &Topology) -> Vec<Scenario> {
         ]),
         Scenario::new("leader-slow", [Run(20)])
             .with_faults(assign_faults(&first(), &[Slow(Duration::from_millis(700))]))
-            .with_targets([LeaderIsReplaced, NoBackupBlock]),
+            .with_targets([LeaderIsReplacedOrP99(1_000), NoBackupBlock]),
         // A leader that is mute from its launch is replaced before the load starts, so the mute
         // one is the successor of a killed one.
         Scenario::new("leader-mute", [Run(5), Kill(first()), Run(15)])

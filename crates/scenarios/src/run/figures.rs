@@ -90,6 +90,10 @@ impl<'a> Figures<'a> {
                     leaders.first() == Some(&first_leader) && leaders.last() != Some(&first_leader);
                 check_condition(is_replaced, &format!("the leaders were {leaders:?}"))
             }
+            Target::LeaderIsReplacedOrP99(limit) => {
+                self.find_miss(Target::LeaderIsReplaced, allowance_ms)?;
+                self.find_miss(Target::P99(limit), allowance_ms)
+            }
             Target::MaxLag(limit) => check_limit(self.compute_max_lag(), limit),
             Target::SmallerBlocks => {
                 let middle = Timestamp(load.start_unix_ms.0.midpoint(load.end_unix_ms.0));
