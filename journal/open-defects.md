@@ -17,9 +17,7 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 
 | Defect | Evidence |
 |---|---|
-| Five simulator scenarios miss their limits: flooding producers, slow forwarding, deceiving relays, halved links and a Zipf-distributed overload | [Simulator](data-path-findings.md#missed-targets) |
 | Links of 10 Mbit/s collapse under seven saturated streams | [Simulator](data-path-findings.md#saturated-links-made-every-block-later-than-the-last), not measured again |
-| An agent that floods and withholds its own confirmations throttles its honest counterparties | Reasoning. Release 0.1.0 had a [remedy for a few victims](counterparty-pacing.md#a-member-that-withholds-its-confirmations) |
 | While the CPU is saturated, a burst of 200,000 two-sided trades raises the other parties' p99 to between 1.8 and 2.7 s at one site, against 800 ms. Resubmissions leave it at 757 to 864 ms | [Loopback](bursts.md#limiting-what-the-streams-hold-of-one-signer), on a busy host |
 | One-core validators behind tunnels have not carried 30,000 trades/s | [Separate machines](flow-control.md#what-limited-it-at-30000-tradess) |
 | At 50,000 trades/s a receipt takes 478 ms from finality to its client, and p99 is 3.4 s | Separate machines. The feed has not been profiled |

@@ -15,7 +15,7 @@ use crate::{Acknowledgement, DataMessage};
 /// The smallest limit on a block, in confirmations.
 pub(crate) const MIN_SIZE_LIMIT: u32 = 200;
 /// Progress that is small beside the window is reported after this long, and not every period.
-const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(200);
+pub(crate) const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(200);
 /// An unchanged report is repeated at this interval, for a producer that has missed it.
 const REPETITION_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -61,7 +61,8 @@ impl Acknowledger {
         if context.now() < self.get_deadline(context) {
             return;
         }
-        (self.sent_at, self.new_bytes) = (context.now(), None);
+        self.sent_at = context.now();
+        self.new_bytes = None;
         let positions = store.streams.iter().map(|(&id, stream)| (id, stream.position)).collect();
         let acknowledgement =
             Acknowledgement { positions, replay_capacity: self.capacity.estimate };
@@ -122,5 +123,29 @@ mod tests {
     fn estimate_recovers_at_once_from_one_overrun_and_by_an_eighth_from_two() {
         let replays = [(6_000, 600), (4_000, 40), (40_000, 800), (20_000, 40)];
         assert_eq!(list_estimates(&replays), [4_000, 40_000, 20_000, 22_500]);
+    }
+
+    #[test]
+    fn one_full_block_sets_the_estimate_to_what_is_replayed_within_the_budget() {
+        for size in [3_000, 100_000] {
+            assert_eq!(list_estimates(&[(size, (size / 5).into())]), [2_000]);
+        }
+    }
+
+    #[test]
+    fn small_block_raises_the_estimate_no_further_than_it_proves() {
+        assert_eq!(list_estimates(&[(400, 100), (400, 20)]), [6_000, 8_000]);
+    }
+
+    #[test]
+    fn estimate_grows_freely_again_16_blocks_after_an_overrun() {
+        let replays = [&[(6_000, 800), (3_000, 1_000)], &[(1_200, 400); 14][..], &[(1_200, 40)]];
+        assert_eq!(list_estimates(&replays.concat())[15..], [1_200, 12_000]);
+    }
+
+    #[test]
+    fn estimate_stays_between_the_minimum_and_max_block_size() {
+        let expected = [MIN_SIZE_LIMIT, Parameters::default().max_block_size];
+        assert_eq!(list_estimates(&[(300, 60_000), (u32::MAX, 0)]), expected);
     }
 }

@@ -125,7 +125,8 @@ impl Assembler {
         manifest: Arc<Manifest>,
     ) {
         let header = &manifest.header.header;
-        let (key, now) = ((header.height, header.compute_id()), context.now());
+        let key = (header.height, header.compute_id());
+        let now = context.now();
         let cost = context.chain.parameters().block_interval() / MAX_MANIFESTS_PER_INTERVAL;
         if sender != header.producer.into()
             || header.height <= self.final_height
@@ -243,11 +244,13 @@ impl Assembler {
         if self.is_idle() && self.required_blocks.is_empty() {
             return;
         }
-        let (now, network_delay) = (context.now(), context.get_network_delay());
+        let now = context.now();
+        let network_delay = context.get_network_delay();
         self.assemblies.retain(|key, assembly| {
             self.required_blocks.contains(key) || now < assembly.started_at + MAX_ASSEMBLY_TIME
         });
-        let repair_delay = fetcher.repair_delay();
+        // A block cannot wait for a long queue, and holds few chunks that are still in one.
+        let repair_delay = fetcher.repair_delay().min(context.get_slot_budget() / 2);
         let mut request_items =
             |origins: &[NodeId], delay, items: &mut dyn Iterator<Item = Item>| {
                 let demand = Demand { origins, delay, max_pending_count: MAX_PENDING_REQUESTS };
@@ -289,7 +292,8 @@ impl Assembler {
 
 /// Returns `None` if the manifest is malformed or names an unknown stream.
 fn list_missing_chunks(store: &ChunkStore, manifest: &Manifest) -> Option<BTreeSet<ChunkId>> {
-    let (mut missing, mut end_indexes) = (BTreeSet::new(), BTreeMap::new());
+    let mut missing = BTreeSet::new();
+    let mut end_indexes = BTreeMap::new();
     for range in &manifest.ranges {
         let chunks = &store.streams.get(&range.stream)?.chunks;
         let previous_end = end_indexes.insert(range.stream, range.indexes.end).unwrap_or(0);

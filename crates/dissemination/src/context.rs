@@ -53,7 +53,8 @@ impl Context {
     pub fn enter_epoch(&mut self, chain: Arc<Chain>, topology: Arc<Topology>) {
         self.group_peers.clone_from(&self.peers);
         self.group_peers.retain(|&peer| topology.share_group(self.node, peer));
-        (self.chain, self.topology) = (chain, topology);
+        self.chain = chain;
+        self.topology = topology;
     }
 
     pub fn set_connected(&mut self, peer: NodeId, is_connected: bool) {

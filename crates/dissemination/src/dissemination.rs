@@ -48,8 +48,6 @@ pub struct Dissemination {
     server: Server,
     acknowledger: Option<Acknowledger>,
     producer: Option<Producer>,
-    /// Whether the set of missing items may have changed since the fetcher's last pass.
-    needs_fetch_pass: bool,
     cleanup_at: Instant,
 }
 
@@ -68,7 +66,6 @@ impl Dissemination {
             server: Server::default(),
             acknowledger: node.as_validator().map(|_| Acknowledger::new(chain.parameters())),
             producer: node.as_producer().map(create_producer),
-            needs_fetch_pass: false,
             cleanup_at: Instant::default(),
             context: Context::new(chain, topology, directory, node, time),
         }
@@ -110,8 +107,9 @@ impl Dissemination {
     ) -> Result<(), DataError> {
         let Self { context, store, assembler, fetcher, .. } = self;
         let now = context.now();
-        self.needs_fetch_pass |=
-            !matches!(message, DataMessage::Acknowledgement(_) | DataMessage::Request(_));
+        if !matches!(message, DataMessage::Acknowledgement(_) | DataMessage::Request(_)) {
+            fetcher.schedule_pass();
+        }
         match message {
             DataMessage::StreamStatus(status) => {
                 if sender == status.stream.producer.into() {
@@ -158,9 +156,9 @@ impl Dissemination {
         chunk: Arc<Chunk>,
         duty: RelayDuty,
     ) -> Result<(), DataError> {
-        let (id, item) = (chunk.id(), Item::Chunk(chunk.id()));
+        let id = chunk.id();
+        let item = Item::Chunk(chunk.id());
         let Some(stream) = self.store.streams.get(&id.stream) else { return Ok(()) };
-        let was_requested = self.fetcher.was_requested(&item);
         match stream.chunks.get(&id.index) {
             Some(stored) => {
                 self.context.counters.duplicate_chunk_count += 1;
@@ -175,9 +173,10 @@ impl Dissemination {
             None => return Err(DataError::for_chunk(id)),
         }
         let Some(stored) = self.store.find_chunk_mut(id) else { return Ok(()) };
-        // The fetcher forgets a chunk once it has arrived, so only the first copy sets this.
+        // Only the first copy finds the request.
+        let was_requested = self.fetcher.remove_item(&item);
         if std::mem::replace(&mut stored.was_requested, was_requested) {
-            self.fetcher.record_needless_repair();
+            self.fetcher.record_needless_repair(duty);
         }
         let announcement_delay = self.fetcher.repair_delay() * 3 / 4;
         self.relay.handle_copy(&mut self.context, stored, (sender, duty), announcement_delay);
@@ -233,7 +232,9 @@ impl Dissemination {
 
     /// Replaces the blocks that consensus needs and lacks. `likely_holder` is asked for them first.
     pub fn set_required_blocks(&mut self, blocks: &[BlockKey], likely_holder: NodeId) {
-        self.needs_fetch_pass |= self.assembler.set_required_blocks(blocks, likely_holder);
+        if self.assembler.set_required_blocks(blocks, likely_holder) {
+            self.fetcher.schedule_pass();
+        }
     }
 
     /// Records that the replay of a valid block took `duration`.
@@ -246,7 +247,7 @@ impl Dissemination {
     pub fn handle_final_block(&mut self, block: &Arc<Block>) {
         self.assembler.set_final_height(block.header().height);
         self.server.record_final_block(block);
-        self.needs_fetch_pass = true;
+        self.fetcher.schedule_pass();
         if let Some(producer) = &mut self.producer {
             producer.handle_final_block(&mut self.context, &mut self.store, block);
         }
@@ -298,7 +299,9 @@ impl Dissemination {
         if now >= self.cleanup_at {
             self.cleanup_at = now + CLEANUP_INTERVAL;
             store.remove_obsolete_chunks(now);
-            self.needs_fetch_pass |= !self.assembler.is_idle();
+            if !self.assembler.is_idle() {
+                self.fetcher.schedule_pass();
+            }
             if let Some(producer) = &mut self.producer {
                 producer.remove_dropped_chunks(store);
             }
@@ -308,9 +311,7 @@ impl Dissemination {
         if let Some(acknowledger) = &mut self.acknowledger {
             acknowledger.send_if_due(context, store);
         }
-        if std::mem::take(&mut self.needs_fetch_pass)
-            || self.fetcher.get_deadline().is_some_and(|at| now >= at)
-        {
+        if self.fetcher.get_deadline().is_some_and(|at| now >= at) {
             self.request_missing_items();
         }
         let deadlines = [
@@ -344,7 +345,7 @@ impl Dissemination {
             let items = missing.map(|index| Item::Chunk(ChunkId { stream: id, index }));
             fetcher.request_items(context, demand, items);
         }
-        fetcher.end_pass();
+        fetcher.end_pass(context.now());
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

@@ -8,16 +8,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hinterland_types::clock::Instant;
-use hinterland_types::{Hash, NodeId};
+use hinterland_types::{Hash, NodeId, Role};
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::context::Context;
-use crate::{DataMessage, Item};
+use crate::{DataMessage, Item, RelayDuty};
 
 const MIN_REPAIR_DELAY: Duration = Duration::from_millis(20);
-const MAX_REPAIR_DELAY: Duration = Duration::from_millis(400);
+/// The transport drops a chunk that has been queued for this long.
+const MAX_REPAIR_DELAY: Duration = Duration::from_secs(1);
 /// The wait after the first refusal. It doubles with each of the next five.
 const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 /// Beyond this many attempts an item probably does not exist, and the later ones of its stream or
@@ -27,6 +28,9 @@ const MAX_CONCURRENT_ATTEMPTS: u32 = 6;
 const AVOIDANCE_TIME: Duration = Duration::from_secs(2);
 /// The most peers that are asked for a payload index at once. A third of them may never answer.
 const MAX_FAN_OUT: usize = 8;
+/// A pass is followed by a pause of 1 ms per this many items. That is about 100 times their processor
+/// time, so a node that lags does not lag further by listing what it lacks.
+const ITEMS_PER_PAUSE_MS: u64 = 25;
 
 #[derive(Default)]
 struct Request {
@@ -57,7 +61,9 @@ pub(crate) struct Demand<'a> {
 
 pub(crate) struct Fetcher {
     requests: BTreeMap<Item, Request>,
+    /// When a request is due, or the missing items may have changed.
     deadline: Option<Instant>,
+    paused_until: Instant,
     repair_delay: Duration,
     avoidance_expiries: BTreeMap<NodeId, Instant>,
     random: ChaCha8Rng,
@@ -68,6 +74,7 @@ impl Fetcher {
         Self {
             requests: BTreeMap::new(),
             deadline: None,
+            paused_until: Instant::default(),
             repair_delay: MIN_REPAIR_DELAY,
             avoidance_expiries: BTreeMap::new(),
             random: ChaCha8Rng::from_seed(seed.0),
@@ -84,10 +91,11 @@ impl Fetcher {
         self.repair_delay = (self.repair_delay * 255 / 256).max(MIN_REPAIR_DELAY);
     }
 
-    /// Lengthens it by 1/8 for a requested chunk that has arrived twice. The two balance when about
-    /// 3% of the chunks do, so repairs cannot add more than that to a congested link.
-    pub fn record_needless_repair(&mut self) {
-        self.repair_delay = (self.repair_delay * 9 / 8).min(MAX_REPAIR_DELAY);
+    /// Lengthens it for the second copy of a requested chunk. A relay's copy has waited in a queue, and
+    /// adds half, which balances the shortening at 1% of the chunks. A second answer adds an eighth.
+    pub fn record_needless_repair(&mut self, duty: RelayDuty) {
+        let divisor = if duty == RelayDuty::Repair { 8 } else { 2 };
+        self.repair_delay = (self.repair_delay + self.repair_delay / divisor).min(MAX_REPAIR_DELAY);
     }
 
     pub fn is_missing(&self, item: &Item) -> bool {
@@ -122,16 +130,29 @@ impl Fetcher {
         request.pending_peers.retain(|&peer| peer != sender);
     }
 
+    /// Forgets `item`, which has arrived, and returns whether a peer has been asked for it.
+    pub fn remove_item(&mut self, item: &Item) -> bool {
+        self.requests.remove(item).is_some_and(|request| request.attempt_count > 0)
+    }
+
+    /// Notes that the missing items may have changed.
+    pub fn schedule_pass(&mut self) {
+        self.deadline = Some(Instant::default());
+    }
+
+    /// Returns when the next pass is due.
     pub fn get_deadline(&self) -> Option<Instant> {
-        self.deadline
+        self.deadline.map(|deadline| deadline.max(self.paused_until))
     }
 
     pub fn begin_pass(&mut self) {
         self.deadline = None;
     }
 
-    pub fn end_pass(&mut self) {
+    pub fn end_pass(&mut self, now: Instant) {
         self.requests.retain(|_, request| std::mem::take(&mut request.is_named));
+        self.paused_until =
+            now + Duration::from_millis(self.requests.len() as u64 / ITEMS_PER_PAUSE_MS);
         if self.requests.is_empty() {
             // Frees the root node, which `retain` keeps.
             self.requests.clear();
@@ -145,7 +166,8 @@ impl Fetcher {
         demand: Demand,
         items: impl IntoIterator<Item = Item>,
     ) {
-        let (now, mut pending_count) = (context.now(), 0);
+        let now = context.now();
+        let mut pending_count = 0;
         let mut requests = std::mem::take(&mut self.requests);
         for item in items {
             let request = requests.entry(item.clone());
@@ -182,14 +204,17 @@ impl Fetcher {
         item: &Item,
         request: &mut Request,
     ) {
-        let (now, network_delay) = (context.now(), context.get_network_delay());
+        let now = context.now();
+        let network_delay = context.get_network_delay();
         let origins: Vec<_> =
             demand.origins.iter().copied().filter(|&o| context.is_connected(o)).collect();
         let origin = origins.get(request.origin_attempt_count % origins.len().max(1)).copied();
         let turn_at =
-            request.missing_since + demand.delay + network_delay / 2 * get_rank(context, item);
-        let is_origin_due =
-            request.attempt_count > 0 && !request.was_origin_asked_last && now >= turn_at;
+            request.missing_since + demand.delay + network_delay / 4 * get_rank(context, item);
+        // What a producer lacks at its slot misses the block.
+        let is_turn =
+            context.node.role == Role::Producer || (request.attempt_count > 0 && now >= turn_at);
+        let is_origin_due = is_turn && !request.was_origin_asked_last;
         request.announcers.retain(|&announcer| context.is_connected(announcer));
         let mut peers = match (item, request.announcers.pop()) {
             (_, Some(announcer)) => vec![announcer],

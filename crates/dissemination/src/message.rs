@@ -71,6 +71,8 @@ pub enum RelayDuty {
     Forward,
     /// Announces the chunk, unless the first relay's copy arrives soon.
     Announce,
+    /// Nothing, because the chunk answers a request.
+    Repair,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

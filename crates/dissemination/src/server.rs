@@ -56,7 +56,7 @@ impl Server {
         let answer = match &item {
             Item::Chunk(id) => store.find_chunk(*id).map(|stored| {
                 (
-                    DataMessage::Chunk(stored.chunk.clone(), RelayDuty::None),
+                    DataMessage::Chunk(stored.chunk.clone(), RelayDuty::Repair),
                     stored.chunk.payload.len(),
                 )
             }),
@@ -95,7 +95,8 @@ fn create_index(block: &Block) -> (DataMessage, usize) {
 
 /// Returns the answer and about its length.
 fn collect_batches(block: &Block, item: &Item, indexes: &[u32]) -> (DataMessage, usize) {
-    let (mut batches, mut byte_count) = (Vec::new(), size_of_val(indexes));
+    let mut batches = Vec::new();
+    let mut byte_count = size_of_val(indexes);
     for batch in indexes.iter().map_while(|&index| block.batches().get(index as usize)) {
         if byte_count > MAX_ANSWER_BYTES {
             break;

@@ -33,6 +33,7 @@ fn estimate_bytes(batch: &Batch) -> usize {
 pub(crate) struct StoredChunk {
     pub chunk: Arc<Chunk>,
     pub digest: Hash,
+    /// In the node's own stream, when the chunk was sent.
     pub arrived_at: Instant,
     /// Whether this chunk ends a run that the store has decoded.
     has_batches: bool,

@@ -57,7 +57,8 @@ impl ScriptedStream {
         mut header: ChunkHeader,
         payload: Vec<u8>,
     ) -> Arc<Chunk> {
-        (header.id.stream, header.payload_digest) = (self.id(), compute_payload_digest(&payload));
+        header.id.stream = self.id();
+        header.payload_digest = compute_payload_digest(&payload);
         let signature = chain.sign(&self.writer.key, &header);
         Arc::new(Chunk::new(SignedChunkHeader { header, signature }, payload))
     }

@@ -89,7 +89,8 @@ impl Verifier {
         if self.get_deadline().is_none_or(|due_at| context.now() < due_at) {
             return;
         }
-        let (mut runs, mut batch_count) = (Vec::new(), 0);
+        let mut runs = Vec::new();
+        let mut batch_count = 0;
         while batch_count < MAX_TASK_BATCHES
             && let Some(id) = self.queue.pop_front()
         {
@@ -99,7 +100,8 @@ impl Verifier {
             }
         }
         self.is_running = true;
-        let (chain, directory) = (context.chain.clone(), context.directory.clone());
+        let chain = context.chain.clone();
+        let directory = context.directory.clone();
         context.outputs.push_back(Output::Verify(VerificationTask { chain, directory, runs }));
     }
 

@@ -7,9 +7,12 @@ mod outcomes;
 mod pool;
 mod queue;
 mod quorum;
+mod saturation;
 mod selection;
 mod stream;
 mod surplus;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -26,8 +29,8 @@ use self::pool::Pool;
 use self::queue::{Queue, QueuedBatch};
 pub(crate) use self::quorum::BASE_WINDOW_BYTES;
 use self::quorum::QuorumTracker;
-use self::selection::{Selection, create_manifest, limit_signers, reduce_to_limit};
-use self::stream::OwnStream;
+use self::selection::{Selection, create_manifest, reduce_to_limits};
+use self::stream::{OwnStream, Relays};
 use self::surplus::Surpluses;
 use crate::acknowledgement::MIN_SIZE_LIMIT;
 use crate::context::Context;
@@ -103,14 +106,14 @@ impl Producer {
         context.send_message(peers, DataMessage::StreamStatus(self.stream.create_status()));
     }
 
-    /// The queues hold about one second of the stream. A signer that is ahead of its counterparties
-    /// leaves most of that to them.
+    /// The queues hold about one second of the stream.
     pub fn submit_batch(
         &mut self,
         context: &mut Context,
         batch: Arc<Batch>,
     ) -> Result<(), SubmissionError> {
-        let (signer, length) = (batch.signer(), batch.encoded_length());
+        let signer = batch.signer();
+        let length = batch.encoded_length();
         if length > MAX_RUN_CHUNKS * MAX_CHUNK_BYTES {
             return Err(BatchError::TooLarge { length }.into());
         }
@@ -120,11 +123,8 @@ impl Producer {
             return Ok(());
         }
         let capacity_bytes = BASE_WINDOW_BYTES + self.quorum.get_bytes_per_s(self.stream.id);
-        let is_ahead = batch.transaction().is_none() && self.surpluses.is_ahead(context, signer);
-        if !self
-            .queue
-            .has_capacity(signer, if is_ahead { capacity_bytes / 2 } else { capacity_bytes })
-        {
+        if !self.queue.has_capacity(&batch, capacity_bytes) {
+            self.surpluses.record_refusal(context);
             context.counters.refused_batch_count += 1;
             return Err(SubmissionError::Overloaded {
                 signer,
@@ -135,7 +135,7 @@ impl Producer {
             self.flush_at = context.now() + get_flush_delay(context);
         }
         let queued = QueuedBatch { batch, admitted_at: context.now() };
-        self.queue.push_batch(queued, |signer| self.surpluses.get_cost(context, signer));
+        self.queue.push_batch(queued);
         Ok(())
     }
 
@@ -231,7 +231,7 @@ impl Producer {
         self.queue.remove_matching(|batch| {
             self.pool.is_executed(batch) || is_expired(&context.chain, batch, header.slot.next())
         });
-        self.surpluses.apply_decay();
+        self.surpluses.handle_final_block(context.now(), header.confirmation_count);
         self.outcomes.handle_final_block(context, block);
 
         let oldest = self.pool.iter_stream(self.stream.id, 0).next();
@@ -250,51 +250,65 @@ impl Producer {
 
     pub fn advance(&mut self, context: &mut Context, store: &mut ChunkStore) {
         self.stream.send_status_if_due(context, store);
-        self.quorum.update_if_due(context, store);
+        if self.quorum.update_if_due(context, store) {
+            let id = self.stream.id;
+            let (unacknowledged_bytes, window_bytes) =
+                self.get_flow(context, id, &store.streams[&id]);
+            self.quorum.update_saturation(context, id, unacknowledged_bytes >= window_bytes / 2);
+        }
         if context.now() >= self.resume_at {
             self.resume_at = context.now() + DEFERRAL_TIME;
-            self.queue.resume_deferred(|signer| self.surpluses.get_cost(context, signer));
+            self.queue.resume_deferred();
         }
         let min_bytes = if context.now() >= self.flush_at { 1 } else { MAX_CHUNK_BYTES };
         self.send_queued_batches(context, store, min_bytes);
     }
 
-    /// Sends runs while the queue holds `min_bytes` and the window has room.
+    /// Sends chunks while the window has room, and begins a new run if the queue holds `min_bytes`.
     fn send_queued_batches(
         &mut self,
         context: &mut Context,
         store: &mut ChunkStore,
         min_bytes: usize,
     ) {
-        if self.queue.ready_bytes() < min_bytes {
+        if self.queue.ready_bytes() < min_bytes && !self.stream.has_unsent_chunk() {
             return;
         }
+        let id = self.stream.id;
         let (mut unacknowledged_bytes, window_bytes) =
-            self.get_flow(context, self.stream.id, &store.streams[&self.stream.id]);
-        while self.queue.ready_bytes() >= min_bytes && unacknowledged_bytes < window_bytes {
-            let batches = self.take_run(context);
-            if batches.is_empty() {
-                return;
+            self.get_flow(context, id, &store.streams[&id]);
+        let mut relays = None;
+        while unacknowledged_bytes < window_bytes {
+            if !self.stream.has_unsent_chunk() {
+                if self.queue.ready_bytes() < min_bytes {
+                    return;
+                }
+                let batches = self.take_run(context);
+                if batches.is_empty() {
+                    return;
+                }
+                let run = self.stream.write_run(context, store, batches);
+                self.pool.insert_run(context.now(), &run, true);
+                run.batches.iter().for_each(|batch| self.surpluses.record_batch(context, batch));
             }
-            let run = self.stream.send_run(context, store, &self.quorum, batches);
-            self.pool.insert_run(context.now(), &run, true);
-            for batch in &run.batches {
-                unacknowledged_bytes += batch.encoded_length();
-                self.surpluses.record_batch(context, batch);
-            }
+            let relays = relays.get_or_insert_with(|| {
+                Relays::select(context, &self.quorum, id, &store.streams[&id])
+            });
+            unacknowledged_bytes += self.stream.send_chunk(context, store, relays);
         }
     }
 
     /// Takes the next batches that fit into one chunk, or one larger batch.
     fn take_run(&mut self, context: &Context) -> Vec<Arc<Batch>> {
-        let (mut batches, mut byte_count) = (Vec::<Arc<Batch>>::new(), 0);
+        let mut batches = Vec::<Arc<Batch>>::new();
+        let mut byte_count = 0;
         let backlog_limit = self.get_backlog_limit(context);
-        while let Some((turn, next)) =
-            self.queue.peek_batch(|signer| self.may_extend_backlog(context, signer, backlog_limit))
-            && (batches.is_empty() || byte_count + next.encoded_length() <= MAX_CHUNK_BYTES)
+        while let Some((turn, next)) = self.queue.peek_batch(|batch| {
+            self.may_extend_backlog(context, batch.signer(), backlog_limit)
+                .then(|| self.surpluses.get_excess(context, batch))
+        }) && (batches.is_empty() || byte_count + next.encoded_length() <= MAX_CHUNK_BYTES)
         {
-            let queued =
-                self.queue.take_batch(turn, |signer| self.surpluses.get_cost(context, signer));
+            let queued = self.queue.take_batch(turn);
             if self.must_defer(context, &queued.batch, &batches) {
                 self.queue.defer_batch(queued);
             } else {
@@ -354,10 +368,13 @@ impl Producer {
 
     /// Returns the bytes of `stream` beyond its quorum position, and its window.
     pub fn get_flow(&self, context: &Context, id: StreamId, stream: &Stream) -> (usize, usize) {
-        (
-            stream.count_bytes(self.quorum.get_position(id)..u64::MAX),
-            self.quorum.get_window_bytes(context, id),
-        )
+        let indexes = self.quorum.get_position(id)..self.get_sent_count(id);
+        (stream.count_bytes(indexes), self.quorum.get_window_bytes(context, id))
+    }
+
+    /// Returns the index from which the chunks of the stream `id` are known to be unsent.
+    fn get_sent_count(&self, id: StreamId) -> u64 {
+        if id == self.stream.id { self.stream.count_sent_chunks() } else { u64::MAX }
     }
 
     /// Returns the least of what a quorum replays in time, what this producer's late blocks allow, and
@@ -373,24 +390,20 @@ impl Producer {
 
     /// Returns the index from which a block may include no run of the stream `id`.
     fn get_inclusion_limit(&self, context: &Context, id: StreamId, stream: &Stream) -> u64 {
-        let position = self.quorum.get_position(id);
-        match self.outcomes.get_reliance(context.now()) {
-            Reliance::None if id != self.stream.id => 0,
-            // The next producer needs the whole block, so each block would be later than the last.
-            _ if self.quorum.is_congested(context, id, stream) => position,
-            _ if id == self.stream.id => u64::MAX,
-            Reliance::None | Reliance::QuorumPosition => position,
-            Reliance::Window => {
-                let mut remaining_bytes = self.quorum.get_inclusion_bytes(context, id);
-                let mut chunks = stream.chunks.range(position..);
-                let first_excess = chunks.find(|(_, stored)| {
-                    let is_excess = remaining_bytes == 0;
-                    remaining_bytes = remaining_bytes.saturating_sub(stored.chunk.payload.len());
-                    is_excess
-                });
-                first_excess.map_or(u64::MAX, |(&index, _)| index)
-            }
-        }
+        let own_reliance = (id == self.stream.id).then_some(Reliance::Window);
+        let mut remaining_bytes =
+            match own_reliance.unwrap_or(self.outcomes.get_reliance(context.now())) {
+                Reliance::None => return 0,
+                Reliance::QuorumPosition => 0,
+                Reliance::Window => self.quorum.get_inclusion_bytes(context, id, stream),
+            };
+        let first_excess =
+            stream.chunks.range(self.quorum.get_position(id)..).find(|(_, stored)| {
+                let is_excess = remaining_bytes == 0;
+                remaining_bytes = remaining_bytes.saturating_sub(stored.chunk.payload.len());
+                is_excess
+            });
+        first_excess.map_or(u64::MAX, |(&index, _)| index).min(self.get_sent_count(id))
     }
 
     pub fn select_batches(
@@ -404,7 +417,8 @@ impl Producer {
         self.send_queued_batches(context, store, 1);
         let included = ancestors.iter().flat_map(|block| block.batches());
         let included: BTreeSet<_> = included.map(|batch| batch.id()).collect();
-        let (mut candidates, mut selected_keys) = (Selection::new(), BTreeSet::new());
+        let mut candidates = Selection::new();
+        let mut selected_keys = BTreeSet::new();
         // The own stream comes first, so that the block takes its copy of a batch.
         let mut streams: Vec<_> = store.streams.iter().collect();
         streams.sort_by_key(|&(&id, _)| id != self.stream.id);
@@ -424,8 +438,11 @@ impl Producer {
         }
         let replay_share = self.quorum.replay_capacity().unwrap_or(0) / SIGNER_SHARE_DIVISOR;
         let signer_limit = replay_share.max(context.chain.parameters().base_block_size);
-        let is_full = limit_signers(&mut candidates, signer_limit as usize)
-            | reduce_to_limit(&mut candidates, self.get_size_limit(context, ancestors));
+        let is_full = reduce_to_limits(
+            &mut candidates,
+            self.get_size_limit(context, ancestors),
+            signer_limit as usize,
+        );
         // The first stream rotates by slot, so that no producer's clients always execute first.
         candidates.sort_by_cached_key(|((id, _), _)| {
             context.chain.get_producer_rank(slot, id.stream.producer)

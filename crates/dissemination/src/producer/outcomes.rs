@@ -106,7 +106,8 @@ impl Outcomes {
     }
 
     pub fn handle_final_block(&mut self, context: &mut Context, block: &Block) {
-        let (now, height) = (context.now(), block.header().height);
+        let now = context.now();
+        let height = block.header().height;
         let (decided, undecided): (Vec<_>, Vec<_>) =
             self.undecided_blocks.drain(..).partition(|own| own.header().height <= height);
         self.undecided_blocks = undecided.into();
@@ -132,8 +133,8 @@ impl Outcomes {
                 self.restriction.filter(|&(started_at, _)| now < started_at + REPETITION_TIME);
             let block_count =
                 previous.map_or(1, |(_, count)| (2 * count).min(MAX_RESTRICTED_BLOCKS));
-            (self.restriction, self.remaining_restricted_count) =
-                (Some((now, block_count)), block_count);
+            self.restriction = Some((now, block_count));
+            self.remaining_restricted_count = block_count;
             context.counters.stream_restriction_count += 1;
             tracing::warn!(%height, block_count, "a block was abandoned for lack of other producers' data");
         }

@@ -102,7 +102,8 @@ impl Pool {
             if locations.iter().filter(|(id, _)| id.stream == run.stream).count() > 1 {
                 continue;
             }
-            let (location, size) = ((last_chunk, batch_index), get_size(batch));
+            let location = (last_chunk, batch_index);
+            let size = get_size(batch);
             let candidate = Candidate {
                 batch: batch.clone(),
                 arrived_at: now,

@@ -1,7 +1,7 @@
 //! The admitted batches that are not yet in the stream, in one queue per signer.
 //!
-//! The signers take turns by bytes, with self-clocked fair queuing: the first batch of each queue has
-//! a finish tag, and the lowest tag goes next.
+//! The signers take turns by bytes, with fair queuing: the first batch of each queue has a finish tag,
+//! and the lowest tag goes next. A small batch therefore passes the large ones that are waiting.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -14,6 +14,9 @@ use crate::manifest::get_batch_key;
 
 /// Beyond this, even a signer with an empty queue is refused.
 const MAX_TOTAL_BYTES: usize = 128 << 20;
+/// The capacity is this many times larger for a batch that a later one of its signer has overtaken.
+/// Both sides of a trade confirm in about the same order, so each gap leaves a batch of trades pending.
+const OVERTAKEN_CAPACITY_FACTOR: usize = 4;
 
 #[derive(Clone)]
 pub(super) struct QueuedBatch {
@@ -23,6 +26,7 @@ pub(super) struct QueuedBatch {
 
 #[derive(Default)]
 struct SignerQueue {
+    /// In order of expiry, which is the order in which a client signs them.
     batches: VecDeque<QueuedBatch>,
     /// Includes the signer's deferred batches, as `Queue::byte_count` does.
     byte_count: usize,
@@ -33,7 +37,7 @@ pub(super) struct Queue {
     signers: BTreeMap<Name, SignerQueue>,
     /// The finish tag of each signer that has a batch ready.
     turns: BTreeSet<(u64, Name)>,
-    /// The tag of the latest batch that has left.
+    /// The bytes that each waiting signer would have sent so far, if they all sent at the same time.
     virtual_time: u64,
     /// The batches that have had their turn and cannot be sent yet.
     deferred: Vec<QueuedBatch>,
@@ -65,10 +69,15 @@ impl Queue {
         batches.map(|queued| queued.batch.trade_count()).sum()
     }
 
-    /// Returns whether `signer` may add a batch. Beyond `capacity_bytes`, only a signer below an equal
-    /// share may, so that a flood from one does not shut out the others.
-    pub fn has_capacity(&self, signer: Name, capacity_bytes: usize) -> bool {
-        let signer_bytes = self.signers.get(&signer).map_or(0, |queue| queue.byte_count);
+    /// Returns whether `batch` may be added. Beyond `capacity_bytes`, only a signer below an equal share
+    /// may add one, so that a flood from one does not shut out the others.
+    pub fn has_capacity(&self, batch: &Batch, mut capacity_bytes: usize) -> bool {
+        let queue = self.signers.get(&batch.signer());
+        let newest = queue.and_then(|queue| queue.batches.back());
+        if newest.is_some_and(|newest| batch.expiry_slot() < newest.batch.expiry_slot()) {
+            capacity_bytes *= OVERTAKEN_CAPACITY_FACTOR;
+        }
+        let signer_bytes = queue.map_or(0, |queue| queue.byte_count);
         let is_below_share = signer_bytes <= capacity_bytes / (self.signers.len() + 1);
         self.byte_count < MAX_TOTAL_BYTES && (self.byte_count < capacity_bytes || is_below_share)
     }
@@ -78,50 +87,59 @@ impl Queue {
         fronts.chain(&self.deferred).map(|queued| queued.admitted_at).min()
     }
 
-    /// Appends a new batch. Each byte of a signer advances its tag by `get_cost` of it.
-    pub fn push_batch(&mut self, queued: QueuedBatch, get_cost: impl Fn(Name) -> u64) {
+    pub fn push_batch(&mut self, queued: QueuedBatch) {
         let length = queued.batch.encoded_length();
         self.keys.insert(get_batch_key(&queued.batch));
         self.byte_count += length;
         self.signers.entry(queued.batch.signer()).or_default().byte_count += length;
-        self.make_ready(queued, get_cost);
+        self.make_ready(queued);
     }
 
-    fn make_ready(&mut self, queued: QueuedBatch, get_cost: impl Fn(Name) -> u64) {
+    fn make_ready(&mut self, queued: QueuedBatch) {
         let signer = queued.batch.signer();
         self.ready_bytes += queued.batch.encoded_length();
         let queue = &mut self.signers.get_mut(&signer).expect("the batch is counted").batches;
-        queue.push_back(queued);
+        let expiry_slot = queued.batch.expiry_slot();
+        let index = queue.partition_point(|other| other.batch.expiry_slot() <= expiry_slot);
+        queue.insert(index, queued);
         if queue.len() == 1 {
-            self.schedule_turn(signer, get_cost);
+            self.schedule_turn(signer);
         }
     }
 
-    fn schedule_turn(&mut self, signer: Name, get_cost: impl Fn(Name) -> u64) {
+    fn schedule_turn(&mut self, signer: Name) {
         if let Some(next) = self.signers[&signer].batches.front() {
-            let cost = next.batch.encoded_length() as u64 * get_cost(signer);
-            self.turns.insert((self.virtual_time + cost, signer));
+            self.turns.insert((self.virtual_time + next.batch.encoded_length() as u64, signer));
         }
     }
 
-    /// Returns the turn and the batch that go next among the signers that `may_send`.
+    /// Returns the turn and the batch that go next among the signers of the lowest rank. A signer
+    /// without a rank may not send.
     pub fn peek_batch(
         &self,
-        may_send: impl Fn(Name) -> bool,
+        get_rank: impl Fn(&Batch) -> Option<u64>,
     ) -> Option<((u64, Name), &Arc<Batch>)> {
-        let &turn = self.turns.iter().find(|&&(_, signer)| may_send(signer))?;
-        Some((turn, &self.signers[&turn.1].batches[0].batch))
+        let get_batch = |(_, signer)| &self.signers[&signer].batches[0].batch;
+        let ranked = self.turns.iter().filter_map(|&turn| Some((get_rank(get_batch(turn))?, turn)));
+        let (_, turn) = ranked.clone().find(|&(rank, _)| rank == 0).or_else(|| ranked.min())?;
+        Some((turn, get_batch(turn)))
     }
 
     /// Takes the batch of `turn`. The caller passes it to `release_batch` or `defer_batch`.
-    pub fn take_batch(&mut self, turn: (u64, Name), get_cost: impl Fn(Name) -> u64) -> QueuedBatch {
-        let (tag, signer) = turn;
+    pub fn take_batch(&mut self, turn: (u64, Name)) -> QueuedBatch {
+        let (_, signer) = turn;
         self.turns.remove(&turn);
-        self.virtual_time = self.virtual_time.max(tag);
         let queue = self.signers.get_mut(&signer).and_then(|queue| queue.batches.pop_front());
         let queued = queue.expect("a signer with a turn has a batch");
-        self.ready_bytes -= queued.batch.encoded_length();
-        self.schedule_turn(signer, get_cost);
+        let length = queued.batch.encoded_length();
+        self.ready_bytes -= length;
+        self.virtual_time += length.div_ceil(self.turns.len().max(1)) as u64;
+        // A signer that was passed over keeps no credit, with which it would later delay small ones.
+        let later_turns = self.turns.split_off(&turn);
+        for (_, signer) in std::mem::replace(&mut self.turns, later_turns).into_iter().chain([turn])
+        {
+            self.schedule_turn(signer);
+        }
         queued
     }
 
@@ -140,9 +158,9 @@ impl Queue {
     }
 
     /// Gives the deferred batches another turn.
-    pub fn resume_deferred(&mut self, get_cost: impl Fn(Name) -> u64) {
+    pub fn resume_deferred(&mut self) {
         for queued in std::mem::take(&mut self.deferred) {
-            self.make_ready(queued, &get_cost);
+            self.make_ready(queued);
         }
     }
 

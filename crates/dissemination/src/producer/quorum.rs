@@ -6,6 +6,8 @@ use std::time::Duration;
 use hinterland_types::clock::Instant;
 use hinterland_types::{NodeId, Role};
 
+use super::saturation::{Sample, SaturationDetector};
+use crate::acknowledgement::MAX_ACKNOWLEDGEMENT_DELAY;
 use crate::context::Context;
 use crate::store::{ChunkStore, Stream};
 use crate::{Acknowledgement, Position, StreamId};
@@ -41,6 +43,13 @@ impl Report {
     }
 }
 
+struct Advance {
+    time: Instant,
+    byte_count: usize,
+    /// The age of the newest chunk that the position has passed.
+    delay: Duration,
+}
+
 #[derive(Default)]
 struct Progress {
     reports: BTreeMap<NodeId, Report>,
@@ -48,8 +57,8 @@ struct Progress {
     has_news: bool,
     /// The quorum position. It proves only f + 1 honest copies.
     position: u64,
-    /// By how many bytes it has advanced at each time in the last `RATE_PERIOD`, and their sum.
-    advances: VecDeque<(Instant, usize)>,
+    /// Its advances in the last `RATE_PERIOD`, and the sum of their bytes.
+    advances: VecDeque<Advance>,
     bytes_per_s: usize,
 }
 
@@ -75,6 +84,7 @@ pub(super) struct QuorumTracker {
     latest_reports: BTreeMap<NodeId, (Instant, u32)>,
     /// The capacity of the slowest validator of the fastest quorum, once a quorum has reported.
     replay_capacity: Option<u32>,
+    saturation: SaturationDetector,
     has_changed: bool,
     next_update_at: Instant,
 }
@@ -110,10 +120,11 @@ impl QuorumTracker {
         self.has_changed.then_some(self.next_update_at)
     }
 
-    pub fn update_if_due(&mut self, context: &Context, store: &ChunkStore) {
+    /// Returns whether it has recomputed the positions.
+    pub fn update_if_due(&mut self, context: &Context, store: &ChunkStore) -> bool {
         let now = context.now();
         if self.get_deadline().is_none_or(|due_at| now < due_at) {
-            return;
+            return false;
         }
         self.has_changed = false;
         self.next_update_at = now + context.get_acknowledgement_period() / UPDATES_PER_PERIOD;
@@ -124,19 +135,22 @@ impl QuorumTracker {
             let position = progress.match_reports(context, stream).max(stream.first_needed);
             if position > progress.position {
                 let byte_count = stream.count_bytes(progress.position..position);
-                progress.advances.push_back((now, byte_count));
+                let newest = stream.chunks.get(&(position - 1));
+                let delay = now.duration_since(newest.map_or(now, |stored| stored.arrived_at));
+                progress.advances.push_back(Advance { time: now, byte_count, delay });
                 progress.bytes_per_s += byte_count;
                 progress.position = position;
             }
-            while let Some((_, byte_count)) =
-                progress.advances.pop_front_if(|(at, _)| *at + RATE_PERIOD <= now)
+            while let Some(advance) =
+                progress.advances.pop_front_if(|advance| advance.time + RATE_PERIOD <= now)
             {
-                progress.bytes_per_s -= byte_count;
+                progress.bytes_per_s -= advance.byte_count;
             }
         }
         let capacities = self.latest_reports.iter().map(|(&node, &(_, capacity))| (node, capacity));
         self.replay_capacity =
             find_quorum_value(context, capacities.filter(|&(node, _)| context.is_connected(node)));
+        true
     }
 
     pub fn get_position(&self, id: StreamId) -> u64 {
@@ -162,30 +176,63 @@ impl QuorumTracker {
         self.streams.get(&id).map_or(0, |progress| progress.bytes_per_s)
     }
 
+    /// `is_busy` is whether `own_stream` uses half of its window.
+    pub fn update_saturation(&mut self, context: &Context, own_stream: StreamId, is_busy: bool) {
+        let advances = self.streams.get(&own_stream).into_iter().flat_map(|own| &own.advances);
+        let total_delay: Duration = advances.clone().map(|advance| advance.delay).sum();
+        let is_delayed = total_delay > get_round_trip(context) * 13 / 10 * advances.count() as u32;
+        let sample = Sample { is_busy, is_delayed, bytes_per_s: self.iter_rates().sum() };
+        self.saturation.record_sample(context.now(), sample);
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        self.saturation.get_capacity().is_some()
+    }
+
+    fn iter_rates(&self) -> impl Iterator<Item = usize> {
+        self.streams.values().map(|progress| progress.bytes_per_s)
+    }
+
     /// Returns how far beyond its quorum position a stream may be sent. The rate sustains itself while
     /// a chunk queues for less than `MAX_QUEUE_DELAY`, and falls otherwise.
+    ///
+    /// On saturated links that queue would delay every trade. All streams then have the same window, which
+    /// holds little more than what the fastest has in flight without a queue. It does not fall with the
+    /// total rate, so a longer delay lowers that only in proportion.
     pub fn get_window_bytes(&self, context: &Context, id: StreamId) -> usize {
-        self.get_inclusion_bytes(context, id) + self.count_bytes_in(id, MAX_QUEUE_DELAY)
+        let round_trip = get_round_trip(context);
+        if let Some(capacity) = self.saturation.get_capacity() {
+            let total_rate = self.iter_rates().sum::<usize>().max(1);
+            let max_rate =
+                self.iter_rates().max().unwrap_or(0) * capacity.max(total_rate) / total_rate;
+            return count_bytes_in(max_rate, round_trip * 3 / 5).max(BASE_WINDOW_BYTES / 2);
+        }
+        BASE_WINDOW_BYTES + count_bytes_in(self.get_bytes_per_s(id), round_trip + MAX_QUEUE_DELAY)
     }
 
     /// Returns how far beyond its quorum position a block may include a stream: about what has been
-    /// delivered since the acknowledgements were sent, or will be before the block.
-    pub fn get_inclusion_bytes(&self, context: &Context, id: StreamId) -> usize {
-        BASE_WINDOW_BYTES + self.count_bytes_in(id, get_round_trip(context))
-    }
-
-    fn count_bytes_in(&self, id: StreamId, duration: Duration) -> usize {
-        self.get_bytes_per_s(id) * duration.as_millis() as usize / 1_000
-    }
-
-    /// Returns whether the chunks beyond the quorum position are waiting in queues. Validators
-    /// acknowledge less than half of a base window late, so that proves nothing.
-    pub fn is_congested(&self, context: &Context, id: StreamId, stream: &Stream) -> bool {
+    /// delivered since the acknowledgements were sent, or will be before the block. That is nothing
+    /// while chunks queue, because the next producer needs the whole block and each would be later
+    /// than the last.
+    pub fn get_inclusion_bytes(&self, context: &Context, id: StreamId, stream: &Stream) -> usize {
+        let max_age = context.get_network_delay() * 4 + self.estimate_report_interval(context);
         let position = self.get_position(id);
         let oldest = stream.chunks.range(position..).next();
-        oldest
-            .is_some_and(|(_, stored)| context.now() > stored.arrived_at + get_round_trip(context))
-            && stream.count_bytes(position..u64::MAX) >= BASE_WINDOW_BYTES / 2
+        // Validators acknowledge less than half of a base window late, so that proves nothing.
+        let is_congested = oldest
+            .is_some_and(|(_, stored)| context.now() > stored.arrived_at + max_age)
+            && stream.count_bytes(position..u64::MAX) >= BASE_WINDOW_BYTES / 2;
+        if is_congested || self.is_saturated() {
+            return 0;
+        }
+        BASE_WINDOW_BYTES + count_bytes_in(self.get_bytes_per_s(id), get_round_trip(context))
+    }
+
+    /// Returns the time between two acknowledgements of a validator at the streams' current rate.
+    fn estimate_report_interval(&self, context: &Context) -> Duration {
+        let fill_time_ms = BASE_WINDOW_BYTES / 2 * 1_000 / self.iter_rates().sum::<usize>().max(1);
+        let fill_time = Duration::from_millis(fill_time_ms as u64);
+        fill_time.min(MAX_ACKNOWLEDGEMENT_DELAY).max(context.get_acknowledgement_period())
     }
 
     pub fn replay_capacity(&self) -> Option<u32> {
@@ -193,8 +240,12 @@ impl QuorumTracker {
     }
 }
 
+fn count_bytes_in(bytes_per_s: usize, duration: Duration) -> usize {
+    bytes_per_s * duration.as_millis() as usize / 1_000
+}
+
 /// Returns the time within which a chunk is acknowledged, unless it waits in a queue.
-fn get_round_trip(context: &Context) -> Duration {
+pub(super) fn get_round_trip(context: &Context) -> Duration {
     context.get_network_delay() * 4 + context.get_acknowledgement_period()
 }
 

@@ -1,6 +1,6 @@
 //! Selects the batches of a block from its candidates, and describes them as ranges of chunks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use hinterland_types::{Block, MAX_BLOCK_BYTES, Name};
 
@@ -12,33 +12,18 @@ const MAX_MANIFEST_BYTES: usize = 200_000;
 
 pub(super) type Selection = Vec<(Location, Candidate)>;
 
-/// Omits each signer's newest batches beyond `signer_limit`, if another signer has less waiting and
-/// would be delayed by their replay. Returns whether it has omitted any.
-pub(super) fn limit_signers(candidates: &mut Selection, signer_limit: usize) -> bool {
-    let mut by_age = Vec::from_iter(candidates.iter());
-    by_age.sort_by_key(|(_, candidate)| candidate.arrived_at);
-    let (mut signer_sizes, mut excess) = (BTreeMap::<Name, usize>::new(), BTreeSet::new());
-    for (location, Candidate { batch, .. }) in by_age {
-        let size = signer_sizes.entry(batch.signer()).or_default();
-        if *size >= signer_limit && batch.transaction().is_none() {
-            excess.insert(*location);
-        }
-        *size += get_size(batch);
-    }
-    if signer_sizes.values().all(|&size| size >= signer_limit) {
-        return false;
-    }
-    candidates.retain(|(location, _)| !excess.contains(location));
-    !excess.is_empty()
-}
-
 /// Reduces `candidates` to `size_limit`, and keeps their order. Returns whether it has omitted any.
 ///
 /// The oldest batch always goes, even beyond the limit. Up to half of the block then goes to the
 /// signers with the least waiting, so that a burst delays only its sender. The rest goes to the oldest
 /// batches, because the two sides of a trade arrive together and a block that splits them has to
-/// store one as pending.
-pub(super) fn reduce_to_limit(candidates: &mut Selection, size_limit: usize) -> bool {
+/// store one as pending. A signer stops at `signer_limit` if another has less waiting, and would be
+/// delayed by the replay of the rest.
+pub(super) fn reduce_to_limits(
+    candidates: &mut Selection,
+    size_limit: usize,
+    signer_limit: usize,
+) -> bool {
     let mut signer_sizes = BTreeMap::<Name, usize>::new();
     for (_, Candidate { batch, .. }) in candidates.iter() {
         *signer_sizes.entry(batch.signer()).or_default() += get_size(batch);
@@ -49,13 +34,19 @@ pub(super) fn reduce_to_limit(candidates: &mut Selection, size_limit: usize) -> 
     let mut by_signer = by_age.clone();
     by_signer.sort_by_cached_key(|(_, candidate)| signer_sizes[&candidate.batch.signer()]);
 
-    let (mut is_selected, mut size, mut byte_count) = (vec![false; candidates.len()], 0, 0);
+    let mut is_selected = vec![false; candidates.len()];
+    let mut size = 0;
+    let mut byte_count = 0;
+    let has_small_signer = signer_sizes.values().any(|&size| size < signer_limit);
+    let mut selected_sizes = BTreeMap::<Name, usize>::new();
     let oldest = &by_age[..by_age.len().min(1)];
     for (order, limit) in
         [(oldest, usize::MAX), (&by_signer, size_limit / 2), (&by_age, size_limit)]
     {
         for &(index, Candidate { batch, .. }) in order {
-            if is_selected[index] {
+            let selected_size = selected_sizes.entry(batch.signer()).or_default();
+            let is_excess = *selected_size >= signer_limit && batch.transaction().is_none();
+            if is_selected[index] || (is_excess && has_small_signer) {
                 continue;
             }
             if size + get_size(batch) > limit
@@ -64,6 +55,7 @@ pub(super) fn reduce_to_limit(candidates: &mut Selection, size_limit: usize) -> 
                 break;
             }
             is_selected[index] = true;
+            *selected_size += get_size(batch);
             size += get_size(batch);
             byte_count += batch.encoded_length();
         }
@@ -75,9 +67,11 @@ pub(super) fn reduce_to_limit(candidates: &mut Selection, size_limit: usize) -> 
 
 /// Returns `None` unless the batches of `block` are a subsequence of `selection`.
 pub(super) fn create_manifest(selection: &Selection, block: &Block) -> Option<Manifest> {
-    let (mut ranges, mut selection) = (Vec::<ChunkRange>::new(), selection.iter());
+    let mut ranges = Vec::<ChunkRange>::new();
+    let mut selection = selection.iter();
     // The number of batches in the last range before its last run, and in that run.
-    let (mut run_offset, mut last_run_length) = (0, 0);
+    let mut run_offset = 0;
+    let mut last_run_length = 0;
     for batch in block.batches() {
         let ((id, batch_index), Candidate { run_indexes, run_length, .. }) =
             selection.find(|(_, candidate)| candidate.batch == *batch)?;
@@ -118,14 +112,15 @@ mod tests {
     use super::*;
     use crate::ChunkId;
 
-    /// Returns the indexes of the batches that remain, of one trade each. Later ones are older.
-    fn list_remaining(signers: &[u16], batch_limit: usize) -> Vec<u64> {
+    /// Returns the indexes of the batches that remain, of one trade each. Later ones are older, and
+    /// the limits count batches.
+    fn list_remaining(signers: &[u16], block_limit: usize, signer_limit: usize) -> Vec<u64> {
         let fixture = Fixture::default();
         let key = &fixture.member_keys[&get_utility_name(0)];
         let stream = OwnStream::new(ProducerIndex(0), key.clone()).id;
         let create_candidate = |(&utility, index): (&u16, u64)| {
-            let (signer, trades) =
-                (get_utility_name(utility), vec![fixture.create_trade("t", 0, 1)]);
+            let signer = get_utility_name(utility);
+            let trades = vec![fixture.create_trade("t", 0, 1)];
             let content = BatchContent { signer, nonce: Nonce::ZERO, expiry_slot: Slot(1), trades };
             let candidate = Candidate {
                 batch: Arc::new(Batch::sign(&fixture.chain, key, content)),
@@ -137,16 +132,27 @@ mod tests {
             ((ChunkId { stream, index }, 0), candidate)
         };
         let mut candidates: Selection = signers.iter().zip(0..).map(create_candidate).collect();
-        let signer_limit = batch_limit * get_size(&candidates[0].1.batch);
-        let has_omitted = limit_signers(&mut candidates, signer_limit);
+        let size = get_size(&candidates[0].1.batch);
+        let has_omitted =
+            reduce_to_limits(&mut candidates, block_limit * size, signer_limit * size);
         assert_eq!(has_omitted, candidates.len() < signers.len());
         candidates.iter().map(|((id, _), _)| id.index).collect()
     }
 
     #[test]
     fn burst_keeps_its_oldest_batches_and_is_limited_only_while_a_small_signer_waits() {
-        assert_eq!(list_remaining(&[1, 0, 0, 0, 0], 2), [0, 3, 4]);
-        assert_eq!(list_remaining(&[0, 0, 0], 2), [0, 1, 2]);
-        assert_eq!(list_remaining(&[0, 0, 0, 1, 1, 1], 2), [0, 1, 2, 3, 4, 5]);
+        assert_eq!(list_remaining(&[1, 0, 0, 0, 0], 100, 2), [0, 3, 4]);
+        assert_eq!(list_remaining(&[0, 0, 0], 100, 2), [0, 1, 2]);
+        assert_eq!(list_remaining(&[0, 0, 0, 1, 1, 1], 100, 2), [0, 1, 2, 3, 4, 5]);
+    }
+
+    #[test]
+    fn full_block_gives_half_to_the_smallest_signers_and_the_rest_to_the_oldest_batches() {
+        assert_eq!(list_remaining(&[2, 1, 1, 1, 0, 0, 0, 0, 0, 0], 6, 100), [0, 3, 6, 7, 8, 9]);
+    }
+
+    #[test]
+    fn oldest_batch_goes_even_beyond_the_size_limit() {
+        assert_eq!(list_remaining(&[1, 0, 0], 0, 100), [2]);
     }
 }

@@ -1,12 +1,16 @@
 //! Sends each chunk of the producer's stream to two relays per group.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_types::clock::Instant;
-use hinterland_types::{Batch, NodeId, ProducerIndex, RelayGroup, SigningKey};
+use hinterland_types::{Batch, Hash, NodeId, ProducerIndex, SigningKey};
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
 
-use super::quorum::QuorumTracker;
+use super::quorum::{QuorumTracker, get_round_trip};
 use crate::chunk::ChunkWriter;
 use crate::context::Context;
 use crate::store::{ChunkStore, Run, Stream};
@@ -19,7 +23,9 @@ const MIN_RELAY_COUNT: usize = 4;
 pub(super) struct OwnStream {
     pub id: StreamId,
     writer: ChunkWriter,
-    /// The `chunk_count` at the latest periodic status, and at the one before.
+    /// The rest of the latest run, which waits for room in the window.
+    unsent_chunks: VecDeque<Arc<Chunk>>,
+    /// The number of sent chunks at the latest periodic status, and at the one before.
     status_counts: [u64; 2],
     pub next_status_at: Instant,
 }
@@ -27,7 +33,13 @@ pub(super) struct OwnStream {
 impl OwnStream {
     pub fn new(producer: ProducerIndex, key: SigningKey) -> Self {
         let writer = ChunkWriter::new(producer, key);
-        Self { id: writer.id, writer, status_counts: [0; 2], next_status_at: Instant::default() }
+        Self {
+            id: writer.id,
+            writer,
+            unsent_chunks: VecDeque::new(),
+            status_counts: [0; 2],
+            next_status_at: Instant::default(),
+        }
     }
 
     /// With `None`, no chunk so far is needed.
@@ -46,71 +58,107 @@ impl OwnStream {
     pub fn send_status_if_due(&mut self, context: &mut Context, store: &mut ChunkStore) {
         if context.now() >= self.next_status_at {
             self.next_status_at = context.now() + STATUS_INTERVAL;
-            self.status_counts = [self.writer.chunk_count, self.status_counts[0]];
+            self.status_counts = [self.count_sent_chunks(), self.status_counts[0]];
             store.handle_status(context.now(), self.create_status());
             let peers = context.peers().to_vec();
             context.send_message(peers, DataMessage::StreamStatus(self.create_status()));
         }
     }
 
-    /// Stores and sends `batches` as one run.
-    pub fn send_run(
+    pub fn has_unsent_chunk(&self) -> bool {
+        !self.unsent_chunks.is_empty()
+    }
+
+    pub fn count_sent_chunks(&self) -> u64 {
+        self.writer.chunk_count - self.unsent_chunks.len() as u64
+    }
+
+    /// Stores `batches` as one run, whose chunks are then unsent.
+    pub fn write_run(
         &mut self,
         context: &mut Context,
         store: &mut ChunkStore,
-        quorum: &QuorumTracker,
         batches: Vec<Arc<Batch>>,
     ) -> Run {
-        let (mut chunks, mut run) = (self.writer.write_run(&context.chain, &batches), None);
+        let mut chunks = self.writer.write_run(&context.chain, &batches);
         chunks.last_mut().expect("a run has a chunk").batches = batches.into();
-        let relays = self.select_relays(context, &store.streams[&self.id], quorum);
+        let mut run = None;
         for chunk in chunks.into_iter().map(Arc::new) {
-            self.send_chunk(context, &relays, &chunk);
+            self.unsent_chunks.push_back(chunk.clone());
             run = store.insert_chunk(context, chunk);
         }
         run.expect("the last chunk completes the run")
     }
 
-    /// Returns the validators of each group that keep up with the stream about as well as its fastest
+    /// Sends the first unsent chunk, and returns the length of its payload.
+    pub fn send_chunk(
+        &mut self,
+        context: &mut Context,
+        store: &mut ChunkStore,
+        relays: &Relays,
+    ) -> usize {
+        let chunk = self.unsent_chunks.pop_front().expect("a chunk is unsent");
+        if let Some(stored) = store.find_chunk_mut(chunk.id()) {
+            stored.arrived_at = context.now();
+        }
+        let turn = chunk.id().index as usize;
+        let get_first = |group: &Vec<NodeId>| group[turn % group.len()];
+        // The second relay serves the group when the first is slow, so in a fixed pair each would
+        // keep the other overloaded.
+        let get_second =
+            |group: &Vec<NodeId>| group[(turn + 1 + turn % (group.len() - 1)) % group.len()];
+        for (recipients, duty) in [
+            (relays.groups.iter().map(get_first).collect(), RelayDuty::Forward),
+            (relays.direct_recipients.clone(), RelayDuty::None),
+            (relays.groups.iter().map(get_second).collect(), RelayDuty::Announce),
+        ] {
+            context.send_message(recipients, DataMessage::Chunk(chunk.clone(), duty));
+        }
+        chunk.payload.len()
+    }
+}
+
+/// The nodes to which the producer sends chunks.
+#[derive(Default)]
+pub(super) struct Relays {
+    /// The validators of each group that take turns as its relays.
+    groups: Vec<Vec<NodeId>>,
+    /// The members of the groups that have too few of them.
+    direct_recipients: Vec<NodeId>,
+}
+
+impl Relays {
+    /// Selects the validators of each group that keep up with the stream about as well as its fastest
     /// quarter. One relay with a queue would delay the whole group, whose positions wait for each chunk.
-    fn select_relays(
-        &self,
+    ///
+    /// Each stream has its own random order. Only a later chunk reveals a loss, so faulty relays must not
+    /// be able to follow each other.
+    pub fn select(
         context: &Context,
-        stream: &Stream,
         quorum: &QuorumTracker,
-    ) -> Vec<Vec<NodeId>> {
-        let max_lag = context.get_acknowledgement_period() + context.get_network_delay();
-        let get_time = |validator| quorum.get_acknowledged_time(self.id, stream, validator);
-        let select_in_group = |group: &RelayGroup| {
+        id: StreamId,
+        stream: &Stream,
+    ) -> Self {
+        let mut random = ChaCha8Rng::from_seed(Hash::of_value("hinterland/relay-order", &id).0);
+        // Saturated links need every relay.
+        let max_lag = get_round_trip(context) * if quorum.is_saturated() { 4 } else { 1 };
+        let get_time = |validator| quorum.get_acknowledged_time(id, stream, validator);
+        let mut selected = Self::default();
+        for group in context.topology.groups() {
             let mut relays = group.validators.clone();
+            relays.shuffle(&mut random);
             relays.retain(|&validator| context.is_connected(validator));
             let mut times: Vec<_> = relays.iter().copied().map(get_time).collect();
             if let Some(index) = times.len().checked_sub(MIN_RELAY_COUNT.max(times.len() / 4)) {
                 let min_time = *times.select_nth_unstable(index).1 - max_lag;
                 relays.retain(|&relay| get_time(relay) >= min_time);
             }
-            relays
-        };
-        context.topology.groups().iter().map(select_in_group).collect()
-    }
-
-    /// Sends `chunk` to two of each group's `relays`, in rotation.
-    fn send_chunk(&self, context: &mut Context, relays: &[Vec<NodeId>], chunk: &Arc<Chunk>) {
-        let [mut first_relays, mut second_relays, mut others]: [Vec<NodeId>; 3] =
-            Default::default();
-        for (group, relays) in context.topology.groups().iter().zip(relays) {
             if relays.len() < MIN_RELAY_COUNT {
-                others.extend(group.iter_members());
-                continue;
+                selected.direct_recipients.extend(group.iter_members());
+            } else {
+                selected.groups.push(relays);
             }
-            // Each stream starts at another member, and the two relays are far apart in the group.
-            let turn = chunk.id().index as usize + usize::from(self.id.producer.0) * 7;
-            first_relays.push(relays[turn % relays.len()]);
-            second_relays.push(relays[(turn + relays.len() / 2) % relays.len()]);
         }
-        let duties = [RelayDuty::Forward, RelayDuty::None, RelayDuty::Announce];
-        for (recipients, duty) in [first_relays, others, second_relays].into_iter().zip(duties) {
-            context.send_message(recipients, DataMessage::Chunk(chunk.clone(), duty));
-        }
+        selected
     }
 }

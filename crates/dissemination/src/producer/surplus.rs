@@ -5,50 +5,96 @@
 //! A participant's *confirmation surplus* is the number of confirmations that it has in any stream,
 //! less those that its counterparties have for trades with it.
 
-use hinterland_types::{Batch, MAX_BATCH_CONFIRMATIONS, Name};
+use std::time::Duration;
+
+use hinterland_types::clock::Instant;
+use hinterland_types::{Batch, MAX_BATCH_CONFIRMATIONS, Slot};
 
 use crate::context::Context;
 
-/// The surplus from which a signer is ahead of its counterparties.
-const MAX_SURPLUS: i64 = MAX_BATCH_CONFIRMATIONS as i64;
-/// A signer that is ahead gets this fraction of another's share, so one whose counterparties never
-/// follow is slowed in an overload and not stopped.
-const AHEAD_SHARE_DIVISOR: u64 = 64;
-/// Each final block forgives this fraction of every surplus.
+/// The surplus up to which a signer is not ahead of its counterparties.
+const MAX_SURPLUS: u64 = 2 * MAX_BATCH_CONFIRMATIONS as u64;
+/// For a batch that was signed this many slots after its signer's newest streamed one, the surplus counts
+/// twice. Of the batches that wait at different producers, the oldest therefore goes first.
+const DOUBLING_SLOT_COUNT: u64 = 4;
+/// An overload ends this long after the latest refusal.
+const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(5);
+/// The signers with a surplus divide this fraction of each block, so a counterparty that confirms
+/// none of their trades slows them and does not stop them.
 const DECAY_DIVISOR: i64 = 64;
+
+#[derive(Default, Clone)]
+struct Participant {
+    surplus: i64,
+    /// The latest expiry of a batch in which it has confirmed a trade of its own in this overload.
+    latest_expiry: Option<Slot>,
+}
 
 #[derive(Default)]
 pub(super) struct Surpluses {
-    /// By participant index.
-    values: Vec<i64>,
+    /// By participant index. It is empty unless there is an overload.
+    participants: Vec<Participant>,
+    overload_ends_at: Instant,
 }
 
 impl Surpluses {
-    /// Counts a verified batch that has entered a stream.
+    /// Starts or prolongs the overload.
+    pub fn record_refusal(&mut self, context: &Context) {
+        self.overload_ends_at = context.now() + OVERLOAD_TIMEOUT;
+        self.participants.resize(context.directory.participants().len(), Participant::default());
+    }
+
+    /// Counts a verified batch that has entered a stream. Waiting for a counterparty that confirms
+    /// nothing would settle no trade, so the trades with one do not count.
     pub fn record_batch(&mut self, context: &Context, batch: &Batch) {
+        if self.participants.is_empty() {
+            return;
+        }
         let directory = &context.directory;
         let Some(signer) = directory.find_participant_index(batch.signer()) else { return };
         let Ok(trades) = batch.resolve_trades(&context.chain, directory) else { return };
-        self.values.resize(directory.participants().len(), 0);
+        self.participants.resize(directory.participants().len(), Participant::default());
         for parties in (0..batch.trade_count()).map(|index| trades.get_indexes(index)) {
             if signer == parties.buyer || signer == parties.seller {
-                self.values[signer] += 1;
-                self.values[parties.buyer + parties.seller - signer] -= 1;
+                let latest_expiry = &mut self.participants[signer].latest_expiry;
+                *latest_expiry = Some(batch.expiry_slot()).max(*latest_expiry);
+                let counterparty = &mut self.participants[parties.buyer + parties.seller - signer];
+                if counterparty.latest_expiry.is_some() {
+                    counterparty.surplus -= 1;
+                    self.participants[signer].surplus += 1;
+                }
             }
         }
     }
 
-    pub fn apply_decay(&mut self) {
-        self.values.iter_mut().for_each(|surplus| *surplus -= *surplus / DECAY_DIVISOR);
+    pub fn handle_final_block(&mut self, now: Instant, confirmation_count: u32) {
+        if now >= self.overload_ends_at {
+            self.participants.clear();
+        }
+        let surpluses = self.participants.iter_mut().map(|participant| &mut participant.surplus);
+        let mut surpluses: Vec<_> = surpluses.filter(|surplus| **surplus > 0).collect();
+        surpluses.sort();
+        // The larger surpluses get the part of the decay that the smaller ones leave.
+        let mut remaining_decay = i64::from(confirmation_count) / DECAY_DIVISOR;
+        for (remaining_count, surplus) in (1..=surpluses.len() as i64).rev().zip(surpluses) {
+            let decay = (remaining_decay / remaining_count).min(*surplus);
+            *surplus -= decay;
+            remaining_decay -= decay;
+        }
     }
 
-    pub fn is_ahead(&self, context: &Context, signer: Name) -> bool {
-        let index = context.directory.find_participant_index(signer);
-        index.and_then(|index| self.values.get(index)).is_some_and(|&surplus| surplus > MAX_SURPLUS)
-    }
-
-    /// Returns what one byte of `signer` counts as in the fair queue.
-    pub fn get_cost(&self, context: &Context, signer: Name) -> u64 {
-        if self.is_ahead(context, signer) { AHEAD_SHARE_DIVISOR } else { 1 }
+    /// Returns by how much `batch` could take its signer's surplus beyond the limit, which is usually 0.
+    pub fn get_excess(&self, context: &Context, batch: &Batch) -> u64 {
+        let index = context.directory.find_participant_index(batch.signer());
+        let Some(&Participant { surplus: surplus @ 1.., latest_expiry: Some(latest_expiry) }) =
+            index.and_then(|index| self.participants.get(index))
+        else {
+            return 0;
+        };
+        let slot_count = batch.expiry_slot().0.saturating_sub(latest_expiry.0);
+        let surplus = (surplus as u64)
+            .saturating_mul(slot_count.saturating_add(DOUBLING_SLOT_COUNT))
+            / DOUBLING_SLOT_COUNT;
+        (surplus + batch.trade_count() as u64).saturating_sub(MAX_SURPLUS)
     }
 }

@@ -70,7 +70,8 @@ fn payload_index_must_be_requested_and_match_its_signed_header() {
     let index = PayloadIndex { batches: block.batches().to_vec(), ..create_index(&block) };
     deliver_index(&mut node, index.clone()).unwrap();
     node.deliver_manifest(&block, stream.id(), &[]);
-    let (mut reordered, mut unsigned) = (index.clone(), index.clone());
+    let mut reordered = index.clone();
+    let mut unsigned = index.clone();
     reordered.batch_keys.reverse();
     unsigned.header.signature = block.batches()[0].signature();
     for invalid in [reordered, unsigned] {

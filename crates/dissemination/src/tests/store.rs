@@ -5,7 +5,8 @@ const CAPACITY_BYTES: usize = 256_000_000;
 #[test]
 fn full_store_evicts_the_oldest_chunks_of_the_producer_that_uses_most() {
     let (mut node, mut flood) = start_validator();
-    let (mut honest, batch) = (ScriptedStream::new(ProducerIndex(1), 0), create_batch(0, 1_000));
+    let mut honest = ScriptedStream::new(ProducerIndex(1), 0);
+    let batch = create_batch(0, 1_000);
     node.deliver_status(&honest);
     node.deliver_run(&mut honest, &batch);
     for _ in 0..1_000 {

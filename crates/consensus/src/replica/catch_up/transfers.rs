@@ -122,6 +122,8 @@ impl Transfers {
         let deadline = stage_start + context.timing.resend_interval;
         context.set_timer(deadline);
         context.send(peer, item.create_request());
+        // After a slow transfer, every other item would otherwise time out once more.
+        let timeout_factor = timeout_factor.max(1 + u32::from(self.limit_reduction > 0));
         let stage = Stage::Requested;
         let deadline = Deadline::Active(deadline);
         let transfer =

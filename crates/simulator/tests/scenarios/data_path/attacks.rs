@@ -22,7 +22,10 @@ fn create_streams() -> Vec<ScriptedStream> {
     (0..6).map(|index| ScriptedStream::new(ProducerIndex(index), 0)).collect()
 }
 
-unmet_test!(producers_that_ignore_their_windows_leave_the_honest_stream_its_share, TWO_FULL_GROUPS);
+test_at_both_sizes!(
+    producers_that_ignore_their_windows_leave_the_honest_stream_its_share,
+    TWO_FULL_GROUPS
+);
 
 /// Each sends 10 Mbit/s to every node, and asks every validator to forward it. Two send invalid
 /// batches, two send copies of the honest stream, and two begin a new stream every 10 ms.
@@ -31,11 +34,12 @@ fn producers_that_ignore_their_windows_leave_the_honest_stream_its_share(size: S
     let log = record_streams(&mut cluster, |envelope| {
         DELIVER.filter(|_| !is_faulty_producer(envelope.sender))
     });
-    let (recipients, mut streams) =
-        (list_nodes(0..3, 6..7, 0..size.validator_count), create_streams());
-    let (start, mut max_store_bytes) = (cluster.now(), 0);
-    // 5,100 two-sided trades/s are 10 Mbit/s.
-    cluster.add_market(Market::new(0..16, 5_100));
+    let recipients = list_nodes(0..3, 6..7, 0..size.validator_count);
+    let mut streams = create_streams();
+    let start = cluster.now();
+    let mut max_store_bytes = 0;
+    // 5,400 two-sided trades/s are 10.2 Mbit/s.
+    cluster.add_market(Market::new(0..16, 5_400));
     for step in 0..1_500 {
         let forged = forge_batch(&cluster, 0, &step.to_string());
         let latest_run = log.borrow().chunks.values().rev().find_map(|(_, chunk)| {
@@ -57,12 +61,14 @@ fn producers_that_ignore_their_windows_leave_the_honest_stream_its_share(size: S
             }
         }
         cluster.run_for_ms(10)?;
-        max_store_bytes = max_store_bytes.max(get_statistics(&cluster, validator(0)).store_bytes);
+        let store_sizes = recipients.iter().map(|&node| get_statistics(&cluster, node).store_bytes);
+        max_store_bytes = store_sizes.fold(max_store_bytes, usize::max);
     }
     let mbit_per_s =
         log.borrow().count_bytes(HONEST_PRODUCER, start + 5 * SECOND) as f64 * 8.0 / 10e6;
-    let get_latency = |t: &TradeRecord| t.settled_at.unwrap_or(cluster.now()) - t.created_at;
-    let max_latency = cluster.trade_records().iter().map(get_latency).max().unwrap();
+    // The queued floods still delay the last receipts.
+    converge_in_first_term(&mut cluster)?;
+    let max_latency = *cluster.client_statistics().latencies.iter().max().unwrap();
     let summary = format!("{mbit_per_s:.1} Mbit/s, {max_latency:.1?}, {max_store_bytes} bytes");
     println!("{summary}, gap {:?}", cluster.get_longest_gap(start));
     assert!(cluster.link_statistics().dropped_frame_count > 0, "the links are not saturated");
@@ -70,7 +76,7 @@ fn producers_that_ignore_their_windows_leave_the_honest_stream_its_share(size: S
         mbit_per_s >= 10.0 && max_latency < 10 * SECOND && max_store_bytes <= 256_000_000,
         "{summary}"
     );
-    converge_in_first_term(&mut cluster)
+    Ok(())
 }
 
 test_at_both_sizes!(two_versions_of_each_stream_cost_at_most_every_second_block, TWO_REGIONS);
@@ -97,7 +103,8 @@ fn two_versions_of_each_stream_cost_at_most_every_second_block(size: Size) -> Te
         list_nodes(0..0, 6..7, 0..boundary),
         list_nodes(0..3, 0..0, boundary..size.validator_count),
     ];
-    let (start, mut versions) = (cluster.now(), [create_streams(), create_streams()]);
+    let start = cluster.now();
+    let mut versions = [create_streams(), create_streams()];
     cluster.add_market(Market::new(0..16, 1_000));
     for step in 0..200 {
         for (version, (streams, recipients)) in versions.iter_mut().zip(&sides).enumerate() {
@@ -133,10 +140,11 @@ fn withheld_streams_and_false_repairs_cost_no_slot_and_no_relay(size: Size) -> T
     let scripted_nodes = list_nodes(0..0, 0..6, 0..fault_threshold);
     let mut cluster = Cluster::new(ClusterConfig { scripted_nodes, ..size.create_config() });
     size.set_bandwidth(&mut cluster, 100);
-    let (requests, relays) =
-        (Rc::new(RefCell::new(Vec::new())), Rc::new(RefCell::new(BTreeSet::new())));
-    let (shared_requests, shared_relays, mut requested) =
-        (requests.clone(), relays.clone(), BTreeSet::new());
+    let requests = Rc::new(RefCell::new(Vec::new()));
+    let relays = Rc::new(RefCell::new(BTreeSet::new()));
+    let shared_requests = requests.clone();
+    let shared_relays = relays.clone();
+    let mut requested = BTreeSet::new();
     let is_faulty =
         move |node: NodeId| node.role == Role::Validator && node.index < fault_threshold;
     cluster.set_interceptor(move |Envelope { sender, recipient, message, .. }| {

@@ -27,7 +27,8 @@ fn burst_from_a_region_without_producers_uses_several_connections(size: Size) ->
     assert!(cluster.link_statistics().retransmission_count > 0);
     assert_p99_latency(&cluster, 4_000, |trade| trade.buyer < 2);
     assert_p99_latency(&cluster, 1_500, |trade| trade.buyer >= 2);
-    cluster.run_until_converged()
+    assert_slots_filled(&cluster, &list_nodes(0..0, 0..7, 0..0));
+    converge_in_first_term(&mut cluster)
 }
 
 /// The first burst raises the size limit, so three blocks would hold all of the second.

@@ -15,7 +15,7 @@ fn assert_few_copies(cluster: &Cluster, nodes: &[NodeId]) {
     assert!(copy_count <= 1.2, "a node has received {copy_count:.2} copies of each chunk");
 }
 
-unmet_test!(slow_forwarding_causes_few_repairs, TWO_FULL_GROUPS);
+test_at_both_sizes!(slow_forwarding_causes_few_repairs, TWO_FULL_GROUPS);
 
 /// At 20 Mbit/s a relay takes 130 ms to send a full chunk to its group.
 fn slow_forwarding_causes_few_repairs(size: Size) -> TestResult {
@@ -34,15 +34,15 @@ fn slow_forwarding_causes_few_repairs(size: Size) -> TestResult {
     converge_in_first_term(&mut cluster)
 }
 
-unmet_test!(relays_that_deceive_the_second_relay_cost_little_latency, TWO_FULL_GROUPS);
+test_at_both_sizes!(relays_that_deceive_the_second_relay_cost_little_latency, TWO_FULL_GROUPS);
 
 /// Eight members of each group forward only to the second relay, which therefore announces nothing.
 fn relays_that_deceive_the_second_relay_cost_little_latency(size: Size) -> TestResult {
     let faulty = list_nodes(0..0, 0..0, 0..8 * size.region_count);
     let config = ClusterConfig { scripted_nodes: faulty.clone(), ..size.create_config() };
     let mut cluster = size.start_cluster(config, 100)?;
-    let (honest, mut second_relays) =
-        (size.list_validators().split_off(faulty.len()), BTreeSet::new());
+    let honest = size.list_validators().split_off(faulty.len());
+    let mut second_relays = BTreeSet::new();
     cluster.set_interceptor(move |Envelope { sender, recipient, message, .. }| match message {
         Message::Data(DataMessage::Chunk(chunk, RelayDuty::Announce)) => {
             second_relays.insert((chunk.id(), recipient));
@@ -66,7 +66,8 @@ fn relays_that_deceive_the_second_relay_cost_little_latency(size: Size) -> TestR
 
 /// Returns the trades per second that the clients of each producer have settled in `seconds`.
 fn compute_rates(cluster: &Cluster, seconds: Range<u32>) -> [f64; 7] {
-    let (period, mut rates) = (seconds.start * SECOND..seconds.end * SECOND, [0.0; 7]);
+    let period = seconds.start * SECOND..seconds.end * SECOND;
+    let mut rates = [0.0; 7];
     for trade in cluster.trade_records() {
         if trade.settled_at.is_some_and(|settled_at| period.contains(&settled_at)) {
             rates[usize::from(trade.buyer / 2)] += 1.0 / seconds.len() as f64;
@@ -82,8 +83,8 @@ fn assert_fair_and_steady(cluster: &Cluster, start_s: u32) -> f64 {
         compute_rates(cluster, start_s + first_s..start_s + last_s).iter().sum::<f64>()
     };
     let peak = (2..=16).map(|first_s| compute_goodput(first_s, first_s + 4)).fold(0.0, f64::max);
-    let (goodput, rates) =
-        (compute_goodput(2, 20), compute_rates(cluster, start_s + 10..start_s + 20));
+    let goodput = compute_goodput(2, 20);
+    let rates = compute_rates(cluster, start_s + 10..start_s + 20);
     let summary =
         format!("from {start_s} s: goodput {goodput:.0}, peak {peak:.0}, rates {rates:.0?}");
     println!("{summary}");
@@ -98,8 +99,8 @@ fn assert_fair_and_steady(cluster: &Cluster, start_s: u32) -> f64 {
 fn start_saturated_cluster(size: Size) -> Result<Cluster, Violation> {
     let mut cluster = size.start_cluster(size.create_config(), 40)?;
     let start_producer = |cluster: &mut Cluster, index: u16, trades_per_s| {
-        let (region, producers) =
-            (Some(index % size.region_count), Some(vec![ProducerIndex(index)]));
+        let region = Some(index % size.region_count);
+        let producers = Some(vec![ProducerIndex(index)]);
         let profile = ClientProfile { region, producers, ..Default::default() };
         let participants = 2 * index..2 * index + 2;
         participants.clone().for_each(|index| cluster.set_client_profile(index, profile.clone()));
@@ -128,7 +129,7 @@ fn saturated_links_delay_trades_and_not_blocks(size: Size) -> TestResult {
     Ok(())
 }
 
-unmet_test!(saturated_streams_get_equal_shares_without_a_loss_of_goodput, TWO_REGIONS);
+test_at_both_sizes!(saturated_streams_get_equal_shares_without_a_loss_of_goodput, TWO_REGIONS);
 
 /// After 20 s the links are halved.
 fn saturated_streams_get_equal_shares_without_a_loss_of_goodput(size: Size) -> TestResult {
@@ -157,7 +158,10 @@ fn count_confirmations(cluster: &Cluster) -> (i64, i64) {
     (confirmation_count, confirmation_count - 2 * trade_count)
 }
 
-unmet_test!(zipf_overload_bounds_pending_confirmations_and_spares_small_signers, TWO_REGIONS);
+test_at_both_sizes!(
+    zipf_overload_bounds_pending_confirmations_and_spares_small_signers,
+    TWO_REGIONS
+);
 
 /// The links carry about 12,000 of the 30,000 trades/s. Participants 40 to 47 trade a little with each
 /// other, and `producer-0` streams forged batches in the name of the first.
@@ -165,8 +169,8 @@ fn zipf_overload_bounds_pending_confirmations_and_spares_small_signers(size: Siz
     let config = ClusterConfig { scripted_nodes: vec![producer(0)], ..size.create_config() };
     let mut cluster = size.start_cluster(config, 40)?;
     let log = record_streams(&mut cluster, |_| DELIVER);
-    let (recipients, mut stream) =
-        (size.list_all_nodes(), ScriptedStream::new(ProducerIndex(0), 0));
+    let recipients = size.list_all_nodes();
+    let mut stream = ScriptedStream::new(ProducerIndex(0), 0);
     cluster.add_market(Market::new(0..40, 30_000));
     cluster.add_market(Market::new(40..48, 100));
     let mut samples = Vec::new();
@@ -181,15 +185,40 @@ fn zipf_overload_bounds_pending_confirmations_and_spares_small_signers(size: Siz
         "(confirmations, pending) every 5 s: {samples:?}, gap {:?}",
         cluster.get_longest_gap(3 * SECOND)
     );
-    assert!((0..7).all(|index| log.borrow().count_bytes(producer(index), 13 * SECOND) > 0));
+    let streams = log.borrow().list_producers(get_utility_name(0), 13 * SECOND);
+    assert_eq!(streams.len(), 7, "the producers that stream the largest signer's batches");
     let overload_counts = &cluster.client_statistics().overload_counts;
     assert!(overload_counts.contains_key(&get_utility_name(0)));
-    let (confirmation_count, growth) = (samples[9].0 - samples[6].0, samples[9].1 - samples[6].1);
+    assert!((40..48).all(|index| !overload_counts.contains_key(&get_utility_name(index))));
+    assert!(iter_final_batches(&cluster).all(|batch| batch.signature() != Signature::ZERO));
+    assert!(cluster.get_longest_gap(3 * SECOND) <= 2 * SECOND);
+    let confirmation_count = samples[9].0 - samples[6].0;
+    let growth = samples[9].1 - samples[6].1;
     assert!(
         growth < confirmation_count / 20,
         "{growth} of the last {confirmation_count} confirmations are pending"
     );
     assert_p99_latency(&cluster, 1_500, |trade| trade.buyer >= 40);
+    assert_first_term(&cluster);
+    Ok(())
+}
+
+test_at_both_sizes!(flood_does_not_throttle_a_signer_whose_counterparty_withholds, TWO_REGIONS);
+
+/// An agent saturates the links. Participant 9 confirms 500 trades/s that participant 10 never confirms,
+/// and also trades with participant 8.
+fn flood_does_not_throttle_a_signer_whose_counterparty_withholds(size: Size) -> TestResult {
+    let mut cluster = size.start_cluster(size.create_config(), 40)?;
+    cluster.add_market(Market { uses_agent: true, ..Market::new(0..2, 40_000) });
+    cluster.add_market(Market::new(8..10, 200));
+    for step in 0..150 {
+        let batch = create_batch(&cluster, 9, &step.to_string(), 50);
+        cluster.submit_batch(ProducerIndex(step % 7), batch);
+        cluster.run_for_ms(100)?;
+    }
+    let refused_signers = cluster.client_statistics().overload_counts.keys();
+    assert_eq!(Vec::from_iter(refused_signers.map(Name::as_str)), ["exchange"]);
+    assert_p99_latency(&cluster, 1_500, |trade| trade.buyer >= 8 && trade.created_at > 6 * SECOND);
     assert_first_term(&cluster);
     Ok(())
 }

@@ -46,7 +46,8 @@ fn unrequested_copies_with_an_invalid_batch_cost_no_verification_and_no_gap() ->
         let block = sign_block(&cluster, batches.clone());
         let item =
             Item::Batches((block.header().height, block.id()), (0..COPY_COUNT as u32).collect());
-        let (start, initial_count) = (cluster.now(), get_verification_count());
+        let start = cluster.now();
+        let initial_count = get_verification_count();
         let recipients = if has_flood { list_nodes(0..3, 1..7, 0..4) } else { Vec::new() };
         inject_data(&mut cluster, faulty, &recipients, DataMessage::Batches(item, batches));
         cluster.run_for_ms(2_000)?;
@@ -64,8 +65,8 @@ fn unrequested_copies_with_an_invalid_batch_cost_no_verification_and_no_gap() ->
 /// times, and then the matching payload index.
 fn count_stored_blocks(copy_count: usize) -> Result<usize, Violation> {
     let (mut cluster, faulty) = start_with_scripted_primary()?;
-    let (recipients, mut stream) =
-        (list_nodes(0..3, 1..7, 0..4), ScriptedStream::new(ProducerIndex(0), 0));
+    let recipients = list_nodes(0..3, 1..7, 0..4);
+    let mut stream = ScriptedStream::new(ProducerIndex(0), 0);
     let batch = create_batch(&cluster, 0, "a", 1);
     inject_status(&mut cluster, &stream, &recipients);
     cluster.run_for_ms(10)?;

@@ -22,21 +22,6 @@ macro_rules! test_at_both_sizes {
     };
 }
 
-/// Runs the function `$name` as the test `$name::unmet`, which CI omits.
-macro_rules! unmet_test {
-    ($name:ident, $size:expr) => {
-        mod $name {
-            use super::*;
-
-            #[test]
-            #[ignore = "the data path misses this target; see docs/simulation.md"]
-            fn unmet() -> TestResult {
-                $name($size)
-            }
-        }
-    };
-}
-
 mod attacks;
 mod clients;
 mod congestion;

@@ -13,23 +13,33 @@ test_at_both_sizes!(restarted_validator_votes_again_without_earlier_chunks, TWO_
 fn restarted_validator_votes_again_without_earlier_chunks(size: Size) -> TestResult {
     let config = ClusterConfig { snapshot_threshold: Some(10), ..size.create_config() };
     let mut cluster = size.start_cluster(config, 100)?;
-    let (requests, voters) =
-        (Rc::new(RefCell::new(Vec::new())), Rc::new(RefCell::new(BTreeSet::new())));
-    let (shared_requests, shared_voters) = (requests.clone(), voters.clone());
+    let requests = Rc::new(RefCell::new(Vec::new()));
+    let votes = Rc::new(RefCell::new(BTreeSet::new()));
+    let shared_requests = requests.clone();
+    let shared_votes = votes.clone();
+    let downloads = Rc::new(RefCell::new(BTreeSet::new()));
+    let shared_downloads = downloads.clone();
     let log = record_streams(&mut cluster, move |Envelope { now, sender, message, .. }| {
         match message {
             Message::Data(DataMessage::Request(Item::Chunk(id))) => {
                 shared_requests.borrow_mut().push((now, *id));
             }
-            Message::Vote(_) => drop(shared_voters.borrow_mut().insert(sender)),
+            Message::Data(DataMessage::Request(Item::Batches((height, _), _))) => {
+                shared_downloads.borrow_mut().insert((sender, *height));
+            }
+            Message::Vote(vote) => {
+                shared_votes.borrow_mut().insert((sender, vote.data.block.slot));
+            }
             _ => {}
         }
         DELIVER
     });
     cluster.add_market(Market::new(0..8, 1_000));
     cluster.run_for_ms(3_000)?;
+    let mut expected_assemblies = Vec::new();
     for index in 0..=size.get_fault_threshold() {
-        let (node, is_last) = (validator(index), index == size.get_fault_threshold());
+        let node = validator(index);
+        let is_last = index == size.get_fault_threshold();
         if is_last {
             cluster.wipe_disk(node)
         } else {
@@ -37,12 +47,29 @@ fn restarted_validator_votes_again_without_earlier_chunks(size: Size) -> TestRes
         }
         cluster.run_for_ms(330)?;
         cluster.restore_process(node);
-        voters.borrow_mut().clear();
-        let timeout = if is_last { 10 * SECOND } else { 2 * SECOND };
-        assert!(
-            cluster.run_until(timeout, |_| voters.borrow().contains(&node))?,
-            "{node} has not voted"
-        );
+        // It takes part from the first slot after it has connected and caught up.
+        let has_caught_up = |cluster: &Cluster| {
+            get_statistics(cluster, node).streams.len() == 7 && get_lag(cluster, node) == 0
+        };
+        let timeout = if is_last { 10 * SECOND } else { SECOND };
+        assert!(cluster.run_until(timeout, has_caught_up)?, "{node} has not caught up");
+        let mut slot = cluster.get_current_slot().next();
+        if is_last {
+            // With an empty disk it must not vote before it has recovered its safety record.
+            let has_voted =
+                |_: &Cluster| votes.borrow().range((node, slot)..).any(|vote| vote.0 == node);
+            assert!(cluster.run_until(timeout, has_voted)?, "{node} has not voted");
+            slot = cluster.get_current_slot().next();
+        }
+        let has_voted = cluster.run_until(SECOND, |_| votes.borrow().contains(&(node, slot)))?;
+        assert!(has_voted, "{node} has not voted in slot {slot}");
+        expected_assemblies.push((node, slot));
+    }
+    cluster.run_for_ms(1_000)?;
+    for (node, slot) in expected_assemblies {
+        let mut headers = cluster.final_blocks().iter().map(|entry| entry.block.header());
+        let height = headers.find(|header| header.slot == slot).unwrap().height;
+        assert!(!downloads.borrow().contains(&(node, height)), "{node} has downloaded slot {slot}");
     }
     assert!(cluster.get_snapshot_count() > 0 && !requests.borrow().is_empty());
     for (requested_at, id) in requests.take() {
@@ -133,14 +160,16 @@ fn each_valid_batch_of_an_abandoned_block_executes_once(size: Size) -> TestResul
         tracing_subscriber::fmt().with_env_filter("warn").with_writer(warnings.clone());
     let _guard = subscriber.set_default();
     let mut cluster = size.start_cluster(size.create_config(), 100)?;
-    let (participant, new_key) = (get_utility_name(3), SigningKey::from(Hash([7; 32])));
+    let participant = get_utility_name(3);
+    let new_key = SigningKey::from(Hash([7; 32]));
     let rotation = AdminAction::RotateKey { participant, public_key: new_key.public_key() };
     run_into_next_slot(&mut cluster, 100)?;
     cluster.submit_batch(ProducerIndex(0), create_transaction(&cluster, rotation));
 
     // The block with the rotation is sealed, and not final.
     run_into_next_slot(&mut cluster, 20)?;
-    let (slot, rotated_content) = (cluster.get_current_slot(), create_content(&cluster, 3, "a", 5));
+    let slot = cluster.get_current_slot();
+    let rotated_content = create_content(&cluster, 3, "a", 5);
     let expired_content = BatchContent { expiry_slot: slot, ..create_content(&cluster, 4, "a", 5) };
     let invalid = [rotated_content.clone(), expired_content].map(|c| sign_content(&cluster, c));
     invalid.iter().for_each(|batch| cluster.submit_batch(ProducerIndex(2), batch.clone()));
@@ -158,7 +187,8 @@ fn each_valid_batch_of_an_abandoned_block_executes_once(size: Size) -> TestResul
     });
     cluster.run_for_ms(380)?;
     let authorise_agent = |index| {
-        let (participant, agent) = (get_utility_name(0), get_utility_name(index));
+        let participant = get_utility_name(0);
+        let agent = get_utility_name(index);
         create_transaction(&cluster, AdminAction::AuthoriseAgent { participant, agent })
     };
     let valid = [
@@ -240,11 +270,11 @@ fn check_power_loss(
         assert_eq!(get_statistics(&cluster, node).store_bytes, 0, "{node}, offset_ms {offset_ms}");
     }
     assert_eq!(count_executions(&cluster, &batch), 0);
-    // A retransmission timeout on any primary's connection to the leader gives its slot to a backup.
-    assert_slots_filled(
-        &cluster,
-        &list_nodes(0..0, if has_packet_loss { 0..7 } else { 3..4 }, 0..0),
-    );
+    // A lost heartbeat of a primary arrives after the leader has asked a backup.
+    let mut slots = list_irregular_slots(&cluster);
+    slots.retain(|&(slot, _)| cluster.chain().get_producer(slot, 0) != ProducerIndex(3));
+    assert!(slots.len() <= usize::from(has_packet_loss), "offset_ms {offset_ms}: {slots:?}");
+    assert_slots_filled(&cluster, &list_nodes(0..0, 0..7, 0..0));
     assert_first_term(&cluster);
     Ok(())
 }

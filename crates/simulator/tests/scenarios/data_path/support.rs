@@ -6,6 +6,7 @@ use std::ops::Range;
 pub use std::rc::Rc;
 pub use std::sync::Arc;
 
+use borsh::BorshDeserialize;
 pub use hinterland_dissemination::testing::ScriptedStream;
 pub use hinterland_dissemination::{Chunk, ChunkId, Counters, Item, RelayDuty, Statistics};
 pub use hinterland_types::testing::get_utility_name;
@@ -210,6 +211,21 @@ impl StreamLog {
             .filter(|(_, (sent_at, _))| *sent_at >= start)
             .map(|(_, (_, c))| c.payload.len())
             .sum()
+    }
+
+    /// Returns the producers that have begun a run with a batch of `signer` since `start`.
+    pub fn list_producers(&self, signer: Name, start: Duration) -> BTreeSet<ProducerIndex> {
+        let has_signer = |id: ChunkId, last: &Chunk| {
+            let first =
+                ChunkId { index: id.index - u64::from(last.header().preceding_count), ..id };
+            let chunks = self.chunks.range(first..=id).map(|(_, (_, chunk))| &chunk.payload[..]);
+            let batch = Batch::deserialize(&mut &Vec::from_iter(chunks).concat()[..]);
+            batch.is_ok_and(|batch| batch.signer() == signer)
+        };
+        let chunks = self.chunks.iter().filter(|&(&id, (sent_at, chunk))| {
+            *sent_at >= start && chunk.header().following_count == 0 && has_signer(id, chunk)
+        });
+        chunks.map(|(id, _)| id.stream.producer).collect()
     }
 }
 
