@@ -25,6 +25,7 @@ macro_rules! test_at_both_sizes {
 mod attacks;
 mod clients;
 mod congestion;
+mod delivery;
 mod floods;
 mod relays;
 mod restarts;
