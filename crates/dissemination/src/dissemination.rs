@@ -12,7 +12,6 @@ use hinterland_types::{
 use crate::acknowledgement::Acknowledger;
 use crate::assembly::{Assembler, MAX_PENDING_REQUESTS, REPAIR_SPAN};
 use crate::context::Context;
-use crate::erasure::{Decoder, forward_shard};
 use crate::fetcher::{Demand, Fetcher};
 use crate::producer::Producer;
 use crate::relay::Relay;
@@ -43,7 +42,6 @@ pub struct Dissemination {
     context: Context,
     store: ChunkStore,
     relay: Relay,
-    decoder: Decoder,
     verifier: Verifier,
     assembler: Assembler,
     fetcher: Fetcher,
@@ -62,7 +60,6 @@ impl Dissemination {
         Self {
             store: ChunkStore::default(),
             relay: Relay::default(),
-            decoder: Decoder::default(),
             verifier: Verifier::default(),
             assembler: Assembler::default(),
             fetcher: Fetcher::new(derive_seed("hinterland/peer-selection")),
@@ -120,17 +117,6 @@ impl Dissemination {
                 }
             }
             DataMessage::Chunk(chunk, duty) => self.handle_chunk(sender, chunk, duty)?,
-            DataMessage::Shard(shard, duty) => {
-                if duty == RelayDuty::Forward {
-                    forward_shard(context, sender, &shard);
-                }
-                if store.find_chunk(shard.id).is_none()
-                    && let Some(chunk) = self.decoder.insert_shard(now, sender, shard)
-                {
-                    // The last shard's sender need not be the one that has altered the chunk.
-                    self.handle_chunk(sender, chunk.into(), RelayDuty::None).ok();
-                }
-            }
             DataMessage::Announcement(signed) => self.handle_announcement(sender, &signed)?,
             DataMessage::Acknowledgement(acknowledgement) => {
                 if let (Some(producer), Role::Validator) = (&mut self.producer, sender.role) {
@@ -313,7 +299,6 @@ impl Dissemination {
         if now >= self.cleanup_at {
             self.cleanup_at = now + CLEANUP_INTERVAL;
             store.remove_obsolete_chunks(now);
-            self.decoder.remove_old_shards(now);
             if !self.assembler.is_idle() {
                 self.fetcher.schedule_pass();
             }

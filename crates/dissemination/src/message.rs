@@ -28,8 +28,6 @@ pub enum DataMessage {
     PayloadIndex(Arc<PayloadIndex>),
     /// The answer to a request for [`Item::Batches`]. It may omit the last ones.
     Batches(Item, Vec<Arc<Batch>>),
-    /// From its producer to one relay, or from that to its group.
-    Shard(Arc<crate::Shard>, RelayDuty),
 }
 
 /// How the transport queues a message.
@@ -46,7 +44,6 @@ impl DataMessage {
     pub fn get_class(&self) -> TrafficClass {
         match self {
             Self::Chunk(chunk, _) => TrafficClass::Stream(chunk.id().stream.producer),
-            Self::Shard(shard, _) => TrafficClass::Stream(shard.id.stream.producer),
             Self::PayloadIndex(_) | Self::Batches(..) => TrafficClass::Bulk,
             Self::StreamStatus(_)
             | Self::Announcement(_)

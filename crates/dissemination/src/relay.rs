@@ -80,7 +80,7 @@ fn announce_chunk(context: &mut Context, stored: &mut StoredChunk) {
     send_to_group(context, stored.chunk.id(), message);
 }
 
-pub(crate) fn send_to_group(context: &mut Context, id: ChunkId, message: DataMessage) {
+fn send_to_group(context: &mut Context, id: ChunkId, message: DataMessage) {
     let mut members = context.group_peers().to_vec();
     members.retain(|&member| member != id.stream.producer.into());
     // A producer may be about to seal a block.

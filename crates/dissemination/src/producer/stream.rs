@@ -101,9 +101,19 @@ impl OwnStream {
         if let Some(stored) = store.find_chunk_mut(chunk.id()) {
             stored.arrived_at = context.now();
         }
-        relays.groups.iter().for_each(|group| crate::erasure::send_shards(context, &chunk, group));
-        let message = DataMessage::Chunk(chunk.clone(), RelayDuty::None);
-        context.send_message(relays.direct_recipients.clone(), message);
+        let turn = chunk.id().index as usize;
+        let get_first = |group: &Vec<NodeId>| group[turn % group.len()];
+        // The second relay serves the group when the first is slow, so in a fixed pair each would
+        // keep the other overloaded.
+        let get_second =
+            |group: &Vec<NodeId>| group[(turn + 1 + turn % (group.len() - 1)) % group.len()];
+        for (recipients, duty) in [
+            (relays.groups.iter().map(get_first).collect(), RelayDuty::Forward),
+            (relays.direct_recipients.clone(), RelayDuty::None),
+            (relays.groups.iter().map(get_second).collect(), RelayDuty::Announce),
+        ] {
+            context.send_message(recipients, DataMessage::Chunk(chunk.clone(), duty));
+        }
         chunk.payload.len()
     }
 }

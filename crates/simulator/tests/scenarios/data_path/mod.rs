@@ -25,7 +25,6 @@ macro_rules! test_at_both_sizes {
 mod attacks;
 mod clients;
 mod congestion;
-mod delivery;
 mod floods;
 mod relays;
 mod restarts;
