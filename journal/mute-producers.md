@@ -22,5 +22,8 @@ producer fills, so it answers 429. The client took one such refusal for overload
 
 At a load average of 290 the last two variants both took 14 to 15 s, with gaps of 1.2 s between blocks.
 
+Comparing the counts was wrong under six censoring producers. Their blocks also count against the honest one, so a batch could skip it just before its slot and
+wait another 3.5 s. A resend now prefers only a count of zero, and otherwise goes to the next primary.
+
 Believing a 429 from a producer that has recently had a batch executed was rejected by argument: six faulty producers could each pass on
 one batch and hold the rest.

@@ -115,11 +115,13 @@ impl Router {
         if others.is_empty() { avoided } else { others }
     }
 
-    /// Keeps the `candidates` whose batches the fewest consecutive blocks have omitted.
+    /// Keeps the `candidates` without an omission since their last inclusion, if there are any. Greater
+    /// counts are not compared, because a censoring producer's block also counts against the others.
     pub fn retain_most_reliable(&self, candidates: &mut Vec<ProducerIndex>) {
-        let count_omissions = |&producer: &ProducerIndex| self.get_state(producer).omission_count;
-        let minimum = candidates.iter().map(count_omissions).min();
-        candidates.retain(|producer| Some(count_omissions(producer)) == minimum);
+        let is_reliable = |&producer: &ProducerIndex| self.get_state(producer).omission_count == 0;
+        if candidates.iter().any(is_reliable) {
+            candidates.retain(is_reliable);
+        }
     }
 
     /// Selects one of the `candidates` that has capacity. Bulk traffic goes to any that is near or

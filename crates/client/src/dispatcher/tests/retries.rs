@@ -237,6 +237,17 @@ fn a_block_that_executes_only_a_resent_batch_is_not_taken_for_full() {
 }
 
 #[test]
+fn a_resend_goes_to_the_next_primary_if_every_producer_has_omissions() {
+    let mut harness = Harness::new();
+    for index in (0..7).chain(0..7).chain([3]) {
+        harness.dispatcher.router.record_omission(ProducerIndex(index), Instant::now());
+    }
+    harness.submit_trades(0..1);
+    harness.finalize_block(2, &[]);
+    assert_eq!(harness.list_sent(), [(909, 2, 1), (1_010, 3, 1)]);
+}
+
+#[test]
 fn a_resend_skips_a_producer_whose_batch_was_omitted() {
     let mut harness = Harness::new();
     harness.dispatcher.router.record_omission(ProducerIndex(3), Instant::now());
