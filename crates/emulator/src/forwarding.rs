@@ -15,6 +15,8 @@ use tun_rs::SyncDevice;
 use crate::link::{Direction, Link};
 use crate::packet::{MAX_PACKET_LENGTH, compute_wire_length, parse_destination, split_segments};
 
+/// A worker's polling costs an eighth of a core, which the hosts' processes then lack.
+const CORES_PER_WORKER: usize = 4;
 const MAX_WORKER_COUNT: usize = 16;
 /// The workers share the CPU with the hosts' processes, and must not wait for them.
 const WORKER_NICENESS: i32 = -15;
@@ -89,7 +91,8 @@ impl Network {
 
 pub fn spawn_workers(network: &Arc<Network>) -> Vec<JoinHandle<()>> {
     let core_count = available_parallelism().map_or(1, usize::from);
-    let worker_count = core_count.div_ceil(2).min(MAX_WORKER_COUNT).min(network.hosts.len());
+    let worker_count =
+        core_count.div_ceil(CORES_PER_WORKER).min(MAX_WORKER_COUNT).min(network.hosts.len());
     let (outboxes, inboxes): (Vec<_>, Vec<_>) = (0..worker_count).map(|_| channel()).unzip();
     let spawn_worker = |(worker_index, inbox)| {
         let network = network.clone();
