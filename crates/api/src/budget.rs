@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 
 use self::account::{Account, ClientId};
 pub use self::admission::{admit_request, admit_signed_request, admit_transaction};
-pub use self::connection::{Connection, Reservation, read_thread_cpu_time};
+pub use self::connection::{Connection, Reservation};
 use self::recent_ids::RecentIds;
 use crate::Limits;
 

@@ -34,7 +34,6 @@ use hinterland_types::{
 use tokio::net::TcpListener;
 
 pub use crate::blocks::MemberIndexer;
-pub use crate::budget::read_thread_cpu_time;
 pub use crate::config::{ApiConfig, Limits, Rate, TlsFiles};
 pub use crate::panics::{ContainedPanic, contain_panic, install_panic_policy};
 use crate::state::ServerState;

@@ -3,15 +3,16 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use hinterland_api::{Api, read_thread_cpu_time};
+use hinterland_api::Api;
 
 use crate::execution::StopSignal;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
-/// The share of a core while no read has requested a block. See `journal/member-index.md`.
-const CPU_SHARE: f64 = 0.03;
-const ARCHIVE_CPU_SHARE: f64 = 0.5;
+/// The share of the time in which the thread works while no read has requested a block. Its waits for
+/// a processor count, so it takes less from a busy machine. See `journal/member-index.md`.
+const TIME_SHARE: f64 = 0.03;
+const ARCHIVE_TIME_SHARE: f64 = 0.5;
 
 pub(crate) struct IndexThread {
     pub api: Api,
@@ -28,7 +29,7 @@ impl IndexThread {
             Ok(indexer) => indexer,
             Err(error) => return tracing::error!(%error, "cannot open the member index"),
         };
-        let share = if self.is_archive { ARCHIVE_CPU_SHARE } else { CPU_SHARE };
+        let share = if self.is_archive { ARCHIVE_TIME_SHARE } else { TIME_SHARE };
         let mut resume_at = Instant::now();
         let mut delay = Duration::ZERO;
         while !self.stop.wait_timeout(delay) {
@@ -37,7 +38,6 @@ impl IndexThread {
                 continue;
             }
             let start = Instant::now();
-            let start_cpu_time = read_thread_cpu_time();
             delay = match indexer.index_next_block() {
                 Ok(true) => Duration::ZERO,
                 Ok(false) => POLL_INTERVAL,
@@ -46,7 +46,7 @@ impl IndexThread {
                     RETRY_INTERVAL
                 }
             };
-            resume_at = start + (read_thread_cpu_time() - start_cpu_time).div_f64(share);
+            resume_at = start + start.elapsed().div_f64(share);
         }
     }
 }

@@ -36,7 +36,7 @@ struct Usage {
     active_at: Instant,
 }
 
-pub fn read_thread_cpu_time() -> Duration {
+fn read_thread_cpu_time() -> Duration {
     let time = clock_gettime(ClockId::ThreadCPUTime);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
