@@ -58,6 +58,8 @@ by a quarter each. Counting only the capacities of recent signers was rejected b
   and the product doubles its delay only in a congestion. The model now does both as the product does.
 - **Seeds 208400 and 3000098** had six faulty producers. The correction above made a batch that the honest one had refused visit all six
   before it came back, so it now avoids a refusing producer for only 4 s. With 100 ms blocks the model's batches also expired after 6 s, not 30 s.
+- **Seed 506057** had 60 ms blocks, so the light load's batches of 20 slots expired before the only honest producer could complain about
+  their omission. They now last 10 s at any interval.
 - **Seed 3001215** reported a vote without a replay. The validator had repeated an earlier vote to a new peer after it had loaded a snapshot.
   The checker now checks a vote when it first leaves, and requires only that a repetition is identical.
 - **A gap after a change of the node set**, in a search with six faulty producers in every schedule. The new quorum was loading its second snapshot.

@@ -12,7 +12,7 @@ use crate::config::LOAD_PARTICIPANT_COUNT;
 use crate::{Cluster, Load};
 
 /// Short, so that batches expire during a schedule.
-const BATCH_LIFETIME_SLOTS: u64 = 20;
+const BATCH_LIFETIME_MS: u64 = 10_000;
 const RESEND_TIMEOUT: Duration = Duration::from_millis(1_200);
 pub(super) const REFUSAL_BACKOFF: Duration = Duration::from_millis(300);
 
@@ -41,7 +41,7 @@ impl Cluster {
                 false => vec![parse_name("exchange")],
             };
             for signer in signers {
-                let batch = self.sign_trades(signer, &trade_indexes, BATCH_LIFETIME_SLOTS);
+                let batch = self.sign_trades(signer, &trade_indexes, BATCH_LIFETIME_MS);
                 let producer_count = self.config.count_hosts(Role::Producer);
                 let producer = ProducerIndex(self.random.random_range(0..producer_count));
                 let trade_indexes = trade_indexes.clone();
@@ -59,7 +59,7 @@ impl Cluster {
             return;
         }
         if batch.expiry_slot() <= self.get_current_slot() || self.random.random_ratio(1, 8) {
-            *batch = self.sign_trades(batch.signer(), trade_indexes, BATCH_LIFETIME_SLOTS);
+            *batch = self.sign_trades(batch.signer(), trade_indexes, BATCH_LIFETIME_MS);
         }
         producer.0 = producer.next().0 % self.config.count_hosts(Role::Producer);
         self.send_submission(submission);

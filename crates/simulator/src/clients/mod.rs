@@ -225,10 +225,11 @@ impl Cluster {
         &mut self,
         signer: Name,
         trade_indexes: &[usize],
-        lifetime_slots: u64,
+        lifetime_ms: u64,
     ) -> Arc<Batch> {
         let to_trade = |&index: &usize| self.clients.trades[index].to_trade(self.fixture, index);
         let trades = trade_indexes.iter().map(to_trade).collect();
+        let lifetime_slots = lifetime_ms / u64::from(self.config.block_interval_ms);
         let expiry_slot = Slot(self.get_current_slot().0 + lifetime_slots);
         let content =
             BatchContent { signer, nonce: Nonce(self.random.random()), expiry_slot, trades };

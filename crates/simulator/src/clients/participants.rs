@@ -188,8 +188,7 @@ impl Cluster {
             Some(retry) => (retry.trade_indexes, retry.failed_producers),
         };
         let signer = if is_agent { parse_name("exchange") } else { get_utility_name(participant) };
-        let lifetime_slots = BATCH_LIFETIME_MS / u64::from(self.config.block_interval_ms);
-        let batch = self.sign_trades(signer, &trade_indexes, lifetime_slots);
+        let batch = self.sign_trades(signer, &trade_indexes, BATCH_LIFETIME_MS);
         self.clients.unexecuted_batches.insert(batch.id());
         Some(SignedTrades {
             batch,
