@@ -95,9 +95,9 @@ impl Transition<'_> {
                 let counts_revoked = self.rules_version == RulesVersion::V1;
                 let entry = self.edit_participant(participant)?;
                 let revoked_agents = entry.revoked_agents.iter().filter(|_| counts_revoked);
-                let others = entry.agents.iter().chain(revoked_agents).filter(|&&a| a != agent);
-                let has_capacity = others.count() < MAX_AGENT_COUNT;
-                require(has_capacity || entry.agents.contains(&agent), Outcome::LimitReached)?;
+                let mut counted = entry.agents.iter().chain(revoked_agents);
+                let has_capacity = counted.clone().count() < MAX_AGENT_COUNT;
+                require(has_capacity || counted.any(|&name| name == agent), Outcome::LimitReached)?;
                 move_name(agent, &mut entry.revoked_agents, &mut entry.agents);
             }
             AdminAction::RevokeAgent { participant, agent } => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hinterland_types::AdminAction::*;
 use hinterland_types::PaymentDirection::{FromParticipant, ToParticipant};
 use hinterland_types::TransactionOutcome::*;
-use hinterland_types::testing::{get_utility_name, parse_name};
+use hinterland_types::testing::{Fixture, FixtureConfig, get_utility_name, parse_name};
 use hinterland_types::*;
 
 use crate::harness::{AGENT, GATE_SLOT, Harness, QUARTER_HOUR};
@@ -229,6 +229,20 @@ fn a_participant_has_at_most_100_agents_and_only_version_1_counts_revoked_ones()
         assert_eq!(harness.submit_actions(203, &[authorise_agent(199)]), [expected[0]]);
         assert_eq!(harness.submit_actions(204, &[authorise_agent(198)]), [expected[1]]);
     }
+}
+
+/// A genesis file may exceed the limit.
+#[test]
+fn version_1_authorises_a_revoked_agent_again_above_the_limit() {
+    let fixture = Fixture::new(&FixtureConfig { participant_count: 102, ..Default::default() });
+    let mut genesis = fixture.chain.genesis().clone();
+    genesis.participants[0].agents = (1..102).map(get_utility_name).collect();
+    let chain = Chain::new(genesis).unwrap().into();
+    let mut harness = Harness::from_fixture(Fixture { chain, ..fixture });
+    harness.producer.set_build_version(RulesVersion::V1);
+    let revocation = RevokeAgent { participant: get_utility_name(0), agent: get_utility_name(1) };
+    assert_eq!(harness.submit_actions(1, &[revocation]), [Applied]);
+    assert_eq!(harness.submit_actions(2, &[authorise_agent(1)]), [Applied]);
 }
 
 #[test]

@@ -73,7 +73,10 @@ impl Harness {
     }
 
     pub fn from_config(config: &FixtureConfig) -> Self {
-        let fixture = Fixture::new(config);
+        Self::from_fixture(Fixture::new(config))
+    }
+
+    pub fn from_fixture(fixture: Fixture) -> Self {
         let producer_index = Arc::new(MemoryIndex::default());
         Self {
             producer: Ledger::new(fixture.chain.clone(), producer_index.clone()),
