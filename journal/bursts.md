@@ -50,5 +50,6 @@ The same command without CPU affinity, alternately. Only the figures within a ro
 Forged batches count toward a signer's backlog, so a producer still streams a seventh of the limit whatever the other streams hold. With that exception
 three runs gave 757, 761 and 864 ms, at load averages of 22 to 32.
 
-It does not help 200,000 two-sided trades on a saturated host. At a load average of 75 the others' p99 was 1.8 to 2.7 s, and 2.1 s in one run without it. Once blocks exceed
-10,000 confirmations, clients use all producers, and their batches miss up to three blocks behind 0.5 MB of unacknowledged chunks.
+It did not help 200,000 two-sided trades on a saturated host. At a load average of 75 the others' p99 was 1.8 to 2.7 s, and 2.1 s in one run without it. Once blocks exceed
+10,000 confirmations, clients use all producers, and their batches missed up to three blocks behind 0.5 MB of unacknowledged chunks.
+After the streams' queues had been shortened, that case gave 780, 668 and 684 ms, and the resubmissions 1,114, 737 and 786 ms, at load averages of 97, 71 and 54.
