@@ -20,3 +20,9 @@ No figures of alternative designs were recorded. The simulator asserts these bou
 
 An early run exceeded the 512 KiB that the faulty-peer test allows ten nodes, with 532,508 bytes. After the change to voting in three
 delays the worst seed held 513,369. The cause of the excess was not isolated, and the margin is 2%.
+
+## A partial answer was requested again
+
+Seed 9000134 left a wiped producer at height 5 for 27 s. It had asked for heights 2 to 7, and an answer ends after 4 MiB, at height 5. While an earlier
+transfer of that range was overdue, height 6 counted as requested, so the node repeated the same request after every answer. A scripted case fetched
+one answer 26 times. A transfer now covers its heights only while its first block is missing, and the case takes 2.

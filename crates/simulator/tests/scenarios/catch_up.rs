@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use hinterland_consensus::{SyncItem, SyncStatus};
+use hinterland_consensus::{SYNC_RESPONSE_BYTES, SyncItem, SyncStatus};
 
 use crate::support::*;
 
@@ -126,6 +126,34 @@ fn answers_that_take_three_times_their_timeout_are_not_multiplied() -> TestResul
     let copy_count = compute_mean_copy_count(answers.borrow().iter());
     assert!(copy_count <= 2.5, "a block was sent {copy_count} times");
     cluster.set_interceptor(|_| Some(Duration::ZERO));
+    cluster.run_until_converged()
+}
+
+/// A burst makes the blocks of one request exceed the size of an answer.
+#[test]
+fn partial_answer_is_not_requested_again_while_an_earlier_one_is_overdue() -> TestResult {
+    let mut cluster = start_cluster(ClusterConfig { participant_count: 24, ..create_config(4) })?;
+    cluster.kill_process(LAGGARD);
+    cluster.run_for_ms(2_000)?;
+    cluster.add_burst(&Market { uses_agent: true, ..Market::new(0..2, 0) }, 60_000);
+    cluster.run_for_ms(8_000)?;
+    let mut is_withheld = true;
+    let answers = Rc::new(RefCell::new(Vec::new()));
+    let shared_answers = answers.clone();
+    cluster.set_interceptor(move |Envelope { message, .. }| {
+        if let Message::FinalizedBlocks(blocks) = message
+            && borsh::object_length(blocks).is_ok_and(|length| length > SYNC_RESPONSE_BYTES)
+        {
+            shared_answers.borrow_mut().push(blocks[0].block.header().height);
+            return (!std::mem::take(&mut is_withheld)).then_some(Duration::ZERO);
+        }
+        Some(Duration::ZERO)
+    });
+    cluster.restore_process(LAGGARD);
+    cluster.run_for_ms(15_000)?;
+    let first_heights = answers.take();
+    assert_eq!(first_heights, [first_heights[0]; 2], "the withheld answer and its replacement");
+    assert_catches_up(&mut cluster, &[LAGGARD], SECOND)?;
     cluster.run_until_converged()
 }
 

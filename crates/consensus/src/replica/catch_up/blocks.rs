@@ -106,7 +106,12 @@ impl BlockWindow {
         let unapplied = self.blocks.range(position.finalized.height.next()..);
         let is_full = unapplied.map(|(_, block)| block.byte_count).sum::<u64>() > WINDOW_BYTES;
         let transfers = downloader.iter_pending_transfers().filter(|transfer| !transfer.is_repair);
-        let requested: Vec<_> = transfers.filter_map(|t| t.item.get_heights()).collect();
+        let mut requested: Vec<_> = transfers.filter_map(|t| t.item.get_heights()).collect();
+        // An answer may end early. Repeating its request would then fetch only the same blocks.
+        requested.retain(|heights| {
+            *heights.start() > position.finalized.height
+                && !self.blocks.contains_key(heights.start())
+        });
         let mut demands = Vec::new();
         let mut first = position.finalized.height.next();
         while first.0 <= end && !(is_full && first > position.finalized.height.next()) {
