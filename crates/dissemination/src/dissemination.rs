@@ -176,7 +176,7 @@ impl Dissemination {
         // Only the first copy finds the request.
         let was_requested = self.fetcher.remove_item(&item);
         if std::mem::replace(&mut stored.was_requested, was_requested) {
-            self.fetcher.record_needless_repair(duty);
+            self.fetcher.record_needless_repair(&self.context, sender, duty);
         }
         let announcement_delay = self.fetcher.repair_delay() * 3 / 4;
         self.relay.handle_copy(&mut self.context, stored, (sender, duty), announcement_delay);

@@ -17,8 +17,12 @@ use crate::context::Context;
 use crate::{DataMessage, Item, RelayDuty};
 
 const MIN_REPAIR_DELAY: Duration = Duration::from_millis(20);
-/// The transport drops a chunk that has been queued for this long.
-const MAX_REPAIR_DELAY: Duration = Duration::from_secs(1);
+/// Faulty relays can raise the repair delay this far, which the window allows for.
+const MAX_REPAIR_DELAY: Duration = Duration::from_millis(400);
+/// The limit once more than a third of the group's relays have been late within `LATENESS_PERIOD`. The
+/// transport drops a chunk that has been queued for this long.
+const MAX_CONGESTED_REPAIR_DELAY: Duration = Duration::from_secs(1);
+const LATENESS_PERIOD: Duration = Duration::from_secs(20);
 /// The wait after the first refusal. It doubles with each of the next five.
 const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 /// Beyond this many attempts an item probably does not exist, and the later ones of its stream or
@@ -65,6 +69,8 @@ pub(crate) struct Fetcher {
     deadline: Option<Instant>,
     paused_until: Instant,
     repair_delay: Duration,
+    /// When each relay's copy last followed a repair.
+    late_relays: BTreeMap<NodeId, Instant>,
     avoidance_expiries: BTreeMap<NodeId, Instant>,
     random: ChaCha8Rng,
 }
@@ -76,6 +82,7 @@ impl Fetcher {
             deadline: None,
             paused_until: Instant::default(),
             repair_delay: MIN_REPAIR_DELAY,
+            late_relays: BTreeMap::new(),
             avoidance_expiries: BTreeMap::new(),
             random: ChaCha8Rng::from_seed(seed.0),
         }
@@ -93,9 +100,17 @@ impl Fetcher {
 
     /// Lengthens it for the second copy of a requested chunk. A relay's copy has waited in a queue, and
     /// adds half, which balances the shortening at 1% of the chunks. A second answer adds an eighth.
-    pub fn record_needless_repair(&mut self, duty: RelayDuty) {
+    pub fn record_needless_repair(&mut self, context: &Context, sender: NodeId, duty: RelayDuty) {
+        let relays =
+            context.topology.find_group(context.node).map_or(&[][..], |group| &group.validators);
+        if duty != RelayDuty::Repair && relays.contains(&sender) {
+            self.late_relays.insert(sender, context.now());
+        }
+        self.late_relays.retain(|_, late_at| context.now() < *late_at + LATENESS_PERIOD);
+        let is_congested = self.late_relays.len() > relays.len() / 3;
+        let max_delay = if is_congested { MAX_CONGESTED_REPAIR_DELAY } else { MAX_REPAIR_DELAY };
         let divisor = if duty == RelayDuty::Repair { 8 } else { 2 };
-        self.repair_delay = (self.repair_delay + self.repair_delay / divisor).min(MAX_REPAIR_DELAY);
+        self.repair_delay = (self.repair_delay + self.repair_delay / divisor).min(max_delay);
     }
 
     pub fn is_missing(&self, item: &Item) -> bool {

@@ -30,3 +30,26 @@ fn validators_with_a_queue_of_chunks_stop_relaying(size: Size) -> TestResult {
     assert_p99_latency(&cluster, 1_000, |_| true);
     Ok(())
 }
+
+test_at_both_sizes!(f_relays_that_forward_after_the_repair_cause_no_backlog, TWO_FULL_GROUPS);
+
+/// Each copy of a faulty relay follows the repair of its chunk, and so looks like one from a queue.
+fn f_relays_that_forward_after_the_repair_cause_no_backlog(size: Size) -> TestResult {
+    let faulty = list_nodes(0..0, 0..0, 0..8 * size.region_count);
+    let honest = size.list_validators().split_off(faulty.len());
+    let config = ClusterConfig { scripted_nodes: faulty.clone(), ..size.create_config() };
+    let mut cluster = size.start_cluster(config, 100)?;
+    cluster.set_interceptor(move |Envelope { now, sender, message, .. }| match message {
+        Message::Data(DataMessage::Chunk(..)) if faulty.contains(&sender) => {
+            Some(milliseconds(if now < 6 * SECOND { 900 } else { 1_300 }))
+        }
+        _ => DELIVER,
+    });
+    cluster.add_market(Market::new(0..16, 3_000));
+    cluster.run_for_ms(12_000)?;
+    let delays = honest.iter().map(|&node| get_statistics(&cluster, node).repair_delay);
+    assert!(delays.max().unwrap() > milliseconds(200), "the repair delay has not grown");
+    converge_in_first_term(&mut cluster)?;
+    assert_p99_latency(&cluster, 3_500, |_| true);
+    Ok(())
+}
