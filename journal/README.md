@@ -20,6 +20,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 
 - [Streams and regional relays](streams.md)
 - [Flow control of the streams](flow-control.md)
+- [A second relay or erasure coding](erasure-coding.md)
+- [Short queues on saturated links](saturation.md)
 - [Keeping counterparties at the same pace](counterparty-pacing.md)
 - [Isolating one party's burst](bursts.md)
 - [Catching up across regions](catch-up.md)

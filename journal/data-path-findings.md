@@ -28,9 +28,7 @@ Each cell has the executed confirmations per second, and the median time from a 
 The reason for B: relays i and i + n/2 were each other's second relay, so when one was slow the other served the group's repairs and became
 slow too. C also lowered the copies per node under slow forwarding from 1.22 to 1.16.
 
-B and C are in the history, in "Vary the second relay, and back off faster from needless repairs", and are withdrawn until two failures are
-understood. With B, `snapshot_and_backfill_come_from_the_own_region` takes one index chunk from another region, after many peers have refused
-it. With C and without B, `block_that_reached_only_some_regions_causes_no_stall` has a gap of 1.35 s against its limit of 1.25 s.
+B and C were withdrawn at first, because two other tests failed with them. Both are now part of the [remedy for saturated links](saturation.md).
 
 What did not help:
 - A without the rule for the ends of runs. Seven runs of 100 KB beyond the limits still gave term changes.
@@ -52,6 +50,8 @@ longer there than the 1 s after which a frame is dropped.
   Consensus checks that signature, so the target now compares the header and the batches.
 
 ## Missed targets
+
+[Later changes](saturation.md) met these.
 
 | [Scenario](../docs/simulation.md#data-path) | With A and C | With A, B and C |
 |---|---|---|

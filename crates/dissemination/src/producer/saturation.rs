@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use hinterland_types::clock::Instant;
 
+/// At a lower rate, the cause of a delay is more likely a fault than the links.
+const MIN_CAPACITY_BYTES_PER_S: usize = 1_000_000;
 /// The time in which the queues drain, and the mean delay shows it.
 const DRAIN_TIME: Duration = Duration::from_secs(3);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -48,7 +50,10 @@ impl SaturationDetector {
     pub fn record_sample(&mut self, now: Instant, sample: Sample) {
         let Sample { is_busy, is_delayed, bytes_per_s } = sample;
         let Some(saturation) = &mut self.saturation else {
-            let has_begun = is_busy && is_delayed && now >= self.disabled_until;
+            let has_begun = is_busy
+                && is_delayed
+                && bytes_per_s >= MIN_CAPACITY_BYTES_PER_S
+                && now >= self.disabled_until;
             self.saturation = has_begun.then_some(Saturation {
                 capacity: bytes_per_s,
                 drain_deadline: Some(now + DRAIN_TIME),
@@ -81,7 +86,7 @@ impl SaturationDetector {
 mod tests {
     use super::*;
 
-    const FULL: Sample = Sample { is_busy: true, is_delayed: true, bytes_per_s: 1_000 };
+    const FULL: Sample = Sample { is_busy: true, is_delayed: true, bytes_per_s: 1_000_000 };
     const DRAINED: Sample = Sample { is_delayed: false, ..FULL };
 
     /// Returns the seconds at which the links are saturated, with `FULL` at 0 s and then `sample`.
@@ -108,8 +113,8 @@ mod tests {
     #[test]
     fn saturation_ends_with_the_load_or_after_a_change_of_the_rate() {
         assert_eq!(list_saturated_seconds(Sample { is_busy: false, ..DRAINED }), [0, 1]);
-        assert_eq!(list_saturated_seconds(Sample { bytes_per_s: 1_501, ..DRAINED }), [0]);
-        let slower = Sample { bytes_per_s: 800, ..DRAINED };
+        assert_eq!(list_saturated_seconds(Sample { bytes_per_s: 1_500_001, ..DRAINED }), [0]);
+        let slower = Sample { bytes_per_s: 800_000, ..DRAINED };
         assert_eq!(list_saturated_seconds(slower), Vec::from_iter(0..=20));
     }
 }

@@ -12,8 +12,8 @@ use hinterland_types::{Batch, MAX_BATCH_CONFIRMATIONS, Slot};
 
 use crate::context::Context;
 
-/// The surplus up to which a signer is not ahead of its counterparties.
-const MAX_SURPLUS: u64 = 2 * MAX_BATCH_CONFIRMATIONS as u64;
+/// The surplus up to which a signer is not ahead of its counterparties. It allows one full batch, not two.
+const MAX_SURPLUS: u64 = 3 * MAX_BATCH_CONFIRMATIONS as u64 / 2;
 /// For a batch that was signed this many slots after its signer's newest streamed one, the surplus counts
 /// twice. Of the batches that wait at different producers, the oldest therefore goes first.
 const DOUBLING_SLOT_COUNT: u64 = 4;

@@ -59,7 +59,7 @@ impl Overload {
         self.surpluses.handle_final_block(self.context.now(), confirmation_count);
     }
 
-    /// Returns by how much each participant's surplus exceeds a full batch.
+    /// Returns by how much each participant's surplus exceeds 500.
     fn list_excesses(&self) -> [u64; 4] {
         let get_excess = |signer| {
             self.surpluses.get_excess(&self.context, &create_batch(signer, 1_000, NEW_EXPIRY))
@@ -72,7 +72,7 @@ impl Overload {
 fn signer_is_ahead_until_its_counterparty_follows() {
     let mut overload = Overload::start(&[0, 1]);
     for (signer, expected) in
-        [(0, [2_000, 0, 0, 0]), (1, [0; 4]), (1, [0, 2_000, 0, 0]), (0, [0; 4])]
+        [(0, [2_500, 0, 0, 0]), (1, [0; 4]), (1, [0, 2_500, 0, 0]), (0, [0; 4])]
     {
         (0..3).for_each(|_| overload.record_trades(signer, [0, 1], 1_000));
         assert_eq!(overload.list_excesses(), expected);
@@ -107,24 +107,24 @@ fn surpluses_divide_the_decay_and_the_large_ones_get_what_the_small_ones_leave()
         overload.record_trades(signer, [signer, 3], trade_count);
     }
     overload.finalize_block(BLOCK_SIZE);
-    assert_eq!(overload.list_excesses(), [610, 0, 510, 0]);
+    assert_eq!(overload.list_excesses(), [1_110, 0, 1_010, 0]);
 }
 
 #[test]
 fn batch_that_follows_the_streamed_ones_goes_before_later_ones() {
     let mut overload = Overload::start(&[0, 1]);
-    overload.record_trades(0, [0, 1], 800);
+    overload.record_trades(0, [0, 1], 480);
     let get_excess = |(trade_count, expiry_slot)| {
         overload.surpluses.get_excess(&overload.context, &create_batch(0, trade_count, expiry_slot))
     };
     let batches = [(900, 1), (900, NEW_EXPIRY + 1), (900, NEW_EXPIRY + 4), (10, NEW_EXPIRY + 4)];
-    assert_eq!(batches.map(get_excess), [0, 0, 500, 0]);
+    assert_eq!(batches.map(get_excess), [0, 0, 360, 0]);
 }
 
 #[test]
 fn surpluses_end_5_s_after_the_last_refusal() {
     let mut overload = Overload::start(&[0, 1]);
-    for (time_ms, expected) in [(4_999, 1_000), (5_000, 0), (5_500, 0)] {
+    for (time_ms, expected) in [(4_999, 1_500), (5_000, 0), (5_500, 0)] {
         (0..2).for_each(|_| overload.record_trades(0, [0, 1], 1_000));
         overload.context.time.monotonic = Instant(Duration::from_millis(time_ms));
         overload.finalize_block(0);

@@ -24,7 +24,8 @@ fn create_streams() -> Vec<ScriptedStream> {
 
 test_at_both_sizes!(
     producers_that_ignore_their_windows_leave_the_honest_stream_its_share,
-    TWO_FULL_GROUPS
+    TWO_FULL_GROUPS,
+    long_full_size
 );
 
 /// Each sends 10 Mbit/s to every node, and asks every validator to forward it. Two send invalid

@@ -129,7 +129,11 @@ fn saturated_links_delay_trades_and_not_blocks(size: Size) -> TestResult {
     Ok(())
 }
 
-test_at_both_sizes!(saturated_streams_get_equal_shares_without_a_loss_of_goodput, TWO_REGIONS);
+test_at_both_sizes!(
+    saturated_streams_get_equal_shares_without_a_loss_of_goodput,
+    TWO_REGIONS,
+    long_full_size
+);
 
 /// After 20 s the links are halved.
 fn saturated_streams_get_equal_shares_without_a_loss_of_goodput(size: Size) -> TestResult {
@@ -160,7 +164,8 @@ fn count_confirmations(cluster: &Cluster) -> (i64, i64) {
 
 test_at_both_sizes!(
     zipf_overload_bounds_pending_confirmations_and_spares_small_signers,
-    TWO_REGIONS
+    TWO_REGIONS,
+    long_full_size
 );
 
 /// The links carry about 12,000 of the 30,000 trades/s. Participants 40 to 47 trade a little with each

@@ -2,9 +2,12 @@
 //! has reached its fault.
 
 /// Runs the function `$name` as the test `$name::reduced`, and as `$name::full_size` with 100
-/// validators in four regions.
+/// validators in four regions. CI omits that if it is named `long_full_size` instead.
 macro_rules! test_at_both_sizes {
     ($name:ident, $reduced_size:expr) => {
+        test_at_both_sizes!($name, $reduced_size, full_size);
+    };
+    ($name:ident, $reduced_size:expr, $full_size_name:ident) => {
         mod $name {
             use super::*;
 
@@ -14,8 +17,8 @@ macro_rules! test_at_both_sizes {
             }
 
             #[test]
-            #[ignore = "100 validators take minutes"]
-            fn full_size() -> TestResult {
+            #[ignore = "100 validators take up to minutes"]
+            fn $full_size_name() -> TestResult {
                 $name(Size { validator_count: 100, region_count: 4 })
             }
         }

@@ -279,7 +279,11 @@ fn check_power_loss(
     Ok(())
 }
 
-test_at_both_sizes!(power_loss_in_the_middle_of_a_batch_costs_no_slot_and_no_memory, FOUR_REGIONS);
+test_at_both_sizes!(
+    power_loss_in_the_middle_of_a_batch_costs_no_slot_and_no_memory,
+    FOUR_REGIONS,
+    long_full_size
+);
 
 fn power_loss_in_the_middle_of_a_batch_costs_no_slot_and_no_memory(size: Size) -> TestResult {
     (0..80u64)
