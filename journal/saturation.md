@@ -30,6 +30,8 @@ traps the stream at a low rate. So the small window is a state, with ways out. E
 - Where six producers stream to one alone, repairs cause the delay. The small window, with the faster growth of the repair delay, lowered the trades of
   33 s from 302,000 to 310,000 to between 289,000 and 303,000, over six seeds. Saturation now ends unless the delay falls, and a second answer
   lengthens the repair delay by only an eighth: 308,000 to 310,000, over four.
+- A passing delay put the flooded honest stream into the state, and cut it to 8.0 Mbit/s. A stream that is most of the traffic now needs a backlog too.
+  Requiring a full window of every stream cost the small signers 0.2 s.
 
 Selecting relays within 100 ms of the fastest concentrated the load on those that had a chunk directly: goodput 11,200 against 13,200 with 400 ms, and
 8.1 Mbit/s for the flooded stream against 10.2. The limit is 250 ms, and 1 s on saturated links.
@@ -79,6 +81,7 @@ once more than a third of a group's relays have been late, and links that carry 
 - With halved links, a producer's pair settles about ten batches in the 10 s that the test measures, and gaps move that by two. About half of the seeds
   miss the 20% on the shares or the 85% on the goodput. The parameters were chosen among those that pass with the test's seed.
   Scaling each window by the inverse of its stream's rate did not help.
+- The growth of the pending confirmations exceeded its test's 5% with 3 of 9 nearby settings.
 - With 100 validators, that test's shares are 540 to 1,530 trades/s after halving, and the flooded stream gets 8.5 Mbit/s.
 - With 100 validators and two versions of each stream, 29 of 33 blocks are final and the gap is 3.5 s, but the term changes.
 - None of this was measured with real processes.

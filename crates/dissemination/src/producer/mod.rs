@@ -254,7 +254,9 @@ impl Producer {
             let id = self.stream.id;
             let (unacknowledged_bytes, window_bytes) =
                 self.get_flow(context, id, &store.streams[&id]);
-            self.quorum.update_saturation(context, id, unacknowledged_bytes >= window_bytes / 2);
+            let is_busy = unacknowledged_bytes >= window_bytes / 2;
+            let has_backlog = self.queue.ready_bytes() >= BASE_WINDOW_BYTES;
+            self.quorum.update_saturation(context, id, is_busy, has_backlog);
         }
         if context.now() >= self.resume_at {
             self.resume_at = context.now() + DEFERRAL_TIME;

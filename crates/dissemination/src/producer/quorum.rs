@@ -176,12 +176,21 @@ impl QuorumTracker {
         self.streams.get(&id).map_or(0, |progress| progress.bytes_per_s)
     }
 
-    /// `is_busy` is whether `own_stream` uses half of its window.
-    pub fn update_saturation(&mut self, context: &Context, own_stream: StreamId, is_busy: bool) {
+    /// `is_busy` is whether `own_stream` uses half of its window, and `has_backlog` whether that is too small.
+    pub fn update_saturation(
+        &mut self,
+        context: &Context,
+        own_stream: StreamId,
+        is_busy: bool,
+        has_backlog: bool,
+    ) {
         let advances = self.streams.get(&own_stream).into_iter().flat_map(|own| &own.advances);
         let total_delay: Duration = advances.clone().map(|advance| advance.delay).sum();
         let is_delayed = total_delay > get_round_trip(context) * 13 / 10 * advances.count() as u32;
-        let sample = Sample { is_busy, is_delayed, bytes_per_s: self.iter_rates().sum() };
+        let bytes_per_s = self.iter_rates().sum();
+        // A stream that is most of the traffic, and sends all that it has, does not saturate the links.
+        let has_demand = has_backlog || self.get_bytes_per_s(own_stream) <= bytes_per_s / 2;
+        let sample = Sample { is_busy, has_demand, is_delayed, bytes_per_s };
         self.saturation.record_sample(context.now(), sample);
     }
 

@@ -19,6 +19,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(20);
 pub(super) struct Sample {
     /// Whether the own stream uses half of its window.
     pub is_busy: bool,
+    /// Whether it or another stream may have more to send than the links carry.
+    pub has_demand: bool,
     /// Whether its chunks have recently been acknowledged late.
     pub is_delayed: bool,
     /// The rate of all streams together.
@@ -48,9 +50,10 @@ impl SaturationDetector {
     }
 
     pub fn record_sample(&mut self, now: Instant, sample: Sample) {
-        let Sample { is_busy, is_delayed, bytes_per_s } = sample;
+        let Sample { is_busy, has_demand, is_delayed, bytes_per_s } = sample;
         let Some(saturation) = &mut self.saturation else {
             let has_begun = is_busy
+                && has_demand
                 && is_delayed
                 && bytes_per_s >= MIN_CAPACITY_BYTES_PER_S
                 && now >= self.disabled_until;
@@ -86,7 +89,8 @@ impl SaturationDetector {
 mod tests {
     use super::*;
 
-    const FULL: Sample = Sample { is_busy: true, is_delayed: true, bytes_per_s: 1_000_000 };
+    const FULL: Sample =
+        Sample { is_busy: true, has_demand: true, is_delayed: true, bytes_per_s: 1_000_000 };
     const DRAINED: Sample = Sample { is_delayed: false, ..FULL };
 
     /// Returns the seconds at which the links are saturated, with `FULL` at 0 s and then `sample`.
