@@ -46,8 +46,17 @@ impl Context {
         node: NodeId,
         time: Time,
     ) -> Self {
-        let (peers, group_peers, outputs, counters) = Default::default();
-        Self { chain, topology, directory, node, peers, group_peers, time, outputs, counters }
+        Self {
+            chain,
+            topology,
+            directory,
+            node,
+            peers: Vec::new(),
+            group_peers: Vec::new(),
+            time,
+            outputs: VecDeque::new(),
+            counters: Counters::default(),
+        }
     }
 
     pub fn enter_epoch(&mut self, chain: Arc<Chain>, topology: Arc<Topology>) {
