@@ -69,6 +69,11 @@ by a quarter each. Counting only the capacities of recent signers was rejected b
 - **Seed 51250** had 1,096 trades left after 30 s, with six faulty producers and a quorum that replays about 2,000 trades/s. It was still
   settling them. A schedule with a slow quorum now gets the replay time of its backlog besides the 30 s.
 
+## Searches
+
+At `be6f069`, the 20,000 seeds from 500,000 had one failure, seed 506057 above. At `186cdb6`, 60 seeds from 600,000 with 100 validators had none.
+No search has found a violation of P1 to P4 in the nodes.
+
 ## The cost of a schedule
 
 About a fifth of the time went to real BLS proofs of possession in changes of the node set, and a tenth to the allocator. The simulator's

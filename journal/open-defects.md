@@ -23,7 +23,7 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 | A member that confirms other trades, and withholds those with one counterparty, limits that one to 1/64 of the blocks in an overload | [Reasoning](saturation.md#pacing-counterparties) |
 | Links of 10 Mbit/s collapse under seven saturated streams | [Simulator](data-path-findings.md#saturated-links-made-every-block-later-than-the-last), not measured again |
 | Eight processes that resubmit a settled file raised the other parties' p99 above 800 ms in two of six runs at one site, to 864 and 1,114 ms | [Loopback](bursts.md#limiting-what-the-streams-hold-of-one-signer), on a busy host |
-| `load-step` misses on the `ordinary` network: after one late block at 30,000 trades/s, every producer builds, blocks are abandoned and receipts take 23 to 78 s | Four runs with 10 validators on a busy host. It passes on loopback |
+| `load-step` misses on the `ordinary` network: after one late block at 30,000 trades/s, every producer builds, blocks are abandoned and receipts take 23 to 78 s | Five runs with 10 validators on a busy host. It passes on loopback |
 | One-core validators behind tunnels have not carried 30,000 trades/s | [Separate machines](flow-control.md#what-limited-it-at-30000-tradess) |
 | At 50,000 trades/s a receipt takes 478 ms from finality to its client, and p99 is 3.4 s | Separate machines. The feed has not been profiled |
 | The send buffers of 32 and 64 KiB may not be the best | They were compared with unlimited ones only on an overloaded host |
