@@ -72,6 +72,9 @@ by a quarter each. Counting only the capacities of recent signers was rejected b
 ## Searches
 
 At `be6f069`, the 20,000 seeds from 500,000 had one failure, seed 506057 above. At `186cdb6`, 60 seeds from 600,000 with 100 validators had none.
+Three of the 14,000 seeds from 700,000 failed there. In 710174 a node kept repeating a request whose answer had ended early, which is fixed.
+In 703296 and 712807 a long stall left a backlog that a `slow-replay` validator, at about 170 ms per trade, replayed as one block for longer than
+P5 assumes. Schedules with such a validator no longer have long intervals.
 No search has found a violation of P1 to P4 in the nodes.
 
 ## The cost of a schedule
