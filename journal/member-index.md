@@ -41,4 +41,4 @@ Live followers share the cached block, and gain nothing. With 1,000 of them, `be
 ## Costs
 
 The index took about 150 bytes per trade, as much as the rest of the data directory. With 3% of a core it did not keep up with the bursts of
-60,000 trades/s. The first read of a block that is not indexed yet costs what it did before.
+60,000 trades/s. The first read of a block that is not indexed yet costs what it did before. The limit now [counts elapsed time](one-machine-limits.md#the-cpu-of-a-validator-has-doubled).

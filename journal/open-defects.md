@@ -26,6 +26,9 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 | `load-step` misses on the `ordinary` network: after one late block at 30,000 trades/s, every producer builds, blocks are abandoned and receipts take 23 to 78 s | Five runs with 10 validators on a busy host. It passes on loopback |
 | One-core validators behind tunnels have not carried 30,000 trades/s | [Separate machines](flow-control.md#what-limited-it-at-30000-tradess) |
 | At 50,000 trades/s a receipt takes 478 ms from finality to its client, and p99 is 3.4 s | Separate machines. The feed has not been profiled |
+| At 3,000 trades/s, p99 is 788 ms on the `ordinary` network and over 900 ms on `poor`. It was about 735 and 800 ms before the changes for saturated links | [Emulated network](one-machine-limits.md#healthy-streams-counted-as-congested) |
+| 30,000 trades/s from one region overload its producers' links on the `poor` network | [68 validators](one-machine-limits.md#30000-tradess-on-the-poor-network) |
+| At 30,000 trades/s a validator uses nearly twice the CPU of release 0.1.0 | [Loopback](one-machine-limits.md#the-cpu-of-a-validator-has-doubled) |
 | The send buffers of 32 and 64 KiB may not be the best | They were compared with unlimited ones only on an overloaded host |
 
 ## Clients
