@@ -17,7 +17,7 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 
 | Defect | Evidence |
 |---|---|
-| After the links are halved, seven saturated streams keep equal shares and steady goodput on only about half of the seeds. The test's own seed is one of them, so any change of timing can fail it. With 100 validators the shares range from 540 to 1,530 trades/s | [Simulator](saturation.md#what-remains) |
+| After the links are halved, seven saturated streams keep equal shares and steady goodput on only about half of the seeds. The test's own seed is one of them, so any change of timing can fail it. With 100 validators the shares range from 720 to 1,350 trades/s | [Simulator](saturation.md#what-remains) |
 | With 100 validators, two versions of each stream cause a term change, with a gap of 3.5 s. Withheld streams give one of the honest producer's slots to a backup | [Simulator](saturation.md#what-remains) |
 | A third of the relays that forward each chunk late raise p99 to about 3 s at 3,000 trades/s | [Simulator](saturation.md#relays-that-imitate-a-queue) |
 | A member that confirms other trades, and withholds those with one counterparty, limits that one to 1/64 of the blocks in an overload | [Reasoning](saturation.md#pacing-counterparties) |

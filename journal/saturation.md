@@ -82,7 +82,7 @@ once more than a third of a group's relays have been late, and links that carry 
   miss the 20% on the shares or the 85% on the goodput. The parameters were chosen among those that pass with the test's seed.
   Scaling each window by the inverse of its stream's rate did not help.
 - The growth of the pending confirmations exceeded its test's 5% with 3 of 9 nearby settings.
-- With 100 validators, that test's shares are 540 to 1,530 trades/s after halving.
+- With 100 validators, that test's shares are 720 to 1,350 trades/s after halving.
 - With 100 validators and two versions of each stream, 29 of 33 blocks are final and the gap is 3.5 s, but the term changes.
 - With 100 validators and withheld streams, a backup gets one of the honest producer's slots. A lost heartbeat may be the cause, which is not confirmed.
 - None of this was measured with real processes.

@@ -177,7 +177,8 @@ impl ChunkStore {
 
     /// Stores a new, verified chunk of a known stream. Returns the run that it completes.
     pub fn insert_chunk(&mut self, context: &mut Context, chunk: Arc<Chunk>) -> Option<Run> {
-        let (ChunkId { stream, index }, first_needed) = (chunk.id(), chunk.header().first_needed);
+        let ChunkId { stream, index } = chunk.id();
+        let first_needed = chunk.header().first_needed;
         let stream = self.streams.get_mut(&stream).expect("the stream of the chunk is known");
         let stored = StoredChunk {
             digest: context.chain.compute_digest(chunk.header()),
