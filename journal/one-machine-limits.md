@@ -15,8 +15,8 @@ The limit now includes the time between two acknowledgements at the current rate
 | Acknowledging after 32 KiB | Not built: it doubles the acknowledgements, and the nodes already use their 6 cores | |
 
 The later changes for saturated links, up to `9527d10`, raised p99 again: from between 726 and 740 ms to 834 on `ordinary`, and to 909 and 926 on `poor`. With `5480a8c` and `b91c808` it is 788 ms
-on `ordinary`. The cause is not established. The p90 from seal to final rose too, which points to the repair delay: a late relay now raises it by half instead of an eighth,
-and it decays per chunk, so slowly at a low rate.
+on `ordinary`. Most of the rise seems to come from the repair delay: a late relay now raises it by half instead of an eighth, and it decays per chunk, so slowly at a low rate.
+With an eighth, one run on `poor` had 816 ms against 880. Using the half only once a third of the relays are late failed three simulator tests of saturated links, and was dropped.
 
 ## The CPU of a validator has doubled
 
