@@ -23,6 +23,10 @@ const MAX_REPAIR_DELAY: Duration = Duration::from_millis(400);
 /// transport drops a chunk that has been queued for this long.
 const MAX_CONGESTED_REPAIR_DELAY: Duration = Duration::from_secs(1);
 const LATENESS_PERIOD: Duration = Duration::from_secs(20);
+/// A late copy is taken for a retransmission after this many timely chunks, if they were on average
+/// this far apart, and so too few to fill a queue.
+const MIN_TIMELY_CHUNK_COUNT: u32 = 8;
+const MIN_IDLE_CHUNK_INTERVAL: Duration = Duration::from_millis(16);
 /// The wait after the first refusal. It doubles with each of the next five.
 const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 /// Beyond this many attempts an item probably does not exist, and the later ones of its stream or
@@ -69,6 +73,8 @@ pub(crate) struct Fetcher {
     deadline: Option<Instant>,
     paused_until: Instant,
     repair_delay: Duration,
+    /// The time of the latest needless repair, and the chunks that have arrived since then.
+    timely_chunks: Option<(Instant, u32)>,
     /// When each relay's copy last followed a repair.
     late_relays: BTreeMap<NodeId, Instant>,
     avoidance_expiries: BTreeMap<NodeId, Instant>,
@@ -82,6 +88,7 @@ impl Fetcher {
             deadline: None,
             paused_until: Instant::default(),
             repair_delay: MIN_REPAIR_DELAY,
+            timely_chunks: None,
             late_relays: BTreeMap::new(),
             avoidance_expiries: BTreeMap::new(),
             random: ChaCha8Rng::from_seed(seed.0),
@@ -95,11 +102,13 @@ impl Fetcher {
 
     /// Shortens the repair delay by 1/256 for a chunk that has arrived.
     pub fn record_chunk(&mut self) {
+        self.timely_chunks =
+            self.timely_chunks.map(|(since, count)| (since, count.saturating_add(1)));
         self.repair_delay = (self.repair_delay * 255 / 256).max(MIN_REPAIR_DELAY);
     }
 
-    /// Lengthens it for the second copy of a requested chunk. A relay's copy has waited in a queue, and
-    /// adds half, which balances the shortening at 1% of the chunks. A second answer adds an eighth.
+    /// Lengthens it for the second copy of a requested chunk. A relay's copy from a queue adds half. Any
+    /// other adds an eighth, which balances the shortening at 3% of the chunks.
     pub fn record_needless_repair(&mut self, context: &Context, sender: NodeId, duty: RelayDuty) {
         let relays =
             context.topology.find_group(context.node).map_or(&[][..], |group| &group.validators);
@@ -109,7 +118,12 @@ impl Fetcher {
         self.late_relays.retain(|_, late_at| context.now() < *late_at + LATENESS_PERIOD);
         let is_congested = self.late_relays.len() > relays.len() / 3;
         let max_delay = if is_congested { MAX_CONGESTED_REPAIR_DELAY } else { MAX_REPAIR_DELAY };
-        let divisor = if duty == RelayDuty::Repair { 8 } else { 2 };
+        let is_retransmission =
+            self.timely_chunks.replace((context.now(), 0)).is_some_and(|(since, count)| {
+                count >= MIN_TIMELY_CHUNK_COUNT
+                    && context.now() >= since + MIN_IDLE_CHUNK_INTERVAL * count
+            });
+        let divisor = if is_retransmission || duty == RelayDuty::Repair { 8 } else { 2 };
         self.repair_delay = (self.repair_delay + self.repair_delay / divisor).min(max_delay);
     }
 
