@@ -73,10 +73,6 @@ pub enum RelayDuty {
     Announce,
     /// Nothing, because the chunk answers a request.
     Repair,
-    /// Gives `Forward` to the relay's row, which has one validator of each group of the region.
-    ForwardInRow,
-    /// Likewise for `Announce`.
-    AnnounceInRow,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -30,21 +30,7 @@ impl Relay {
         announcement_delay: Duration,
     ) {
         let id = stored.chunk.id();
-        let is_direct = sender == id.stream.producer.into();
-        let is_relay = context.node.role == Role::Validator
-            && duty != RelayDuty::None
-            && (is_direct || context.topology.list_row(context.node).contains(&sender));
-        let group_duty = match duty {
-            RelayDuty::ForwardInRow => RelayDuty::Forward,
-            RelayDuty::AnnounceInRow => RelayDuty::Announce,
-            duty => duty,
-        };
-        if group_duty != duty && is_direct {
-            let mut row = context.topology.list_row(context.node);
-            row.retain(|&member| member != context.node);
-            context.send_message(row, DataMessage::Chunk(stored.chunk.clone(), group_duty));
-        }
-        let duty = group_duty;
+        let is_relay = sender == id.stream.producer.into() && context.node.role == Role::Validator;
         match duty {
             _ if stored.is_relayed => {}
             RelayDuty::Forward if is_relay => {

@@ -117,22 +117,6 @@ impl Topology {
         index.is_some() && index == self.group_indexes.get(&second)
     }
 
-    /// Returns the validators of the region of `node` that have the same index in their groups.
-    pub fn list_row(&self, node: NodeId) -> Vec<NodeId> {
-        if !{
-            static V: std::sync::LazyLock<bool> =
-                std::sync::LazyLock::new(|| std::env::var_os("TWO_LEVELS").is_some());
-            *V
-        } {
-            return Vec::new();
-        }
-        let index = self
-            .find_group(node)
-            .and_then(|group| group.validators.iter().position(|&v| v == node));
-        let row = self.groups.iter().filter_map(|group| group.validators.get(index?).copied());
-        row.filter(|&other| self.find_region(other) == self.find_region(node)).collect()
-    }
-
     /// Returns whether two nodes keep a connection. Leaders and producers connect to every node,
     /// and the members of a group to each other. A validator also connects to its two neighbours by
     /// index on each side, and an archive to the validators with the lowest indexes, so that
@@ -147,7 +131,6 @@ impl Topology {
             _ if self.share_group(first, second) => true,
             (Role::Validator, Role::Validator) => {
                 distance.min(validator_count - distance) <= NEIGHBOUR_DISTANCE
-                    || self.list_row(first).contains(&second)
             }
             (Role::Validator, Role::Archive) => distance <= NEIGHBOUR_DISTANCE,
             _ => true,

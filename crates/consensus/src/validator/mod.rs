@@ -126,11 +126,7 @@ fn send_vote(context: &mut Context, vote: &Arc<Vote>) {
     {
         if term.is_attempt()
             || (leader.role, node.role) == (Role::Producer, Role::Leader)
-            || !{
-                static V: std::sync::LazyLock<bool> =
-                    std::sync::LazyLock::new(|| std::env::var_os("ONE_COLLECTOR").is_some());
-                *V
-            } && !collectors.iter().any(|&collector| context.share_region(collector, node))
+            || !collectors.iter().any(|&collector| context.share_region(collector, node))
         {
             collectors.push(node);
         }

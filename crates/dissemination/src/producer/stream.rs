@@ -107,18 +107,10 @@ impl OwnStream {
         // keep the other overloaded.
         let get_second =
             |group: &Vec<NodeId>| group[(turn + 1 + turn % (group.len() - 1)) % group.len()];
-        let mut groups: Vec<_> = relays.groups.iter().collect();
-        let mut duties = [RelayDuty::Forward, RelayDuty::Announce];
-        if groups.first().is_some_and(|group| !context.topology.list_row(group[0]).is_empty()) {
-            let get_region = |group: &Vec<NodeId>| context.topology.find_region(group[0]);
-            let regions = relays.groups.chunk_by(|a, b| get_region(a) == get_region(b));
-            groups = regions.map(|groups| &groups[turn / 25 % groups.len()]).collect();
-            duties = [RelayDuty::ForwardInRow, RelayDuty::AnnounceInRow];
-        }
         for (recipients, duty) in [
-            (groups.iter().copied().map(get_first).collect(), duties[0]),
+            (relays.groups.iter().map(get_first).collect(), RelayDuty::Forward),
             (relays.direct_recipients.clone(), RelayDuty::None),
-            (groups.iter().copied().map(get_second).collect(), duties[1]),
+            (relays.groups.iter().map(get_second).collect(), RelayDuty::Announce),
         ] {
             context.send_message(recipients, DataMessage::Chunk(chunk.clone(), duty));
         }
