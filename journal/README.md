@@ -21,6 +21,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Streams and regional relays](streams.md)
 - [Flow control of the streams](flow-control.md)
 - [The tail at 3,000 trades/s, and 100 validators on one machine](one-machine-limits.md)
+- [Slow validators as relays](slow-relays.md)
+- [1,000 validators in four regions](thousand-validators.md)
 - [A second relay or erasure coding](erasure-coding.md)
 - [Short queues on saturated links](saturation.md)
 - [Keeping counterparties at the same pace](counterparty-pacing.md)

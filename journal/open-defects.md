@@ -13,6 +13,15 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 | Setting all clocks back stalls the chain for as long as they were ahead | [Separate machines](baseline-0.1.0.md#fault-schedules-on-separate-machines), release 0.1.0 |
 | A leader that restarts with its clock set back to exactly the millisecond of its first round repeats a view. That is evidence against it, and no threat to safety | [Reasoning](simulation-findings.md#remaining-risk) |
 
+## Tests
+
+| Defect | Evidence |
+|---|---|
+| Random schedules combine no long stall with a validator that takes 100 ms per trade, because the checker applies P5 outside its conditions there | Commit `7a713f4` |
+| The check of missed slots exempts any late build, and honest primaries' slots while some producer is Byzantine | Reading `checker/liveness.rs`. Neither exemption applied in 4,000 seeds |
+| `slow_producer_gets_regular_blocks_…` allows two fallback blocks and has none. With a producer of 750 ms, which P6 does not cover, there are 11, and a receipt takes 22 s | Simulator |
+| Safety rule 6 has no mutation | `scripts/check-mutations` |
+
 ## Data path
 
 | Defect | Evidence |
@@ -25,7 +34,9 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 | Eight processes that resubmit a settled file raised the other parties' p99 above 800 ms in two of six runs at one site, to 864 and 1,114 ms | [Loopback](bursts.md#limiting-what-the-streams-hold-of-one-signer), on a busy host |
 | `load-step` misses on the `ordinary` network: after one late block at 30,000 trades/s, every producer builds, blocks are abandoned and receipts take 23 to 78 s | Five runs with 10 validators on a busy host. It passes on loopback |
 | One-core validators behind tunnels have not carried 30,000 trades/s | [Separate machines](flow-control.md#what-limited-it-at-30000-tradess) |
-| At 50,000 trades/s a receipt takes 478 ms from finality to its client, and p99 is 3.4 s | Separate machines. The feed has not been profiled |
+| With 1,000 validators on 986 machines, 30,000 trades/s collapse, and 3,000 have a p99 of up to 1.8 s. The return of a region has not been run since its two fixes | [Separate machines](thousand-validators.md#one-validator-per-machine) |
+| 60,000 trades/s collapse on one-core validators whose memory is touched for the first time | [Separate machines](slow-relays.md#a-confounder) |
+| `load-step` with 20 nodes on four cores has a gap of 9.4 s and 15 terms, against P5 | One run at `5bddf60`, not diagnosed |
 | At 3,000 trades/s, p99 is 788 ms on the `ordinary` network and over 900 ms on `poor`. It was about 735 and 800 ms before the changes for saturated links | [Emulated network](one-machine-limits.md#healthy-streams-counted-as-congested) |
 | 30,000 trades/s from one region overload its producers' links on the `poor` network | [68 validators](one-machine-limits.md#30000-tradess-on-the-poor-network) |
 | At 30,000 trades/s a validator uses nearly twice the CPU of release 0.1.0 | [Loopback](one-machine-limits.md#the-cpu-of-a-validator-has-doubled) |
@@ -36,6 +47,8 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 | Defect | Evidence |
 |---|---|
 | If over 10,000 confirmations expire at once, a client can report `outside_window` for one that expires a block later | [Reasoning](protocol-review.md#fourth-pass-the-known-defects) |
+| Open items have no proof, so two colluding nodes can falsify them | Reading |
+| Revoked agents can grow the directory beyond the 64 MiB that clients accept | Reading |
 | A directory and a proven statement's frame are decoded before they are verified | [Reading](protocol-review.md#left-open-in-release-010) |
 
 ## Members and storage
