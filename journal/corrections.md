@@ -21,7 +21,7 @@ member's feed. The options were compared by argument, not by measurement.
 | What do other terms without `replace` get? | `mismatch` | A new outcome: a released program that corrects a trade would hang instead of getting a refusal. A check in the client: it races, and leaves released clients exposed |
 | What does a rotation do? | It removes the confirmations, and the identities stay free | `expired`: a routine rotation would force new ids for all open trades |
 | Which agents does a rotation revoke? | All, at the end of its block, since the old key's transaction may follow it there | Those authorised since the theft: the ledger does not know that time. Only during a suspension: the default procedure would stay unsafe |
-| Do revoked agents count toward the limit of 100? | No longer: a thief could use up the slots for ever. The participants bound the list, to 330 kB for one member among 10,000 | Dropping the oldest revoked name: one member could then invalidate an agent's batch that holds other members' trades |
+| Do revoked agents count toward the limit of 100? | No longer: a thief could use up the slots for ever. The participants bound the list, to 330 kB for one member among 10,000. A hundred such members would exceed the 64 MiB that clients accept, so they count again from a total of 500,000 | Dropping the oldest revoked name: one member could then invalidate an agent's batch that holds other members' trades |
 | Where are refused terms kept? | In the state, 43 bytes per pending confirmation at most | A leaf for the first party: see the constraint. A node-local index: lost by a snapshot sync, and different between nodes |
 | Do refused terms settle once the first party adopts them? | No | The second party was told that its confirmation was refused, and may have traded elsewhere |
 

@@ -48,7 +48,6 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 |---|---|
 | If over 10,000 confirmations expire at once, a client can report `outside_window` for one that expires a block later | [Reasoning](protocol-review.md#fourth-pass-the-known-defects) |
 | Open items have no proof, so two colluding nodes can falsify them | Reading |
-| Revoked agents can grow the directory beyond the 64 MiB that clients accept | Reading |
 | A directory and a proven statement's frame are decoded before they are verified | [Reading](protocol-review.md#left-open-in-release-010) |
 
 ## Members and storage

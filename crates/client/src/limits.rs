@@ -94,7 +94,8 @@ impl JsonResponse for EpochsResponse {
     }
 }
 
-/// 10,000 participants with 100 agents each take 33 MB. The rest is for gate extensions.
+/// 10,000 participants with 100 agents each take 33 MB, and 500,000 more revoked agents 17 MB.
+/// The rest is for gate extensions.
 impl JsonResponse for DirectoryResponse {
     fn get_max_bytes(_: &Chain) -> usize {
         64 * MIB

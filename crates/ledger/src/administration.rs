@@ -13,6 +13,10 @@ use crate::governance::ReaderRole;
 use crate::records::{Record, list_duplicate_keys};
 use crate::transition::Transition;
 
+/// The total of all participants' `revoked_agents` from which they count toward `MAX_AGENT_COUNT`.
+/// It keeps the directory within the size that clients accept.
+const MAX_EXEMPT_REVOKED_AGENT_COUNT: usize = 500_000;
+
 /// An error is the outcome of an action that has changed nothing.
 pub(crate) type ActionResult<T = ()> = Result<T, Outcome>;
 
@@ -91,14 +95,7 @@ impl Transition<'_> {
                 self.remove_reader(ReaderRole::Auditor, auditor)?;
             }
             AdminAction::AuthoriseAgent { participant, agent } => {
-                self.find_participant_index(agent)?;
-                let counts_revoked = self.rules_version == RulesVersion::V1;
-                let entry = self.edit_participant(participant)?;
-                let revoked_agents = entry.revoked_agents.iter().filter(|_| counts_revoked);
-                let mut counted = entry.agents.iter().chain(revoked_agents);
-                let has_capacity = counted.clone().count() < MAX_AGENT_COUNT;
-                require(has_capacity || counted.any(|&name| name == agent), Outcome::LimitReached)?;
-                move_name(agent, &mut entry.revoked_agents, &mut entry.agents);
+                self.authorise_agent(participant, agent)?;
             }
             AdminAction::RevokeAgent { participant, agent } => {
                 let entry = self.edit_participant(participant)?;
@@ -121,6 +118,20 @@ impl Transition<'_> {
         let entry = DirectoryEntry::new(name, public_key, self.get_transaction_location().height);
         self.directory.to_mut().participants.push(entry);
         self.open_account(credit_limit);
+        Ok(())
+    }
+
+    fn authorise_agent(&mut self, participant: Name, agent: Name) -> ActionResult {
+        self.find_participant_index(agent)?;
+        let revoked_counts = self.directory.participants.iter().map(|p| p.revoked_agents.len());
+        let counts_revoked = self.rules_version == RulesVersion::V1
+            || revoked_counts.sum::<usize>() >= MAX_EXEMPT_REVOKED_AGENT_COUNT;
+        let entry = self.edit_participant(participant)?;
+        let revoked_agents = entry.revoked_agents.iter().filter(|_| counts_revoked);
+        let mut counted = entry.agents.iter().chain(revoked_agents);
+        let has_capacity = counted.clone().count() < MAX_AGENT_COUNT;
+        require(has_capacity || counted.any(|&name| name == agent), Outcome::LimitReached)?;
+        move_name(agent, &mut entry.revoked_agents, &mut entry.agents);
         Ok(())
     }
 

@@ -13,7 +13,8 @@ _MAX_PAGE_ENTRIES = 10_000
 MAX_SMALL_BODY_BYTES = 64 << 10
 # A finality proof of 1,024 headers, with an account, a receipt or the transactions of a summary.
 MAX_PROOF_BYTES = 1 << 20
-# 10,000 participants with 100 agents each take 33 MB. The rest is for gate extensions.
+# 10,000 participants with 100 agents each take 33 MB, and 500,000 more revoked agents 17 MB.
+# The rest is for gate extensions.
 MAX_DIRECTORY_BYTES = 64 << 20
 _MAX_EPOCH_PROOF_BYTES = 256 << 10
 MAX_EPOCHS_BYTES = 64 * _MAX_EPOCH_PROOF_BYTES

@@ -257,6 +257,34 @@ fn a_rotation_frees_the_agent_slots_that_a_stolen_key_has_filled() {
 }
 
 #[test]
+fn revoked_agents_count_toward_the_limit_once_the_directory_holds_500_000() {
+    let fixture = Fixture::new(&FixtureConfig { participant_count: 1_002, ..Default::default() });
+    let mut genesis = fixture.chain.genesis().clone();
+    for (participant, own_index) in genesis.participants.iter_mut().zip(0..500) {
+        let agent_indexes = (0..=1_000).filter(|&index| index != own_index);
+        participant.agents = agent_indexes.map(get_utility_name).collect();
+    }
+    let chain = Chain::new(genesis).unwrap().into();
+    let mut harness = Harness::from_fixture(Fixture { chain, ..fixture });
+    let mut rotations = Vec::new();
+    for participant in (0..500).map(get_utility_name) {
+        let key = SigningKey::from(Hash::of_value("rotated key", &participant));
+        rotations.push(RotateKey { participant, public_key: key.public_key() });
+        harness.fixture.member_keys.insert(participant, key);
+    }
+    let agent = get_utility_name(1_001);
+    let authorise_for = |utility| AuthoriseAgent { participant: get_utility_name(utility), agent };
+
+    for (actions, slot) in rotations[..499].chunks(100).zip(1..) {
+        harness.append_block(slot, &harness.wrap_actions(slot, actions));
+    }
+    assert_eq!(harness.submit_actions(6, &[authorise_for(0)]), [Applied]);
+    assert_eq!(harness.submit_actions(7, &rotations[499..]), [Applied]);
+    assert_eq!(harness.submit_actions(8, &[authorise_for(1)]), [LimitReached]);
+    assert_eq!(harness.submit_actions(9, &[authorise_for(500)]), [Applied]);
+}
+
+#[test]
 fn a_credit_limit_applies_from_the_next_block_even_below_the_debt() {
     let mut harness = Harness::default();
     let participant = get_utility_name(0);
