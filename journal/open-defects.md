@@ -46,7 +46,6 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 
 | Defect | Evidence |
 |---|---|
-| If over 10,000 confirmations expire at once, a client can report `outside_window` for one that expires a block later | [Reasoning](protocol-review.md#fourth-pass-the-known-defects) |
 | Open items have no proof, so two colluding nodes can falsify them | Reading |
 | A directory and a proven statement's frame are decoded before they are verified | [Reading](protocol-review.md#left-open-in-release-010) |
 

@@ -134,8 +134,9 @@ These options were only reasoned about:
 - A frame limit from `max_block_size` would still be about 360 MB with the default genesis, whatever the blocks hold.
 
 A retry has a wrong answer of its own: `suspended` leaves the earlier confirmation pending. The client therefore repeats such a
-confirmation in every block until the suspension ends or the gate closes. One case remains inexact. If over 10,000 confirmations
-expire at that moment, it can report `outside_window` for a confirmation that expires a block later.
+confirmation in every block until the suspension ends or the gate closes. That was still inexact: if over 10,000 confirmations
+expired at that moment, or expiry was on hold after an outage, it reported `outside_window` for a confirmation that was pending, and that a gate extension
+could still settle. It now repeats the confirmation until the verified headers exclude both cases.
 
 ## Fifth pass: groups, leads, compression and frames
 

@@ -52,6 +52,8 @@ def test_new_signer_is_accepted_although_the_first_nodes_lack_its_admission():
         ([["mismatch"], []], ["unknown", "pending"]),
         ([["not_pending"]], ["pending"]),
         ([["quota_exceeded", "settled"], ["suspended"], []], ["unknown", "unknown", "pending"]),
+        ([["mismatch"], *[["outside_window"]] * 19], [*["unknown"] * 19, "outside_window"]),
+        ([["mismatch"], *[["suspended"]] * 19, [*["settled"] * 10_000, "outside_window"]], ["unknown"] * 21),
     ],
 )
 def test_refusal_that_may_be_for_another_process_does_not_resolve_a_trade(blocks, expected_outcomes):
@@ -69,7 +71,7 @@ def test_refusal_that_may_be_for_another_process_does_not_resolve_a_trade(blocks
             else ResultLeaf(index, b"", SIGNER.name, outcome, trade)
             for index, outcome in enumerate(outcomes)
         ]
-        header = {"height": height, "slot": height}
+        header = {"height": height, "slot": height, "trade_count": outcomes.count("settled")}
         summary = {"batch_ids": ["foreign", "own"]}
         block = Mock(header=header, summary=summary, leaves=leaves, list_final_results=list)
         reader.get_feed_page.side_effect = [[(block, [])], InterruptedError]

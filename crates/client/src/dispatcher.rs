@@ -239,6 +239,7 @@ impl Dispatcher {
         self.tracker.restore_unsigned(&expired);
         self.is_flushing |= !expired.is_empty();
         self.queue_omitted_batches(now, header, last_executed, suspects);
+        self.tracker.observe_header(&self.chain, header);
         self.tracker.apply_block(block, &executed, follows_foreign_batch, delivery)
     }
 

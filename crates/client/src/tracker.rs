@@ -8,7 +8,8 @@ use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hinterland_types::{
-    Intent, MAX_BATCH_BYTES, Name, Outcome, ProvenResult, ResultLocation, Trade, VerifiedResults,
+    BlockHeader, Chain, Height, Intent, MAX_BATCH_BYTES, MAX_EXPIRIES_PER_BLOCK, Name, Outcome,
+    ProvenResult, ResultLocation, Slot, Trade, VerifiedResults,
 };
 use slotmap::SlotMap;
 
@@ -60,6 +61,9 @@ pub(crate) struct Tracker {
     /// The submissions that wait for an earlier one with the same identity and other terms or
     /// another intent to execute. Batches can overtake each other, which must not reverse a correction.
     deferred: Vec<EntryKey>,
+    latest_slot: Option<Slot>,
+    /// The first height that no expiry hold after a known or possible outage covers.
+    hold_end_height: Height,
 }
 
 impl Tracker {
@@ -72,6 +76,8 @@ impl Tracker {
             next_sequence: 0,
             unsigned: VecDeque::new(),
             deferred: Vec::new(),
+            latest_slot: None,
+            hold_end_height: Height(0),
         }
     }
 
@@ -129,6 +135,14 @@ impl Tracker {
         }
     }
 
+    /// Precedes each [`Self::apply_block`]. An outage may have preceded the first header.
+    pub fn observe_header(&mut self, chain: &Chain, header: &BlockHeader) {
+        let parent_slot = self.latest_slot.replace(header.slot);
+        if parent_slot.is_none_or(|parent_slot| chain.is_outage(parent_slot, header.slot)) {
+            self.hold_end_height = Height(header.height.0 + chain.count_expiry_hold_blocks());
+        }
+    }
+
     /// Resolves what `block` decides, given the submissions in the batches that it executed.
     /// `follows_foreign_batch` states that one of those followed a batch of another process.
     pub fn apply_block(
@@ -147,7 +161,7 @@ impl Tracker {
         }
         let superseded = self.apply_final_results(block, delivery);
         if may_be_ambiguous {
-            self.retry_ambiguous_entries(block.results(), follows_foreign_batch);
+            self.retry_ambiguous_entries(block, follows_foreign_batch);
         }
         let duplicates = self.apply_other_results(block, delivery);
         for (key, result) in superseded {
@@ -208,7 +222,8 @@ impl Tracker {
     /// is then a later one, or `Pending` if a counterparty has released quota in between, or if it
     /// replaces the terms that caused a `Mismatch`. One repetition decides that case, because the
     /// replaced terms cause no further one.
-    fn retry_ambiguous_entries(&mut self, results: &[ProvenResult], follows_foreign_batch: bool) {
+    fn retry_ambiguous_entries(&mut self, block: &VerifiedResults, follows_foreign_batch: bool) {
+        let (header, results) = (block.header(), block.results());
         let last_release_index =
             results.iter().rposition(|r| r.outcome.is_final() && r.submitter != self.signer);
         let mut first_outcomes = HashMap::default();
@@ -226,6 +241,13 @@ impl Tracker {
                     }
                     // A suspension leaves a pending confirmation in place.
                     Outcome::Suspended | Outcome::OutsideLimits => entry.may_be_stored,
+                    // So does a closed gate while expiry is postponed. Each expiry is a final
+                    // result, and its leaf precedes those of the batches.
+                    Outcome::OutsideWindow if entry.may_be_stored => {
+                        let max_expiry_count = header.trade_count.min(result.leaf_index) as usize;
+                        header.height < self.hold_end_height
+                            || max_expiry_count >= MAX_EXPIRIES_PER_BLOCK
+                    }
                     _ => false,
                 };
                 let first_outcome = *first_outcomes.entry(key).or_insert(result.outcome);

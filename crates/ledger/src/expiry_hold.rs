@@ -1,18 +1,11 @@
 //! Suspends expiry after an outage, so that a gate extension that could not be submitted during the
 //! outage executes before the pending confirmations expire and the results are dropped.
 
-use std::time::Duration;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::{Chain, RulesVersion, Slot};
 
 use crate::state::State;
 
-/// The time of empty slots from which a gap is an outage. Producers refuse writes after it.
-const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(5);
-/// A hold is counted in blocks, so that a further outage does not consume it.
-const HOLD_DURATION: Duration = Duration::from_secs(10);
-const MIN_HOLD_BLOCK_COUNT: u64 = 2;
 /// The number of further outages that restart a hold. Without a limit, expiry could stop for ever.
 const MAX_RENEWAL_COUNT: u8 = 4;
 
@@ -34,12 +27,9 @@ impl ExpiryHold {
         rules_version: RulesVersion,
     ) -> Option<Self> {
         let parent_slot = parent.fixed_state.slot;
-        let is_outage = chain.get_slot_start(slot)
-            >= chain.get_slot_start(parent_slot.next()) + MIN_OUTAGE_DURATION;
+        let is_outage = chain.is_outage(parent_slot, slot);
         let can_extend_gates = !parent.directory.settings().operators.is_empty();
-        let block_count = (HOLD_DURATION.as_millis() as u64)
-            .div_ceil(chain.parameters().block_interval_ms)
-            .max(MIN_HOLD_BLOCK_COUNT);
+        let block_count = chain.count_expiry_hold_blocks();
         let new_hold =
             Self { slot: parent_slot, remaining_block_count: block_count - 1, renewal_count: 0 };
         match parent.expiry_hold.filter(|hold| hold.remaining_block_count > 0) {

@@ -1,5 +1,6 @@
 """Sending batches, and resolving their trades from the verified feed."""
 
+import math
 import secrets
 import time
 from collections import defaultdict
@@ -23,6 +24,11 @@ _RESEND_AFTER_BLOCKS = 3
 # How long sending may delay the next read of the feed.
 _SEND_INTERVAL_S = 2
 _OPEN_ITEMS_TIMEOUT_S = 5
+# The limits under which the ledger postpones expiry.
+_MAX_EXPIRIES_PER_BLOCK = 10_000
+_MIN_OUTAGE_MS = 5_000
+_EXPIRY_HOLD_MS = 10_000
+_MIN_HOLD_BLOCK_COUNT = 2
 
 
 @dataclass(frozen=True, slots=True)
@@ -80,6 +86,8 @@ class Submission:
         self._possibly_stored: set[Identity] = set()
         # The trades that were confirmed again after a `mismatch` that may have been for another submission.
         self._repeated_mismatches: set[Identity] = set()
+        # The height of the latest block that may have followed an outage.
+        self._outage_height: int = header["height"]
 
     def get_resolutions(self) -> list[Resolution]:
         """Returns the current resolution of each trade, in the order of submission."""
@@ -155,6 +163,10 @@ class Submission:
         return batch.signed
 
     def _apply_block(self, block: ProvenResults) -> None:
+        empty_slot_count = block.header["slot"] - self._header["slot"] - 1
+        if empty_slot_count * self._chain.parameters["block_interval_ms"] >= _MIN_OUTAGE_MS:
+            self._outage_height = block.header["height"]
+        self._header = block.header
         executed_ids = set(block.summary["batch_ids"])
         own_ids = {batch.signed.id for batch in self._batches if batch.signed}
         is_foreign = [batch_id not in own_ids for batch_id in block.summary["batch_ids"]]
@@ -193,7 +205,6 @@ class Submission:
         has_progress = len(outstanding_batches) < len(self._batches)
         retried_batches = [_OutstandingBatch(packed) for packed in pack_trades(retried_trades, self.intent)]
         self._batches = outstanding_batches + retried_batches
-        self._header = block.header
         self._schedule_retries(has_progress)
 
     def _is_for_other_intent(self, leaf: ResultLeaf) -> bool:
@@ -229,10 +240,19 @@ class Submission:
                 self._repeated_mismatches.add(identity)
                 self._possibly_stored.add(identity)
                 ambiguous.add(identity)
-            # A suspension leaves a pending confirmation in place.
-            if outcome in ("suspended", "outside_limits") and identity in self._possibly_stored:
+            if identity in self._possibly_stored and self._may_leave_pending(leaf):
                 ambiguous.add(identity)
         return ambiguous
+
+    def _may_leave_pending(self, leaf: ResultLeaf) -> bool:
+        """Returns whether an earlier confirmation can remain pending despite `leaf` of the latest block."""
+        if leaf.outcome != "outside_window":
+            return leaf.outcome in ("suspended", "outside_limits")
+        hold_block_count = math.ceil(_EXPIRY_HOLD_MS / self._chain.parameters["block_interval_ms"])
+        hold_end_height = self._outage_height + max(hold_block_count, _MIN_HOLD_BLOCK_COUNT)
+        # Each expiry is a final result, and its leaf precedes those of the batches.
+        max_expiry_count = min(self._header["trade_count"], leaf.leaf_index)
+        return bool(self._header["height"] < hold_end_height or max_expiry_count >= _MAX_EXPIRIES_PER_BLOCK)
 
     def _schedule_retries(self, has_progress: bool) -> None:
         """While blocks execute some batches, the others are assumed to be queued and are not sent again."""

@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use hinterland_types::{
     AdminAction, Amount, Batch, Chain, Confirmation, DirectoryState, Hash, IdentityDigest,
-    IndexEntry, Outcome, PositionChange, Quantity, QuarterHour, ResultLocation, RulesVersion,
-    Setting, Slot, TransactionOutcome, iter_transactions,
+    IndexEntry, MAX_EXPIRIES_PER_BLOCK, Outcome, PositionChange, Quantity, QuarterHour,
+    ResultLocation, RulesVersion, Setting, Slot, TransactionOutcome, iter_transactions,
 };
 
 use crate::cutoffs::Cutoffs;
@@ -23,9 +23,6 @@ use crate::quota::PendingQuota;
 use crate::records::Record;
 use crate::request::{Request, ResolvedBatch};
 use crate::state::{AccountEntry, State};
-
-/// The greatest number of confirmations that expire in one block. The others carry over.
-const MAX_EXPIRIES_PER_BLOCK: usize = 10_000;
 
 /// The number of position changes that most accounts do not exceed in a small block.
 const INITIAL_CHANGE_CAPACITY: usize = 16;

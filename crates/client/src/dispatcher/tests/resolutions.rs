@@ -7,7 +7,8 @@ use hinterland_types::Outcome::{
 };
 use hinterland_types::testing::FixtureConfig;
 use hinterland_types::{
-    AdminAction, Batch, Height, Intent, Parameters, Price, QuarterHour, Slot, Trade,
+    AdminAction, Batch, Height, Intent, MAX_EXPIRIES_PER_BLOCK, Parameters, Price, QuarterHour,
+    Slot, Trade,
 };
 
 use super::harness::Harness;
@@ -133,6 +134,46 @@ fn a_suspension_does_not_resolve_a_confirmation_that_may_be_pending() {
     harness.execute_sent_batches(4, &[reinstatement]);
     harness.execute_sent_batches(5, &[confirm_as_seller(&harness, "1")]);
     assert_eq!(harness.list_outcomes(), [(0, Settled), (1, Settled)]);
+}
+
+#[test]
+fn a_closed_gate_does_not_resolve_a_confirmation_during_an_expiry_hold() {
+    let (mut harness, foreign_batch) = create_quota_race();
+    harness.execute_sent_batches(3, &[foreign_batch, confirm_as_seller(&harness, "0")]);
+    (0..=20).for_each(|offset| harness.execute_sent_batches(2 * 24 * 3_600 + offset, &[]));
+    assert_eq!(harness.list_outcomes(), [(0, Settled), (1, Expired)]);
+}
+
+#[test]
+fn a_closed_gate_resolves_a_confirmation_that_was_not_pending_after_the_expiry_hold() {
+    let (mut harness, foreign_batch) = create_quota_race();
+    harness.run_until(1_500);
+    let own_batch = harness.sent.remove(0).batch;
+    harness.finalize_block(3, &[foreign_batch, own_batch, confirm_as_seller(&harness, "0")]);
+    (0..=20).for_each(|offset| harness.execute_sent_batches(2 * 24 * 3_600 + offset, &[]));
+    assert_eq!(harness.list_outcomes(), [(0, Settled), (1, OutsideWindow)]);
+}
+
+#[test]
+fn a_closed_gate_does_not_resolve_a_confirmation_whose_expiry_carries_over() {
+    let mut harness = Harness::new();
+    harness.submit_trades(0..1);
+    harness.execute_sent_batches(2, &[]);
+    let trade = harness.create_trade("0", 200);
+    // These expire first.
+    let delivery_start = QuarterHour(trade.delivery_start.0 - 4);
+    for slot in 3..13 {
+        let create_trade =
+            |index| Trade { delivery_start, ..harness.create_trade(&format!("{slot}-{index}"), 1) };
+        let trades = (0..MAX_EXPIRIES_PER_BLOCK / 10).map(create_trade).collect();
+        harness
+            .finalize_block(slot, &[harness.fixture.sign_batch(trade.seller, Slot(100), trades)]);
+    }
+    harness.submit_with_intent(trade.clone(), Intent::Replace, 1);
+    let foreign_batch = harness.fixture.sign_batch(trade.buyer, Slot(100), vec![trade]);
+    harness.execute_sent_batches(13, &[foreign_batch]);
+    (0..=21).for_each(|offset| harness.execute_sent_batches(2 * 24 * 3_600 + offset, &[]));
+    assert_eq!(harness.list_outcomes(), [(0, Conflict), (1, Expired)]);
 }
 
 #[test]
