@@ -53,7 +53,10 @@ def test_new_signer_is_accepted_although_the_first_nodes_lack_its_admission():
         ([["not_pending"]], ["pending"]),
         ([["quota_exceeded", "settled"], ["suspended"], []], ["unknown", "unknown", "pending"]),
         ([["mismatch"], *[["outside_window"]] * 19], [*["unknown"] * 19, "outside_window"]),
-        ([["mismatch"], *[["suspended"]] * 19, [*["settled"] * 10_000, "outside_window"]], ["unknown"] * 21),
+        (
+            [["mismatch"], *[["suspended"]] * 19, [*["settled"] * 10_000, "outside_window"], ["outside_window"]],
+            [*["unknown"] * 21, "outside_window"],
+        ),
     ],
 )
 def test_refusal_that_may_be_for_another_process_does_not_resolve_a_trade(blocks, expected_outcomes):
