@@ -44,10 +44,13 @@ impl Size {
         list_nodes(0..3, 0..7, 0..self.validator_count)
     }
 
-    /// Returns a cluster without load, whose regions are 80 ms apart with 0.1% loss.
+    /// Returns a cluster without load, whose regions are 80 ms apart with 0.1% loss. Its seed is
+    /// `DATA_PATH_SEED`, or 0.
     pub fn create_config(self) -> ClusterConfig {
+        let parse_seed = |seed: String| seed.parse().expect("DATA_PATH_SEED must be an integer");
         let link = LinkQuality::with_delay_ms(0, 1);
         ClusterConfig {
+            seed: std::env::var("DATA_PATH_SEED").map_or(0, parse_seed),
             region_count: self.region_count,
             region_delay: milliseconds(40),
             participant_count: PARTICIPANT_COUNT,
