@@ -1,5 +1,6 @@
 //! The batches that this client has signed, whose terms the feed does not repeat.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use foldhash::HashMap;
@@ -7,17 +8,24 @@ use hinterland_types::{Batch, BatchId, Nonce, SessionId};
 
 pub(crate) struct Session {
     pub id: SessionId,
+    nonce_count: AtomicU64,
     /// Every batch that a later block of the feed may execute.
     batches: Mutex<HashMap<BatchId, Arc<Batch>>>,
 }
 
 impl Session {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { id: SessionId(rand::random()), batches: Mutex::default() })
+        Arc::new(Self {
+            id: SessionId(rand::random()),
+            nonce_count: AtomicU64::new(0),
+            batches: Mutex::default(),
+        })
     }
 
+    /// Returns ascending nonces, by which a producer restores the order of batches with the same expiry.
     pub fn create_nonce(&self) -> Nonce {
-        let mut nonce = Nonce(rand::random());
+        let index = self.nonce_count.fetch_add(1, Ordering::Relaxed);
+        let mut nonce = Nonce(u128::from(index).to_be_bytes());
         nonce.0[..self.id.0.len()].copy_from_slice(&self.id.0);
         nonce
     }

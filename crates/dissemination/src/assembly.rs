@@ -250,7 +250,7 @@ impl Assembler {
             self.required_blocks.contains(key) || now < assembly.started_at + MAX_ASSEMBLY_TIME
         });
         // A block cannot wait for a long queue, and holds few chunks that are still in one.
-        let repair_delay = fetcher.repair_delay().min(context.get_slot_budget() / 2);
+        let repair_delay = fetcher.reordering.get_repair_delay().min(context.get_slot_budget() / 2);
         let mut request_items =
             |origins: &[NodeId], delay, items: &mut dyn Iterator<Item = Item>| {
                 let demand = Demand { origins, delay, max_pending_count: MAX_PENDING_REQUESTS };

@@ -174,11 +174,17 @@ impl Dissemination {
         }
         let Some(stored) = self.store.find_chunk_mut(id) else { return Ok(()) };
         // Only the first copy finds the request.
-        let was_requested = self.fetcher.remove_item(&item);
-        if std::mem::replace(&mut stored.was_requested, was_requested) {
-            self.fetcher.record_needless_repair(&self.context, sender, duty);
+        if let Some(request) = self.fetcher.remove_item(&item) {
+            (stored.known_at, stored.was_requested) = request;
         }
-        let announcement_delay = self.fetcher.repair_delay() * 3 / 4;
+        if duty == RelayDuty::None
+            && let Some(group) = self.context.topology.find_group(self.context.node)
+        {
+            let now = self.context.now();
+            let lateness = now.duration_since(stored.known_at);
+            self.fetcher.reordering.record_copy(now, &group.validators, sender, lateness);
+        }
+        let announcement_delay = self.fetcher.reordering.get_repair_delay() * 3 / 4;
         self.relay.handle_copy(&mut self.context, stored, (sender, duty), announcement_delay);
         Ok(())
     }
@@ -187,7 +193,6 @@ impl Dissemination {
         let Self { context, store, .. } = self;
         let id = chunk.id();
         context.counters.received_chunk_count += 1;
-        self.fetcher.record_chunk();
         if let Some(acknowledger) = &mut self.acknowledger {
             acknowledger.record_progress(chunk.payload.len());
         }
@@ -339,7 +344,7 @@ impl Dissemination {
                 indexes.filter(|index| !stream.chunks.contains_key(index)).take(REPAIR_SPAN);
             let demand = Demand {
                 origins: &[id.producer.into()],
-                delay: fetcher.repair_delay(),
+                delay: fetcher.reordering.get_repair_delay(),
                 max_pending_count: MAX_PENDING_REQUESTS,
             };
             let items = missing.map(|index| Item::Chunk(ChunkId { stream: id, index }));
@@ -366,7 +371,7 @@ impl Dissemination {
         Statistics {
             counters: context.counters,
             store_bytes: store.count_memory_bytes(),
-            repair_delay: self.fetcher.repair_delay(),
+            repair_delay: self.fetcher.reordering.get_repair_delay(),
             streams: streams.collect(),
             producer: producer.as_ref().map(|producer| producer.get_statistics(context)),
         }

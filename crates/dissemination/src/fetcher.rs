@@ -14,19 +14,9 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::context::Context;
-use crate::{DataMessage, Item, RelayDuty};
+use crate::reordering::ReorderingEstimator;
+use crate::{DataMessage, Item};
 
-const MIN_REPAIR_DELAY: Duration = Duration::from_millis(20);
-/// Faulty relays can raise the repair delay this far, which the window allows for.
-const MAX_REPAIR_DELAY: Duration = Duration::from_millis(400);
-/// The limit once more than a third of the group's relays have been late within `LATENESS_PERIOD`. The
-/// transport drops a chunk that has been queued for this long.
-const MAX_CONGESTED_REPAIR_DELAY: Duration = Duration::from_secs(1);
-const LATENESS_PERIOD: Duration = Duration::from_secs(20);
-/// A late copy is taken for a retransmission after this many timely chunks, if they were on average
-/// this far apart, and so too few to fill a queue.
-const MIN_TIMELY_CHUNK_COUNT: u32 = 8;
-const MIN_IDLE_CHUNK_INTERVAL: Duration = Duration::from_millis(16);
 /// The wait after the first refusal. It doubles with each of the next five.
 const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 /// Beyond this many attempts an item probably does not exist, and the later ones of its stream or
@@ -72,11 +62,7 @@ pub(crate) struct Fetcher {
     /// When a request is due, or the missing items may have changed.
     deadline: Option<Instant>,
     paused_until: Instant,
-    repair_delay: Duration,
-    /// The time of the latest needless repair, and the chunks that have arrived since then.
-    timely_chunks: Option<(Instant, u32)>,
-    /// When each relay's copy last followed a repair.
-    late_relays: BTreeMap<NodeId, Instant>,
+    pub reordering: ReorderingEstimator,
     avoidance_expiries: BTreeMap<NodeId, Instant>,
     random: ChaCha8Rng,
 }
@@ -87,44 +73,10 @@ impl Fetcher {
             requests: BTreeMap::new(),
             deadline: None,
             paused_until: Instant::default(),
-            repair_delay: MIN_REPAIR_DELAY,
-            timely_chunks: None,
-            late_relays: BTreeMap::new(),
+            reordering: ReorderingEstimator::default(),
             avoidance_expiries: BTreeMap::new(),
             random: ChaCha8Rng::from_seed(seed.0),
         }
-    }
-
-    /// How long a missing chunk counts as merely queued.
-    pub fn repair_delay(&self) -> Duration {
-        self.repair_delay
-    }
-
-    /// Shortens the repair delay by 1/256 for a chunk that has arrived.
-    pub fn record_chunk(&mut self) {
-        self.timely_chunks =
-            self.timely_chunks.map(|(since, count)| (since, count.saturating_add(1)));
-        self.repair_delay = (self.repair_delay * 255 / 256).max(MIN_REPAIR_DELAY);
-    }
-
-    /// Lengthens it for the second copy of a requested chunk. A relay's copy from a queue adds half. Any
-    /// other adds an eighth, which balances the shortening at 3% of the chunks.
-    pub fn record_needless_repair(&mut self, context: &Context, sender: NodeId, duty: RelayDuty) {
-        let relays =
-            context.topology.find_group(context.node).map_or(&[][..], |group| &group.validators);
-        if duty != RelayDuty::Repair && relays.contains(&sender) {
-            self.late_relays.insert(sender, context.now());
-        }
-        self.late_relays.retain(|_, late_at| context.now() < *late_at + LATENESS_PERIOD);
-        let is_congested = self.late_relays.len() > relays.len() / 3;
-        let max_delay = if is_congested { MAX_CONGESTED_REPAIR_DELAY } else { MAX_REPAIR_DELAY };
-        let is_retransmission =
-            self.timely_chunks.replace((context.now(), 0)).is_some_and(|(since, count)| {
-                count >= MIN_TIMELY_CHUNK_COUNT
-                    && context.now() >= since + MIN_IDLE_CHUNK_INTERVAL * count
-            });
-        let divisor = if is_retransmission || duty == RelayDuty::Repair { 8 } else { 2 };
-        self.repair_delay = (self.repair_delay + self.repair_delay / divisor).min(max_delay);
     }
 
     pub fn is_missing(&self, item: &Item) -> bool {
@@ -159,9 +111,10 @@ impl Fetcher {
         request.pending_peers.retain(|&peer| peer != sender);
     }
 
-    /// Forgets `item`, which has arrived, and returns whether a peer has been asked for it.
-    pub fn remove_item(&mut self, item: &Item) -> bool {
-        self.requests.remove(item).is_some_and(|request| request.attempt_count > 0)
+    /// Forgets `item`, which has arrived. Returns since when it was missing, and whether a peer has been
+    /// asked for it.
+    pub fn remove_item(&mut self, item: &Item) -> Option<(Instant, bool)> {
+        self.requests.remove(item).map(|request| (request.missing_since, request.attempt_count > 0))
     }
 
     /// Notes that the missing items may have changed.
@@ -277,7 +230,8 @@ impl Fetcher {
         let round_trip =
             if peers.iter().all(is_near) { network_delay / 2 } else { network_delay * 5 / 2 };
         let factor = 1 + (request.attempt_count / 4).min(3);
-        request.due_at = now + (round_trip + transfer_time + self.repair_delay) * factor;
+        request.due_at =
+            now + (round_trip + transfer_time + self.reordering.get_repair_delay()) * factor;
         request.pending_peers.clone_from(&peers);
         context.send_message(peers, DataMessage::Request(item.clone()));
     }

@@ -12,10 +12,11 @@
 //! | `acknowledgement` | Reports a validator's positions and replay capacity to the producers |
 //! | `verification` | Verifies batches before their block arrives |
 //! | `assembly` | Completes blocks from manifests and payload indexes |
+//! | `reordering` | Estimates how long a missing chunk may be merely queued |
 //! | `fetcher`, `server` | Request and serve whatever is missing |
 //!
 //! Three rules keep a saturated network from collapsing. A producer sends only a window beyond what
-//! a quorum has acknowledged. A node waits longer before a repair whenever one proves unnecessary.
+//! a quorum has acknowledged. A node waits longer before a repair while its relays have queues.
 //! And no timeout makes a node push bulk data.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -30,6 +31,7 @@ mod manifest;
 mod message;
 mod producer;
 mod relay;
+mod reordering;
 mod server;
 mod statistics;
 mod store;

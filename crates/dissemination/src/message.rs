@@ -43,6 +43,8 @@ pub enum TrafficClass {
 impl DataMessage {
     pub fn get_class(&self) -> TrafficClass {
         match self {
+            // A repair must not wait in the queue of relayed chunks that has made it necessary.
+            Self::Chunk(_, RelayDuty::Repair) => TrafficClass::Bulk,
             Self::Chunk(chunk, _) => TrafficClass::Stream(chunk.id().stream.producer),
             Self::PayloadIndex(_) | Self::Batches(..) => TrafficClass::Bulk,
             Self::StreamStatus(_)
@@ -71,7 +73,7 @@ pub enum RelayDuty {
     Forward,
     /// Announces the chunk, unless the first relay's copy arrives soon.
     Announce,
-    /// Nothing, because the chunk answers a request.
+    /// Nothing, because the chunk answers or anticipates a request.
     Repair,
 }
 

@@ -44,6 +44,7 @@ impl Relay {
             }
             RelayDuty::Announce if is_relay => {
                 self.announcements.insert((stored.arrived_at + announcement_delay, id));
+                send_to_next_primary(context, stored);
             }
             _ if sender.role == Role::Validator
                 && context.topology.share_group(sender, context.node) =>
@@ -70,6 +71,19 @@ impl Relay {
             }
             self.announcements.pop_first();
         }
+    }
+}
+
+/// Shortly before its slot, a primary has no time for a repair: a chunk that it lacks misses the block.
+fn send_to_next_primary(context: &mut Context, stored: &StoredChunk) {
+    let next_slot = context.chain.get_slot_at(context.time.wall).next();
+    let primary = context.chain.get_producer(next_slot, 0);
+    if context.get_time_to_next_slot() < context.get_network_delay() * 3
+        && context.topology.share_group(context.node, primary.into())
+        && !context.topology.share_group(context.node, stored.chunk.id().stream.producer.into())
+    {
+        let message = DataMessage::Chunk(stored.chunk.clone(), RelayDuty::Repair);
+        context.send_message(vec![primary.into()], message);
     }
 }
 

@@ -35,10 +35,12 @@ pub(crate) struct StoredChunk {
     pub digest: Hash,
     /// In the node's own stream, when the chunk was sent.
     pub arrived_at: Instant,
+    /// When the node learned that the chunk exists.
+    pub known_at: Instant,
     /// Whether this chunk ends a run that the store has decoded.
     has_batches: bool,
     memory_bytes: usize,
-    /// Whether a peer has been asked for the chunk, and no second copy has arrived.
+    /// Whether a peer has been asked for the chunk.
     pub was_requested: bool,
     /// Whether the group has had the chunk from a relay.
     pub is_relayed: bool,
@@ -183,6 +185,7 @@ impl ChunkStore {
         let stored = StoredChunk {
             digest: context.chain.compute_digest(chunk.header()),
             arrived_at: context.now(),
+            known_at: context.now(),
             has_batches: false,
             memory_bytes: CHUNK_OVERHEAD_BYTES + chunk.payload.len(),
             was_requested: false,

@@ -215,6 +215,10 @@ impl Batch {
         self.nonce.0.starts_with(&session.0)
     }
 
+    pub fn nonce(&self) -> Nonce {
+        self.nonce
+    }
+
     pub fn expiry_slot(&self) -> Slot {
         self.expiry_slot
     }

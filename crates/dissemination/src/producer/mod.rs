@@ -7,7 +7,6 @@ mod outcomes;
 mod pool;
 mod queue;
 mod quorum;
-mod saturation;
 mod selection;
 mod stream;
 mod surplus;
@@ -250,14 +249,7 @@ impl Producer {
 
     pub fn advance(&mut self, context: &mut Context, store: &mut ChunkStore) {
         self.stream.send_status_if_due(context, store);
-        if self.quorum.update_if_due(context, store) {
-            let id = self.stream.id;
-            let (unacknowledged_bytes, window_bytes) =
-                self.get_flow(context, id, &store.streams[&id]);
-            let is_busy = unacknowledged_bytes >= window_bytes / 2;
-            let has_backlog = self.queue.ready_bytes() >= BASE_WINDOW_BYTES;
-            self.quorum.update_saturation(context, id, is_busy, has_backlog);
-        }
+        self.quorum.update_if_due(context, store);
         if context.now() >= self.resume_at {
             self.resume_at = context.now() + DEFERRAL_TIME;
             self.queue.resume_deferred();
@@ -371,7 +363,7 @@ impl Producer {
     /// Returns the bytes of `stream` beyond its quorum position, and its window.
     pub fn get_flow(&self, context: &Context, id: StreamId, stream: &Stream) -> (usize, usize) {
         let indexes = self.quorum.get_position(id)..self.get_sent_count(id);
-        (stream.count_bytes(indexes), self.quorum.get_window_bytes(context, id))
+        (stream.count_bytes(indexes), self.quorum.get_window_bytes(context))
     }
 
     /// Returns the index from which the chunks of the stream `id` are known to be unsent.

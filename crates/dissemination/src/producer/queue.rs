@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use hinterland_types::clock::Instant;
-use hinterland_types::{Batch, Name};
+use hinterland_types::{Batch, Name, Nonce, Slot};
 
 use crate::BatchKey;
 use crate::manifest::get_batch_key;
@@ -18,6 +18,11 @@ const MAX_TOTAL_BYTES: usize = 128 << 20;
 /// Both sides of a trade confirm in about the same order, so each gap leaves a batch of trades pending.
 const OVERTAKEN_CAPACITY_FACTOR: usize = 4;
 
+/// Returns the key that sorts a client's batches in the order in which it has signed them.
+fn get_order(batch: &Batch) -> (Slot, Nonce) {
+    (batch.expiry_slot(), batch.nonce())
+}
+
 #[derive(Clone)]
 pub(super) struct QueuedBatch {
     pub batch: Arc<Batch>,
@@ -26,7 +31,7 @@ pub(super) struct QueuedBatch {
 
 #[derive(Default)]
 struct SignerQueue {
-    /// In order of expiry, which is the order in which a client signs them.
+    /// Sorted by `get_order`.
     batches: VecDeque<QueuedBatch>,
     /// Includes the signer's deferred batches, as `Queue::byte_count` does.
     byte_count: usize,
@@ -74,7 +79,7 @@ impl Queue {
     pub fn has_capacity(&self, batch: &Batch, mut capacity_bytes: usize) -> bool {
         let queue = self.signers.get(&batch.signer());
         let newest = queue.and_then(|queue| queue.batches.back());
-        if newest.is_some_and(|newest| batch.expiry_slot() < newest.batch.expiry_slot()) {
+        if newest.is_some_and(|newest| get_order(batch) < get_order(&newest.batch)) {
             capacity_bytes *= OVERTAKEN_CAPACITY_FACTOR;
         }
         let signer_bytes = queue.map_or(0, |queue| queue.byte_count);
@@ -99,8 +104,8 @@ impl Queue {
         let signer = queued.batch.signer();
         self.ready_bytes += queued.batch.encoded_length();
         let queue = &mut self.signers.get_mut(&signer).expect("the batch is counted").batches;
-        let expiry_slot = queued.batch.expiry_slot();
-        let index = queue.partition_point(|other| other.batch.expiry_slot() <= expiry_slot);
+        let order = get_order(&queued.batch);
+        let index = queue.partition_point(|other| get_order(&other.batch) <= order);
         queue.insert(index, queued);
         if queue.len() == 1 {
             self.schedule_turn(signer);

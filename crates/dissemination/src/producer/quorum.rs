@@ -6,19 +6,15 @@ use std::time::Duration;
 use hinterland_types::clock::Instant;
 use hinterland_types::{NodeId, Role};
 
-use super::saturation::{Sample, SaturationDetector};
 use crate::acknowledgement::MAX_ACKNOWLEDGEMENT_DELAY;
 use crate::context::Context;
 use crate::store::{ChunkStore, Stream};
 use crate::{Acknowledgement, Position, StreamId};
 
-/// The window of an idle stream. It holds the largest batch of trades.
+/// The part of the window that the streams divide. It holds the largest batch of trades.
 pub(crate) const BASE_WINDOW_BYTES: usize = 128 * 1024;
 /// The time over which the rate of a stream is measured.
 const RATE_PERIOD: Duration = Duration::from_secs(1);
-/// How long a chunk may queue before its stream slows down. A quorum position waits for the slowest
-/// chunk, so this allows for a retransmission timeout and a replay. See `journal/flow-control.md`.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(400);
 /// The positions are recomputed this many times per acknowledgement period at most.
 const UPDATES_PER_PERIOD: u32 = 10;
 
@@ -46,8 +42,6 @@ impl Report {
 struct Advance {
     time: Instant,
     byte_count: usize,
-    /// The age of the newest chunk that the position has passed.
-    delay: Duration,
 }
 
 #[derive(Default)]
@@ -84,7 +78,8 @@ pub(super) struct QuorumTracker {
     latest_reports: BTreeMap<NodeId, (Instant, u32)>,
     /// The capacity of the slowest validator of the fastest quorum, once a quorum has reported.
     replay_capacity: Option<u32>,
-    saturation: SaturationDetector,
+    /// The mean of the streams' lags, weighted by their rates.
+    mean_lag: Duration,
     has_changed: bool,
     next_update_at: Instant,
 }
@@ -120,11 +115,10 @@ impl QuorumTracker {
         self.has_changed.then_some(self.next_update_at)
     }
 
-    /// Returns whether it has recomputed the positions.
-    pub fn update_if_due(&mut self, context: &Context, store: &ChunkStore) -> bool {
+    pub fn update_if_due(&mut self, context: &Context, store: &ChunkStore) {
         let now = context.now();
         if self.get_deadline().is_none_or(|due_at| now < due_at) {
-            return false;
+            return;
         }
         self.has_changed = false;
         self.next_update_at = now + context.get_acknowledgement_period() / UPDATES_PER_PERIOD;
@@ -135,9 +129,7 @@ impl QuorumTracker {
             let position = progress.match_reports(context, stream).max(stream.first_needed);
             if position > progress.position {
                 let byte_count = stream.count_bytes(progress.position..position);
-                let newest = stream.chunks.get(&(position - 1));
-                let delay = now.duration_since(newest.map_or(now, |stored| stored.arrived_at));
-                progress.advances.push_back(Advance { time: now, byte_count, delay });
+                progress.advances.push_back(Advance { time: now, byte_count });
                 progress.bytes_per_s += byte_count;
                 progress.position = position;
             }
@@ -147,10 +139,15 @@ impl QuorumTracker {
                 progress.bytes_per_s -= advance.byte_count;
             }
         }
+        let weighted_lags = store.streams.iter().map(|(&id, stream)| {
+            count_bytes_in(self.get_bytes_per_s(id), self.get_lag(now, id, stream))
+        });
+        let total_rate = self.iter_rates().sum::<usize>().max(1);
+        let mean_lag_ms = weighted_lags.sum::<usize>() * 1_000 / total_rate;
+        self.mean_lag = Duration::from_millis(mean_lag_ms as u64);
         let capacities = self.latest_reports.iter().map(|(&node, &(_, capacity))| (node, capacity));
         self.replay_capacity =
             find_quorum_value(context, capacities.filter(|&(node, _)| context.is_connected(node)));
-        true
     }
 
     pub fn get_position(&self, id: StreamId) -> u64 {
@@ -176,65 +173,49 @@ impl QuorumTracker {
         self.streams.get(&id).map_or(0, |progress| progress.bytes_per_s)
     }
 
-    /// `is_busy` is whether `own_stream` uses half of its window, and `has_backlog` whether that is too small.
-    pub fn update_saturation(
-        &mut self,
-        context: &Context,
-        own_stream: StreamId,
-        is_busy: bool,
-        has_backlog: bool,
-    ) {
-        let advances = self.streams.get(&own_stream).into_iter().flat_map(|own| &own.advances);
-        let total_delay: Duration = advances.clone().map(|advance| advance.delay).sum();
-        let is_delayed = total_delay > get_round_trip(context) * 13 / 10 * advances.count() as u32;
-        let bytes_per_s = self.iter_rates().sum();
-        // A stream that is most of the traffic, and sends all that it has, does not saturate the links.
-        let has_demand = has_backlog || self.get_bytes_per_s(own_stream) <= bytes_per_s / 2;
-        let sample = Sample { is_busy, has_demand, is_delayed, bytes_per_s };
-        self.saturation.record_sample(context.now(), sample);
+    /// Returns the age of the first chunk of `stream` beyond its quorum position.
+    fn get_lag(&self, now: Instant, id: StreamId, stream: &Stream) -> Duration {
+        let oldest = stream.chunks.range(self.get_position(id)..).next();
+        oldest.map_or(Duration::ZERO, |(_, stored)| now.duration_since(stored.arrived_at))
     }
 
-    pub fn is_saturated(&self) -> bool {
-        self.saturation.get_capacity().is_some()
+    /// Returns whether the chunks of most of the traffic wait in queues.
+    pub fn is_saturated(&self, context: &Context) -> bool {
+        self.mean_lag > context.get_network_delay() * 3 + self.estimate_report_interval(context)
     }
 
     fn iter_rates(&self) -> impl Iterator<Item = usize> {
         self.streams.values().map(|progress| progress.bytes_per_s)
     }
 
-    /// Returns how far beyond its quorum position a stream may be sent. The rate sustains itself while
-    /// a chunk queues for less than `MAX_QUEUE_DELAY`, and falls otherwise.
+    /// Returns how far beyond its quorum position a stream may be sent.
     ///
-    /// On saturated links that queue would delay every trade. All streams then have the same window, which
-    /// holds little more than what the fastest has in flight without a queue. It does not fall with the
-    /// total rate, so a longer delay lowers that only in proportion.
-    pub fn get_window_bytes(&self, context: &Context, id: StreamId) -> usize {
-        let round_trip = get_round_trip(context);
-        if let Some(capacity) = self.saturation.get_capacity() {
-            let total_rate = self.iter_rates().sum::<usize>().max(1);
-            let max_rate =
-                self.iter_rates().max().unwrap_or(0) * capacity.max(total_rate) / total_rate;
-            return count_bytes_in(max_rate, round_trip * 3 / 5).max(BASE_WINDOW_BYTES / 2);
-        }
-        BASE_WINDOW_BYTES + count_bytes_in(self.get_bytes_per_s(id), round_trip + MAX_QUEUE_DELAY)
+    /// Every stream has the window of the fastest, so saturated streams have equal shares. Their windows
+    /// add up to 1.1 round trips of the links' capacity and one base window, which bounds the queues for
+    /// any capacity and any number of streams. See `journal/saturation.md`.
+    pub fn get_window_bytes(&self, context: &Context) -> usize {
+        let max_rate = self.iter_rates().max().unwrap_or(0);
+        let total_rate: usize = self.iter_rates().sum();
+        // Streams that are almost idle do not divide the base window.
+        let base_share =
+            BASE_WINDOW_BYTES * (max_rate + BASE_WINDOW_BYTES) / (total_rate + BASE_WINDOW_BYTES);
+        base_share + count_bytes_in(max_rate, get_round_trip(context) * 11 / 10)
     }
 
     /// Returns how far beyond its quorum position a block may include a stream: about what has been
-    /// delivered since the acknowledgements were sent, or will be before the block. That is nothing
-    /// while chunks queue, because the next producer needs the whole block and each would be later
+    /// delivered since the acknowledgements were sent, or will be before the block. While chunks queue
+    /// it is only the former, because the next producer needs the whole block and each would be later
     /// than the last.
     pub fn get_inclusion_bytes(&self, context: &Context, id: StreamId, stream: &Stream) -> usize {
-        let max_age = context.get_network_delay() * 4 + self.estimate_report_interval(context);
-        let position = self.get_position(id);
-        let oldest = stream.chunks.range(position..).next();
+        let max_lag = context.get_network_delay() * 4 + self.estimate_report_interval(context);
         // Validators acknowledge less than half of a base window late, so that proves nothing.
-        let is_congested = oldest
-            .is_some_and(|(_, stored)| context.now() > stored.arrived_at + max_age)
-            && stream.count_bytes(position..u64::MAX) >= BASE_WINDOW_BYTES / 2;
-        if is_congested || self.is_saturated() {
-            return 0;
+        let is_congested = self.get_lag(context.now(), id, stream) > max_lag
+            && stream.count_bytes(self.get_position(id)..u64::MAX) >= BASE_WINDOW_BYTES / 2;
+        let bytes_per_s = self.get_bytes_per_s(id);
+        if is_congested || self.is_saturated(context) {
+            return count_bytes_in(bytes_per_s, context.get_network_delay());
         }
-        BASE_WINDOW_BYTES + count_bytes_in(self.get_bytes_per_s(id), get_round_trip(context))
+        BASE_WINDOW_BYTES + count_bytes_in(bytes_per_s, get_round_trip(context))
     }
 
     /// Returns the time between two acknowledgements of a validator at the streams' current rate.

@@ -103,10 +103,7 @@ impl OwnStream {
         }
         let turn = chunk.id().index as usize;
         let get_first = |group: &Vec<NodeId>| group[turn % group.len()];
-        // The second relay serves the group when the first is slow, so in a fixed pair each would
-        // keep the other overloaded.
-        let get_second =
-            |group: &Vec<NodeId>| group[(turn + 1 + turn % (group.len() - 1)) % group.len()];
+        let get_second = |group: &Vec<NodeId>| group[get_second_index(turn, group.len())];
         for (recipients, duty) in [
             (relays.groups.iter().map(get_first).collect(), RelayDuty::Forward),
             (relays.direct_recipients.clone(), RelayDuty::None),
@@ -116,6 +113,17 @@ impl OwnStream {
         }
         chunk.payload.len()
     }
+}
+
+/// Returns the index of the second relay of the chunk whose first relay is at `turn % relay_count`.
+///
+/// The two are at least a third of the rotation apart, because two chunks in quick succession exceed the
+/// congestion window of an idle connection. The distance varies, because the second relay serves the group
+/// when the first is slow, so in a fixed pair each would keep the other overloaded.
+fn get_second_index(turn: usize, relay_count: usize) -> usize {
+    let min_distance = relay_count.div_ceil(3);
+    let distance = min_distance + turn / relay_count % (relay_count + 1 - 2 * min_distance);
+    (turn + distance) % relay_count
 }
 
 /// The nodes to which the producer sends chunks.
@@ -140,8 +148,8 @@ impl Relays {
         stream: &Stream,
     ) -> Self {
         let mut random = ChaCha8Rng::from_seed(Hash::of_value("hinterland/relay-order", &id).0);
-        // Saturated links need every relay.
-        let max_lag = get_round_trip(context) * if quorum.is_saturated() { 4 } else { 1 };
+        // Saturated links delay every validator, and need every relay.
+        let max_lag = get_round_trip(context) * if quorum.is_saturated(context) { 4 } else { 1 };
         let get_time = |validator| quorum.get_acknowledged_time(id, stream, validator);
         let mut selected = Self::default();
         for group in context.topology.groups() {
@@ -160,5 +168,22 @@ impl Relays {
             }
         }
         selected
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn five_consecutive_chunks_use_ten_relays_and_each_relay_has_many_second_relays() {
+        let list_relays = |turn| [turn % 25, get_second_index(turn, 25)];
+        let count_relays = |turn| BTreeSet::from_iter((turn..turn + 5).flat_map(list_relays)).len();
+        // The distance returns to its minimum after 200 chunks.
+        assert_eq!((0..=195).map(count_relays).min(), Some(10));
+        let second_relays = (0..8).map(|rotation| get_second_index(25 * rotation, 25));
+        assert_eq!(Vec::from_iter(second_relays), Vec::from_iter(9..=16));
     }
 }

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use hinterland_types::clock::Time;
 use hinterland_types::testing::{FIXTURE_GENESIS_TIME, Fixture, get_utility_name};
-use hinterland_types::{BlockHeader, Regions, Topology, compute_payload_root};
+use hinterland_types::{BatchContent, BlockHeader, Nonce, Regions, Topology, compute_payload_root};
 
 use super::*;
 
@@ -181,6 +181,20 @@ fn overtaken_batch_is_admitted_to_a_full_queue_and_goes_first() {
     assert!(!queue.has_capacity(&older, capacity_bytes / 4));
     push_batch(&mut queue, older.clone());
     assert_eq!(pop_batch(&mut queue, |_| Some(0)), Some(older));
+}
+
+#[test]
+fn batches_with_the_same_expiry_go_in_order_of_their_nonces() {
+    let mut queue = Queue::default();
+    for nonce in [2, 0, 1].map(|byte| Nonce([byte; 16])) {
+        let signer = get_utility_name(0);
+        let trades = vec![FIXTURE.create_trade("t", 0, 1)];
+        let content = BatchContent { signer, nonce, expiry_slot: Slot(1), trades };
+        let batch = Batch::sign(&FIXTURE.chain, &FIXTURE.member_keys[&signer], content);
+        push_batch(&mut queue, batch.into());
+    }
+    let batches = std::iter::from_fn(|| pop_batch(&mut queue, |_| Some(0)));
+    assert_eq!(Vec::from_iter(batches.map(|batch| batch.nonce().0[0])), [0, 1, 2]);
 }
 
 #[test]

@@ -231,8 +231,10 @@ impl Cluster {
         let trades = trade_indexes.iter().map(to_trade).collect();
         let lifetime_slots = lifetime_ms / u64::from(self.config.block_interval_ms);
         let expiry_slot = Slot(self.get_current_slot().0 + lifetime_slots);
-        let content =
-            BatchContent { signer, nonce: Nonce(self.random.random()), expiry_slot, trades };
+        // The nonces of the product's client ascend too.
+        let mut nonce = Nonce(self.random.random());
+        nonce.0[..8].copy_from_slice(&self.clients.request_count.to_be_bytes());
+        let content = BatchContent { signer, nonce, expiry_slot, trades };
         Arc::new(Batch::sign(&self.fixture.chain, &self.fixture.member_keys[&signer], content))
     }
 

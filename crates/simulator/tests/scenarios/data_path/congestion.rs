@@ -153,6 +153,20 @@ fn saturated_streams_get_equal_shares_without_a_loss_of_goodput(size: Size) -> T
     Ok(())
 }
 
+#[test]
+fn seven_saturated_streams_keep_their_goodput_on_links_of_10_mbit_per_s() -> TestResult {
+    let mut cluster = start_saturated_cluster(TWO_REGIONS)?;
+    TWO_REGIONS.set_bandwidth(&mut cluster, 20);
+    cluster.run_for_ms(4_000)?;
+    TWO_REGIONS.set_bandwidth(&mut cluster, 10);
+    cluster.run_for_ms(20_000)?;
+    assert_first_term(&cluster);
+    let goodput: f64 = compute_rates(&cluster, 13..31).iter().sum();
+    println!("goodput {goodput:.0}");
+    assert!(goodput >= 0.85 * 12_000.0 / 4.0, "goodput is {goodput:.0} trades/s");
+    Ok(())
+}
+
 /// Returns the confirmations of all final blocks, and how many of them wait for their counterparts.
 fn count_confirmations(cluster: &Cluster) -> (i64, i64) {
     let headers = || cluster.final_blocks().iter().map(|entry| entry.block.header());

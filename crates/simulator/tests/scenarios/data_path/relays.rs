@@ -47,9 +47,31 @@ fn f_relays_that_forward_after_the_repair_cause_no_backlog(size: Size) -> TestRe
     });
     cluster.add_market(Market::new(0..16, 3_000));
     cluster.run_for_ms(12_000)?;
-    let delays = honest.iter().map(|&node| get_statistics(&cluster, node).repair_delay);
-    assert!(delays.max().unwrap() > milliseconds(200), "the repair delay has not grown");
+    // Without the late copies, only a second relay gets a duplicate: one chunk in 25.
+    let received_count = sum_counters(&cluster, &honest, |c| c.received_chunk_count);
+    assert!(sum_counters(&cluster, &honest, |c| c.duplicate_chunk_count) > received_count / 8);
     converge_in_first_term(&mut cluster)?;
     assert_p99_latency(&cluster, 3_500, |_| true);
+    Ok(())
+}
+
+/// Every first relay gets its copy a round trip late, as after a retransmission.
+#[test]
+fn second_relay_brings_the_last_chunk_before_a_slot_to_a_distant_primary() -> TestResult {
+    let mut config = TWO_REGIONS.create_config();
+    config.link.packet_loss_probability = 0.0;
+    let mut cluster = TWO_REGIONS.start_cluster(config, 100)?;
+    cluster.set_interceptor(|envelope| match envelope.message {
+        Message::Data(DataMessage::Chunk(_, RelayDuty::Forward)) => Some(milliseconds(80)),
+        _ => DELIVER,
+    });
+    run_into_next_slot(&mut cluster, 445)?;
+    let slot = cluster.get_current_slot().next();
+    let distant_producer = ProducerIndex(1 - cluster.chain().get_producer(slot, 0).0 % 2);
+    let batch = create_batch(&cluster, 0, "a", 10);
+    cluster.submit_batch(distant_producer, batch.clone());
+    cluster.run_for_ms(1_500)?;
+    let entry = cluster.final_blocks().iter().find(|entry| entry.block.batches().contains(&batch));
+    assert_eq!(entry.map(|entry| entry.block.header().slot), Some(slot));
     Ok(())
 }
