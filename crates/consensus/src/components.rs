@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use hinterland_dissemination::{self as data, DataMessage};
-use hinterland_types::{Block, BlockHeader, EpochProof, NodeId, Role, SubmissionError};
+use hinterland_dissemination::{self as data};
+use hinterland_types::{Block, EpochProof, NodeId, Role, SubmissionError};
 
 use crate::context::{Context, PeerError};
 use crate::fallback::Fallback;
@@ -96,12 +96,18 @@ impl Components {
         let is_from_leader = sender.role.can_lead();
         let validator = validator.as_mut().filter(|_| is_from_leader);
         let signer = sender.as_validator();
+        if let Some(Leader { proposer: Some(proposer), .. }) = leader
+            && let Some(header) = message.find_block_header().filter(|header| !header.is_fallback())
+            && sender == header.producer.into()
+        {
+            proposer.scheduler.handle_header(context, header);
+        }
         match message {
-            Message::Data(message) => self.handle_data_message(context, sender, message)?,
-            Message::Block(block) => {
-                self.handle_header(sender, block.header());
-                self.replica.handle_block(context, sender, block)?;
+            Message::Data(message) => {
+                let find_block = |key| Some(replica.tree().get_entry(key)?.block.clone());
+                context.data.handle_message(sender, message, find_block)?
             }
+            Message::Block(block) => replica.handle_block(context, sender, block)?,
             Message::FallbackBlock(signed) => {
                 if is_from_leader
                     && let Some(block) = fallback.blocks.verify_block(context, &signed)?
@@ -222,32 +228,6 @@ impl Components {
             Message::EpochProof(_) | Message::EpochRequest(_) => {}
         }
         Ok(())
-    }
-
-    /// Tells the scheduler if a producer has delivered its own block.
-    fn handle_header(&mut self, sender: NodeId, header: &BlockHeader) {
-        if let Some(Leader { proposer: Some(proposer), .. }) = &mut self.leader
-            && sender == header.producer.into()
-        {
-            proposer.scheduler.handle_block(header);
-        }
-    }
-
-    fn handle_data_message(
-        &mut self,
-        context: &mut Context,
-        sender: NodeId,
-        message: DataMessage,
-    ) -> Result<(), PeerError> {
-        // A block at a final height is not assembled, but it shows when its producer delivered.
-        if let DataMessage::Manifest(manifest) = &message
-            && manifest.header.header.height <= self.replica.tree().finalized().height
-        {
-            self.handle_header(sender, &manifest.header.header);
-        }
-        let tree = self.replica.tree();
-        let find_block = |key| Some(tree.get_entry(key)?.block.clone());
-        Ok(context.data.handle_message(sender, message, find_block)?)
     }
 
     /// Returns whether the data path has delivered a block.

@@ -12,6 +12,8 @@ use hinterland_types::{
 
 use crate::{Action, Decision, Instant, Message, Output, Time, Timing};
 
+const MAX_BURST: Duration = Duration::from_secs(2);
+
 /// A message that no honest peer sends.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum PeerError {
@@ -120,7 +122,7 @@ impl<'a> Context<'a> {
         self.is_due(deadline)
     }
 
-    /// Charges `cost` to `key` and returns true, unless it is `max_block_age` ahead of the clock. Then
+    /// Charges `cost` to `key` and returns true, unless it is `MAX_BURST` ahead of the clock. Then
     /// the node wakes up when there is budget again.
     pub fn try_acquire<K: Ord>(
         &mut self,
@@ -128,7 +130,7 @@ impl<'a> Context<'a> {
         key: K,
         cost: Duration,
     ) -> bool {
-        let result = limiter.try_acquire(self.now.monotonic, key, cost, self.timing.max_block_age);
+        let result = limiter.try_acquire(self.now.monotonic, key, cost, MAX_BURST);
         result.map_err(|allowed_at| self.set_timer(allowed_at)).is_ok()
     }
 

@@ -49,7 +49,6 @@ pub enum ReplacementReason {
     /// The assigned producer has sent different blocks to different validators.
     SplitVotes,
     FallbackBlock,
-    SlotExpired,
     /// A validator is locked above the justification, or may be.
     HigherLock,
     /// A block beyond the justification is final.

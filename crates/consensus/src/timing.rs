@@ -27,9 +27,6 @@ pub struct Timing {
     /// 1.23 s without a new final block make the leader propose a fallback block. The backups that it
     /// asks after `producer_timeout` come first, and 5δ + 20 ms remain until `stall_timeout`.
     pub fallback_proposal_delay: Duration,
-    /// 900 ms instead, for a leader without a certificate of its term. Its first block holds the
-    /// backlog of a failure, which validators may have to fetch.
-    pub first_fallback_proposal_delay: Duration,
     /// 1.5 s without a new final block make validators time out for an attempt.
     pub stall_timeout: Duration,
     /// 4δ + 10 ms for an item to pass from one validator through a standby to all others, whose
@@ -58,8 +55,11 @@ pub struct Timing {
     pub write_refusal_timeout: Duration,
     /// A validator votes up to 100 ms before the block's slot starts on its own clock.
     pub clock_skew_allowance: Duration,
-    /// A validator refuses an uncertified block 2 s after the start of its slot.
+    /// A validator refuses an uncertified block 3 s after the start of its slot. A leader asks for a
+    /// slot that is up to 1.5 s old, and its block then has until `stall_timeout`.
     pub max_block_age: Duration,
+    /// A node is syncing while its final block is 2 s behind the chain's.
+    pub max_active_lag: Duration,
     /// A node asks peers for progress once the slot of its latest final block is 1 s old.
     pub progress_poll_age: Duration,
     /// On average a producer answers one request of a leader per half block interval.
@@ -101,7 +101,6 @@ impl Timing {
             producer_timeout: parameters.get_producer_timeout(),
             fallback_build_delay: interval + 2 * margin,
             fallback_proposal_delay: 2 * interval + 5 * margin - ms(20),
-            first_fallback_proposal_delay: interval + 8 * margin,
             stall_timeout: 2 * interval + 10 * margin,
             recovery_time: 10 * margin,
             reply_timeout: 2 * margin + ms(50),
@@ -115,7 +114,8 @@ impl Timing {
             omission_timeout: 2 * interval * producer_count.max(7) as u32,
             write_refusal_timeout: 2 * interval + 80 * margin,
             clock_skew_allowance: Self::MIN_CLOCK_SKEW_ALLOWANCE.max(2 * delay),
-            max_block_age: 3 * interval + 10 * margin,
+            max_block_age: 5 * interval + 10 * margin,
+            max_active_lag: 3 * interval + 10 * margin,
             progress_poll_age: interval + 10 * margin,
             build_interval: parameters.block_interval() / 2,
             vote_interval: parameters.block_interval() / 8,

@@ -119,7 +119,7 @@ impl Fallback {
         if self.leader_key.is_some() {
             self.blocks.build_own_block(context, replica, demand);
         }
-        let own_block = self.blocks.find_own_block(context).cloned();
+        let own_block = self.blocks.find_block(context.node).cloned();
         self.resume.advance(context, certificates.term(), own_block.is_some());
         let high_qc = VerifiedItem::Qc(certificates.high_qc().clone());
         for item in [high_qc].into_iter().chain(own_block.map(VerifiedItem::Block)) {

@@ -74,12 +74,12 @@ impl Proposer {
         Some(self.open.as_ref()?.proposal.justify.view())
     }
 
-    pub fn handle_connection(&mut self, context: &mut Context, replica: &Replica, peer: NodeId) {
+    pub fn handle_connection(&self, context: &mut Context, replica: &Replica, peer: NodeId) {
         context.send(peer, replica.certificates().create_message());
         if let Some(open) = &self.open {
             context.send(peer, Message::Proposal(open.proposal.message.clone()));
         }
-        self.scheduler.handle_connection(peer);
+        self.scheduler.handle_connection(context, peer);
     }
 
     pub fn handle_lock(
@@ -164,6 +164,7 @@ impl Proposer {
             return Phase::Named(parent);
         }
         self.has_own_block |= inputs.replica.tree().is_regular_block_of(parent, context.node);
+        self.scheduler.discard_old_slot(context);
         self.assign_slot(context, inputs, parent)
     }
 
@@ -187,11 +188,7 @@ impl Proposer {
         let replica = inputs.replica;
         let OpenProposal { phase, proposal, proposed_at, .. } = self.open.as_ref()?;
         let parent = proposal.justify.block();
-        let fallback_delay = match proposal.justify.view().term < self.term {
-            true => context.timing.first_fallback_proposal_delay,
-            false => context.timing.fallback_proposal_delay,
-        };
-        let mut fallback_at = replica.progress_at() + fallback_delay;
+        let mut fallback_at = replica.progress_at() + context.timing.fallback_proposal_delay;
         // A backup's block gets a round trip for its certificate, however late it was proposed.
         if matches!(phase, Phase::Named(_)) {
             fallback_at = fallback_at.max(*proposed_at + context.timing.reply_timeout);
@@ -204,23 +201,21 @@ impl Proposer {
             && context.poll_deadline(fallback_at)
             && let Some(block) = blocks.min_by_key(|b| replica.is_offender(b.header().producer))
         {
+            // Every producer's fallback block is due by now.
+            let producers = context.chain.iter_node_ids(Role::Producer);
+            let late = producers.filter(|&node| inputs.fallback_blocks.find_block(node).is_none());
+            late.for_each(|node| self.scheduler.record_miss(ProducerIndex(node.index)));
             return Some((ReplacementReason::FallbackBlock, Phase::Fallback(block.to_ref())));
         }
-        let Phase::Assigned { slot, .. } = *phase else { return None };
+        let Phase::Assigned { .. } = phase else { return None };
         if let Some(block) = proposal.find_block(replica.tree()) {
             let split_count = inputs.votes.count_split_votes(proposal.data().view);
             let is_split = split_count > context.chain.fault_threshold();
             return is_split.then_some((ReplacementReason::SplitVotes, Phase::Named(block)));
         }
-        match self.assign_slot(context, inputs, parent) {
-            new_phase @ Phase::Assigned { slot: new_slot, .. } if new_slot != slot => {
-                Some((ReplacementReason::SlotExpired, new_phase))
-            }
-            _ => {
-                let block = self.scheduler.find_candidate(context, replica)?;
-                Some((ReplacementReason::BackupBlock, Phase::Named(block)))
-            }
-        }
+        self.assign_slot(context, inputs, parent);
+        let block = self.scheduler.find_candidate(context, replica)?;
+        Some((ReplacementReason::BackupBlock, Phase::Named(block)))
     }
 
     /// Asks for a child of the proposed block while the validators vote.

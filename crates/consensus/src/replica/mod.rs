@@ -40,7 +40,7 @@ use self::tasks::TaskTracker;
 use crate::context::{Context, PeerError, Ticker};
 use crate::{Instant, NodeSetup, RecoveryCertificate, Time, Timing};
 
-/// A node that lags by more blocks than this, and by more than a block's maximum age, is syncing.
+/// A node that lags by more blocks than this, and by more than `max_active_lag`, is syncing.
 const MAX_ACTIVE_HEIGHT_LAG: u64 = 2;
 
 pub(crate) struct Replica {
@@ -196,7 +196,7 @@ impl Replica {
         let lag =
             chain.get_slot_start(target.slot).duration_since(chain.get_slot_start(finalized.slot));
         let height_lag = target.height.0.saturating_sub(finalized.height.0);
-        height_lag > MAX_ACTIVE_HEIGHT_LAG && lag > timing.max_block_age
+        height_lag > MAX_ACTIVE_HEIGHT_LAG && lag > timing.max_active_lag
     }
 
     pub fn get_state(&self, chain: &Chain, timing: &Timing, now: Time) -> NodeState {

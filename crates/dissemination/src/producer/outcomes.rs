@@ -128,7 +128,11 @@ impl Outcomes {
             let base_block_size = context.chain.parameters().base_block_size;
             self.size_limit = Some(base_block_size.max(half_size) as usize);
         }
-        if final_block.is_none() && decided.iter().any(|own| own.has_foreign_request) {
+        // A block that another one has overtaken at once had no time for its repairs.
+        let has_lacked_data = |own: &OwnBlock| {
+            own.has_foreign_request && now > own.built_at + context.get_slot_budget()
+        };
+        if final_block.is_none() && decided.iter().any(has_lacked_data) {
             let previous =
                 self.restriction.filter(|&(started_at, _)| now < started_at + REPETITION_TIME);
             let block_count =
