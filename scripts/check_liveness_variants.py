@@ -182,7 +182,7 @@ VARIANTS = [
     Variant(
         "no-early-backup",
         "leader/scheduler.rs",
-        "self.unreliable_producers.contains(&producer)",
+        "self.miss_counts.contains_key(&producer)",
         "OLD && !WEAK",
         "starvation::slow_producer_gets_regular_blocks_among_six_mute_ones",
     ),

@@ -100,7 +100,7 @@ impl Components {
             && let Some(header) = message.find_block_header().filter(|header| !header.is_fallback())
             && sender == header.producer.into()
         {
-            proposer.scheduler.handle_header(context, header);
+            proposer.scheduler.handle_header(header);
         }
         match message {
             Message::Data(message) => {

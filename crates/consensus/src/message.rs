@@ -158,6 +158,8 @@ pub struct BuildRequest {
     pub term: Term,
     pub slot: Slot,
     pub parent: BlockRef,
+    /// Whether every producer is asked, because the slot's block is late.
+    pub is_overdue: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -264,17 +264,24 @@ impl Dissemination {
         producer.submit_batch(&mut self.context, batch)
     }
 
-    /// Returns when this producer admitted its oldest batch that is not executed.
-    pub fn get_oldest_admission(&self) -> Option<Instant> {
-        self.producer.as_ref()?.get_oldest_admission()
+    /// Returns since when a batch that this producer has admitted waits for a block. Its time in the queue
+    /// counts only while the blocks omit a streamed batch as well, and so not in an overload.
+    pub fn find_omission_start(&self) -> Option<Instant> {
+        self.producer.as_ref()?.find_omission_start(&self.store)
     }
 
     /// Returns the batches of this producer's block of `slot`, in order of execution. `ancestors` are
-    /// the block's unfinalized ones, newest first.
-    pub fn select_batches(&mut self, slot: Slot, ancestors: &[&Block]) -> Vec<Arc<Batch>> {
+    /// the block's unfinalized ones, newest first. Every backup builds for a slot that `is_overdue`, so each
+    /// takes an equal share of what a quorum replays in time.
+    pub fn select_batches(
+        &mut self,
+        slot: Slot,
+        ancestors: &[&Block],
+        is_overdue: bool,
+    ) -> Vec<Arc<Batch>> {
         let Self { context, store, verifier, producer, .. } = self;
         let producer = producer.as_mut().expect("only a producer builds blocks");
-        producer.select_batches(context, store, verifier, slot, ancestors)
+        producer.select_batches(context, store, verifier, slot, ancestors, is_overdue)
     }
 
     /// Records the block that the ledger has built from the latest selection.

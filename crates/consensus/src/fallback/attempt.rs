@@ -119,7 +119,7 @@ impl Attempt {
     }
 
     /// Iterates over the blocks of the producers that have exactly one.
-    pub fn iter_blocks(&self) -> impl Iterator<Item = &Arc<Block>> + Clone {
+    pub fn iter_blocks(&self) -> impl Iterator<Item = &Arc<Block>> {
         self.blocks.values().filter(|blocks| blocks.len() == 1).flatten()
     }
 

@@ -34,8 +34,8 @@ impl FallbackBlocks {
         self.blocks.values()
     }
 
-    pub fn find_block(&self, producer: NodeId) -> Option<&Arc<Block>> {
-        self.blocks.get(&producer)
+    pub fn find_own_block(&self, context: &Context) -> Option<&Arc<Block>> {
+        self.blocks.get(&context.node)
     }
 
     pub fn insert_block(&mut self, block: Arc<Block>) {
@@ -63,7 +63,7 @@ impl FallbackBlocks {
     }
 
     pub fn repeat_own_block(&self, context: &mut Context, peer: NodeId) {
-        if let Some(block) = self.find_block(context.node) {
+        if let Some(block) = self.find_own_block(context) {
             context.send(peer, Message::for_fallback_block(block));
         }
     }

@@ -119,7 +119,7 @@ impl Fallback {
         if self.leader_key.is_some() {
             self.blocks.build_own_block(context, replica, demand);
         }
-        let own_block = self.blocks.find_block(context.node).cloned();
+        let own_block = self.blocks.find_own_block(context).cloned();
         self.resume.advance(context, certificates.term(), own_block.is_some());
         let high_qc = VerifiedItem::Qc(certificates.high_qc().clone());
         for item in [high_qc].into_iter().chain(own_block.map(VerifiedItem::Block)) {
@@ -129,8 +129,10 @@ impl Fallback {
         }
         let accepted = self.attempt.iter().flat_map(Attempt::iter_blocks);
         demand.blocks.extend(self.find_choice(context, replica.tree()));
-        demand.blocks.extend(accepted.clone().map(|block| block.to_ref()));
         demand.fallback_blocks.extend(self.blocks.iter().chain(accepted).cloned());
+        // An invalid block that left the tree would become the choice again.
+        let blocks = demand.fallback_blocks.iter().map(|block| block.to_ref());
+        demand.blocks.extend(blocks.filter(|&block| replica.tree().is_invalid(block)));
     }
 
     fn follow_term(&mut self, context: &mut Context, certificates: &Certificates) {

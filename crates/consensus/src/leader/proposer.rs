@@ -74,12 +74,12 @@ impl Proposer {
         Some(self.open.as_ref()?.proposal.justify.view())
     }
 
-    pub fn handle_connection(&self, context: &mut Context, replica: &Replica, peer: NodeId) {
+    pub fn handle_connection(&mut self, context: &mut Context, replica: &Replica, peer: NodeId) {
         context.send(peer, replica.certificates().create_message());
         if let Some(open) = &self.open {
             context.send(peer, Message::Proposal(open.proposal.message.clone()));
         }
-        self.scheduler.handle_connection(context, peer);
+        self.scheduler.handle_connection(peer);
     }
 
     pub fn handle_lock(
@@ -170,7 +170,7 @@ impl Proposer {
 
     /// Asks for a child of `parent`, and returns the phase that waits for it.
     fn assign_slot(&mut self, context: &mut Context, inputs: &Inputs, parent: BlockRef) -> Phase {
-        let is_own_batch_late = (context.data.get_oldest_admission())
+        let is_own_batch_late = (context.data.find_omission_start())
             .is_some_and(|admitted_at| context.is_due(admitted_at + context.timing.stall_timeout));
         let prefers_own = is_own_batch_late
             && !self.has_own_block
@@ -201,10 +201,6 @@ impl Proposer {
             && context.poll_deadline(fallback_at)
             && let Some(block) = blocks.min_by_key(|b| replica.is_offender(b.header().producer))
         {
-            // Every producer's fallback block is due by now.
-            let producers = context.chain.iter_node_ids(Role::Producer);
-            let late = producers.filter(|&node| inputs.fallback_blocks.find_block(node).is_none());
-            late.for_each(|node| self.scheduler.record_miss(ProducerIndex(node.index)));
             return Some((ReplacementReason::FallbackBlock, Phase::Fallback(block.to_ref())));
         }
         let Phase::Assigned { .. } = phase else { return None };

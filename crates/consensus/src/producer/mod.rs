@@ -100,7 +100,7 @@ impl Producer {
                 || tree.ends_epoch(request.parent, context.chain.epoch())
                 || context.get_slot_age(request.slot) > context.timing.max_block_age
         });
-        let Some(BuildRequest { term, slot, parent }) = self.request else { return };
+        let Some(BuildRequest { term, slot, parent, is_overdue }) = self.request else { return };
         demand.blocks.push(parent);
         if self.is_building
             || tree.find_executed(parent).is_none_or(|found| found.block() != parent)
@@ -122,7 +122,7 @@ impl Producer {
         let ancestors = Vec::from_iter(tree.iter_ancestors(get_key(parent)).map(|e| &*e.block));
         let Self { index: producer, attempt, .. } = *self;
         let template = BlockTemplate { parent, slot, producer, attempt, size_limit: u32::MAX };
-        demand.builds.push((template, context.data.select_batches(slot, &ancestors)));
+        demand.builds.push((template, context.data.select_batches(slot, &ancestors, is_overdue)));
     }
 
     /// Returns the request that the leader is about to send, if this producer's slot has started.
@@ -138,7 +138,8 @@ impl Producer {
             && context.chain.get_producer(slot, 0) == self.index
             && !age.is_zero()
             && age < 2 * context.chain.parameters().block_interval();
-        is_due.then_some(BuildRequest { term: proposal.data().view.term, slot, parent })
+        let term = proposal.data().view.term;
+        is_due.then_some(BuildRequest { term, slot, parent, is_overdue: false })
     }
 
     /// Asks the validators for another leader if a batch has waited for the omission timeout while
@@ -149,7 +150,7 @@ impl Producer {
         {
             self.waiting_since = context.now.monotonic;
         }
-        if let Some(admitted_at) = context.data.get_oldest_admission()
+        if let Some(admitted_at) = context.data.find_omission_start()
             && context.is_due(admitted_at.max(self.waiting_since) + context.timing.omission_timeout)
             && self.complaint.poll_tick(context, context.timing.resend_interval * 2)
         {

@@ -72,7 +72,7 @@ fn uncertified_chain_that_a_leader_makes_a_producer_build_is_evicted() {
     assert_bounded_memory(&mut TestNode::start_recovered(PRODUCER), |producer, _| {
         producer.advance_time_ms(500);
         let slot = producer.get_current_slot();
-        let request = BuildRequest { term: Term(0), slot, parent };
+        let request = BuildRequest { term: Term(0), slot, parent, is_overdue: false };
         producer.deliver_message(LEADER, Message::BuildRequest(request));
         for (_, message) in &producer.sent_messages {
             if let Some(header) = message.find_block_header() {

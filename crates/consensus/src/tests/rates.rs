@@ -21,7 +21,7 @@ fn count_blocks(node: &TestNode) -> usize {
 fn flood_of_build_requests_is_limited_and_the_last_one_is_answered() {
     let mut producer = TestNode::start_recovered(PRODUCER);
     let parent = FIXTURE.chain.genesis_block();
-    let request = BuildRequest { term: Term(0), slot: Slot(3), parent };
+    let request = BuildRequest { term: Term(0), slot: Slot(3), parent, is_overdue: false };
     flood_node(&mut producer, |_| Message::BuildRequest(request));
     producer.deliver_message(LEADER, Message::BuildRequest(request));
     let block_count = count_blocks(&producer);

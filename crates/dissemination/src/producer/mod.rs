@@ -138,7 +138,13 @@ impl Producer {
         Ok(())
     }
 
-    pub fn get_oldest_admission(&self) -> Option<Instant> {
+    pub fn find_omission_start(&self, store: &ChunkStore) -> Option<Instant> {
+        let oldest = store.streams.keys().filter_map(|&id| self.pool.iter_stream(id, 0).next());
+        let streamed_at = oldest.map(|(_, candidate)| candidate.arrived_at).min()?;
+        Some(self.get_oldest_admission()?.max(streamed_at))
+    }
+
+    fn get_oldest_admission(&self) -> Option<Instant> {
         let streamed = self.pool.iter_stream(self.stream.id, 0).next();
         streamed
             .map(|(_, oldest)| oldest.arrived_at)
@@ -383,12 +389,15 @@ impl Producer {
     }
 
     /// Returns the index from which a block may include no run of the stream `id`.
-    fn get_inclusion_limit(&self, context: &Context, id: StreamId, stream: &Stream) -> u64 {
+    fn get_end_index(&self, context: &Context, slot: Slot, id: StreamId, stream: &Stream) -> u64 {
+        // A block that starts late has no time for repairs.
+        let late_at = context.chain.get_slot_start(slot) + context.get_network_delay() * 3;
         let own_reliance = (id == self.stream.id).then_some(Reliance::Window);
         let mut remaining_bytes =
             match own_reliance.unwrap_or(self.outcomes.get_reliance(context.now())) {
                 Reliance::None => return 0,
                 Reliance::QuorumPosition => 0,
+                Reliance::Window if context.time.wall >= late_at => 0,
                 Reliance::Window => self.quorum.get_inclusion_bytes(context, id, stream),
             };
         let first_excess =
@@ -407,6 +416,7 @@ impl Producer {
         verifier: &Verifier,
         slot: Slot,
         ancestors: &[&Block],
+        is_overdue: bool,
     ) -> Vec<Arc<Batch>> {
         self.send_queued_batches(context, store, 1);
         let included = ancestors.iter().flat_map(|block| block.batches());
@@ -417,7 +427,7 @@ impl Producer {
         let mut streams: Vec<_> = store.streams.iter().collect();
         streams.sort_by_key(|&(&id, _)| id != self.stream.id);
         for (&id, stream) in streams {
-            let end_index = self.get_inclusion_limit(context, id, stream);
+            let end_index = self.get_end_index(context, slot, id, stream);
             let is_suspect = verifier.is_suspect(context.now(), id.producer);
             let runs = self.pool.iter_stream(id, stream.first_needed);
             for (&location, candidate) in runs.take_while(|(_, c)| c.run_indexes.end <= end_index) {
@@ -430,18 +440,20 @@ impl Producer {
                 }
             }
         }
-        let replay_share = self.quorum.replay_capacity().unwrap_or(0) / SIGNER_SHARE_DIVISOR;
-        let signer_limit = replay_share.max(context.chain.parameters().base_block_size);
-        let is_full = reduce_to_limits(
-            &mut candidates,
-            self.get_size_limit(context, ancestors),
-            signer_limit as usize,
-        );
+        let capacity = self.quorum.replay_capacity().unwrap_or(0);
+        let signer_limit =
+            (capacity / SIGNER_SHARE_DIVISOR).max(context.chain.parameters().base_block_size);
+        let mut size_limit = self.get_size_limit(context, ancestors);
+        if is_overdue {
+            size_limit =
+                size_limit.min(capacity as usize / context.chain.count_nodes(Role::Producer));
+        }
+        let is_full = reduce_to_limits(&mut candidates, size_limit, signer_limit as usize);
         // The first stream rotates by slot, so that no producer's clients always execute first.
         candidates.sort_by_cached_key(|((id, _), _)| {
             context.chain.get_producer_rank(slot, id.stream.producer)
         });
-        self.selection = (candidates, is_full);
+        self.selection = (candidates, is_full && !is_overdue);
         self.selection.0.iter().map(|(_, candidate)| candidate.batch.clone()).collect()
     }
 

@@ -61,9 +61,9 @@ pub(super) struct Outcomes {
     /// Half of the latest full block that was late or abandoned, or a quarter more than the largest
     /// final block since then.
     size_limit: Option<usize>,
-    /// How many of this producer's blocks a fallback block has replaced since its last final one.
-    /// From the second on, `size_limit` may fall below `base_block_size`.
-    lost_count: u32,
+    /// The fallback blocks since this producer's last final regular one. If any but the first replaces
+    /// a block of this producer, `size_limit` may fall below `base_block_size`.
+    fallback_count: u32,
     /// When a block was last abandoned after requests for foreign data, and for how many blocks
     /// that has restricted this producer to its own stream.
     restriction: Option<(Instant, u32)>,
@@ -114,14 +114,14 @@ impl Outcomes {
         // Any producer's final block shows what the validators can take.
         let size = block.header().confirmation_count as usize;
         self.size_limit = self.size_limit.map(|limit| limit.max(size + size / 4));
+        self.fallback_count += u32::from(block.header().is_fallback());
         let final_block = decided.iter().find(|own| own.header() == block.header());
         let Some(own) = final_block.or(decided.first()) else { return };
         let is_late = now > own.built_at + context.get_slot_budget() * 2;
         let half_size = own.header().confirmation_count / 2;
         let is_lost = block.header().is_fallback() && half_size >= MIN_SIZE_LIMIT;
-        self.lost_count =
-            if final_block.is_some() { 0 } else { self.lost_count + u32::from(is_lost) };
-        if is_lost && self.lost_count > 1 {
+        self.fallback_count *= u32::from(final_block.is_none());
+        if is_lost && self.fallback_count > 1 {
             // Byzantine validators may overstate the capacity of a quorum, and withhold their votes.
             self.size_limit = Some(half_size as usize);
         } else if own.is_full && (is_late || final_block.is_none()) {

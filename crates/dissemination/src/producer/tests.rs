@@ -256,8 +256,14 @@ fn repeated_batch_is_queued_once_and_a_final_block_removes_executed_and_expired_
         &sign_block(1, 10, vec![executed.clone()]),
     );
     producer.submit_batch(&mut context, executed).unwrap();
-    let selected =
-        producer.select_batches(&mut context, &mut store, &Verifier::default(), Slot(2), &[]);
+    let selected = producer.select_batches(
+        &mut context,
+        &mut store,
+        &Verifier::default(),
+        Slot(2),
+        &[],
+        false,
+    );
     assert_eq!((selected, producer.queue.byte_count()), (vec![waiting], 0));
 }
 
@@ -280,5 +286,35 @@ fn late_or_abandoned_full_block_halves_the_size_limit_until_a_larger_block_is_fi
         assert_eq!(outcomes.size_limit(), expected);
         outcomes.handle_final_block(&mut context, &sign_block(2, 80_000, Vec::new()));
         assert_eq!(outcomes.size_limit(), expected.map(|_| 100_000));
+    }
+}
+
+#[test]
+fn batch_counts_as_omitted_only_from_when_it_has_left_the_queue() {
+    let mut context = create_context();
+    let mut store = ChunkStore::default();
+    let mut producer = Producer::new(ProducerIndex(0), hinterland_types::Hash::ZERO.into());
+    producer.advance(&mut context, &mut store);
+    producer.submit_batch(&mut context, create_batch(0, 10, 9)).unwrap();
+    assert_eq!(producer.find_omission_start(&store), None);
+    context.time.monotonic = Instant(Duration::from_secs(8));
+    producer.advance(&mut context, &mut store);
+    assert_eq!(producer.find_omission_start(&store), Some(context.now()));
+}
+
+#[test]
+fn abandoned_block_restricts_its_producer_only_if_it_had_a_slot_for_its_repairs() {
+    let stream = OwnStream::new(ProducerIndex(1), hinterland_types::Hash::ZERO.into()).id;
+    for (delay_ms, expected) in [(500, Reliance::Window), (501, Reliance::None)] {
+        let mut context = create_context();
+        let mut outcomes = Outcomes::default();
+        let header = sign_block(1, 100, Vec::new()).signed_header().clone();
+        let ranges = vec![crate::ChunkRange { stream, indexes: 0..1, inclusions: Vec::new() }];
+        outcomes.record_block(context.now(), Manifest { header, ranges }.into(), false);
+        outcomes
+            .record_request(ProducerIndex(0), &Item::Chunk(crate::ChunkId { stream, index: 0 }));
+        context.time.monotonic = Instant(Duration::from_millis(delay_ms));
+        outcomes.handle_final_block(&mut context, &sign_block(1, 0, Vec::new()));
+        assert_eq!(outcomes.get_reliance(context.now()), expected);
     }
 }

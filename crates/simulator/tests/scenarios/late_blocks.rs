@@ -1,0 +1,96 @@
+//! A late block must not make the following ones late.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use crate::support::*;
+
+/// Validators with this fault replay 10,000 trades in their budget of 400 ms.
+const SLOW_REPLAY: Fault = Fault::SlowReplay(Duration::from_millis(60));
+
+/// The `confirmation_count` of each block that a producer has sent, by height.
+type BuiltBlocks = BTreeMap<Height, BTreeMap<BlockId, u32>>;
+
+fn record_built_blocks(
+    cluster: &mut Cluster,
+    get_delay: impl Fn(&Envelope) -> Duration + 'static,
+) -> Rc<RefCell<BuiltBlocks>> {
+    let blocks = Rc::new(RefCell::new(BuiltBlocks::new()));
+    let shared_blocks = blocks.clone();
+    cluster.set_interceptor(move |envelope| {
+        if let Message::Data(DataMessage::Manifest(manifest)) = envelope.message {
+            let header = &manifest.header.header;
+            let mut blocks = shared_blocks.borrow_mut();
+            let siblings = blocks.entry(header.height).or_default();
+            siblings.insert(header.compute_id(), header.confirmation_count);
+        }
+        Some(get_delay(&envelope))
+    });
+    blocks
+}
+
+/// Batches queue for 250 ms on every link, and each block of one slot is delayed by 700 ms.
+#[test]
+fn at_most_one_backup_builds_after_a_slot_in_which_every_producer_was_late() -> TestResult {
+    let load = Load { trade_count: 200, ..FULL_LOAD };
+    let link = LinkQuality::with_delay_ms(20, 40);
+    let mut cluster = start_cluster(ClusterConfig { link, load, ..create_config(4) })?;
+    cluster.allow_missed_slots();
+    let blocks = record_built_blocks(&mut cluster, |envelope| match envelope.message {
+        message if let Some(header) = message.find_block_header() => {
+            Duration::from_millis(if header.slot == Slot(8) { 700 } else { 0 })
+        }
+        message if carries_data(message) => SECOND / 4,
+        _ => Duration::ZERO,
+    });
+    cluster.run_for_ms(15_000)?;
+    let counts = Vec::from_iter(blocks.take().split_off(&Height(9)).values().map(BTreeMap::len));
+    let (first_counts, later_counts) = counts.split_at(10);
+    assert!(first_counts.iter().all(|&count| count <= 2), "{counts:?}");
+    assert!(later_counts.iter().all(|&count| count == 1), "{counts:?}");
+    cluster.run_until_converged()
+}
+
+#[test]
+fn backups_of_an_overdue_slot_together_build_no_more_than_a_quorum_replays_in_time() -> TestResult {
+    let config = ClusterConfig { participant_count: 24, load: NO_LOAD, ..create_config(4) };
+    let config = config.with_fault((0..4).map(validator), SLOW_REPLAY);
+    let mut cluster = start_cluster(config.with_fault([producer(0)], Fault::Mute))?;
+    cluster.add_market(Market::new(0..24, 6_000));
+    let blocks = record_built_blocks(&mut cluster, |_| Duration::ZERO);
+    cluster.run_for_ms(3_000)?;
+    let siblings = blocks.take().into_values().max_by_key(BTreeMap::len).unwrap();
+    assert!(siblings.len() == 6 && siblings.values().sum::<u32>() <= 10_000, "{siblings:?}");
+    Ok(())
+}
+
+/// Each block takes about 600 ms, so the chain repeatedly falls three slots behind.
+#[test]
+fn chain_that_falls_behind_discards_no_block() -> TestResult {
+    let link = LinkQuality::with_delay_ms(40, 50);
+    let config = ClusterConfig { link, ..create_config(4) };
+    let fault = Fault::Slow(Duration::from_millis(540));
+    let mut cluster = start_cluster(config.with_fault((0..7).map(producer), fault))?;
+    let blocks = record_built_blocks(&mut cluster, |_| Duration::ZERO);
+    cluster.run_for_ms(30_000)?;
+    assert!(cluster.get_final_height().0 < 60, "the chain has not fallen behind");
+    let mut blocks = blocks.take();
+    blocks.retain(|_, siblings| siblings.len() > 1);
+    assert_eq!(blocks, BuiltBlocks::new());
+    assert!(cluster.final_blocks().iter().skip(1).all(|entry| !entry.block.header().is_fallback()));
+    Ok(())
+}
+
+#[test]
+fn change_of_leader_costs_a_producer_that_takes_450_ms_no_slot() -> TestResult {
+    // Slot 8 of producer-1 starts at 4,000 ms.
+    for offset_ms in (550..1_000).step_by(100) {
+        let mut cluster = start_cluster(create_config(4).with_fault([producer(1)], SLOW_BLOCKS))?;
+        cluster.run_for_ms(offset_ms)?;
+        cluster.kill_process(leader(0));
+        cluster.run_for_ms(6_000)?;
+        assert_slots_filled(&cluster, &[]);
+    }
+    Ok(())
+}
