@@ -10,7 +10,10 @@ use std::io;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_types::{CompactResults, ProvenResults, append_encoding};
+use hinterland_types::{
+    BatchResults, CompactResults, FinalityProof, Hash, ProvenResult, ProvenResults, ProvenSummary,
+    append_encoding,
+};
 
 /// The longest time for which a node sends no frame.
 pub const FEED_KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(100);
@@ -25,10 +28,30 @@ pub enum FeedFrame {
     /// The participant's summary and all its results in the next block.
     Results(Box<ProvenResults>),
     /// Replaces `Results` in a feed that was opened with a `session`.
+    CompactWithoutMatches(Box<CompactPrefix>),
+    /// The same for a feed that was also opened with `matches=true`.
     Compact(Box<CompactResults>),
 }
 
+/// The fields of [`CompactResults`] before `matched_results`.
+type CompactPrefix =
+    (FinalityProof, ProvenSummary, Vec<BatchResults>, Option<Vec<ProvenResult>>, Vec<Hash>);
+
 impl FeedFrame {
+    /// Panics if `results` has `matched_results`.
+    pub fn without_matches(results: CompactResults) -> Self {
+        let CompactResults { finality_proof, summary, batches, other_results, siblings, .. } =
+            results;
+        assert!(results.matched_results.is_empty(), "matched_results must be empty");
+        Self::CompactWithoutMatches(Box::new((
+            finality_proof,
+            summary,
+            batches,
+            other_results,
+            siblings,
+        )))
+    }
+
     /// Returns the frame with its length prefix.
     pub fn encode_prefixed(&self) -> Vec<u8> {
         let mut bytes = vec![0; PREFIX_BYTES];

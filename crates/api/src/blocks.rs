@@ -24,9 +24,11 @@ use crate::Limits;
 use crate::budget::Connection;
 use crate::error::{ApiError, ApiResult};
 
-/// A larger block is proven off the async threads, so that keep-alives and the acknowledgements of
-/// batches do not wait for it.
-pub const MAX_INLINE_LEAF_COUNT: u32 = 20_000;
+/// The tree of a larger block is built during its votes, and proven off the async threads, so that
+/// keep-alives and the acknowledgements of batches do not wait for it.
+pub const MAX_INLINE_LEAF_COUNT: u32 = 1_000;
+/// A larger block is not kept in memory for the indexer.
+const MAX_RETAINED_LEAF_COUNT: u32 = 20_000;
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
 const MAX_CONCURRENT_REBUILDS: usize = 2;
 const REBUILD_LOCK_COUNT: usize = 16;
@@ -166,7 +168,7 @@ impl BlockSource {
 
     pub fn insert_published(&self, block: ProvableBlock) {
         let block = Arc::new(block);
-        let is_small = block.tree.leaf_count() <= MAX_INLINE_LEAF_COUNT;
+        let is_small = block.tree.leaf_count() <= MAX_RETAINED_LEAF_COUNT;
         *self.latest_block.lock() = is_small.then(|| block.clone());
         self.published.insert_block(block);
     }

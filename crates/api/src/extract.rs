@@ -61,6 +61,7 @@ pub struct QueryParameters {
     pub wait: bool,
     pub session: Option<SessionId>,
     pub complete: bool,
+    pub matches: bool,
     pub cursor: OpenItemCursor,
 }
 
@@ -80,6 +81,7 @@ impl<S: Send + Sync> FromRequestParts<S> for QueryParameters {
                 "after_cursor" => parameters.after_cursor = Some(parse_parameter(name, value)?),
                 "session" => parameters.session = Some(parse_parameter(name, value)?),
                 "complete" => parameters.complete = parse_parameter(name, value)?,
+                "matches" => parameters.matches = parse_parameter(name, value)?,
                 "cursor" => parameters.cursor = parse_parameter(name, value)?,
                 "wait" => parameters.wait = parse_parameter(name, value)?,
                 _ => {

@@ -127,7 +127,6 @@ impl Feed {
             match self.follow_node(opened).await {
                 Ok(next_node) => {
                     self.lag_tolerance = MAX_LAG_TOLERANCE.min(2 * self.lag_tolerance);
-                    self.nearest.remove_node(node);
                     preferred = Some(next_node);
                 }
                 Err(NodeError::CursorMismatch(error)) => {
@@ -178,8 +177,8 @@ impl Feed {
         }
     }
 
-    /// Follows one node until it fails, or returns a node that is ahead or nearer. At the end of an
-    /// epoch it returns the same node.
+    /// Follows one node until it fails, or returns a node that is ahead, nearer or faster. At the
+    /// end of an epoch it returns the same node.
     async fn follow_node(&mut self, opened: OpenFeed) -> Result<NodeId, NodeError> {
         let OpenFeed { node, body, duration } = opened;
         self.round_trip_timeout = SILENCE_TIMEOUT.max(duration * 3 / 2);
@@ -192,7 +191,7 @@ impl Feed {
                 faster_node = self.find_faster_node(node) => {
                     match stream.read_results_within(self.next_height, self.lag_tolerance).await {
                         Some(proven) => proven?,
-                        None => return Ok(faster_node),
+                        None => { self.nearest.remove_node(node); return Ok(faster_node); }
                     }
                 }
             };
@@ -203,6 +202,7 @@ impl Feed {
                 self.needs_epochs = true;
                 return Ok(node);
             }
+            self.nearest.record_transfer_time(node, stream.get_transfer_time());
             self.nearest.continue_search(&self.reader, &self.nodes);
             if let Some(nearer_node) = self.nearest.take_move(&self.nodes, node) {
                 return Ok(nearer_node);

@@ -20,6 +20,16 @@ pub struct BatchResults {
     pub salts: Vec<Salt>,
 }
 
+/// The counterparty's result for the terms of a confirmation that the same block made pending.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MatchedResult {
+    pub leaf_index: u32,
+    pub salt: Salt,
+    pub outcome: Outcome,
+    /// The index of that confirmation among the `Pending` outcomes of the session's batches.
+    pub pending_index: u32,
+}
+
 /// What one block did for one session of a participant.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CompactResults {
@@ -28,10 +38,11 @@ pub struct CompactResults {
     pub summary: ProvenSummary,
     /// The session's batches, in the order of the summary's `batch_ids`.
     pub batches: Vec<BatchResults>,
-    /// All other results that the participant receives. They may be absent only if every outcome
-    /// in `batches` is final, because no other result can then concern those confirmations.
+    /// The participant's other results, except `matched_results`. They may be absent only if every
+    /// outcome in `batches` is final, because no other result can then concern those confirmations.
     pub other_results: Option<Vec<ProvenResult>>,
     pub siblings: Vec<Hash>,
+    pub matched_results: Vec<MatchedResult>,
 }
 
 impl CompactResults {
@@ -47,7 +58,8 @@ impl CompactResults {
         chain: &Chain,
         find_batch: impl Fn(&BatchId) -> Option<Arc<Batch>>,
     ) -> Result<VerifiedResults, ProofError> {
-        let Self { summary, batches, other_results, siblings, finality_proof } = self;
+        let Self { summary, batches, other_results, siblings, finality_proof, matched_results } =
+            self;
         finality_proof.verify(chain)?;
         let signed_batches =
             Vec::from_iter(summary.summary.batch_ids.iter().filter_map(find_batch));
@@ -56,9 +68,11 @@ impl CompactResults {
         let mut results = other_results.unwrap_or_default();
         let digests = hash_results(results.iter().map(|r| (r.salt, r.as_result())));
         let mut leaves = Vec::from_iter(results.iter().map(|r| r.leaf_index).zip(digests));
-        let salt_count = batches.iter().map(|batch| batch.salts.len()).sum();
+        let salt_count =
+            batches.iter().map(|batch| batch.salts.len()).sum::<usize>() + matched_results.len();
         results.reserve(salt_count);
         leaves.reserve(salt_count + 1);
+        let mut pending = Vec::new();
         for (batch_results, batch) in batches.iter().zip(&signed_batches) {
             let is_final = batch_results.outcomes.iter().all(|outcome| outcome.is_final());
             ProofError::check_field(
@@ -67,7 +81,9 @@ impl CompactResults {
                 true,
             )?;
             batch_results.append_results(batch, &mut results, &mut leaves)?;
+            pending.extend(batch_results.iter_pending_indexes().map(|index| (&**batch, index)));
         }
+        append_matched_results(&matched_results, &pending, &mut results, &mut leaves)?;
         results.sort_unstable_by_key(|result| result.leaf_index);
         leaves.sort_unstable_by_key(|leaf| leaf.0);
         let proven = ProvenResults { summary: Some(summary), results, siblings, finality_proof };
@@ -78,7 +94,35 @@ impl CompactResults {
     }
 }
 
+/// Appends the results with the terms in `pending`, each a batch and an index in it, and the indexes
+/// and digests of their leaves. A confirmation has at most one matched result.
+fn append_matched_results(
+    matched_results: &[MatchedResult],
+    pending: &[(&Batch, usize)],
+    results: &mut Vec<ProvenResult>,
+    leaves: &mut Vec<(u32, Hash)>,
+) -> Result<(), ProofError> {
+    let mut unmatched = Vec::from_iter(pending.iter().copied().map(Some));
+    let mut contents = Vec::new();
+    for &MatchedResult { leaf_index, salt, outcome, pending_index } in matched_results {
+        let confirmation = unmatched.get_mut(pending_index as usize).and_then(Option::take);
+        ProofError::check_field("the validity of pending_index", confirmation.is_some(), true)?;
+        let (batch, index) = confirmation.expect("the index is valid");
+        let trade = batch.get_trade(index).to_trade();
+        let submitter = if batch.signer() == trade.buyer { trade.seller } else { trade.buyer };
+        contents.push((salt, (&batch.get_digests().trades[index], outcome, submitter)));
+        results.push(ProvenResult { leaf_index, salt, submitter, outcome, trade });
+    }
+    let leaf_indexes = matched_results.iter().map(|matched| matched.leaf_index);
+    leaves.extend(leaf_indexes.zip(hash_result_leaves(contents.into_iter())));
+    Ok(())
+}
+
 impl BatchResults {
+    pub(crate) fn iter_pending_indexes(&self) -> impl Iterator<Item = usize> {
+        (0..self.outcomes.len()).filter(|&index| self.outcomes[index] == Outcome::Pending)
+    }
+
     /// Appends the results with the terms in `batch`, and the indexes and digests of their leaves.
     fn append_results(
         &self,

@@ -29,6 +29,7 @@ use crate::state::ServerState;
         ("after_cursor" = Option<String>, Query),
         ("session" = Option<String>, Query),
         ("complete" = Option<bool>, Query),
+        ("matches" = Option<bool>, Query),
     ),
     security(("token" = [])),
     responses((status = 200, content(("application/octet-stream")))),
@@ -63,6 +64,7 @@ pub async fn open_feed(
         next_height: first_height,
         session: query.session,
         is_complete: query.complete,
+        uses_matches: query.matches,
     };
     let results = stream::unfold(prover, Prover::wait_for_results);
     let feed = Feed {
@@ -119,6 +121,7 @@ struct Prover {
     /// Whether the session needs the participant's other results too, as it does from its first
     /// pending confirmation on.
     is_complete: bool,
+    uses_matches: bool,
 }
 
 impl Prover {
@@ -154,9 +157,19 @@ impl Prover {
             let results = block.tree.prove_participant(index, proof);
             return FeedFrame::Results(Box::new(self.state.apply_fault(results)));
         };
-        let results = block.tree.prove_session(index, session, self.is_complete, proof);
+        let results = block.tree.prove_session_with(
+            index,
+            session,
+            self.is_complete,
+            self.uses_matches,
+            proof,
+        );
         self.is_complete |= results.has_pending();
-        FeedFrame::Compact(Box::new(self.state.apply_fault(results)))
+        let results = self.state.apply_fault(results);
+        match self.uses_matches {
+            true => FeedFrame::Compact(Box::new(results)),
+            false => FeedFrame::without_matches(results),
+        }
     }
 }
 

@@ -106,8 +106,9 @@ async fn feed_of_a_session_has_other_results_from_its_first_pending_confirmation
         let mut feed = FeedReader::open(&server, &query, "utility-000").await;
         let mut counts = Vec::new();
         while counts.len() < expected.len() {
-            if let FeedFrame::Compact(results) = feed.read_frame().await.unwrap() {
-                counts.push(results.other_results.map(|others| others.len()));
+            if let FeedFrame::CompactWithoutMatches(results) = feed.read_frame().await.unwrap() {
+                let (.., other_results, _) = *results;
+                counts.push(other_results.map(|others| others.len()));
             }
         }
         assert_eq!(counts, expected, "{query}");
@@ -190,5 +191,5 @@ fn decoder_waits_for_a_whole_frame_and_rejects_a_malformed_one() {
     assert_eq!(bytes, [1, 0, 0, 0, 0]);
     assert!((0..5).all(|length| FeedFrame::decode_prefixed(&bytes[..length]).unwrap().is_none()));
     assert!(FeedFrame::decode_prefixed(&[0xff; 4]).is_err());
-    assert!(FeedFrame::decode_prefixed(&[1, 0, 0, 0, 3]).is_err());
+    assert!(FeedFrame::decode_prefixed(&[1, 0, 0, 0, 4]).is_err());
 }

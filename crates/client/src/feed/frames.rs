@@ -28,6 +28,10 @@ pub(super) struct FrameStream {
     round_trip_timeout: Duration,
     /// Whether a verified header justifies the length of the first frame in `buffer`.
     is_length_verified: bool,
+    /// When the first bytes in `buffer` arrived.
+    frame_started_at: Instant,
+    /// The time from the first to the last byte of the latest two frames with results.
+    transfer_times: [Duration; 2],
 }
 
 impl FrameStream {
@@ -38,7 +42,14 @@ impl FrameStream {
             buffer: BytesMut::new(),
             round_trip_timeout,
             is_length_verified: false,
+            frame_started_at: Instant::now(),
+            transfer_times: Default::default(),
         }
+    }
+
+    /// Returns the shorter of the latest two transfer times, or zero before the second frame.
+    pub fn get_transfer_time(&self) -> Duration {
+        self.transfer_times[0].min(self.transfer_times[1])
     }
 
     /// Returns the next results, which are expected for `height`. Cancellation loses no data.
@@ -49,9 +60,16 @@ impl FrameStream {
                 self.buffer.advance(length);
                 self.is_length_verified = false;
                 match frame {
-                    FeedFrame::Compact(proven) => return Ok(proven),
-                    FeedFrame::Results(_) => {
-                        return Err(NodeError::from_malformed("the frame ignores session"));
+                    FeedFrame::Compact(proven) => {
+                        let started_at =
+                            std::mem::replace(&mut self.frame_started_at, Instant::now());
+                        self.transfer_times = [started_at.elapsed(), self.transfer_times[0]];
+                        return Ok(proven);
+                    }
+                    FeedFrame::Results(_) | FeedFrame::CompactWithoutMatches(_) => {
+                        return Err(NodeError::from_malformed(
+                            "the frame ignores session or matches",
+                        ));
                     }
                     FeedFrame::KeepAlive => continue,
                 }
@@ -66,6 +84,9 @@ impl FrameStream {
             let chunk = chunk.map_err(|_| NodeError::Timeout)?;
             let chunk = chunk.ok_or_else(|| NodeError::from_transport("the feed ended"))?;
             if let Some(data) = chunk.map_err(NodeError::from_transport)?.data_ref() {
+                if self.buffer.is_empty() {
+                    self.frame_started_at = Instant::now();
+                }
                 self.buffer.extend_from_slice(data);
             }
         }

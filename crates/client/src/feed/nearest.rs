@@ -1,4 +1,5 @@
 //! Finds the nearest node for the feed. One TCP connection between regions carries only a few Mbit/s.
+//! Within a site, a feed leaves a node whose link is too slow for all the feeds that it serves.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -17,6 +18,8 @@ const CONCURRENT_PROBE_COUNT: usize = 8;
 /// A search misses a region with a tenth of the nodes with a probability of 3%.
 const MAX_SEARCH_LENGTH: usize = 32;
 const SEARCH_INTERVAL: Duration = Duration::from_secs(300);
+/// A frame that takes longer within a site shows a queue, which also delays the node's other traffic.
+const MAX_TRANSFER_TIME: Duration = Duration::from_millis(20);
 
 /// The round trips to the nodes that have answered a probe since the feed last left them.
 pub(crate) type RoundTrips = watch::Sender<BTreeMap<NodeId, Duration>>;
@@ -28,6 +31,10 @@ pub(super) struct NearestNodes {
     searched: BTreeSet<NodeId>,
     next_search_at: Instant,
     probes: JoinSet<()>,
+    /// Whether the current node is at this site and exceeds `MAX_TRANSFER_TIME`.
+    is_congested: bool,
+    /// The latest transfer time at this site for each role, whose nodes tend to have like links.
+    transfer_times: BTreeMap<Role, Duration>,
 }
 
 impl NearestNodes {
@@ -35,7 +42,27 @@ impl NearestNodes {
         let now = Instant::now();
         let searched = BTreeSet::new();
         let probes = JoinSet::new();
-        Self { round_trips, next_move_at: now, searched, next_search_at: now, probes }
+        Self {
+            round_trips,
+            next_move_at: now,
+            searched,
+            next_search_at: now,
+            probes,
+            is_congested: false,
+            transfer_times: BTreeMap::new(),
+        }
+    }
+
+    pub fn record_transfer_time(&mut self, current_node: NodeId, transfer_time: Duration) {
+        let is_local = self
+            .round_trips
+            .borrow()
+            .get(&current_node)
+            .is_some_and(|&time| time < NEAR_ROUND_TRIP);
+        self.is_congested = is_local && transfer_time > MAX_TRANSFER_TIME;
+        if is_local {
+            self.transfer_times.insert(current_node.role, transfer_time);
+        }
     }
 
     pub fn remove_node(&self, node: NodeId) {
@@ -56,18 +83,30 @@ impl NearestNodes {
         probed.into_iter().map(|(node, _)| node).collect()
     }
 
-    /// Returns the first of the nearest `nodes`, if `current_node` is not as near and a move is allowed.
+    /// Returns the next node, if a move is allowed. After a distant `current_node` that is the first of
+    /// the nearest `nodes`, and after a congested one a random one of the fastest role. An untried
+    /// role counts as the fastest, and the move to it is always allowed.
     pub fn take_move(&mut self, nodes: &[NodeId], current_node: NodeId) -> Option<NodeId> {
         let nearest = self.list_nearest(nodes);
         let now = Instant::now();
-        let &first = nearest
-            .first()
-            .filter(|_| !nearest.contains(&current_node) && self.next_move_at <= now)?;
+        let is_allowed = self.next_move_at <= now;
+        let &next_node = if nearest.contains(&current_node) {
+            let get_time = |node: &NodeId| self.transfer_times.get(&node.role).copied();
+            let minimum = nearest.iter().map(get_time).min()?;
+            if !self.is_congested || minimum.is_some() && !(is_allowed && self.probes.is_empty()) {
+                return None;
+            }
+            let fastest = nearest.iter().filter(|&node| get_time(node) == minimum);
+            fastest.filter(|&&node| node != current_node).choose(&mut rand::rng())?
+        } else {
+            nearest.first().filter(|_| is_allowed)?
+        };
         self.next_move_at = now + MIN_MOVE_INTERVAL;
-        Some(first)
+        Some(next_node)
     }
 
-    /// Probes further `nodes` at random, if the known ones are all at other sites.
+    /// Probes further `nodes` at random, if the known ones are all at other sites or the current one
+    /// is congested.
     pub fn continue_search(&mut self, reader: &ChainReader, nodes: &[NodeId]) {
         while self.probes.try_join_next().is_some() {}
         if self.next_search_at <= Instant::now() {
@@ -75,7 +114,7 @@ impl NearestNodes {
             self.searched.clear();
         }
         let minimum = self.list_probed(nodes).into_iter().map(|(_, round_trip)| round_trip).min();
-        if minimum < Some(NEAR_ROUND_TRIP) {
+        if minimum < Some(NEAR_ROUND_TRIP) && !self.is_congested {
             return;
         }
         let probe_count = (CONCURRENT_PROBE_COUNT - self.probes.len())

@@ -29,7 +29,7 @@ impl Feed {
     /// requests continue, so a distant client connects too. Returns `None` if the key is rotated.
     pub(super) async fn open_feed(&mut self, mut preferred: Option<NodeId>) -> Option<OpenFeed> {
         let path = format!(
-            "/v1/feed?from_height={}&session={}&complete={}",
+            "/v1/feed?from_height={}&session={}&complete={}&matches=true",
             self.next_height, self.session.id, self.needs_other_results
         );
         let mut requests = JoinSet::new();

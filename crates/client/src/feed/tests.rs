@@ -72,6 +72,26 @@ async fn moves_to_a_near_producer_at_most_once_per_interval() {
     assert_eq!(feed.nearest.take_move(&feed.nodes, get_producer(0)), Some(get_producer(1)));
 }
 
+#[tokio::test]
+async fn leaves_a_congested_node_for_the_role_with_the_shorter_transfer_time() {
+    let [producer, validator] = [Role::Producer, Role::Validator].map(|role| NodeId::new(role, 0));
+    let distant_validator = NodeId::new(Role::Validator, 1);
+    let round_trips = [(producer, 2), (validator, 2), (distant_validator, 80)];
+    let round_trips = round_trips.map(|(node, time_ms)| (node, Duration::from_millis(time_ms)));
+    let mut feed = create_feed(&Fixture::default(), round_trips.into());
+    for (node, transfer_ms, expected) in [
+        (producer, 15, None),
+        (producer, 60, Some(validator)),
+        (validator, 40, None),
+        (validator, 90, Some(producer)),
+        (producer, 60, None),
+    ] {
+        feed.nearest.next_move_at = Instant::now();
+        feed.nearest.record_transfer_time(node, Duration::from_millis(transfer_ms));
+        assert_eq!(feed.nearest.take_move(&feed.nodes, node), expected, "{node}, {transfer_ms} ms");
+    }
+}
+
 /// Returns the frame of block 1, in which another process of the participant has `trade_count`
 /// refusals of trades with the longest `trade_id`.
 fn create_frame(fixture: &Fixture, trade_count: usize) -> Vec<u8> {

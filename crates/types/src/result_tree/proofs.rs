@@ -7,9 +7,9 @@ use foldhash::HashMap;
 use super::{ResultTree, consume_leaves, iter_salts, visit_recipients};
 use crate::merkle::MerkleTree;
 use crate::{
-    Batch, BatchResults, BlockResults, CompactResults, FinalityProof, Name, Outcome,
-    ParticipantSummary, ProvenResult, ProvenResults, ProvenSummary, ResultRef, Salt, SessionId,
-    TransactionResult,
+    Batch, BatchResults, BlockResults, CompactResults, FinalityProof, Hash, MatchedResult, Name,
+    Outcome, ParticipantSummary, ProvenResult, ProvenResults, ProvenSummary, ResultRef, Salt,
+    SessionId, TransactionResult,
 };
 
 /// Where the trade of a result leaf is in its block.
@@ -67,16 +67,20 @@ impl ResultTree {
         &self.get_proof_data().tree
     }
 
-    /// Does the hashing that the first proof would otherwise do.
+    /// Does the hashing and indexing that the first proof would otherwise do.
     pub fn prepare_proofs(&self) {
         self.get_proof_data();
+        self.get_participant_leaves(0);
+    }
+
+    fn find_source(&self, leaf_index: u32) -> Option<ResultSource> {
+        let ProofData { sources, salts, .. } = self.get_proof_data();
+        let first_result_index = salts.len() - sources.len();
+        sources.get((leaf_index as usize).checked_sub(first_result_index)?).copied()
     }
 
     pub fn get_result(&self, leaf_index: u32) -> Option<ResultRef<'_>> {
-        let ProofData { sources, salts, .. } = self.get_proof_data();
-        let first_result_index = salts.len() - sources.len();
-        let source = sources.get((leaf_index as usize).checked_sub(first_result_index)?)?;
-        Some(match *source {
+        Some(match self.find_source(leaf_index)? {
             ResultSource::Expired { index } => {
                 self.results.expired[index as usize].to_expired_result()
             }
@@ -120,13 +124,26 @@ impl ResultTree {
         &self,
         participant_index: usize,
         session: SessionId,
+        is_complete: bool,
+        proof: FinalityProof,
+    ) -> CompactResults {
+        self.prove_session_with(participant_index, session, is_complete, true, proof)
+    }
+
+    /// Like [`Self::prove_session`]. Without `uses_matches`, the matched results are in `other_results`.
+    pub fn prove_session_with(
+        &self,
+        participant_index: usize,
+        session: SessionId,
         mut is_complete: bool,
+        uses_matches: bool,
         finality_proof: FinalityProof,
     ) -> CompactResults {
         let ProofData { salts, tree, .. } = self.get_proof_data();
         let summary = self.get_summary(participant_index);
         let mut batches = Vec::new();
         let mut indexes = vec![summary.leaf_index];
+        let mut pending_digests = Vec::new();
         for (batch, outcomes, leaves) in self.results.iter_batch_leaves(&self.batches) {
             if batch.has_session(session)
                 && batch.signer() == summary.summary.participant
@@ -135,19 +152,67 @@ impl ResultTree {
                 is_complete |= !outcomes.iter().all(|outcome| outcome.is_final());
                 let salts = salts[leaves.start as usize..leaves.end as usize].to_vec();
                 let outcomes = outcomes.to_vec();
-                batches.push(BatchResults { first_leaf_index: leaves.start, outcomes, salts });
+                let results = BatchResults { first_leaf_index: leaves.start, outcomes, salts };
+                if uses_matches {
+                    let digests = &batch.get_digests().trades;
+                    pending_digests
+                        .extend(results.iter_pending_indexes().map(|index| &digests[index]));
+                }
+                batches.push(results);
                 indexes.extend(leaves);
             }
         }
+        let mut pending_indexes = pending_digests.into_iter().zip(0..).collect();
+        let mut matched_results = Vec::new();
         let other_results = is_complete.then(|| {
             let all_indexes = self.get_participant_leaves(participant_index);
             let mut session_indexes = indexes.split_off(1).into_iter().peekable();
             indexes.extend(all_indexes);
             let others = all_indexes.iter().filter(|&i| session_indexes.next_if_eq(i).is_none());
-            others.filter_map(|&leaf_index| self.copy_result(leaf_index)).collect()
+            let unmatched = others.filter(|&&leaf_index| {
+                let matched = self.match_result(
+                    leaf_index,
+                    summary.summary.participant,
+                    &mut pending_indexes,
+                );
+                matched_results.extend(matched);
+                matched.is_none()
+            });
+            unmatched.filter_map(|&leaf_index| self.copy_result(leaf_index)).collect()
         });
         let siblings = tree.prove_leaves(&indexes);
-        CompactResults { summary, batches, other_results, siblings, finality_proof }
+        CompactResults {
+            summary,
+            batches,
+            other_results,
+            siblings,
+            finality_proof,
+            matched_results,
+        }
+    }
+
+    /// Returns the result at `leaf_index` if the counterparty of `participant` submitted it, and
+    /// `pending_indexes` has the digest of its terms. That entry is removed.
+    fn match_result(
+        &self,
+        leaf_index: u32,
+        participant: Name,
+        pending_indexes: &mut HashMap<&Hash, u32>,
+    ) -> Option<MatchedResult> {
+        let ResultSource::Batch { batch_index, trade_index, outcome } =
+            self.find_source(leaf_index)?
+        else {
+            return None;
+        };
+        let batch = &self.batches[batch_index as usize];
+        let (trade, submitter) = (batch.get_trade(trade_index as usize), batch.signer());
+        if submitter == participant || ![trade.buyer, trade.seller].contains(&&submitter) {
+            return None;
+        }
+        let pending_index =
+            pending_indexes.remove(&batch.get_digests().trades[trade_index as usize])?;
+        let salt = self.get_proof_data().salts[leaf_index as usize];
+        Some(MatchedResult { leaf_index, salt, outcome, pending_index })
     }
 
     fn get_summary(&self, participant_index: usize) -> ProvenSummary {

@@ -114,3 +114,45 @@ fn a_result_cannot_be_hidden_behind_a_correct_merkle_proof() {
         assert_eq!(case.verify_results(results).is_ok(), expected, "{indexes:?}");
     }
 }
+
+#[test]
+fn matched_results_replace_the_terms_of_the_counterparty_and_bind_every_byte() {
+    let fixture = Fixture::default();
+    let trades = [("a", 0, 1), ("b", 1, 0), ("c", 0, 1), ("d", 0, 1), ("e", 0, 1)]
+        .map(|(trade_id, buyer, seller)| fixture.create_trade(trade_id, buyer, seller));
+    let batches =
+        [("utility-000", &[0, 1, 2, 4][..]), ("utility-001", &[3, 1, 0]), ("exchange", &[2])].map(
+            |(signer, indexes)| {
+                let trades = indexes.iter().map(|&index| trades[index].clone()).collect();
+                fixture.sign_batch(parse_name(signer), Slot(1), trades)
+            },
+        );
+    let outcomes = [[Pending; 3].as_slice(), &[Settled; 5]].concat();
+    let (block, tree) = create_block_with(&fixture, batches.to_vec(), outcomes);
+    let [matched, unmatched] = [true, false].map(|uses_matches| {
+        tree.prove_session_with(
+            0,
+            SessionId::ZERO,
+            false,
+            uses_matches,
+            fixture.prove_finality(&block),
+        )
+    });
+    let verify_results = |results: CompactResults| {
+        let find_batch = |&id: &BatchId| (batches[0].id() == id).then(|| batches[0].clone());
+        results.verify(&fixture.chain, find_batch).map(|verified| verified.results().to_vec())
+    };
+    assert_eq!(Vec::from_iter(matched.matched_results.iter().map(|m| m.pending_index)), [1, 0]);
+    assert_eq!(verify_results(matched.clone()).unwrap(), verify_results(unmatched).unwrap());
+
+    let bytes = encode(&matched);
+    for index in encode(&matched.finality_proof).len()..bytes.len() {
+        let mut altered = bytes.clone();
+        altered[index] ^= 1;
+        let altered = borsh::from_slice(&altered).ok();
+        assert!(altered.is_none_or(|results| verify_results(results).is_err()), "byte {index}");
+    }
+    let mut truncated = matched;
+    truncated.matched_results.pop();
+    assert!(verify_results(truncated).is_err());
+}
