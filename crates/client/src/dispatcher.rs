@@ -253,7 +253,7 @@ impl Dispatcher {
                 return;
             };
             let Some(sequence) = self.sign_batch(now) else { return };
-            send(self.open_request(now.instant, producer, sequence));
+            send(self.open_request(now.instant, target, producer, sequence));
         }
     }
 
@@ -288,13 +288,14 @@ impl Dispatcher {
     fn open_request(
         &mut self,
         now: Instant,
+        target: Target,
         producer: ProducerIndex,
         batch_sequence: u64,
     ) -> Request {
         let id = self.allocate_sequence();
         let batch = self.batches.get_mut(&batch_sequence).expect("the batch exists");
         batch.recipients.push(producer);
-        let request = self.router.open_request(now, producer, batch.keys.len());
+        let request = self.router.open_request(now, producer, batch.keys.len(), target.is_busy);
         self.requests.insert(id, (batch_sequence, request));
         Request { id, producer, body: batch.body.clone() }
     }

@@ -24,6 +24,8 @@ const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(10);
 const ACKNOWLEDGEMENT_MARGIN: Duration = Duration::from_millis(50);
 /// Added to the timeout of a full batch. It belongs to a backlog, which a resend only lengthens.
 const BACKLOG_MARGIN: Duration = Duration::from_secs(1);
+/// Added to the timeout in a busy network, where an acknowledgement queues behind chunks and feeds.
+const BUSY_MARGIN: Duration = Duration::from_millis(120);
 /// The time that a producer and a relay take to pass a batch on, without the network's delay.
 const FORWARDING_MARGIN: Duration = Duration::from_millis(10);
 /// Covers the timer's resolution of 1 ms, and the queue that forms when every client flushes at once.
@@ -124,8 +126,8 @@ impl Router {
         }
     }
 
-    /// Selects one of the `candidates` that has capacity. Bulk traffic goes to any that is near or
-    /// leaves time for a retransmission, and other traffic by the fastest route.
+    /// Selects one of the `candidates` that has capacity. Just before a slot only near producers are in
+    /// time, so bulk traffic spares their links while a distant one leaves time for a retransmission.
     pub fn select_producer(
         &self,
         mut candidates: Vec<ProducerIndex>,
@@ -134,18 +136,17 @@ impl Router {
     ) -> Option<ProducerIndex> {
         let is_near = self.create_near_filter(&candidates);
         candidates.retain(|&producer| self.get_state(producer).has_capacity());
-        let is_in_time = |producer| {
+        let (near, mut distant): (Vec<_>, Vec<_>) =
+            candidates.iter().partition(|&&producer| is_near(producer));
+        distant.retain(|&producer| {
             let round_trip_count = 1 + get_further_round_trips(confirmation_count);
             let margin = self.get_round_trip(producer) * round_trip_count;
             self.get_route_time(producer, self.get_primary(target.slot)) + margin < target.time_left
-        };
-        let mut preferred = candidates.clone();
-        if target.is_busy || confirmation_count == MAX_BATCH_CONFIRMATIONS {
-            preferred.retain(|&producer| is_near(producer) || is_in_time(producer));
-        }
-        if preferred.is_empty() || !target.is_busy && confirmation_count < MAX_BATCH_CONFIRMATIONS {
-            preferred = self.list_fastest(&candidates);
-        }
+        });
+        let is_bulk = target.is_busy || confirmation_count == MAX_BATCH_CONFIRMATIONS;
+        let preferred =
+            [distant, near].into_iter().find(|producers| is_bulk && !producers.is_empty());
+        let preferred = preferred.unwrap_or_else(|| self.list_fastest(&candidates));
         preferred.choose(&mut rand::rng()).copied()
     }
 
@@ -266,11 +267,13 @@ impl Router {
         now: Instant,
         producer: ProducerIndex,
         confirmation_count: usize,
+        is_busy: bool,
     ) -> OpenRequest {
         let may_connect = self.get_state(producer).request_count > 0;
         let round_trip_count = u32::from(may_connect) + get_further_round_trips(confirmation_count);
         let timeout = self.get_acknowledgement_timeout(producer)
             + self.get_round_trip(producer) * round_trip_count
+            + BUSY_MARGIN * u32::from(is_busy)
             + BACKLOG_MARGIN * u32::from(confirmation_count == MAX_BATCH_CONFIRMATIONS);
         self.last_request_at = Some(now);
         self.get_state_mut(producer).request_count += 1;
@@ -335,7 +338,7 @@ mod tests {
         let start = Instant::now();
         let exchange = |router: &mut Router, index, sent_ms, received_ms| {
             let get_instant = |ms| start + Duration::from_millis(ms);
-            let request = router.open_request(get_instant(sent_ms), ProducerIndex(index), 1);
+            let request = router.open_request(get_instant(sent_ms), ProducerIndex(index), 1, false);
             router.record_reply(&request, Reply::Accepted, get_instant(received_ms));
         };
         exchange(&mut router, 0, 0, 2_000);

@@ -22,6 +22,8 @@ const MIN_SPLIT_INTERVAL: Duration = Duration::from_millis(200);
 const SLACK_FRACTIONS: Range<f64> = 0.3..0.5;
 /// The longest wait of a trade in a busy network. It is random, so the clients' sum is steady.
 const BUSY_WAITS: Range<Duration> = Duration::from_millis(50)..Duration::from_millis(150);
+/// Between sites those waits shrink towards the slot, or the last flushes would fill the near links.
+const BUSY_SLACK_FRACTIONS: Range<f64> = 0.5..0.7;
 /// The network is busy while a block's confirmations times the validators exceed this.
 const BUSY_COPY_COUNT: usize = 1_000_000;
 /// Fewer validators do not make a validator's own link faster.
@@ -111,12 +113,16 @@ impl Schedule {
         let middle = MIDDLE_MARGIN.max(timeout / 4);
         let fixed =
             [early, middle].into_iter().find(|&slack| slack < spare_time).unwrap_or_default();
-        let steady = if self.is_busy(router) {
-            spare_time.saturating_sub(rand::random_range(BUSY_WAITS))
-        } else if router.has_distant_producer() {
-            spare_time.mul_f64(rand::random_range(SLACK_FRACTIONS))
-        } else {
-            Duration::ZERO
+        let busy_slack = spare_time.saturating_sub(rand::random_range(BUSY_WAITS));
+        let steady = match (self.is_busy(router), router.has_distant_producer()) {
+            (true, true) => {
+                let slack =
+                    busy_slack.max(spare_time.mul_f64(rand::random_range(BUSY_SLACK_FRACTIONS)));
+                return if slack > 2 * middle { slack } else { fixed.min(middle) };
+            }
+            (true, false) => busy_slack,
+            (false, true) => spare_time.mul_f64(rand::random_range(SLACK_FRACTIONS)),
+            (false, false) => Duration::ZERO,
         };
         if steady > early + BUSY_WAITS.start { steady } else { fixed }
     }

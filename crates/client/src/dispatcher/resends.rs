@@ -136,7 +136,7 @@ impl Dispatcher {
             } else if let Some(producer) =
                 self.router.select_producer(candidates, target, batch.keys.len())
             {
-                send(self.open_request(now.instant, producer, sequence));
+                send(self.open_request(now.instant, target, producer, sequence));
             } else {
                 return false;
             }

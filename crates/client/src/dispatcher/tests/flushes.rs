@@ -118,6 +118,31 @@ fn a_busy_network_gets_steady_flushes_that_use_distant_producers_while_there_is_
 }
 
 #[test]
+fn a_busy_network_gives_the_near_producers_only_small_batches_just_before_a_slot() {
+    let mut harness = Harness::new();
+    harness.set_near_producers(&[1, 5]);
+    let mut sent = Vec::from_iter((2..16).flat_map(|slot| run_slot(&mut harness, slot, 30_000)));
+    sent.retain(|(_, producer, _)| [1, 5].contains(producer));
+    assert!(sent.len() >= 14, "batches {sent:?}");
+    assert!(
+        sent.iter().all(|&(lead_ms, _, size)| lead_ms <= 174 && size <= lead_ms as usize),
+        "batches {sent:?}"
+    );
+}
+
+#[test]
+fn a_busy_network_lengthens_the_timeout_of_an_acknowledgement() {
+    for (block_size, expected_ms) in [(0, 70), (30_000, 190)] {
+        let mut harness = Harness::new();
+        harness.replies = [None; 7];
+        harness.dispatcher.schedule.record_block_size(block_size);
+        harness.submit_trades(0..200);
+        harness.run_until(800);
+        assert_eq!(harness.sent[1].time_ms - harness.sent[0].time_ms, expected_ms);
+    }
+}
+
+#[test]
 fn a_doubled_block_size_changes_no_flush_at_one_site() {
     let mut harness = Harness::new();
     let mut list_times = |slot, block_size| {
