@@ -43,6 +43,6 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             proven.verify(&FIXTURE.chain).iter().for_each(assert_all_genuine)
         }
         Ok(FeedFrame::Compact(compact)) => check_compact_results(*compact),
-        Ok(FeedFrame::KeepAlive | FeedFrame::CompactWithoutMatches(_)) | Err(_) => {}
+        Ok(_) | Err(_) => {}
     }
 });

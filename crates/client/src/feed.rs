@@ -189,7 +189,8 @@ impl Feed {
                 biased;
                 proven = stream.read_results(self.next_height) => proven?,
                 faster_node = self.find_faster_node(node) => {
-                    match stream.read_results_within(self.next_height, self.lag_tolerance).await {
+                    let tolerance = self.lag_tolerance + self.nearest.get_move_time(faster_node);
+                    match stream.read_results_within(self.next_height, tolerance).await {
                         Some(proven) => proven?,
                         None => { self.nearest.remove_node(node); return Ok(faster_node); }
                     }

@@ -9,7 +9,7 @@ use hinterland_api_types::{
     MAX_EPOCH_PROOFS_PER_RESPONSE, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES, StatusResponse,
     TimingsResponse, TradeResponse, TransactionResponse,
 };
-use hinterland_types::{BlockHeader, Chain, MAX_BLOCK_BYTES, MAX_PARTICIPANT_COUNT, TradeId};
+use hinterland_types::{BlockHeader, Chain, MAX_BLOCK_BYTES, TradeId};
 use serde::de::DeserializeOwned;
 
 const KIB: usize = 1024;
@@ -48,12 +48,11 @@ pub(crate) fn get_max_page_bytes(last_header: &BlockHeader) -> usize {
 }
 
 /// Returns the limit on a frame of a proven statement, which has the settled trades of one block.
-pub fn get_max_statement_frame_bytes(chain: &Chain) -> usize {
+pub fn get_max_statement_frame_bytes(header: &BlockHeader) -> usize {
     const MAX_TRADE_ID_BYTES: usize = TradeId::MAX_CHARACTERS * char::MAX.len_utf8();
-    let result_count = chain.parameters().max_block_size as usize;
-    // The results are in the block, and `MAX_PROOF_BYTES` covers the siblings of 10,000 expiries.
-    let trade_id_bytes = MAX_BLOCK_BYTES.min(result_count * MAX_TRADE_ID_BYTES);
-    let leaf_count = result_count + MAX_PARTICIPANT_COUNT;
+    let leaf_count = header.leaf_count as usize;
+    // A settled trade is in one of the block's batches.
+    let trade_id_bytes = MAX_BLOCK_BYTES.min(leaf_count * MAX_TRADE_ID_BYTES);
     MAX_PROOF_BYTES + leaf_count * (MAX_BYTES_PER_LEAF - MAX_TRADE_ID_BYTES) + trade_id_bytes
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use axum::extract::State;
 use axum::response::Response;
-use hinterland_api_types::{BINARY_MEDIA_TYPE, ErrorCode, FeedFrame};
+use hinterland_api_types::{BINARY_MEDIA_TYPE, ErrorCode, FeedFrame, MAX_UNPROVEN_FRAME_BYTES};
 use hinterland_ledger::Cutoffs;
 use hinterland_reports::{
     DeliveryDay, JsonStatement, StatementFormat, StatementScope, StatementWriter,
@@ -30,6 +30,9 @@ pub struct StatementQuery {
     format: ResponseFormat,
     /// The last block that the statement covers. The default is the latest.
     height: Option<Height>,
+    /// Whether a finality proof precedes each frame of over 1 MiB in the format `proven`.
+    #[serde(default)]
+    headers: bool,
     /// Every route has this parameter.
     #[param(ignore)]
     min_height: Option<Height>,
@@ -83,7 +86,7 @@ pub async fn get_statement(
     let reader = MemberReader::new(participant_index);
     let scan = move |state: &ServerState, output: &mut ScanOutput| match format {
         Some(format) => write_statement(state, &scope, reader, format, output),
-        None => write_proofs(state, &scope, reader, output),
+        None => write_proofs(state, &scope, reader, query.headers, output),
     };
     stream_scan(state, &caller, media_type, scan).await
 }
@@ -108,6 +111,7 @@ fn write_proofs(
     state: &ServerState,
     scope: &StatementScope,
     reader: MemberReader,
+    sends_headers: bool,
     output: &mut ScanOutput,
 ) -> ApiResult<()> {
     let heights = find_trading_heights(state, scope)?;
@@ -115,8 +119,12 @@ fn write_proofs(
     visit_blocks(state, reader, heights, &sender, |reader, height| {
         let is_included = |result: ResultRef| scope.includes_result(result);
         if let Some(proven) = reader.prove_selection(&state.blocks, height, is_included)? {
-            let frame = FeedFrame::Results(Box::new(state.apply_fault(proven)));
-            return Ok(output.write_all(&frame.encode_prefixed())?);
+            let proof = proven.finality_proof.clone();
+            let frame = FeedFrame::Results(Box::new(state.apply_fault(proven))).encode_prefixed();
+            if sends_headers && frame.len() > MAX_UNPROVEN_FRAME_BYTES {
+                output.write_all(&FeedFrame::Header(proof.into()).encode_prefixed())?;
+            }
+            return Ok(output.write_all(&frame)?);
         }
         // A client sees progress while the node reads blocks without a trade of the day.
         output.write_all(&FeedFrame::KeepAlive.encode_prefixed())?;

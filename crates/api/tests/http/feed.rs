@@ -191,5 +191,5 @@ fn decoder_waits_for_a_whole_frame_and_rejects_a_malformed_one() {
     assert_eq!(bytes, [1, 0, 0, 0, 0]);
     assert!((0..5).all(|length| FeedFrame::decode_prefixed(&bytes[..length]).unwrap().is_none()));
     assert!(FeedFrame::decode_prefixed(&[0xff; 4]).is_err());
-    assert!(FeedFrame::decode_prefixed(&[1, 0, 0, 0, 4]).is_err());
+    assert!(FeedFrame::decode_prefixed(&[1, 0, 0, 0, 5]).is_err());
 }

@@ -156,7 +156,7 @@ impl TestServer {
             slot: parent.slot.next().max(self.min_slot),
             producer,
             attempt: 0,
-            size_limit: 1_000,
+            size_limit: 6_000,
         };
         let key = self.fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
         let block = self.ledger.build_block(&template, batches, key).unwrap();

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use borsh::BorshDeserialize;
-use hinterland_api_types::FeedFrame;
+use hinterland_api_types::{FeedFrame, MAX_UNPROVEN_FRAME_BYTES};
 use hinterland_client::get_max_statement_frame_bytes;
 use hinterland_types::{Chain, Height, ProvenResults};
 
@@ -32,18 +32,18 @@ impl<R: Read> Read for DeadlineReader<R> {
     }
 }
 
-pub(super) struct FrameReader<R> {
+pub(super) struct FrameReader<'a, R> {
     input: BufReader<DeadlineReader<R>>,
-    max_frame_bytes: usize,
+    chain: &'a Chain,
     /// A node sends at most one frame per block.
     remaining_frame_count: u64,
 }
 
-impl<R: Read> FrameReader<R> {
-    pub fn new(source: R, chain: &Chain, last_height: Height, timeout: Duration) -> Self {
+impl<'a, R: Read> FrameReader<'a, R> {
+    pub fn new(source: R, chain: &'a Chain, last_height: Height, timeout: Duration) -> Self {
         Self {
             input: BufReader::new(DeadlineReader { source, deadline: Instant::now() + timeout }),
-            max_frame_bytes: get_max_statement_frame_bytes(chain),
+            chain,
             remaining_frame_count: last_height.0,
         }
     }
@@ -56,39 +56,72 @@ impl<R: Read> FrameReader<R> {
             && byte_count < MAX_GROUP_BYTES
             && !self.input.fill_buf()?.is_empty()
         {
-            let length = u32::deserialize_reader(&mut self.input)? as usize;
-            let limit = self.max_frame_bytes;
-            ensure!(length <= limit, "frame length is {length}; the limit is {limit}");
             ensure!(self.remaining_frame_count > 0, "the statement has more frames than blocks");
             self.remaining_frame_count -= 1;
             self.input.get_mut().deadline += TIME_PER_FRAME;
-            let mut frame = vec![0; length];
-            self.input.read_exact(&mut frame)?;
-            if let FeedFrame::Results(proven) = borsh::from_slice(&frame)? {
+            let (mut frame, mut length) = self.read_frame(MAX_UNPROVEN_FRAME_BYTES)?;
+            if let FeedFrame::Header(proof) = &frame {
+                let limit = get_max_statement_frame_bytes(proof.verify(self.chain)?);
+                (frame, length) = self.read_frame(limit)?;
+            }
+            if let FeedFrame::Results(proven) = frame {
                 byte_count += length;
                 group.push(*proven);
             }
         }
         Ok(group)
     }
+
+    /// Returns the next frame and its length.
+    fn read_frame(&mut self, limit: usize) -> Result<(FeedFrame, usize)> {
+        let length = u32::deserialize_reader(&mut self.input)? as usize;
+        ensure!(length <= limit, "frame length is {length}; the limit is {limit}");
+        let mut frame = vec![0; length];
+        self.input.read_exact(&mut frame)?;
+        Ok((borsh::from_slice(&frame)?, length))
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use hinterland_types::testing::Fixture;
+    use std::sync::Arc;
+
+    use hinterland_ledger::{BlockTemplate, Ledger, MemoryIndex};
+    use hinterland_types::testing::{Fixture, FixtureConfig};
+    use hinterland_types::{ProducerIndex, Slot};
 
     use super::*;
 
     fn read_error(source: impl Read, last_height: u64, timeout: Duration) -> String {
-        let mut frames =
-            FrameReader::new(source, &Fixture::default().chain, Height(last_height), timeout);
+        let chain = Fixture::default().chain;
+        let mut frames = FrameReader::new(source, &chain, Height(last_height), timeout);
         frames.read_group().unwrap_err().to_string()
     }
 
     #[test]
-    fn refuses_a_frame_that_no_block_can_fill_before_reading_it() {
-        let error = read_error(&(256_u32 << 20).to_le_bytes()[..], 1, Duration::from_secs(60));
-        assert_eq!(error, "frame length is 268435456; the limit is 190557440");
+    fn refuses_a_long_frame_without_a_header_before_reading_it() {
+        let error = read_error(&(2_u32 << 20).to_le_bytes()[..], 1, Duration::from_secs(60));
+        assert_eq!(error, "frame length is 2097152; the limit is 1048576");
+    }
+
+    #[test]
+    fn only_a_verified_header_raises_the_limit_and_only_by_its_leaves() {
+        let other_chain = FixtureConfig { producer_count: 5, ..Default::default() };
+        for (fixture, expected) in [
+            (Fixture::default(), "frame length is 2097152; the limit is 1051776"),
+            (Fixture::new(&other_chain), "the certificate is invalid"),
+        ] {
+            let (parent, producer) = (fixture.chain.genesis_block(), ProducerIndex(0));
+            let template =
+                BlockTemplate { parent, slot: Slot(1), producer, attempt: 0, size_limit: 1 };
+            let key = fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
+            let mut ledger = Ledger::new(fixture.chain.clone(), Arc::new(MemoryIndex::default()));
+            let proof = fixture.prove_finality(&ledger.build_block(&template, &[], key).unwrap());
+            let mut bytes = FeedFrame::Header(proof.into()).encode_prefixed();
+            bytes.extend((2_u32 << 20).to_le_bytes());
+            let error = read_error(&bytes[..], 1, Duration::from_secs(60));
+            assert!(error.contains(expected), "error is {error:?}; expected {expected:?}");
+        }
     }
 
     struct SlowKeepAlives;

@@ -66,12 +66,12 @@ impl FrameStream {
                         self.transfer_times = [started_at.elapsed(), self.transfer_times[0]];
                         return Ok(proven);
                     }
-                    FeedFrame::Results(_) | FeedFrame::CompactWithoutMatches(_) => {
+                    FeedFrame::KeepAlive => continue,
+                    _ => {
                         return Err(NodeError::from_malformed(
                             "the frame ignores session or matches",
                         ));
                     }
-                    FeedFrame::KeepAlive => continue,
                 }
             }
             if self.buffer.len() >= MAX_PROOF_BYTES && !self.is_length_verified {

@@ -12,8 +12,10 @@ use tokio::task::JoinSet;
 use crate::ChainReader;
 use crate::probe::{NEAR_ROUND_TRIP, probe_node};
 
-/// The least time between moves to a nearer node, since that may be one that the feed had to leave.
-const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(10);
+/// The least time between voluntary moves, since each may lead to a node that lags.
+const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(2);
+/// The handshakes of TCP and TLS, and the request.
+const MOVE_ROUND_TRIP_COUNT: u32 = 3;
 const CONCURRENT_PROBE_COUNT: usize = 8;
 /// A search misses a region with a tenth of the nodes with a probability of 3%.
 const MAX_SEARCH_LENGTH: usize = 32;
@@ -63,6 +65,14 @@ impl NearestNodes {
         if is_local {
             self.transfer_times.insert(current_node.role, transfer_time);
         }
+    }
+
+    /// Returns the time until a new feed from `node` would deliver, or zero if it was not probed.
+    pub fn get_move_time(&self, node: NodeId) -> Duration {
+        self.round_trips
+            .borrow()
+            .get(&node)
+            .map_or(Duration::ZERO, |&time| time * MOVE_ROUND_TRIP_COUNT)
     }
 
     pub fn remove_node(&self, node: NodeId) {

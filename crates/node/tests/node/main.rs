@@ -2,5 +2,6 @@
 
 mod configuration;
 mod driver;
+mod epochs;
 mod harness;
 mod scripted;
