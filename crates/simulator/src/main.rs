@@ -38,6 +38,8 @@ struct Totals {
     failure_count: u64,
     block_count: u64,
     virtual_time: Duration,
+    /// The XOR of the schedules' trace hashes. An optimization must leave it unchanged.
+    trace_hash: u64,
     /// How often each mechanism has acted, and in how many schedules.
     event_counts: Coverage,
     schedule_counts: Coverage,
@@ -53,6 +55,7 @@ fn run_seeds(seeds: impl Iterator<Item = u64>, options: ScheduleOptions) -> Tota
         }
         totals.block_count += report.final_height.0;
         totals.virtual_time += report.virtual_time;
+        totals.trace_hash ^= report.trace_hash;
         for (mechanism, &count) in &report.coverage.0 {
             totals.event_counts.add_count(mechanism, count);
             totals.schedule_counts.add_count(mechanism, count.min(1));
@@ -96,10 +99,12 @@ fn main() -> ExitCode {
     print_coverage(&totals);
     let failure_count: u64 = totals.iter().map(|totals| totals.failure_count).sum();
     println!(
-        "{count} schedules, {failure_count} failed, {} final blocks, {:.0?} simulated in {:.1?}",
+        "{count} schedules, {failure_count} failed, {} final blocks, {:.0?} simulated in {:.1?}, \
+         trace hash {:016x}",
         totals.iter().map(|totals| totals.block_count).sum::<u64>(),
         totals.iter().map(|totals| totals.virtual_time).sum::<Duration>(),
-        started_at.elapsed()
+        started_at.elapsed(),
+        totals.iter().fold(0, |hash, totals| hash ^ totals.trace_hash)
     );
     if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -244,7 +244,7 @@ impl Schedule {
             }
             // Short intervals put several disruptions into one round of the protocol.
             // The longest ones let a stall reach its lengthened attempts.
-            let is_long = self.allows_long_stalls() && self.random.random_ratio(1, 50);
+            let is_long = self.plan.market.is_none() && self.random.random_ratio(1, 50);
             let max_interval_ms =
                 if is_long { 20_000 } else { self.choose_item(&[20, 200, 1_000, 2_000]) };
             self.cluster.run_for_ms(self.random.random_range(0..max_interval_ms))?;
@@ -260,12 +260,6 @@ impl Schedule {
         }
         self.wait_for_slow_replay()?;
         self.cluster.run_until_converged()
-    }
-
-    /// The backlog of a long stall must be cheap to simulate, and to replay within the limits of P5.
-    fn allows_long_stalls(&self) -> bool {
-        let is_slowest = |fault: &Fault| matches!(*fault, Fault::SlowReplay(time) if time > self.plan.quorum_replay_time);
-        self.plan.market.is_none() && !self.cluster.config.faults.values().any(is_slowest)
     }
 
     /// Gives a slow quorum the time to replay the backlog, which the convergence timeout omits.
