@@ -180,6 +180,13 @@ VARIANTS = [
         "starvation::only_producer_complains_although_its_fallback_blocks_are_final",
     ),
     Variant(
+        "no-complaint",
+        "producer/mod.rs",
+        "&& self.complaint.poll_tick(",
+        "&& !WEAK OLD",
+        "leaders::leader_cannot_keep_the_blocks_of_honest_producers_empty",
+    ),
+    Variant(
         "no-early-backup",
         "leader/scheduler.rs",
         "self.miss_counts.contains_key(&producer)",

@@ -21,7 +21,7 @@ use crate::link::Links;
 use crate::network::{Network, NetworkEvent};
 use crate::queue::EventQueue;
 use crate::trace::Trace;
-use crate::{ClusterConfig, Coverage, FinalBlock, HostId, Random, Violation};
+use crate::{ClusterConfig, Coverage, FinalBlock, HostId, MAX_FINALITY_GAP, Random, Violation};
 
 /// How long a healed cluster may take to settle every trade and bring every node up to date.
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -160,10 +160,22 @@ impl Cluster {
                     let balances = self.clients.compute_expected_balances(self.fixture);
                     return self.checker.check_balances(&balances);
                 }
-                Err(violation) if self.now() >= deadline => return Err(violation),
+                Err(violation)
+                    if self.now() >= deadline && !self.is_delayed_by_replay(&violation) =>
+                {
+                    return Err(violation);
+                }
                 Err(_) => self.run_for(POLL_INTERVAL)?,
             }
         }
+    }
+
+    /// A replay cannot be interrupted, so a node has `MAX_FINALITY_GAP` to catch up after one that
+    /// takes longer than P5 assumes.
+    fn is_delayed_by_replay(&self, violation: &Violation) -> bool {
+        let Violation::NotConverged { status, .. } = violation else { return false };
+        let host = &self.hosts[self.find_host(status.name.into())];
+        self.now() < self.checker.find_overrun_end(host) + MAX_FINALITY_GAP
     }
 
     fn check_heights(&self, expected: Height) -> Result<(), Violation> {

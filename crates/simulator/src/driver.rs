@@ -12,6 +12,7 @@ use hinterland_types::{Height, NodeId, Nonce, Role};
 use rand::RngExt;
 
 use crate::Violation;
+use crate::checker::MAX_REPLAY_TIME;
 use crate::cluster::Cluster;
 use crate::disk::Record;
 use crate::host::{Input, Process};
@@ -65,6 +66,7 @@ impl Cluster {
             timer_at: None,
             immediate_tick_count: 0,
             executor_busy_until: now,
+            slow_replays: Vec::new(),
             disk_busy_until: now,
             published_height,
             backlog: None,
@@ -199,6 +201,7 @@ impl Cluster {
         let disk = &mut host.disk;
         match action {
             Action::Send { recipients, message } => {
+                self.checker.record_certificate(&message);
                 for recipient in recipients {
                     self.send_message(index, recipient, &message);
                 }
@@ -267,6 +270,11 @@ impl Cluster {
         let delay = host.fault.map(|fault| fault.get_execution_delay(&task)).unwrap_or_default();
         let process = host.get_process();
         let finished_at = process.executor_busy_until.max(now) + duration.max(delay);
+        if let Task::Replay(block) = &task
+            && duration.max(delay) > MAX_REPLAY_TIME
+        {
+            process.slow_replays.push((block.id(), finished_at));
+        }
         if task.is_concurrent() {
             let mut fork = Box::new(process.executor.fork());
             let Some(TaskOutput::Report(report)) = fork.run_task(task) else {

@@ -9,7 +9,7 @@ use hinterland_consensus::{
     Event, ExecutionReport, Executor, Fault, GapSelector, Instant, Protocol, Publication, Time,
 };
 use hinterland_types::testing::FIXTURE_GENESIS_TIME;
-use hinterland_types::{Chain, Height, NodeId, Timestamp};
+use hinterland_types::{BlockId, Chain, Height, NodeId, Timestamp};
 
 use crate::disk::Disk;
 use crate::snapshots::{Checkpoint, Journal};
@@ -66,6 +66,8 @@ pub struct Process {
     /// The number of consecutive ticks that have asked for another tick at once.
     pub immediate_tick_count: u32,
     pub executor_busy_until: Duration,
+    /// The replays that take over `MAX_REPLAY_TIME`, each with the time at which it ends.
+    pub slow_replays: Vec<(BlockId, Duration)>,
     pub disk_busy_until: Duration,
     pub published_height: Height,
     /// `Some` while the process is paused, with the inputs that wait for it. A list grows evenly, so

@@ -179,14 +179,24 @@ fn build_block(
 ) -> Arc<Block> {
     let fixture = cluster.fixture();
     let mut ledger = Ledger::new(fixture.chain.clone(), Arc::new(MemoryIndex::default()));
-    let key = fixture.node_keys[&PRODUCER].producer_key.as_ref().unwrap();
     if let Some(parent) = parent {
         ledger.replay_block(parent).unwrap();
     }
     let parent = parent.map_or(fixture.chain.genesis_block(), |parent| parent.to_ref());
+    build_child(cluster, &mut ledger, (parent, slot, attempt), &[])
+}
+
+/// `ledger` must have executed `parent`.
+fn build_child(
+    cluster: &Cluster,
+    ledger: &mut Ledger,
+    (parent, slot, attempt): (BlockRef, Slot, u32),
+    batches: &[Arc<Batch>],
+) -> Arc<Block> {
+    let key = cluster.fixture().node_keys[&PRODUCER].producer_key.as_ref().unwrap();
     let template =
         BlockTemplate { parent, slot, producer: ProducerIndex(0), attempt, size_limit: 0 };
-    ledger.build_block(&template, &[], key).unwrap()
+    ledger.build_block(&template, batches, key).unwrap()
 }
 
 fn create_view(round: u64) -> View {
@@ -355,6 +365,34 @@ fn certificate_with_an_old_justify_finalizes_nothing() -> TestResult {
     let late_y_qc = adversary.propose_block(4, &y, &y_qc, &[3, 2])?;
     assert!(adversary.finalize_block(&y, late_y_qc, &[3, 2])?);
     assert_eq!(adversary.cluster.final_blocks()[0].block, y);
+    Ok(())
+}
+
+/// The adversary withholds the proof that X has ended epoch 0. Epoch 1 could finalize another child.
+#[test]
+fn child_of_the_last_block_of_an_epoch_is_not_certified_in_that_epoch() -> TestResult {
+    let (mut adversary, _, _, genesis_qc) = Adversary::start(Some(validator(0)))?;
+    let fixture = adversary.cluster.fixture();
+    let keys = fixture.node_keys[&validator(3)].public_keys();
+    let update =
+        NodeUpdate { node: validator(3), address: "new:1".into(), api_url: String::new(), keys };
+    let change = NodeChange { epoch: Epoch(0), removals: Vec::new(), updates: vec![update] };
+    let transaction = fixture.sign_transaction(AdminAction::ChangeNodes(change), Slot(3));
+    let batch = Arc::new(Batch::from_transaction(transaction, Slot(20)).unwrap());
+    let mut ledger = Ledger::new(fixture.chain.clone(), Arc::new(MemoryIndex::default()));
+    let x =
+        build_child(&adversary.cluster, &mut ledger, (genesis_qc.block(), Slot(2), 0), &[batch]);
+    let x_qc = adversary.propose_block(1, &x, &genesis_qc, &[1, 2])?.unwrap();
+    let commit_qc = adversary.propose_block(2, &x, &x_qc, &[1, 2])?.unwrap();
+
+    let proof = Arc::new(EpochProof::for_block(&x, &commit_qc).unwrap());
+    ledger.set_chain(adversary.cluster.chain().with_epochs(&[proof]).unwrap().into());
+    let child = build_child(&adversary.cluster, &mut ledger, (x.to_ref(), Slot(3), 0), &[]);
+    for (round, epoch) in [(3, Epoch(1)), (4, Epoch(0))] {
+        let header = BlockHeader { epoch, ..child.header().clone() };
+        let child = adversary.cluster.fixture().sign_block(header, Vec::new());
+        assert_eq!(adversary.propose_block(round, &child, &x_qc, &[1, 2])?, None);
+    }
     Ok(())
 }
 

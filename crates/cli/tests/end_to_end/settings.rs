@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use hinterland_devnet::Signal;
 use hinterland_types::{DateTime, QuarterHour, Timestamp};
+use nix::sys::signal::kill;
+use nix::unistd::Pid;
 use serde_json::{Value, json};
 
 use crate::harness::{Workspace, wait_for_value};
@@ -122,8 +124,16 @@ fn an_extension_that_waits_through_an_outage_keeps_the_pending_trades() {
     let extension =
         format!("transaction apply --dir net {}", extend(closes_at + Duration::from_hours(1)));
     let operators = workspace.create_command(&extension).stdout(Stdio::null()).spawn();
+    let operators_pid = Pid::from_raw(operators.as_ref().unwrap().id() as i32);
     wait_for_value("the gate to close", || (Timestamp::now() > outage_end).then_some(()));
+    // An extension in the first block after the outage would precede the expiries even without a hold.
+    kill(operators_pid, Signal::SIGSTOP).unwrap();
+    let get_height = || workspace.get_status("validator-0").unwrap().finalized_height.0;
+    let outage_height = get_height();
     workspace.run_command(&format!("devnet start --dir net {}", producers.join(" ")), 0);
+    // The first blocks are fallback blocks, whose slots precede the gate closure.
+    wait_for_value("five further blocks", || (get_height() >= outage_height + 5).then_some(()));
+    kill(operators_pid, Signal::SIGCONT).unwrap();
 
     assert!(operators.unwrap().wait().unwrap().success());
     let seller =

@@ -1,5 +1,6 @@
 //! A new reader's first read includes every block that is already final.
 
+use futures_util::FutureExt;
 use hinterland_client::{ChainReader, Credentials, TradeLookup};
 use hinterland_types::testing::parse_name;
 use hinterland_types::{Height, NodeId, Role};
@@ -18,26 +19,34 @@ async fn settle_without_validators(cluster: &Cluster, stale_count: u16) {
     cluster.stall_chain();
 }
 
+fn create_credentials(cluster: &Cluster) -> Credentials {
+    let name = parse_name("utility-000");
+    Credentials::Key { name, key: cluster.fixture.member_keys[&name].clone() }
+}
+
+fn create_reader(cluster: &Cluster) -> ChainReader {
+    ChainReader::new(cluster.fixture.chain.clone(), create_credentials(cluster), &cluster.options)
+        .unwrap()
+}
+
 /// Each reader asks a random validator first.
 async fn assert_new_readers_are_current(cluster: &Cluster) {
     let name = parse_name("utility-000");
     let chain = &cluster.fixture.chain;
-    let create_credentials =
-        || Credentials::Key { name, key: cluster.fixture.member_keys[&name].clone() };
-    let create_reader =
-        || ChainReader::new(chain.clone(), create_credentials(), &cluster.options).unwrap();
     let check_reads = |_| async {
-        let account = create_reader().get_account(name).await.unwrap();
+        let account = create_reader(cluster).get_account(name).await.unwrap();
         assert_eq!(account.height, cluster.get_height());
 
-        let lookup = create_reader().find_trade(&cluster.create_trade("a").to_identity()).await;
+        let lookup =
+            create_reader(cluster).find_trade(&cluster.create_trade("a").to_identity()).await;
         assert!(matches!(lookup, Ok(TradeLookup::Final(_))), "{lookup:?}");
 
-        let reader = create_reader();
+        let reader = create_reader(cluster);
         reader.refresh_directory().await.unwrap();
         assert_eq!(reader.get_verified_height(), cluster.get_height());
 
-        let reader = ChainReader::connect(chain.clone(), create_credentials(), &cluster.options);
+        let reader =
+            ChainReader::connect(chain.clone(), create_credentials(cluster), &cluster.options);
         assert_eq!(reader.await.unwrap().get_verified_height(), cluster.get_height());
     };
     wait_for(futures_util::future::join_all((0..12).map(check_reads))).await;
@@ -71,4 +80,18 @@ async fn reads_the_greatest_proven_height_without_a_quorum() {
     settle_without_validators(&cluster, 1).await;
     [2, 3].into_iter().for_each(|index| cluster.kill_node(get_validator(index)));
     assert_new_readers_are_current(&cluster).await;
+}
+
+#[tokio::test]
+async fn inherited_height_is_current_and_replaces_the_first_synchronization() {
+    let cluster = Cluster::start();
+    settle_without_validators(&cluster, 1).await;
+    let [first, second] = [(); 2].map(|()| create_reader(&cluster));
+    wait_for(second.inherit_height(&first)).await.unwrap();
+    assert_eq!(second.get_verified_height(), cluster.get_height());
+
+    let third = create_reader(&cluster);
+    // A synchronization of `second` would have to wait for the nodes.
+    third.inherit_height(&second).now_or_never().unwrap().unwrap();
+    assert_eq!(third.get_verified_height(), cluster.get_height());
 }

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use hinterland_consensus::Fault;
+use hinterland_consensus::{Fault, Message};
 use hinterland_types::testing::FIXTURE_GENESIS_TIME;
-use hinterland_types::{BlockHeader, Height, Parameters, Role, TradeId};
+use hinterland_types::{BlockHeader, Height, Parameters, Role, Slot, TradeId};
 
 use super::{Checker, FinalBlock, Violation};
 use crate::host::Host;
@@ -14,6 +14,8 @@ pub const MAX_FINALITY_GAP: Duration = Duration::from_secs(5);
 const SLOT_SETTLING_TIME: Duration = Duration::from_secs(3);
 /// The time per block up to which a producer keeps its slots.
 const MAX_BLOCK_TIME: Duration = Duration::from_millis(450);
+/// The time within which P5 assumes that a certified block replays.
+pub const MAX_REPLAY_TIME: Duration = Duration::from_millis(400);
 
 /// Returns the time since which `count` of the intervals that start at `starts` have overlapped.
 fn find_overlap_start(starts: impl Iterator<Item = Duration>, count: usize) -> Option<Duration> {
@@ -42,7 +44,8 @@ impl Checker {
         }
         let finalized_at = self.final_blocks.last().map(|b| b.finalized_at).unwrap_or_default();
         let since = self.find_live_since(hosts, timely_since).unwrap_or(now).max(finalized_at);
-        self.next_gap_check = since + MAX_FINALITY_GAP;
+        // Another quorum may become available before a `since` that is in the future.
+        self.next_gap_check = since.min(now) + MAX_FINALITY_GAP;
         if now >= self.next_gap_check {
             let height = Height(self.final_blocks.len() as u64);
             return Err(Violation::FinalityGap { height, since });
@@ -58,7 +61,8 @@ impl Checker {
         let iter_role = |hosts, role| {
             iter_role(hosts, role).filter(|host| chain.get_node(host.id.node).is_some())
         };
-        let iter_available = |role| iter_role(hosts, role).filter_map(Host::get_available_since);
+        let validator_starts = iter_role(hosts, Role::Validator)
+            .filter_map(|host| Some(host.get_available_since()?.max(self.find_overrun_end(host))));
         let with_record = iter_role(hosts, Role::Validator)
             .filter(|host| host.disk.safety_record.is_some())
             .filter_map(|host| Some(host.get_available_since()?.max(host.has_record_since)));
@@ -70,11 +74,43 @@ impl Checker {
             } else {
                 Duration::ZERO
             },
-            iter_available(Role::Producer).min()?,
-            find_overlap_start(iter_available(Role::Validator), quorum)?,
+            iter_role(hosts, Role::Producer).filter_map(Host::get_available_since).min()?,
+            find_overlap_start(validator_starts, quorum)?,
             find_overlap_start(with_record, quorum - 1)?,
         ];
         starts.into_iter().max()
+    }
+
+    /// Returns when the last replay of a certified block ends that takes `host` over `MAX_REPLAY_TIME`.
+    pub fn find_overrun_end(&self, host: &Host) -> Duration {
+        let replays = host.process.iter().flat_map(|process| &process.slow_replays);
+        let certified = replays.filter(|(block_id, _)| self.certified_blocks.contains(block_id));
+        certified.map(|&(_, finished_at)| finished_at).max().unwrap_or_default()
+    }
+
+    /// Records the certificate in a `message` that any node has sent.
+    pub fn record_certificate(&mut self, message: &Message) {
+        let certificate = match message {
+            Message::Progress(progress) => &progress.high_qc,
+            Message::Proposal(proposal) => &proposal.justify,
+            _ => return,
+        };
+        self.certified_blocks.insert(certificate.block().id);
+    }
+
+    /// Returns whether the primary of `slot` may have sent a block that only some nodes can use in time:
+    /// it is Byzantine, or a disruption has made it build late. P6 covers dead, mute and slow producers.
+    fn is_primary_exempt(&self, hosts: &[Host], slot: Slot) -> bool {
+        let primary = self.chain.get_producer(slot, 0).into();
+        hosts.iter().filter(|host| host.id.node == primary).any(|host| {
+            let settled_at = FIXTURE_GENESIS_TIME + host.undisturbed_since + SLOT_SETTLING_TIME;
+            let is_disrupted = !host.is_responsive()
+                || !host.has_correct_clock()
+                || settled_at > self.chain.get_slot_start(slot);
+            host.id.is_twin
+                || matches!(host.fault, Some(Fault::Withhold | Fault::Equivocate | Fault::Invalid))
+                || (is_disrupted && self.late_slot == Some(slot))
+        })
     }
 
     pub(super) fn record_build(&mut self, now: Duration, header: &BlockHeader) {
@@ -99,8 +135,7 @@ impl Checker {
         // After a faulty producer's complaint, the new leader has to detect its fault again.
         let may_fall_back = |parent: &FinalBlock| {
             (self.has_complaint && term != parent.term)
-                || self.late_slot == Some(block.header().slot)
-                || has_byzantine_producer(hosts)
+                || self.is_primary_exempt(hosts, block.header().slot)
         };
         if let Some(parent) = self.final_blocks.last()
             && self.checks_slots
@@ -119,16 +154,6 @@ impl Checker {
         self.final_blocks.push(FinalBlock { block, term, finalized_at: now });
         Ok(settled)
     }
-}
-
-/// Returns whether a producer may send a block or a stream that only some nodes can use. Its slot and
-/// a backup's block may then be lost to a fallback block. P6 covers dead, mute and slow producers.
-fn has_byzantine_producer(hosts: &[Host]) -> bool {
-    let mut producers = hosts.iter().filter(|host| host.id.node.role == Role::Producer);
-    producers.any(|host| {
-        host.id.is_twin
-            || matches!(host.fault, Some(Fault::Withhold | Fault::Equivocate | Fault::Invalid))
-    })
 }
 
 /// Returns since when all nodes but one producer have been faultless on a timely network.

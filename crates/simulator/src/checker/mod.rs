@@ -18,7 +18,7 @@ use hinterland_types::{
     TradeId, View, VoteData,
 };
 
-pub use liveness::MAX_FINALITY_GAP;
+pub use liveness::{MAX_FINALITY_GAP, MAX_REPLAY_TIME};
 pub use violation::Violation;
 
 use crate::host::Host;
@@ -55,6 +55,9 @@ pub struct Checker {
     histories: HashMap<NodeId, NodeHistory>,
     /// The honest validators that have replayed each block and voted for it.
     honest_voters: HashMap<BlockId, BTreeSet<NodeId>>,
+    certified_blocks: HashSet<BlockId>,
+    /// The replayed blocks that change the nodes, each with the epoch that it ends.
+    epoch_ends: HashSet<(BlockId, Epoch)>,
     /// Replays each final block independently of the nodes.
     reference_ledger: Ledger,
     /// The blocks that any node has finalized, with the trades that each settles.
@@ -84,6 +87,8 @@ impl Checker {
             epoch_started_at: Default::default(),
             histories: hosts.iter().map(create_history).collect(),
             honest_voters: HashMap::default(),
+            certified_blocks: HashSet::default(),
+            epoch_ends: HashSet::default(),
             reference_blocks: Vec::new(),
             settled_trades: HashSet::default(),
             next_gap_check: Duration::ZERO,
@@ -122,6 +127,9 @@ impl Checker {
         match report {
             ExecutionReport::Replayed { block, result: Ok(()) } => {
                 self.get_history(node).replayed.insert(block.id());
+                if block.header().node_change.is_some() {
+                    self.epoch_ends.insert((block.id(), block.header().epoch));
+                }
             }
             ExecutionReport::Built { result: Ok(block), .. } => {
                 self.record_build(now, block.header());
@@ -195,6 +203,11 @@ impl Checker {
         let VoteData { epoch, view, justify_view, block, .. } = vote;
         if host.disk.epoch_proofs.len() != epoch.0 as usize {
             return Err(Violation::VoteOutsideEpoch { node, epoch });
+        }
+        if let Some(stored) = host.disk.blocks.get(&block)
+            && self.epoch_ends.contains(&(stored.header().parent_id, epoch))
+        {
+            return Err(Violation::VoteAfterEpochEnd { node, epoch });
         }
         let history = self.get_history(node);
         match history.votes.insert((epoch, view), vote) {

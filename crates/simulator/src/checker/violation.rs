@@ -14,6 +14,8 @@ pub enum Violation {
     FalseEpochProof { node: NodeId, error: ProofError },
     #[error("{node} has voted in epoch {epoch}, which is not the latest on its disk")]
     VoteOutsideEpoch { node: NodeId, epoch: Epoch },
+    #[error("P2: {node} has voted in epoch {epoch} for a child of a block that ends it")]
+    VoteAfterEpochEnd { node: NodeId, epoch: Epoch },
     #[error("P1: trade_id {trade_id} settles again at height {height}")]
     SettledTwice { trade_id: TradeId, height: Height },
     #[error("P1: {participant} has cash_balance {actual:?}; expected {expected}")]

@@ -92,3 +92,43 @@ fn checker_reports_lost_blocks_when_every_disk_is_rolled_back() -> TestResult {
     assert!(is_loss, "result is {result:?}");
     Ok(())
 }
+
+/// Returns a cluster whose quorum needs a validator that takes 1 s per trade, once that validator has
+/// begun to replay a final block of 40 trades.
+fn start_replay_overrun() -> Result<Cluster, Violation> {
+    let config = ClusterConfig { load: NO_LOAD, ..ClusterConfig::default() };
+    let mut cluster =
+        start_cluster(config.with_fault([validator(3)], Fault::SlowReplay(1_500 * SECOND)))?;
+    cluster.set_load(Load { interval: 100 * SECOND, trade_count: 40 });
+    let has_settled = |cluster: &Cluster| cluster.client_statistics().latencies.len() == 40;
+    assert!(cluster.run_until(3 * SECOND, has_settled)?);
+    cluster.kill_process(validator(0));
+    Ok(cluster)
+}
+
+#[test]
+fn finality_gap_is_excused_only_while_a_certified_block_replays() -> TestResult {
+    let mut cluster = start_replay_overrun()?;
+    cluster.run_for_ms(50_000)?;
+    assert!(cluster.get_longest_gap(Duration::ZERO) > 35 * SECOND);
+
+    let mut cluster = start_replay_overrun()?;
+    let started_at = cluster.now();
+    cluster.set_interceptor(|_| None);
+    assert!(matches!(cluster.run_for_ms(45_100), Err(Violation::FinalityGap { .. })));
+    assert!(cluster.now() > started_at + 44 * SECOND);
+    Ok(())
+}
+
+#[test]
+fn byzantine_producer_excuses_no_fallback_block_in_the_slot_of_an_honest_one() -> TestResult {
+    let mut cluster = start_cluster(create_config(4).with_fault([producer(6)], Fault::Withhold))?;
+    cluster.run_for_ms(1_400)?;
+    let slot = cluster.get_current_slot().next();
+    assert_ne!(cluster.chain().get_producer(slot, 0), ProducerIndex(6));
+    cluster.set_interceptor(|Envelope { message, .. }| {
+        (!matches!(message, Message::Data(DataMessage::Manifest(_)))).then_some(Duration::ZERO)
+    });
+    assert_eq!(cluster.run_for_ms(2_000), Err(Violation::MissedSlot { slot }));
+    Ok(())
+}

@@ -197,13 +197,21 @@ fn leader_cannot_keep_the_blocks_of_honest_producers_empty() -> TestResult {
     let config = ClusterConfig { scripted_nodes: vec![leader(0)], load, ..create_config(4) };
     let mut cluster = start_cluster(config)?;
     // The leader asks for no regular block, so it proposes only fallback blocks.
-    cluster.set_interceptor(|Envelope { sender, message, .. }| {
-        let is_request = sender == leader(0) && matches!(message, Message::BuildRequest(_));
+    cluster.set_interceptor(|Envelope { sender, recipient, message, .. }| {
+        // A primary would also build on a proposal, without a request.
+        let is_request = sender == leader(0)
+            && recipient.role == Role::Producer
+            && matches!(message, Message::BuildRequest(_) | Message::Proposal(_));
         (!is_request).then_some(Duration::ZERO)
     });
-    cluster.run_for_ms(20_000)?;
-    let statistics = cluster.client_statistics();
-    let unsettled_count = statistics.trade_count - statistics.latencies.len();
+    let count_unsettled = |cluster: &Cluster| {
+        cluster.client_statistics().trade_count - cluster.client_statistics().latencies.len()
+    };
+    cluster.run_for_ms(6_000)?;
+    assert!(count_unsettled(&cluster) > 400, "the attack has failed");
+    assert_eq!(cluster.get_leader(), leader(0));
+    cluster.run_for_ms(14_000)?;
+    let unsettled_count = count_unsettled(&cluster);
     assert!(unsettled_count < 200, "{unsettled_count} trades wait");
     Ok(())
 }

@@ -106,7 +106,7 @@ fn slow_producer_gets_regular_blocks_among_six_mute_ones() -> TestResult {
     cluster.run_for_ms(30_000)?;
     let blocks = cluster.final_blocks().iter();
     let fallback_count = blocks.filter(|entry| entry.block.header().is_fallback()).count();
-    assert!(fallback_count <= 2, "fallback_count is {fallback_count}");
+    assert_eq!(fallback_count, 0);
     Ok(())
 }
 

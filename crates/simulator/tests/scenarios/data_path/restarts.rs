@@ -47,6 +47,7 @@ fn restarted_validator_votes_again_without_earlier_chunks(size: Size) -> TestRes
         }
         cluster.run_for_ms(330)?;
         cluster.restore_process(node);
+        let deadline = cluster.now() + if is_last { 10 * SECOND } else { 2 * SECOND };
         // It takes part from the first slot after it has connected and caught up.
         let has_caught_up = |cluster: &Cluster| {
             get_statistics(cluster, node).streams.len() == 7 && get_lag(cluster, node) == 0
@@ -63,6 +64,7 @@ fn restarted_validator_votes_again_without_earlier_chunks(size: Size) -> TestRes
         }
         let has_voted = cluster.run_until(SECOND, |_| votes.borrow().contains(&(node, slot)))?;
         assert!(has_voted, "{node} has not voted in slot {slot}");
+        assert!(cluster.now() <= deadline, "{node} has voted after the deadline {deadline:?}");
         expected_assemblies.push((node, slot));
     }
     cluster.run_for_ms(1_000)?;
