@@ -32,6 +32,8 @@ pub struct NodeSetup {
     pub unfinalized_blocks: Vec<Arc<Block>>,
     /// The lag in blocks from which the node loads a snapshot. `None` applies every block.
     pub snapshot_threshold: Option<u64>,
+    /// See [`hinterland_dissemination::Setup::compresses_runs`].
+    pub compresses_runs: bool,
 }
 
 #[derive(Debug, Clone)]

@@ -54,6 +54,7 @@ impl Node {
             node: id,
             network_key: &keys.network_key,
             nonce: recovery_nonce,
+            compresses_runs: setup.compresses_runs,
         };
         let fallback = Fallback::new(None, replica.certificates().final_block());
         let archives = Archives::new(keys.network_key.clone());

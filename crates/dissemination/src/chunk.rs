@@ -1,7 +1,7 @@
 //! The unit in which a stream is signed, relayed, acknowledged and repaired.
 //!
 //! A *run* is a sequence of whole batches. It fills one chunk, or several consecutive ones if it is
-//! a single large batch, so it decodes without any earlier part of the stream.
+//! longer, so it decodes without any earlier part of the stream.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -10,6 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::{
     Batch, Chain, Hash, ProducerIndex, PublicKey, Signable, Signature, SigningKey, append_encoding,
 };
+
+use crate::compression::{compress_run, decompress_run};
 
 /// A relay takes about 25 ms to send this to its group at 100 Mbit/s, and TCP's initial congestion
 /// window holds it.
@@ -43,6 +45,8 @@ pub struct ChunkHeader {
     /// The number of chunks of the same run before and after this one.
     pub preceding_count: u8,
     pub following_count: u8,
+    /// Whether the payloads of the run are compressed together. Its last chunk decides.
+    pub is_compressed: bool,
     pub payload_digest: Hash,
 }
 
@@ -120,18 +124,42 @@ pub(crate) struct ChunkWriter {
     pub chunk_count: u64,
     last_digest: Hash,
     pub first_needed: u64,
+    compresses_runs: bool,
+    /// The length of the encoded batches that are expected to fit into one chunk.
+    pub run_capacity_bytes: usize,
 }
 
 impl ChunkWriter {
-    pub fn new(producer: ProducerIndex, key: SigningKey) -> Self {
+    pub fn new(producer: ProducerIndex, key: SigningKey, compresses_runs: bool) -> Self {
         let id = StreamId { producer, key: key.public_key() };
-        Self { id, key, chunk_count: 0, last_digest: Hash::ZERO, first_needed: 0 }
+        Self {
+            id,
+            key,
+            chunk_count: 0,
+            last_digest: Hash::ZERO,
+            first_needed: 0,
+            compresses_runs,
+            run_capacity_bytes: MAX_CHUNK_BYTES,
+        }
+    }
+
+    /// Follows the compression ratio, with a margin of 1/16. Longer runs have more weight.
+    fn update_run_capacity(&mut self, encoded_length: usize, payload_length: usize) {
+        let sample =
+            (MAX_CHUNK_BYTES * 15 / 16 * encoded_length / payload_length).max(MAX_CHUNK_BYTES);
+        let previous_weight = 4 * MAX_CHUNK_BYTES;
+        self.run_capacity_bytes = (self.run_capacity_bytes * previous_weight
+            + sample * encoded_length)
+            / (previous_weight + encoded_length);
     }
 
     /// Returns the chunks of the run of `batches`, which are of about equal length.
     pub fn write_run(&mut self, chain: &Chain, batches: &[Arc<Batch>]) -> Vec<Chunk> {
-        let mut payload = Vec::new();
-        batches.iter().for_each(|batch| append_encoding(&mut payload, batch));
+        let mut encoded_run = Vec::new();
+        batches.iter().for_each(|batch| append_encoding(&mut encoded_run, batch));
+        let compressed = self.compresses_runs.then(|| compress_run(&encoded_run)).flatten();
+        let payload = compressed.as_ref().unwrap_or(&encoded_run);
+        self.update_run_capacity(encoded_run.len(), payload.len());
         let count = payload.len().div_ceil(MAX_CHUNK_BYTES);
         let write_chunk = |(preceding_count, payload): (u8, &[u8])| {
             let header = ChunkHeader {
@@ -140,6 +168,7 @@ impl ChunkWriter {
                 first_needed: self.first_needed,
                 preceding_count,
                 following_count: count as u8 - 1 - preceding_count,
+                is_compressed: compressed.is_some(),
                 payload_digest: compute_payload_digest(payload),
             };
             self.chunk_count += 1;
@@ -156,6 +185,8 @@ pub fn compute_payload_digest(payload: &[u8]) -> Hash {
 }
 
 /// Returns the batches at the start of `payload`, up to the first that is malformed.
-pub(crate) fn decode_run(mut payload: &[u8]) -> Vec<Arc<Batch>> {
-    std::iter::from_fn(|| Batch::deserialize(&mut payload).ok().map(Arc::new)).collect()
+pub(crate) fn decode_run(payload: &[u8], is_compressed: bool) -> Vec<Arc<Batch>> {
+    let decompressed = is_compressed.then(|| decompress_run(payload).unwrap_or_default());
+    let mut input = decompressed.as_deref().unwrap_or(payload);
+    std::iter::from_fn(|| Batch::deserialize(&mut input).ok().map(Arc::new)).collect()
 }

@@ -34,6 +34,9 @@ pub struct Setup<'a> {
     pub network_key: &'a SigningKey,
     /// Different at every start.
     pub nonce: Nonce,
+    /// Set in every real node. Tests that size their load in bytes clear it, which is the worst case of
+    /// incompressible trades.
+    pub compresses_runs: bool,
 }
 
 /// For each event, the caller calls [`Self::set_time`], then any other methods, then
@@ -53,10 +56,11 @@ pub struct Dissemination {
 
 impl Dissemination {
     pub fn new(setup: Setup, time: Time) -> Self {
-        let Setup { chain, topology, directory, node, network_key, nonce } = setup;
+        let Setup { chain, topology, directory, node, network_key, nonce, compresses_runs } = setup;
         let derive_seed = |domain| Hash::of_value(domain, &(network_key.seed(), nonce));
-        let create_producer =
-            |index| Producer::new(index, derive_seed("hinterland/stream-key").into());
+        let create_producer = |index| {
+            Producer::new(index, derive_seed("hinterland/stream-key").into(), compresses_runs)
+        };
         Self {
             store: ChunkStore::default(),
             relay: Relay::default(),

@@ -24,6 +24,7 @@
 mod acknowledgement;
 mod assembly;
 mod chunk;
+mod compression;
 mod context;
 mod dissemination;
 mod fetcher;

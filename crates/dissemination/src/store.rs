@@ -121,7 +121,8 @@ impl Stream {
         }
         let batches = last.chunk.batches.get_or_init(|| {
             let chunks = self.chunks.range(indexes.clone());
-            decode_run(&Vec::from_iter(chunks.map(|(_, c)| c.chunk.payload.as_slice())).concat())
+            let payloads = Vec::from_iter(chunks.map(|(_, stored)| &stored.chunk.payload[..]));
+            decode_run(&payloads.concat(), last.chunk.header().is_compressed)
         });
         let run = Run { stream: header.id.stream, indexes, batches: batches.clone() };
         let memory_bytes: usize = run.batches.iter().map(|batch| estimate_bytes(batch)).sum();

@@ -24,7 +24,7 @@ pub struct ScriptedStream {
 impl ScriptedStream {
     pub fn new(producer: ProducerIndex, key_seed: u64) -> Self {
         let key = SigningKey::from(Hash::of_value("hinterland/test-stream", &(producer, key_seed)));
-        Self { writer: ChunkWriter::new(producer, key) }
+        Self { writer: ChunkWriter::new(producer, key, false) }
     }
 
     pub fn id(&self) -> StreamId {
@@ -79,6 +79,10 @@ fn get_time(now: Instant) -> Time {
 
 impl TestNode {
     pub fn new(fixture: &Fixture, node: NodeId) -> Self {
+        Self::with_compression(fixture, node, false)
+    }
+
+    pub fn with_compression(fixture: &Fixture, node: NodeId, compresses_runs: bool) -> Self {
         let setup = Setup {
             chain: fixture.chain.clone(),
             topology: Topology::new(&fixture.chain, &Regions::default()).into(),
@@ -86,6 +90,7 @@ impl TestNode {
             node,
             network_key: &fixture.node_keys[&node].network_key,
             nonce: Nonce::ZERO,
+            compresses_runs,
         };
         let now = Instant::default();
         let mut data_path = Dissemination::new(setup, get_time(now));

@@ -225,6 +225,7 @@ impl<'a> Startup<'a> {
             node: config.node,
             regions: Arc::new(config.regions.clone()),
             keys,
+            compresses_runs: true,
             recovery_nonce: Nonce(rand::random()),
             finalized,
             directory,

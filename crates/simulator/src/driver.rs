@@ -44,6 +44,7 @@ impl Cluster {
             node: host.id.node,
             regions: self.regions.clone(),
             keys,
+            compresses_runs: false,
             recovery_nonce: Nonce(self.random.random()),
             finalized,
             directory: executor.get_view().directory().clone(),

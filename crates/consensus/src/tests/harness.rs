@@ -112,6 +112,7 @@ pub fn create_setup(fixture: &Fixture, node: NodeId) -> NodeSetup {
         node,
         regions: Arc::default(),
         keys: fixture.node_keys[&node].clone(),
+        compresses_runs: false,
         recovery_nonce: NONCE,
         finalized: None,
         directory: chain.genesis_directory().clone(),

@@ -29,7 +29,7 @@ use self::queue::{Queue, QueuedBatch};
 pub(crate) use self::quorum::BASE_WINDOW_BYTES;
 use self::quorum::QuorumTracker;
 use self::selection::{Selection, create_manifest, reduce_to_limits};
-use self::stream::{OwnStream, Relays};
+use self::stream::{OwnStream, Relays, get_flush_delay};
 use self::surplus::Surpluses;
 use crate::acknowledgement::MIN_SIZE_LIMIT;
 use crate::context::Context;
@@ -41,9 +41,6 @@ use crate::{
     ProducerStatistics, StreamId, VerificationReport,
 };
 
-/// The bounds on the time for which a partial chunk waits for further batches.
-const MIN_FLUSH_DELAY: Duration = Duration::from_millis(3);
-const MAX_FLUSH_DELAY: Duration = Duration::from_millis(100);
 /// The streams together hold this many blocks of unexecuted batches.
 const BACKLOG_BLOCK_COUNT: usize = 3;
 /// They hold of one signer at most twice what the final blocks of this period have executed.
@@ -85,12 +82,12 @@ pub(crate) struct Producer {
 }
 
 impl Producer {
-    pub fn new(index: ProducerIndex, stream_key: SigningKey) -> Self {
+    pub fn new(index: ProducerIndex, stream_key: SigningKey, compresses_runs: bool) -> Self {
         Self {
             queue: Queue::default(),
             flush_at: Instant::default(),
             resume_at: Instant::default(),
-            stream: OwnStream::new(index, stream_key),
+            stream: OwnStream::new(index, stream_key, compresses_runs),
             quorum: QuorumTracker::default(),
             pool: Pool::default(),
             surpluses: Surpluses::default(),
@@ -121,7 +118,8 @@ impl Producer {
         if is_streamed || self.queue.contains_batch(&batch) || self.pool.is_executed(&batch) {
             return Ok(());
         }
-        let capacity_bytes = BASE_WINDOW_BYTES + self.quorum.get_bytes_per_s(self.stream.id);
+        let bytes_per_s = self.quorum.get_bytes_per_s(self.stream.id);
+        let capacity_bytes = BASE_WINDOW_BYTES + self.stream.estimate_batch_bytes(bytes_per_s);
         if !self.queue.has_capacity(&batch, capacity_bytes) {
             self.surpluses.record_refusal(context);
             context.counters.refused_batch_count += 1;
@@ -260,7 +258,8 @@ impl Producer {
             self.resume_at = context.now() + DEFERRAL_TIME;
             self.queue.resume_deferred();
         }
-        let min_bytes = if context.now() >= self.flush_at { 1 } else { MAX_CHUNK_BYTES };
+        let run_bytes = self.stream.estimate_batch_bytes(MAX_CHUNK_BYTES);
+        let min_bytes = if context.now() >= self.flush_at { 1 } else { run_bytes };
         self.send_queued_batches(context, store, min_bytes);
     }
 
@@ -302,11 +301,12 @@ impl Producer {
     fn take_run(&mut self, context: &Context) -> Vec<Arc<Batch>> {
         let mut batches = Vec::<Arc<Batch>>::new();
         let mut byte_count = 0;
+        let run_bytes = self.stream.estimate_batch_bytes(MAX_CHUNK_BYTES);
         let backlog_limit = self.get_backlog_limit(context);
         while let Some((turn, next)) = self.queue.peek_batch(|batch| {
             self.may_extend_backlog(context, batch.signer(), backlog_limit)
                 .then(|| self.surpluses.get_excess(context, batch))
-        }) && (batches.is_empty() || byte_count + next.encoded_length() <= MAX_CHUNK_BYTES)
+        }) && (batches.is_empty() || byte_count + next.encoded_length() <= run_bytes)
         {
             let queued = self.queue.take_batch(turn);
             if self.must_defer(context, &queued.batch, &batches) {
@@ -489,13 +489,4 @@ impl Producer {
             oldest_batch_age: context.now().duration_since(oldest_admission),
         }
     }
-}
-
-/// Returns how long a partial chunk waits: half of the time that is left to reach a far primary before
-/// the next slot. Fewer chunks cost every node fewer signatures and packets.
-fn get_flush_delay(context: &Context) -> Duration {
-    let slack = context
-        .get_time_to_next_slot()
-        .saturating_sub(context.directory.settings().network_delay());
-    (slack / 2).clamp(MIN_FLUSH_DELAY, MAX_FLUSH_DELAY)
 }

@@ -117,7 +117,7 @@ mod tests {
     fn list_remaining(signers: &[u16], block_limit: usize, signer_limit: usize) -> Vec<u64> {
         let fixture = Fixture::default();
         let key = &fixture.member_keys[&get_utility_name(0)];
-        let stream = OwnStream::new(ProducerIndex(0), key.clone()).id;
+        let stream = OwnStream::new(ProducerIndex(0), key.clone(), false).id;
         let create_candidate = |(&utility, index): (&u16, u64)| {
             let signer = get_utility_name(utility);
             let trades = vec![fixture.create_trade("t", 0, 1)];

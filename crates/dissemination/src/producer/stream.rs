@@ -14,11 +14,23 @@ use super::quorum::{QuorumTracker, get_round_trip};
 use crate::chunk::ChunkWriter;
 use crate::context::Context;
 use crate::store::{ChunkStore, Run, Stream};
-use crate::{Chunk, DataMessage, RelayDuty, StreamId, StreamStatus};
+use crate::{Chunk, DataMessage, MAX_CHUNK_BYTES, RelayDuty, StreamId, StreamStatus};
 
+/// The bounds on the time for which a partial chunk waits for further batches.
+const MIN_FLUSH_DELAY: Duration = Duration::from_millis(3);
+const MAX_FLUSH_DELAY: Duration = Duration::from_millis(100);
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// A group with fewer connected validators gains little from relays, so each member gets a copy.
 const MIN_RELAY_COUNT: usize = 4;
+
+/// Returns how long a partial chunk waits: half of the time that is left to reach a far primary before
+/// the next slot. Fewer chunks cost every node fewer signatures and packets.
+pub(super) fn get_flush_delay(context: &Context) -> Duration {
+    let slack = context
+        .get_time_to_next_slot()
+        .saturating_sub(context.directory.settings().network_delay());
+    (slack / 2).clamp(MIN_FLUSH_DELAY, MAX_FLUSH_DELAY)
+}
 
 pub(super) struct OwnStream {
     pub id: StreamId,
@@ -31,8 +43,8 @@ pub(super) struct OwnStream {
 }
 
 impl OwnStream {
-    pub fn new(producer: ProducerIndex, key: SigningKey) -> Self {
-        let writer = ChunkWriter::new(producer, key);
+    pub fn new(producer: ProducerIndex, key: SigningKey, compresses_runs: bool) -> Self {
+        let writer = ChunkWriter::new(producer, key, compresses_runs);
         Self {
             id: writer.id,
             writer,
@@ -63,6 +75,11 @@ impl OwnStream {
             let peers = context.peers().to_vec();
             context.send_message(peers, DataMessage::StreamStatus(self.create_status()));
         }
+    }
+
+    /// Estimates the length of the encoded batches that `payload_bytes` of chunks carry.
+    pub fn estimate_batch_bytes(&self, payload_bytes: usize) -> usize {
+        payload_bytes * self.writer.run_capacity_bytes / MAX_CHUNK_BYTES
     }
 
     pub fn has_unsent_chunk(&self) -> bool {

@@ -243,7 +243,7 @@ fn sign_block(height: u64, confirmation_count: u32, batches: Vec<Arc<Batch>>) ->
 fn repeated_batch_is_queued_once_and_a_final_block_removes_executed_and_expired_ones() {
     let mut context = create_context();
     let mut store = ChunkStore::default();
-    let mut producer = Producer::new(ProducerIndex(0), hinterland_types::Hash::ZERO.into());
+    let mut producer = Producer::new(ProducerIndex(0), hinterland_types::Hash::ZERO.into(), false);
     let [executed, expired, waiting] =
         [9, 1, 2].map(|expiry_slot| create_batch(0, 10, expiry_slot));
     for batch in [&executed, &expired, &waiting, &waiting] {
@@ -293,7 +293,7 @@ fn late_or_abandoned_full_block_halves_the_size_limit_until_a_larger_block_is_fi
 fn batch_counts_as_omitted_only_from_when_it_has_left_the_queue() {
     let mut context = create_context();
     let mut store = ChunkStore::default();
-    let mut producer = Producer::new(ProducerIndex(0), hinterland_types::Hash::ZERO.into());
+    let mut producer = Producer::new(ProducerIndex(0), hinterland_types::Hash::ZERO.into(), false);
     producer.advance(&mut context, &mut store);
     producer.submit_batch(&mut context, create_batch(0, 10, 9)).unwrap();
     assert_eq!(producer.find_omission_start(&store), None);
@@ -304,7 +304,7 @@ fn batch_counts_as_omitted_only_from_when_it_has_left_the_queue() {
 
 #[test]
 fn abandoned_block_restricts_its_producer_only_if_it_had_a_slot_for_its_repairs() {
-    let stream = OwnStream::new(ProducerIndex(1), hinterland_types::Hash::ZERO.into()).id;
+    let stream = OwnStream::new(ProducerIndex(1), hinterland_types::Hash::ZERO.into(), false).id;
     for (delay_ms, expected) in [(500, Reliance::Window), (501, Reliance::None)] {
         let mut context = create_context();
         let mut outcomes = Outcomes::default();

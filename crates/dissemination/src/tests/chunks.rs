@@ -103,3 +103,29 @@ fn overlapping_runs_do_not_decode_a_payload_again() {
         "the store grew from {first_bytes} to {store_bytes} bytes"
     );
 }
+
+#[test]
+fn producer_fits_more_batches_into_compressed_chunks_and_a_validator_assembles_them() {
+    let mut producer = TestNode::with_compression(&FIXTURE, PRODUCER, true);
+    let batches = Vec::from_iter((0..24).map(|label| create_batch(label, 100)));
+    for batch in &batches {
+        producer.data_path.submit_batch(batch.clone()).unwrap();
+        producer.run_for_ms(1);
+    }
+    producer.run_for_ms(200);
+    let mut validator = TestNode::new(&FIXTURE, PEER);
+    let mut chunk_ids = Vec::new();
+    for (recipient, message) in &producer.sent_messages {
+        match message {
+            DataMessage::Chunk(chunk, _) => chunk_ids.push(chunk.id()),
+            _ if *recipient == PEER => {}
+            _ => continue,
+        }
+        validator.deliver_message(PRODUCER, borsh::from_slice(&encode(message)).unwrap()).unwrap();
+    }
+    let ChunkId { stream, index: last_index } = *chunk_ids.last().unwrap();
+    assert!(last_index < 14, "last_index is {last_index}");
+    let block = sign_block(1, batches);
+    validator.deliver_manifest(&block, stream, &[(0, last_index + 1)]);
+    assert_eq!(validator.blocks, [block]);
+}
