@@ -70,16 +70,15 @@ pub struct IndexedBlock {
 
 impl IndexedBlock {
     pub fn new(block: BlockRef, results: &ResultTree, directory: &Directory) -> Self {
-        let mut bytes = Vec::new();
+        let encodings = results.encode_member_results(directory);
+        let mut bytes = Vec::with_capacity(encodings.iter().map(Vec::len).sum());
         let mut ranges = Vec::new();
-        for participant_index in 0..results.participant_count() {
-            let start = bytes.len();
-            results.append_member_results(directory, participant_index, &mut bytes);
-            if bytes.len() > start {
-                ranges.push((participant_index, start..bytes.len()));
+        for (participant_index, encoding) in encodings.iter().enumerate() {
+            if !encoding.is_empty() {
+                ranges.push((participant_index, bytes.len()..bytes.len() + encoding.len()));
+                bytes.extend_from_slice(encoding);
             }
         }
-        bytes.shrink_to_fit();
         let (tree, pages) = results.create_pages();
         let byte_count = bytes.len() + results.leaf_count() as usize * BYTES_PER_LEAF;
         Self { block, tree, pages, bytes, ranges, byte_count }

@@ -7,11 +7,14 @@ use foldhash::HashMap;
 
 use super::ResultTree;
 use super::layout::iter_batch_outcomes;
+use crate::results::flag_recipients;
 use crate::varint::{append_varint, decode_zigzag, encode_zigzag, read_varint};
 use crate::{
     Confirmation, Directory, Name, Outcome, ParticipantSummary, Price, Quantity, QuarterHour,
-    ResultRef, Trade, TradeRef, append_encoding,
+    ResolvedTrades, ResultRef, Trade, TradeIndexes, TradeRef, append_encoding,
 };
+
+const TYPICAL_ENTRY_BYTES: usize = 72;
 
 /// What one block holds for one participant.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -56,19 +59,18 @@ impl MemberResults {
     }
 }
 
-/// Names become their indexes in `directory`. The fields that vary least are adjacent, so that they
-/// compress together.
-fn append_confirmation(
-    output: &mut Vec<u8>,
-    directory: &Directory,
-    submitter: Name,
-    trade: TradeRef,
-) {
-    const VALIDATED: &str = "the names of an executed trade are in the directory";
-    for name in [submitter, *trade.buyer, *trade.seller] {
-        append_varint(output, directory.find_participant_index(name).expect(VALIDATED) as u128);
-    }
-    append_varint(output, directory.find_zone_index(*trade.zone).expect(VALIDATED) as u128);
+const VALIDATED: &str = "the names of an executed trade are in the directory";
+
+/// Returns the indexes in `directory` of the submitter, the buyer, the seller and the zone.
+fn find_name_indexes(directory: &Directory, submitter: Name, trade: TradeRef) -> [usize; 4] {
+    let [submitter, buyer, seller] = [submitter, *trade.buyer, *trade.seller]
+        .map(|name| directory.find_participant_index(name).expect(VALIDATED));
+    [submitter, buyer, seller, directory.find_zone_index(*trade.zone).expect(VALIDATED)]
+}
+
+/// The fields that vary least are adjacent, so that they compress together.
+fn append_confirmation(output: &mut Vec<u8>, name_indexes: [usize; 4], trade: TradeRef) {
+    name_indexes.into_iter().for_each(|index| append_varint(output, index as u128));
     append_varint(output, encode_zigzag(trade.quantity_mwh.0.into()));
     append_varint(output, encode_zigzag(trade.price_per_mwh.0.into()));
     append_encoding(output, &(trade.delivery_start, trade.duration_min, trade.trade_id_bytes()));
@@ -107,31 +109,61 @@ impl ResultTree {
         self.summaries.len()
     }
 
-    /// Appends what [`MemberResults::decode`] reads for the participant at `participant_index`, or
-    /// nothing if its results are empty. `directory` is that of the block or of a descendant.
-    pub fn append_member_results(
-        &self,
-        directory: &Directory,
-        participant_index: usize,
-        output: &mut Vec<u8>,
-    ) {
-        let summary = &self.summaries[participant_index];
-        let awaiting = self.iter_awaiting(participant_index);
-        if summary.is_empty() && awaiting.len() == 0 {
-            return;
-        }
-        append_encoding(output, summary);
-        let mut previous_index = 0;
-        for &leaf_index in self.get_participant_leaves(participant_index) {
-            let result = self.get_result(leaf_index).expect("the leaf holds a result");
-            append_varint(output, (leaf_index - previous_index).into());
-            append_encoding(output, &result.outcome);
-            append_confirmation(output, directory, result.submitter, result.trade);
-            previous_index = leaf_index;
-        }
-        awaiting.for_each(|(submitter, trade)| {
-            append_confirmation(output, directory, submitter, trade)
+    /// Returns what [`MemberResults::decode`] reads for each participant, or no bytes if its results
+    /// are empty. `directory` is that of the block or of a descendant.
+    pub fn encode_member_results(&self, directory: &Directory) -> Vec<Vec<u8>> {
+        let start_output = |(participant_index, summary): (usize, &ParticipantSummary)| {
+            let awaiting_count = self.iter_awaiting(participant_index).len();
+            let entry_count = summary.result_count as usize + awaiting_count;
+            let mut output = Vec::with_capacity(entry_count * TYPICAL_ENTRY_BYTES);
+            if !summary.is_empty() || awaiting_count > 0 {
+                append_encoding(&mut output, summary);
+            }
+            output
+        };
+        let mut outputs: Vec<_> = self.summaries.iter().enumerate().map(start_output).collect();
+        let leaves = self.results.map_result_leaves(
+            &self.batches,
+            |_, Confirmation { submitter, trade }| {
+                let trade = trade.to_ref();
+                (Outcome::Expired, find_name_indexes(directory, *submitter, trade), trade)
+            },
+            |_, batch| {
+                // The signer of a transaction need not be a participant.
+                let submitter = directory.find_participant_index(batch.signer());
+                let resolved = ResolvedTrades::new(batch.packed_trades(), directory);
+                move |index, outcome| {
+                    let TradeIndexes { buyer, seller, zone } = resolved.get_indexes(index);
+                    (
+                        outcome,
+                        [submitter.expect(VALIDATED), buyer, seller, zone],
+                        batch.get_trade(index),
+                    )
+                }
+            },
+        );
+        let mut leaf_index = self.results.get_first_result_index();
+        let mut previous_indexes = vec![0; outputs.len()];
+        let mut entry = Vec::new();
+        leaves.for_each(|(outcome, name_indexes @ [submitter, buyer, seller, _], trade)| {
+            entry.clear();
+            append_encoding(&mut entry, &outcome);
+            append_confirmation(&mut entry, name_indexes, trade);
+            for (index, is_recipient) in flag_recipients(submitter, outcome, [buyer, seller]) {
+                if let Some(output) = outputs.get_mut(index).filter(|_| is_recipient) {
+                    append_varint(output, (leaf_index - previous_indexes[index]).into());
+                    output.extend_from_slice(&entry);
+                    previous_indexes[index] = leaf_index;
+                }
+            }
+            leaf_index += 1;
         });
+        for (participant_index, output) in outputs.iter_mut().enumerate() {
+            for (submitter, trade) in self.iter_awaiting(participant_index) {
+                append_confirmation(output, find_name_indexes(directory, submitter, trade), trade);
+            }
+        }
+        outputs
     }
 
     /// Lists, by identity, the block's confirmations that await the participant at
