@@ -15,7 +15,7 @@ use crate::{Hash, Name, TradeId};
 
 /// The number of messages that are buffered, chosen to fit in the first-level cache.
 const GROUP_SIZE: usize = 128;
-const GROUP_BUFFER_LENGTH: usize = 2 * BLOCK_LEN * GROUP_SIZE;
+const TYPICAL_MESSAGE_LENGTH: usize = 2 * BLOCK_LEN;
 /// The longest message is the identity of a trade, with two names and a `trade_id` in UTF-8.
 const MAX_MESSAGE_LENGTH: usize =
     (2 * (1 + Name::MAX_LENGTH) + size_of::<u32>() + 4 * TradeId::MAX_CHARACTERS)
@@ -94,7 +94,8 @@ pub(crate) fn hash_values<T>(
     mut values: impl Iterator<Item = T>,
     write_message: impl Fn(&mut MessageWriter, T),
 ) -> impl Iterator<Item = Vec<Hash>> {
-    let mut buffer = vec![0; GROUP_BUFFER_LENGTH + MAX_MESSAGE_LENGTH];
+    let value_count = values.size_hint().1.map_or(GROUP_SIZE, |count| count.min(GROUP_SIZE));
+    let mut buffer = vec![0; value_count * TYPICAL_MESSAGE_LENGTH + MAX_MESSAGE_LENGTH];
     iter::from_fn(move || {
         let mut lengths = ArrayVec::<usize, GROUP_SIZE>::new();
         let mut start = 0;

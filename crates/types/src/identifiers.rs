@@ -177,7 +177,7 @@ impl_serde_as_text!(NodeId);
 impl_text_schema!(NodeId, r"(leader|producer|validator|archive)-\d+");
 
 /// The name of a participant, an auditor or a zone.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Name {
     /// Padded with zeros, so that comparisons and copies have a constant length.
     pub(crate) padded_bytes: [u8; Self::MAX_LENGTH],
@@ -210,6 +210,16 @@ impl Name {
         let mut padded_bytes = [0; Self::MAX_LENGTH];
         padded_bytes[..bytes.len()].copy_from_slice(bytes);
         Ok(Self { padded_bytes, length: bytes.len() as u8 })
+    }
+}
+
+/// Two overlapping integers hash faster than a slice. They determine `length`.
+impl std::hash::Hash for Name {
+    #[inline]
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        for half in [self.padded_bytes.first_chunk(), self.padded_bytes.last_chunk()] {
+            hasher.write_u128(u128::from_le_bytes(*half.expect("MAX_LENGTH is from 16 to 32")));
+        }
     }
 }
 

@@ -1,7 +1,8 @@
 //! The compression of block records. Both confirmations of a trade repeat its terms.
 
 use borsh::BorshDeserialize;
-use hinterland_types::{Block, encode};
+use hinterland_types::{Block, append_encoding};
+use lz4_flex::block::{compress_into, get_maximum_output_size};
 
 use super::record::RecordKey;
 
@@ -9,11 +10,30 @@ use super::record::RecordKey;
 /// replay. For longer blocks it costs more than it saves. See `journal/log.md`.
 const MAX_LENGTH: usize = 2 << 20;
 
-/// Returns `None` if `block` is too long to compress.
-pub fn compress_block(block: &Block) -> Option<(u32, Vec<u8>)> {
-    // The first comparison avoids encoding a long block twice.
-    let bytes = (block.count_payload_bytes() <= MAX_LENGTH).then(|| encode(block))?;
-    (bytes.len() <= MAX_LENGTH).then(|| (bytes.len() as u32, lz4_flex::block::compress(&bytes)))
+/// Reuses its buffers, because new ones of this size cost a page fault per 4 KiB.
+#[derive(Default)]
+pub struct BlockCompressor {
+    encoded: Vec<u8>,
+    compressed: Vec<u8>,
+}
+
+impl BlockCompressor {
+    /// Returns the encoded length and the compressed bytes, or `None` if `block` is too long.
+    pub fn compress_block(&mut self, block: &Block) -> Option<(u32, &[u8])> {
+        let Self { encoded, compressed } = self;
+        // This comparison avoids encoding a long block twice.
+        if block.count_payload_bytes() > MAX_LENGTH {
+            return None;
+        }
+        encoded.clear();
+        append_encoding(encoded, block);
+        (encoded.len() <= MAX_LENGTH).then(|| {
+            compressed.resize(compressed.len().max(get_maximum_output_size(encoded.len())), 0);
+            let length =
+                compress_into(encoded, compressed).expect("the buffer has the maximum size");
+            (encoded.len() as u32, &compressed[..length])
+        })
+    }
 }
 
 /// Decodes the start of the `payload` of a record with `key`.

@@ -11,7 +11,7 @@ use hinterland_types::{
     Block, BlockId, ChainId, Evidence, FinalizedBlock, Height, NodeId, SafetyRecord,
 };
 
-use super::compression::compress_block;
+use super::compression::BlockCompressor;
 use super::record::{Entry, Position, RecordKey};
 use super::recovery::{RecoveredLog, load_summary, recover_log};
 use super::segment::{LogLocation, Segment, Summary};
@@ -37,6 +37,7 @@ pub struct Store {
     safety_record: Option<SafetyRecord>,
     /// The sequence and the greatest height of the segment that pruning has last examined.
     oldest_segment: Option<(u32, Height)>,
+    compressor: BlockCompressor,
     is_poisoned: bool,
     _directory_lock: DirectoryLock,
 }
@@ -103,6 +104,7 @@ impl Store {
             unsynced_evidence: Vec::new(),
             safety_record: contents.safety_record.clone(),
             oldest_segment: None,
+            compressor: BlockCompressor::default(),
             is_poisoned: false,
             _directory_lock: directory_lock,
         };
@@ -265,12 +267,14 @@ impl Store {
         if let Some(&position) = self.unfinalized_blocks.get(&(height, block.id())) {
             return Ok(position);
         }
-        let compressed = compress_block(block);
+        let mut compressor = mem::take(&mut self.compressor);
+        let compressed = compressor.compress_block(block);
         let key = RecordKey::Block { height, is_compressed: compressed.is_some() };
         let position = match compressed {
             Some(payload) => self.append_record(key, &payload)?,
             None => self.append_record(key, block)?,
         };
+        self.compressor = compressor;
         self.unfinalized_blocks.insert((height, block.id()), position);
         Ok(position)
     }
