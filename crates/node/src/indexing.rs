@@ -7,7 +7,7 @@ use hinterland_api::Api;
 
 use crate::execution::StopSignal;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 /// The share of the time in which the thread works while no read has requested a block. Its waits for
 /// a processor count, so it takes less from a busy machine. See `journal/member-index.md`.

@@ -88,9 +88,11 @@ impl StorageThread {
         let mut gap_selector = GapSelector::default();
         let mut gap_check_at = Instant::now();
         let mut space_check_at = Instant::now();
+        let mut has_gap = true;
         let health = self.health.clone();
         loop {
-            match writes.recv_timeout(gap_check_at.saturating_duration_since(Instant::now())) {
+            let wake_at = if has_gap { gap_check_at } else { space_check_at };
+            match writes.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
                 Ok(first) => {
                     let group: Vec<_> = iter::once(first).chain(writes.try_iter()).collect();
                     if let Err(error) = health.time_write(|| self.commit_group(group)) {
@@ -108,7 +110,9 @@ impl StorageThread {
                 gap_check_at = Instant::now() + GAP_CHECK_INTERVAL;
                 self.metrics.missing_blocks.set(reader.count_missing_blocks());
                 let now = clock.read_time().monotonic;
-                if let Some(heights) = gap_selector.select_heights(now, &reader.list_gaps()) {
+                let gaps = reader.list_gaps();
+                has_gap = !gaps.is_empty();
+                if let Some(heights) = gap_selector.select_heights(now, &gaps) {
                     self.inbox.push_event(Event::BlocksMissing { heights });
                 }
             }
