@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hinterland_ledger::BlockTemplate;
 use hinterland_types::{Block, BlockHeader, BlockRef, NodeId, SignedHeader};
@@ -74,16 +75,17 @@ impl FallbackBlocks {
         replica: &Replica,
         demand: &mut Demand,
     ) {
-        let parent = self.parent;
+        let (parent, slot) = (self.parent, self.parent.slot.next());
         if let Some(producer) = context.node.as_producer()
             && !self.has_started_build
             && replica.tree().finalized() == parent
+            // Attempts would otherwise move the chain further ahead of a clock that was set back.
+            && context.poll_deadline(context.get_slot_deadline(slot, Duration::ZERO))
             && context.poll_deadline(replica.progress_at() + context.timing.fallback_build_delay)
         {
             self.has_started_build = true;
             let detail = format_args!("final height {}", parent.height);
             context.record_decision(Decision::Fallback(FallbackStep::BlockBuilt), detail);
-            let slot = parent.slot.next();
             let attempt = BlockHeader::FALLBACK_ATTEMPT;
             let template = BlockTemplate { parent, slot, producer, attempt, size_limit: 0 };
             demand.builds.push((template, Vec::new()));

@@ -390,14 +390,12 @@ impl Producer {
 
     /// Returns the index from which a block may include no run of the stream `id`.
     fn get_end_index(&self, context: &Context, slot: Slot, id: StreamId, stream: &Stream) -> u64 {
-        // A block that starts late has no time for repairs.
-        let late_at = context.chain.get_slot_start(slot) + context.get_network_delay() * 3;
         let own_reliance = (id == self.stream.id).then_some(Reliance::Window);
         let mut remaining_bytes =
             match own_reliance.unwrap_or(self.outcomes.get_reliance(context.now())) {
                 Reliance::None => return 0,
                 Reliance::QuorumPosition => 0,
-                Reliance::Window if context.time.wall >= late_at => 0,
+                Reliance::Window if self.quorum.is_late(context, slot) => 0,
                 Reliance::Window => self.quorum.get_inclusion_bytes(context, id, stream),
             };
         let first_excess =

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hinterland_types::clock::Instant;
-use hinterland_types::{NodeId, Role};
+use hinterland_types::{NodeId, Role, Slot};
 
 use crate::acknowledgement::MAX_ACKNOWLEDGEMENT_DELAY;
 use crate::context::Context;
@@ -223,6 +223,13 @@ impl QuorumTracker {
         let fill_time_ms = BASE_WINDOW_BYTES / 2 * 1_000 / self.iter_rates().sum::<usize>().max(1);
         let fill_time = Duration::from_millis(fill_time_ms as u64);
         fill_time.min(MAX_ACKNOWLEDGEMENT_DELAY).max(context.get_acknowledgement_period())
+    }
+
+    /// Returns whether a block of `slot` that starts now has no time for repairs. At a low rate they are
+    /// short, and the quorum positions are too old to limit a block.
+    pub fn is_late(&self, context: &Context, slot: Slot) -> bool {
+        context.time.wall >= context.chain.get_slot_start(slot) + context.get_network_delay() * 3
+            && self.estimate_report_interval(context) == context.get_acknowledgement_period()
     }
 
     pub fn replay_capacity(&self) -> Option<u32> {

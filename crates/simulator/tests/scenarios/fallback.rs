@@ -283,3 +283,18 @@ fn chain_continues_from_any_term() -> TestResult {
     }
     Ok(())
 }
+
+/// A block's timestamp must exceed its parent's, and must not be in the future.
+#[test]
+fn setting_all_clocks_back_stalls_the_chain_for_no_longer_than_they_were_ahead() -> TestResult {
+    let mut cluster = start_cluster(create_config(4))?;
+    let nodes = list_nodes(0..3, 0..7, 0..4);
+    for offset_ms in [20_000, 10_000] {
+        nodes.iter().for_each(|&node| cluster.set_clock_offset(node, offset_ms));
+        cluster.run_for_ms(20_000)?;
+    }
+    let mut blocks = cluster.final_blocks().iter().filter(|entry| entry.finalized_at > 24 * SECOND);
+    let resumed_at = blocks.find(|entry| !entry.block.header().is_fallback()).unwrap().finalized_at;
+    assert!(resumed_at < 35 * SECOND, "resumed_at is {resumed_at:?}");
+    Ok(())
+}

@@ -94,3 +94,36 @@ fn change_of_leader_costs_a_producer_that_takes_450_ms_no_slot() -> TestResult {
     }
     Ok(())
 }
+
+/// At this rate validators acknowledge only every 200 ms.
+#[test]
+fn backup_of_a_mute_primary_takes_the_few_batches_that_are_unacknowledged() -> TestResult {
+    let config = ClusterConfig { load: NO_LOAD, ..create_config(4) };
+    let mut cluster = start_cluster(config.with_fault([producer(0)], Fault::Mute))?;
+    // Slot 7 of producer-0 is overdue at 4,150 ms.
+    cluster.run_for_ms(960)?;
+    cluster.set_interceptor(|Envelope { message, .. }| {
+        (!matches!(message, Message::Data(DataMessage::Acknowledgement(_))))
+            .then_some(Duration::ZERO)
+    });
+    let profile = ClientProfile { producers: Some(vec![ProducerIndex(1)]), ..Default::default() };
+    (0..4).for_each(|participant| cluster.set_client_profile(participant, profile.clone()));
+    cluster.add_burst(&Market::new(0..4, 0), 5);
+    cluster.run_for_ms(400)?;
+    let header = cluster.final_blocks()[6].block.header();
+    assert_eq!((header.slot, header.confirmation_count), (Slot(7), 10));
+    Ok(())
+}
+
+#[test]
+fn no_slot_is_missed_when_the_leader_and_six_producers_pause_at_once() -> TestResult {
+    for offset_ms in (0..500).step_by(50) {
+        let mut cluster = start_cluster(create_config(4))?;
+        cluster.run_for_ms(offset_ms)?;
+        let nodes = list_nodes(0..1, 0..6, 0..0);
+        nodes.iter().for_each(|&node| cluster.pause_process(node));
+        cluster.run_for_ms(6_000)?;
+        assert_slots_filled(&cluster, &nodes);
+    }
+    Ok(())
+}
