@@ -26,6 +26,8 @@ const ACKNOWLEDGEMENT_MARGIN: Duration = Duration::from_millis(50);
 const BACKLOG_MARGIN: Duration = Duration::from_secs(1);
 /// Added to the timeout in a busy network, where an acknowledgement queues behind chunks and feeds.
 const BUSY_MARGIN: Duration = Duration::from_millis(120);
+/// The least spare time of a route through a distant producer.
+const QUEUE_MARGIN: Duration = Duration::from_millis(15);
 /// The time that a producer and a relay take to pass a batch on, without the network's delay.
 const FORWARDING_MARGIN: Duration = Duration::from_millis(10);
 /// Covers the timer's resolution of 1 ms, and the queue that forms when every client flushes at once.
@@ -127,7 +129,8 @@ impl Router {
     }
 
     /// Selects one of the `candidates` that has capacity. Just before a slot only near producers are in
-    /// time, so bulk traffic spares their links while a distant one leaves time for a retransmission.
+    /// time, so bulk traffic spares their links while more distant ones leave time for a retransmission.
+    /// Later it goes to any that is in time. Other traffic takes the fastest route.
     pub fn select_producer(
         &self,
         mut candidates: Vec<ProducerIndex>,
@@ -136,17 +139,27 @@ impl Router {
     ) -> Option<ProducerIndex> {
         let is_near = self.create_near_filter(&candidates);
         candidates.retain(|&producer| self.get_state(producer).has_capacity());
-        let (near, mut distant): (Vec<_>, Vec<_>) =
-            candidates.iter().partition(|&&producer| is_near(producer));
-        distant.retain(|&producer| {
-            let round_trip_count = 1 + get_further_round_trips(confirmation_count);
+        let is_in_time = |producer, retransmission_count: u32| {
+            let round_trip_count =
+                retransmission_count + get_further_round_trips(confirmation_count);
             let margin = self.get_round_trip(producer) * round_trip_count;
-            self.get_route_time(producer, self.get_primary(target.slot)) + margin < target.time_left
-        });
-        let is_bulk = target.is_busy || confirmation_count == MAX_BATCH_CONFIRMATIONS;
-        let preferred =
-            [distant, near].into_iter().find(|producers| is_bulk && !producers.is_empty());
-        let preferred = preferred.unwrap_or_else(|| self.list_fastest(&candidates));
+            self.get_route_time(producer, self.get_primary(target.slot)) + margin.max(QUEUE_MARGIN)
+                < target.time_left
+        };
+        let (near, distant): (Vec<_>, Vec<_>) =
+            candidates.iter().partition(|&&producer| is_near(producer));
+        let mut preferred = Vec::new();
+        if target.is_busy || confirmation_count == MAX_BATCH_CONFIRMATIONS {
+            let list_in_time =
+                |count| Vec::from_iter(distant.iter().copied().filter(|&p| is_in_time(p, count)));
+            preferred = list_in_time(1);
+            if preferred.len() <= near.len() {
+                preferred = [list_in_time(0), near].concat();
+            }
+        }
+        if preferred.is_empty() {
+            preferred = self.list_fastest(&candidates);
+        }
         preferred.choose(&mut rand::rng()).copied()
     }
 
