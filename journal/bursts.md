@@ -53,3 +53,18 @@ three runs gave 757, 761 and 864 ms, at load averages of 22 to 32.
 It did not help 200,000 two-sided trades on a saturated host. At a load average of 75 the others' p99 was 1.8 to 2.7 s, and 2.1 s in one run without it. Once blocks exceed
 10,000 confirmations, clients use all producers, and their batches missed up to three blocks behind 0.5 MB of unacknowledged chunks.
 After the streams' queues had been shortened, that case gave 780, 668 and 684 ms, and the resubmissions 1,114, 737 and 786 ms, at load averages of 97, 71 and 54.
+
+## On an idle machine
+
+The misses came from the busy host. On 32 idle vCPU, `resubmission:50000` left the others' p99 at 701, 761 and 719 ms, and `two-sided:200000` at 605 ms.
+These are single runs of `hinterland-scenarios benchmark NAME --validators 32 --duration-s 20`, on the `ordinary` network:
+
+| Benchmark | Others' p99 (ms) | Last receipt of the burst (ms) | Its limit (ms) |
+|---|---|---|---|
+| `burst-small` | 821 | 1,611 | 2,598 |
+| `burst-large` | 1,022 | 3,119 | 5,895 |
+| `burst-resubmitted` | 1,021 | 6,599 | 5,895 |
+
+We blamed that miss on the fetch of the original results, which asks two more validators every 250 ms. Starting at a near validator, and asking no other during
+the transfer, gave 9,249 ms in one run on a somewhat slower machine, and was dropped. The busiest validator's traffic and the median of 270 to 300 ms from seal to final did not fall.
+The likelier limit is the signer's quarter of the replay capacity, at the threefold cost of a duplicate.

@@ -31,14 +31,14 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 | A third of the relays that forward each chunk late raise p99 to about 3 s at 3,000 trades/s | [Simulator](saturation.md#relays-that-imitate-a-queue) |
 | A member that confirms other trades, and withholds those with one counterparty, limits that one to 1/64 of the blocks in an overload | [Reasoning](saturation.md#pacing-counterparties) |
 | Links of 10 Mbit/s collapse under seven saturated streams | [Simulator](data-path-findings.md#saturated-links-made-every-block-later-than-the-last), not measured again |
-| Eight processes that resubmit a settled file raised the other parties' p99 above 800 ms in two of six runs at one site, to 864 and 1,114 ms | [Loopback](bursts.md#limiting-what-the-streams-hold-of-one-signer), on a busy host |
+| A resubmission of 200,000 trades on the `ordinary` network takes 6.6 s or more, against a target of 5.9 s | [32 validators](bursts.md#on-an-idle-machine) |
 | `load-step` misses on the `ordinary` network: after one late block at 30,000 trades/s, every producer builds, blocks are abandoned and receipts take 23 to 78 s | Five runs with 10 validators on a busy host. It passes on loopback |
 | One-core validators behind tunnels have not carried 30,000 trades/s | [Separate machines](flow-control.md#what-limited-it-at-30000-tradess) |
 | With 1,000 validators on 986 machines, 30,000 trades/s collapse, and 3,000 have a p99 of up to 1.8 s. The return of a region has not been run since its two fixes | [Separate machines](thousand-validators.md#one-validator-per-machine) |
 | 60,000 trades/s collapse on one-core validators whose memory is touched for the first time | [Separate machines](slow-relays.md#a-confounder) |
 | `load-step` with 20 nodes on four cores has a gap of 9.4 s and 15 terms, against P5 | One run at `5bddf60`, not diagnosed |
 | At 3,000 trades/s, p99 is 788 ms on the `ordinary` network and over 900 ms on `poor`. It was about 735 and 800 ms before the changes for saturated links | [Emulated network](one-machine-limits.md#healthy-streams-counted-as-congested) |
-| 30,000 trades/s from one region overload its producers' links on the `poor` network | [68 validators](one-machine-limits.md#30000-tradess-on-the-poor-network) |
+| 30,000 trades/s from one region have a p99 of up to 1.1 s on the `poor` network, and of 3.5 s in the first 2 s after an idle period | [56 validators](one-region-load.md#what-remains) |
 | At 30,000 trades/s a validator uses nearly twice the CPU of release 0.1.0 | [Loopback](one-machine-limits.md#the-cpu-of-a-validator-has-doubled) |
 | The send buffers of 32 and 64 KiB may not be the best | They were compared with unlimited ones only on an overloaded host |
 
@@ -47,7 +47,7 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 | Defect | Evidence |
 |---|---|
 | Open items have no proof, so two colluding nodes can falsify them | Reading |
-| A directory and a proven statement's frame are decoded before they are verified | [Reading](protocol-review.md#left-open-in-release-010) |
+| A directory is decoded before it is verified | [Reading](protocol-review.md#left-open-in-release-010) |
 
 ## Members and storage
 

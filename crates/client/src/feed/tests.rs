@@ -228,6 +228,24 @@ async fn finds_a_node_that_is_ahead_when_every_node_is_distant() {
 }
 
 #[tokio::test]
+async fn waits_for_a_late_frame_as_long_as_the_move_to_a_distant_node_would_take() {
+    let fixture = Fixture::default();
+    let (status, frame) = (encode_status(&fixture.chain, Height(1)), create_frame(&fixture, 50));
+    let chain = || fixture.chain.clone();
+    let slow_reader =
+        connect_to_mock(chain(), Duration::from_secs(2), move |_| frame.clone()).await;
+    let node = NodeId::new(Role::Producer, 0);
+    let body = slow_reader.transport().send_request(node, "/v1/feed", None, Payload::None).await;
+    let duration = Duration::from_secs(20);
+    let reader = connect_to_mock(chain(), Duration::ZERO, move |_| status.clone()).await;
+    let nodes = reader.transport().list_nodes(&FEED_ROLES, 0);
+    let round_trips = nodes.into_iter().map(|node| (node, duration)).collect();
+    let mut feed = Feed { reader, ..create_feed(&fixture, round_trips) };
+    let _ = feed.follow_node(OpenFeed { node, body: body.unwrap(), duration }).await;
+    assert_eq!(feed.next_height, Height(2));
+}
+
+#[tokio::test]
 async fn a_long_round_trip_does_not_extend_the_timeout_between_frames() {
     let chain = Fixture::default().chain;
     let hour = Duration::from_secs(3_600);

@@ -101,19 +101,28 @@ fn light_traffic_goes_to_the_near_producers_in_time_for_a_distant_primary() {
 
 #[test]
 fn a_busy_network_gets_steady_flushes_that_use_distant_producers_while_there_is_time() {
-    for (validator_count, block_size, slot_count) in [(4, 30_000, 60), (400, 3_000, 5)] {
+    for (validator_count, block_size, slot_count) in [(4, 30_000, 200), (400, 3_000, 5)] {
         let config = FixtureConfig { validator_count, ..Default::default() };
         let mut harness = Harness::with_config(config, 1_000);
         harness.set_near_producers(&[1, 5]);
         let slots = 2..2 + slot_count;
-        let sent = Vec::from_iter(slots.flat_map(|slot| run_slot(&mut harness, slot, block_size)));
+        let mut sent = Vec::new();
+        for slot in slots {
+            for batch @ (lead_ms, producer, _) in run_slot(&mut harness, slot, block_size) {
+                let route_ms = if u64::from(producer) == slot % 7 { 59 } else { 109 };
+                assert!(
+                    [1, 5].contains(&producer) || lead_ms > route_ms,
+                    "{batch:?} in slot {slot}"
+                );
+                sent.push(batch);
+            }
+        }
         assert!(
             sent.iter().filter(|sent| sent.0 > 335).count() >= slot_count as usize,
             "batches {sent:?}"
         );
-        let (early, late): (Vec<_>, Vec<_>) = sent.into_iter().partition(|sent| sent.0 > 124);
-        assert!(slot_count < 60 || collect_producers(early).len() == 7);
-        assert!(collect_producers(late).iter().all(|producer| [1, 5].contains(producer)));
+        sent.retain(|sent| (110..174).contains(&sent.0));
+        assert!(slot_count < 200 || collect_producers(sent).len() == 7);
     }
 }
 
