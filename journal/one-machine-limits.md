@@ -50,7 +50,7 @@ Fewer validators are no substitute on `poor` or near the links' capacity. Each T
 ## 30,000 trades/s on the poor network
 
 With 68 validators, p99 was 8.0 s. All clients are in one region, whose two producers each carry 31% of the bytes. Eight copies of that are 64 Mbit/s on a link of 100, and more
-shortly before a slot, when only near producers are in time. The prototype spread the load evenly.
+shortly before a slot, when only near producers are in time. The prototype spread the load evenly. [The feeds were the other half of the cause](one-region-load.md).
 
 ## Short block intervals
 
