@@ -20,6 +20,10 @@ pub(crate) struct Producer {
     request: Option<BuildRequest>,
     /// The slot of the latest request, answered or not.
     requested_slot: Slot,
+    /// The slots of its latest block that `is_overdue` has limited, and of its latest final one. No two
+    /// final ones in a row are limited, or a faulty leader could keep all blocks small.
+    limited_slot: Option<Slot>,
+    final_slot: Slot,
     is_building: bool,
     request_limiter: RateLimiter<Term>,
     /// The `attempt` of the latest build. It starts at a random value, so that a producer that
@@ -37,6 +41,8 @@ impl Producer {
             index,
             request: None,
             requested_slot: Slot(0),
+            limited_slot: None,
+            final_slot: Slot(0),
             is_building: false,
             request_limiter: RateLimiter::default(),
             attempt: u32::from_le_bytes(nonce.0.as_chunks().0[0]),
@@ -85,6 +91,7 @@ impl Producer {
 
     pub fn handle_final_block(&mut self, context: &Context, block: &Block) {
         if block.header().producer == self.index && !block.batches().is_empty() {
+            self.final_slot = block.header().slot;
             self.waiting_since = context.now.monotonic;
         }
     }
@@ -119,10 +126,12 @@ impl Producer {
         }
         self.attempt = self.attempt.wrapping_add(1) % BlockHeader::FALLBACK_ATTEMPT;
         self.is_building = true;
+        let is_limited = is_overdue && self.limited_slot != Some(self.final_slot);
+        self.limited_slot = is_limited.then_some(slot).or(self.limited_slot);
         let ancestors = Vec::from_iter(tree.iter_ancestors(get_key(parent)).map(|e| &*e.block));
         let Self { index: producer, attempt, .. } = *self;
         let template = BlockTemplate { parent, slot, producer, attempt, size_limit: u32::MAX };
-        demand.builds.push((template, context.data.select_batches(slot, &ancestors, is_overdue)));
+        demand.builds.push((template, context.data.select_batches(slot, &ancestors, is_limited)));
     }
 
     /// Returns the request that the leader is about to send, if this producer's slot has started.

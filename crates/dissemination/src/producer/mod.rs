@@ -438,13 +438,13 @@ impl Producer {
                 }
             }
         }
-        let capacity = self.quorum.replay_capacity().unwrap_or(0);
-        let signer_limit =
-            (capacity / SIGNER_SHARE_DIVISOR).max(context.chain.parameters().base_block_size);
+        let base_block_size = context.chain.parameters().base_block_size;
+        let capacity = self.quorum.replay_capacity().unwrap_or(base_block_size);
+        let signer_limit = (capacity / SIGNER_SHARE_DIVISOR).max(base_block_size);
         let mut size_limit = self.get_size_limit(context, ancestors);
         if is_overdue {
-            size_limit =
-                size_limit.min(capacity as usize / context.chain.count_nodes(Role::Producer));
+            let share = capacity as usize / context.chain.count_nodes(Role::Producer);
+            size_limit = size_limit.min(share.max(MIN_SIZE_LIMIT as usize));
         }
         let is_full = reduce_to_limits(&mut candidates, size_limit, signer_limit as usize);
         // The first stream rotates by slot, so that no producer's clients always execute first.

@@ -30,6 +30,14 @@ fn record_built_blocks(
     blocks
 }
 
+/// Returns a cluster with `SLOW_REPLAY` and 6,000 confirmations per slot.
+fn start_busy_cluster(config: ClusterConfig) -> Result<Cluster, Violation> {
+    let config = ClusterConfig { participant_count: 24, load: NO_LOAD, ..config };
+    let mut cluster = start_cluster(config.with_fault((0..4).map(validator), SLOW_REPLAY))?;
+    cluster.add_market(Market::new(0..24, 6_000));
+    Ok(cluster)
+}
+
 /// Batches queue for 250 ms on every link, and each block of one slot is delayed by 700 ms.
 #[test]
 fn at_most_one_backup_builds_after_a_slot_in_which_every_producer_was_late() -> TestResult {
@@ -54,10 +62,7 @@ fn at_most_one_backup_builds_after_a_slot_in_which_every_producer_was_late() -> 
 
 #[test]
 fn backups_of_an_overdue_slot_together_build_no_more_than_a_quorum_replays_in_time() -> TestResult {
-    let config = ClusterConfig { participant_count: 24, load: NO_LOAD, ..create_config(4) };
-    let config = config.with_fault((0..4).map(validator), SLOW_REPLAY);
-    let mut cluster = start_cluster(config.with_fault([producer(0)], Fault::Mute))?;
-    cluster.add_market(Market::new(0..24, 6_000));
+    let mut cluster = start_busy_cluster(create_config(4).with_fault([producer(0)], Fault::Mute))?;
     let blocks = record_built_blocks(&mut cluster, |_| Duration::ZERO);
     cluster.run_for_ms(3_000)?;
     let siblings = blocks.take().into_values().max_by_key(BTreeMap::len).unwrap();
@@ -125,5 +130,29 @@ fn no_slot_is_missed_when_the_leader_and_six_producers_pause_at_once() -> TestRe
         cluster.run_for_ms(6_000)?;
         assert_slots_filled(&cluster, &nodes);
     }
+    Ok(())
+}
+
+#[test]
+fn leader_that_calls_every_slot_overdue_limits_at_most_every_second_block() -> TestResult {
+    let config = ClusterConfig { scripted_nodes: vec![leader(0)], ..create_config(4) };
+    let mut cluster = start_busy_cluster(config)?;
+    let (sender, requests) = std::sync::mpsc::channel();
+    cluster.set_interceptor(move |Envelope { recipient, message, .. }| match message {
+        Message::BuildRequest(request) if !request.is_overdue => {
+            sender.send((recipient, *request)).ok().and(None)
+        }
+        _ => Some(Duration::ZERO),
+    });
+    while cluster.now() < 15 * SECOND {
+        cluster.run_for_ms(5)?;
+        for (recipient, mut request) in requests.try_iter() {
+            request.is_overdue = true;
+            cluster.inject_message(leader(0), recipient, Message::BuildRequest(request));
+        }
+    }
+    let blocks = cluster.final_blocks().iter().rev().take(14);
+    let sizes = Vec::from_iter(blocks.map(|entry| entry.block.header().confirmation_count));
+    assert_eq!(sizes.iter().filter(|&&size| size < 5_000).count(), 7, "{sizes:?}");
     Ok(())
 }
