@@ -86,9 +86,11 @@ pub fn create_valid_steps() -> Vec<Step> {
     let chunks: Vec<_> = batches.chunks(2).flat_map(write_run).collect();
     let batch_keys = batches.iter().map(|batch| (batch.id(), batch.signature())).collect();
     let index = PayloadIndex { header: header.clone(), batch_keys, batches: Vec::new() };
-    let ranges = vec![ChunkRange { stream: stream.id(), indexes: 0..2, inclusions: vec![7] }];
-    let item = Item::Batches(get_key(block), vec![0, 1, 2]);
     let digest = FIXTURE.chain.compute_digest(chunks[1].header()).truncate();
+    let range =
+        ChunkRange { stream: stream.id(), indexes: 0..2, last_digest: digest, inclusions: vec![7] };
+    let ranges = vec![range];
+    let item = Item::Batches(get_key(block), vec![0, 1, 2]);
     let positions = vec![(stream.id(), Position { chunk_count: 2, digest })];
     let acknowledgement = Acknowledgement { positions, replay_capacity: 1_000 };
 

@@ -290,7 +290,7 @@ impl Assembler {
     }
 }
 
-/// Returns `None` if the manifest is malformed or names an unknown stream.
+/// Returns `None` if the manifest is malformed, or names an unknown stream or another version of one.
 fn list_missing_chunks(store: &ChunkStore, manifest: &Manifest) -> Option<BTreeSet<ChunkId>> {
     let mut missing = BTreeSet::new();
     let mut end_indexes = BTreeMap::new();
@@ -298,6 +298,10 @@ fn list_missing_chunks(store: &ChunkStore, manifest: &Manifest) -> Option<BTreeS
         let chunks = &store.streams.get(&range.stream)?.chunks;
         let previous_end = end_indexes.insert(range.stream, range.indexes.end).unwrap_or(0);
         if range.indexes.is_empty() || range.indexes.start < previous_end {
+            return None;
+        }
+        let last = chunks.get(&(range.indexes.end - 1));
+        if last.is_some_and(|last| last.digest.truncate() != range.last_digest) {
             return None;
         }
         for index in range.indexes.clone().filter(|index| !chunks.contains_key(index)) {

@@ -43,7 +43,7 @@ pub struct Setup<'a> {
 /// [`Self::advance`], and takes every output with [`Self::poll_output`].
 pub struct Dissemination {
     context: Context,
-    store: ChunkStore,
+    pub(crate) store: ChunkStore,
     relay: Relay,
     verifier: Verifier,
     assembler: Assembler,
@@ -173,7 +173,10 @@ impl Dissemination {
             None if id.index < stream.first_needed && !self.fetcher.is_missing(&item) => {
                 return Ok(());
             }
-            None if chunk.verify(&self.context.chain) => self.store_chunk(chunk),
+            None if chunk.verify(&self.context.chain) => {
+                self.fetcher.record_response(sender);
+                self.store_chunk(chunk);
+            }
             None => return Err(DataError::for_chunk(id)),
         }
         let Some(stored) = self.store.find_chunk_mut(id) else { return Ok(()) };

@@ -4,7 +4,7 @@
 //! rest. An item's *origins* are the nodes outside the group that should hold it. The members ask
 //! them one after another, so that an item which the whole group lacks crosses to it only a few times.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hinterland_types::clock::Instant;
@@ -22,8 +22,6 @@ const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 /// Beyond this many attempts an item probably does not exist, and the later ones of its stream or
 /// block wait for it. Otherwise a producer could make every node poll for chunks that it only names.
 const MAX_CONCURRENT_ATTEMPTS: u32 = 6;
-/// How long other peers are preferred to one that has not answered.
-const AVOIDANCE_TIME: Duration = Duration::from_secs(2);
 /// The most peers that are asked for a payload index at once. A third of them may never answer.
 const MAX_FAN_OUT: usize = 8;
 /// A pass is followed by a pause of 1 ms per this many items. That is about 100 times their processor
@@ -38,6 +36,8 @@ struct Request {
     attempt_count: u32,
     origin_attempt_count: usize,
     was_origin_asked_last: bool,
+    /// When this member may first ask an origin.
+    turn_at: Instant,
     /// The peers that have yet to answer the latest attempt.
     pending_peers: Vec<NodeId>,
     /// When they are overdue or, if there is none, when the next attempt is due.
@@ -63,7 +63,8 @@ pub(crate) struct Fetcher {
     deadline: Option<Instant>,
     paused_until: Instant,
     pub reordering: ReorderingEstimator,
-    avoidance_expiries: BTreeMap<NodeId, Instant>,
+    /// The peers that have supplied a new chunk or an answer since they last left a request unanswered.
+    responsive_peers: BTreeSet<NodeId>,
     random: ChaCha8Rng,
 }
 
@@ -74,9 +75,13 @@ impl Fetcher {
             deadline: None,
             paused_until: Instant::default(),
             reordering: ReorderingEstimator::default(),
-            avoidance_expiries: BTreeMap::new(),
+            responsive_peers: BTreeSet::new(),
             random: ChaCha8Rng::from_seed(seed.0),
         }
+    }
+
+    pub fn record_response(&mut self, sender: NodeId) {
+        self.responsive_peers.insert(sender);
     }
 
     pub fn is_missing(&self, item: &Item) -> bool {
@@ -106,9 +111,14 @@ impl Fetcher {
         let Some(request) = self.requests.get_mut(item) else { return };
         if request.pending_peers == [sender] {
             let backoff = INITIAL_BACKOFF * (1 << (request.attempt_count - 1).min(5));
-            request.due_at = if request.announcers.is_empty() { now + backoff } else { now };
+            let mut retry_at = now + backoff;
+            if now < request.turn_at {
+                retry_at = retry_at.min(request.turn_at);
+            }
+            request.due_at = if request.announcers.is_empty() { retry_at } else { now };
         }
         request.pending_peers.retain(|&peer| peer != sender);
+        self.record_response(sender);
     }
 
     /// Forgets `item`, which has arrived. Returns since when it was missing, and whether a peer has been
@@ -160,7 +170,7 @@ impl Fetcher {
             }
             if now >= request.due_at {
                 for peer in std::mem::take(&mut request.pending_peers) {
-                    self.avoidance_expiries.insert(peer, now + AVOIDANCE_TIME);
+                    self.responsive_peers.remove(&peer);
                 }
                 request.due_at = request.due_at.max(request.missing_since + demand.delay);
             }
@@ -191,11 +201,13 @@ impl Fetcher {
         let origins: Vec<_> =
             demand.origins.iter().copied().filter(|&o| context.is_connected(o)).collect();
         let origin = origins.get(request.origin_attempt_count % origins.len().max(1)).copied();
-        let turn_at =
-            request.missing_since + demand.delay + network_delay / 4 * get_rank(context, item);
+        // Nobody announces batches, so a member that polls in vain must wait for its own turn.
+        let turn_interval = network_delay / if matches!(item, Item::Batches(..)) { 8 } else { 4 };
+        request.turn_at =
+            request.missing_since + demand.delay + turn_interval * get_rank(context, item);
         // What a producer lacks at its slot misses the block.
-        let is_turn =
-            context.node.role == Role::Producer || (request.attempt_count > 0 && now >= turn_at);
+        let is_turn = context.node.role == Role::Producer
+            || (request.attempt_count > 0 && now >= request.turn_at);
         let is_origin_due = is_turn && !request.was_origin_asked_last;
         request.announcers.retain(|&announcer| context.is_connected(announcer));
         let mut peers = match (item, request.announcers.pop()) {
@@ -229,9 +241,10 @@ impl Fetcher {
         *counter += 1;
         let round_trip =
             if peers.iter().all(is_near) { network_delay / 2 } else { network_delay * 5 / 2 };
+        // An answer bypasses the queue of relayed chunks, and only shares the link with it.
+        let queue_delay = self.reordering.get_repair_delay() / 4;
         let factor = 1 + (request.attempt_count / 4).min(3);
-        request.due_at =
-            now + (round_trip + transfer_time + self.reordering.get_repair_delay()) * factor;
+        request.due_at = now + (round_trip + transfer_time + queue_delay) * factor;
         request.pending_peers.clone_from(&peers);
         context.send_message(peers, DataMessage::Request(item.clone()));
     }
@@ -244,10 +257,10 @@ impl Fetcher {
         includes_other_groups: bool,
     ) -> Vec<NodeId> {
         let peers = if includes_other_groups { context.peers() } else { context.group_peers() };
-        self.avoidance_expiries.retain(|_, expiry| context.now() < *expiry);
-        let is_responsive = |peer: &NodeId| !self.avoidance_expiries.contains_key(peer);
+        let is_responsive = |peer: &NodeId| self.responsive_peers.contains(peer);
         let mut candidates = peers.to_vec();
-        if peers.iter().any(is_responsive) {
+        // Up to a third may be faulty peers that answer at once and refuse every item.
+        if peers.iter().filter(|peer| is_responsive(peer)).count() > peers.len() / 3 {
             candidates.retain(is_responsive);
         }
         candidates.sample(&mut self.random, count).copied().collect()

@@ -22,6 +22,8 @@ pub struct Manifest {
 pub struct ChunkRange {
     pub stream: StreamId,
     pub indexes: Range<u64>,
+    /// The first 16 bytes of the digest of the last chunk, which reveal another version of the stream.
+    pub last_digest: u128,
     /// One bit per batch of those runs, least significant first, set if the block includes it.
     pub inclusions: Vec<u8>,
 }

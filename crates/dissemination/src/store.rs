@@ -56,6 +56,7 @@ impl StoredChunk {
 pub(crate) struct Run {
     pub stream: StreamId,
     pub indexes: Range<u64>,
+    pub last_digest: Hash,
     pub batches: Vec<Arc<Batch>>,
 }
 
@@ -124,7 +125,12 @@ impl Stream {
             let payloads = Vec::from_iter(chunks.map(|(_, stored)| &stored.chunk.payload[..]));
             decode_run(&payloads.concat(), last.chunk.header().is_compressed)
         });
-        let run = Run { stream: header.id.stream, indexes, batches: batches.clone() };
+        let run = Run {
+            stream: header.id.stream,
+            indexes,
+            last_digest: last.digest,
+            batches: batches.clone(),
+        };
         let memory_bytes: usize = run.batches.iter().map(|batch| estimate_bytes(batch)).sum();
         let last = self.chunks.get_mut(&last_index)?;
         last.has_batches = true;

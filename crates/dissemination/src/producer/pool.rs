@@ -30,8 +30,9 @@ pub(super) struct Candidate {
     pub batch: Arc<Batch>,
     pub arrived_at: Instant,
     pub is_verified: bool,
-    /// The chunks of its run, and the number of batches in them.
+    /// The chunks of its run, the digest of the last, and the number of batches in them.
     pub run_indexes: Range<u64>,
+    pub run_digest: u128,
     pub run_length: usize,
 }
 
@@ -109,6 +110,7 @@ impl Pool {
                 arrived_at: now,
                 is_verified,
                 run_indexes: run.indexes.clone(),
+                run_digest: run.last_digest.truncate(),
                 run_length: run.batches.len(),
             };
             if let std::collections::btree_map::Entry::Vacant(entry) =

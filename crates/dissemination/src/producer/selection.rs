@@ -73,18 +73,20 @@ pub(super) fn create_manifest(selection: &Selection, block: &Block) -> Option<Ma
     let mut run_offset = 0;
     let mut last_run_length = 0;
     for batch in block.batches() {
-        let ((id, batch_index), Candidate { run_indexes, run_length, .. }) =
+        let ((id, batch_index), Candidate { run_indexes, run_digest, run_length, .. }) =
             selection.find(|(_, candidate)| candidate.batch == *batch)?;
         match ranges.last_mut().filter(|range| range.stream == id.stream) {
             Some(range) if range.indexes.end == run_indexes.end => {}
             Some(range) if range.indexes.end == run_indexes.start => {
                 range.indexes.end = run_indexes.end;
+                range.last_digest = *run_digest;
                 run_offset += last_run_length;
             }
             _ => {
                 ranges.push(ChunkRange {
                     stream: id.stream,
                     indexes: run_indexes.clone(),
+                    last_digest: *run_digest,
                     inclusions: Vec::new(),
                 });
                 run_offset = 0;
@@ -127,6 +129,7 @@ mod tests {
                 arrived_at: Instant::default() + Duration::from_millis(100 - index),
                 is_verified: true,
                 run_indexes: index..index + 1,
+                run_digest: 0,
                 run_length: 1,
             };
             ((ChunkId { stream, index }, 0), candidate)

@@ -20,8 +20,11 @@ use crate::{Chunk, DataMessage, MAX_CHUNK_BYTES, RelayDuty, StreamId, StreamStat
 const MIN_FLUSH_DELAY: Duration = Duration::from_millis(3);
 const MAX_FLUSH_DELAY: Duration = Duration::from_millis(100);
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
-/// A group with fewer connected validators gains little from relays, so each member gets a copy.
+/// In a group with fewer connected validators, a second relay would save almost no copies.
 const MIN_RELAY_COUNT: usize = 4;
+/// Up to this rate of the stream, each member of such a group gets a copy. Above it the validators take
+/// turns as the only relay, because one connection carries only 2.5 Mbit/s over 80 ms with 0.5% loss.
+const MAX_DIRECT_BYTES_PER_S: usize = 250_000;
 
 /// Returns how long a partial chunk waits: half of the time that is left to reach a far primary before
 /// the next slot. Fewer chunks cost every node fewer signatures and packets.
@@ -121,10 +124,11 @@ impl OwnStream {
         let turn = chunk.id().index as usize;
         let get_first = |group: &Vec<NodeId>| group[turn % group.len()];
         let get_second = |group: &Vec<NodeId>| group[get_second_index(turn, group.len())];
+        let large_groups = relays.groups.iter().filter(|group| group.len() >= MIN_RELAY_COUNT);
         for (recipients, duty) in [
             (relays.groups.iter().map(get_first).collect(), RelayDuty::Forward),
             (relays.direct_recipients.clone(), RelayDuty::None),
-            (relays.groups.iter().map(get_second).collect(), RelayDuty::Announce),
+            (large_groups.map(get_second).collect(), RelayDuty::Announce),
         ] {
             context.send_message(recipients, DataMessage::Chunk(chunk.clone(), duty));
         }
@@ -168,17 +172,21 @@ impl Relays {
         // Saturated links delay every validator, and need every relay.
         let max_lag = get_round_trip(context) * if quorum.is_saturated(context) { 4 } else { 1 };
         let get_time = |validator| quorum.get_acknowledged_time(id, stream, validator);
+        let is_fast = quorum.get_bytes_per_s(id) > MAX_DIRECT_BYTES_PER_S;
+        let min_relay_count = if is_fast { 2 } else { MIN_RELAY_COUNT };
         let mut selected = Self::default();
         for group in context.topology.groups() {
             let mut relays = group.validators.clone();
             relays.shuffle(&mut random);
             relays.retain(|&validator| context.is_connected(validator));
             let mut times: Vec<_> = relays.iter().copied().map(get_time).collect();
-            if let Some(index) = times.len().checked_sub(MIN_RELAY_COUNT.max(times.len() / 4)) {
+            let is_small = times.len() < MIN_RELAY_COUNT;
+            let fastest_count = if is_small { 1 } else { MIN_RELAY_COUNT.max(times.len() / 4) };
+            if let Some(index) = times.len().checked_sub(fastest_count) {
                 let min_time = *times.select_nth_unstable(index).1 - max_lag;
                 relays.retain(|&relay| get_time(relay) >= min_time);
             }
-            if relays.len() < MIN_RELAY_COUNT {
+            if relays.len() < min_relay_count {
                 selected.direct_recipients.extend(group.iter_members());
             } else {
                 selected.groups.push(relays);

@@ -64,6 +64,20 @@ fn holder_of_another_version_fetches_only_the_batches_that_differ_and_checks_the
 }
 
 #[test]
+fn holder_of_another_version_requests_the_payload_index_before_its_missing_chunks_arrive() {
+    let (mut node, mut stream) = start_validator();
+    let block = sign_block(1, vec![create_batch(0, 1), create_batch(1, 1)]);
+    write_run(&mut stream, &block.batches()[0]);
+    node.deliver_run(&mut stream.clone(), &create_batch(2, 1));
+    let last = write_run(&mut stream, &block.batches()[1]).remove(0);
+    let last_digest = FIXTURE.chain.compute_digest(last.header()).truncate();
+    let range = ChunkRange { stream: stream.id(), indexes: 0..2, last_digest, inclusions: vec![3] };
+    let manifest = Manifest { header: block.signed_header().clone(), ranges: vec![range] };
+    node.deliver_message(PRODUCER, DataMessage::Manifest(manifest.into())).unwrap();
+    assert!(node.take_requests().contains(&(PRODUCER, Item::PayloadIndex(get_key(&block)))));
+}
+
+#[test]
 fn payload_index_must_be_requested_and_match_its_signed_header() {
     let (mut node, stream) = start_validator();
     let block = sign_block(1, vec![create_batch(0, 1), create_batch(1, 1)]);

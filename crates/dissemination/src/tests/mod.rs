@@ -62,9 +62,11 @@ impl TestNode {
 
     /// The manifest includes every batch of the chunks from each `start` to before its `end`.
     fn deliver_manifest(&mut self, block: &Block, stream: StreamId, bounds: &[(u64, u64)]) {
-        let create_range = |&(start, end)| ChunkRange {
+        let find_chunk = |index| self.data_path.store.find_chunk(ChunkId { stream, index });
+        let create_range = |&(start, end): &(u64, u64)| ChunkRange {
             stream,
             indexes: start..end,
+            last_digest: find_chunk(end.wrapping_sub(1)).map_or(0, |last| last.digest.truncate()),
             inclusions: vec![u8::MAX; 4],
         };
         let ranges = bounds.iter().map(create_range).collect();

@@ -43,6 +43,25 @@ fn peer_that_keeps_announcing_a_chunk_and_never_serves_it_does_not_block_the_rep
     );
 }
 
+#[test]
+fn peers_that_have_sent_nothing_are_not_asked_while_over_a_third_of_the_group_has() {
+    let (mut node, mut stream) = start_validator();
+    let mut senders = Vec::from_iter((1..4).map(|index| NodeId::new(Role::Validator, index)));
+    senders.push(PRODUCER);
+    for (label, &sender) in senders.iter().enumerate() {
+        let last = write_run(&mut stream, &create_batch(label, 200)).pop().unwrap();
+        node.deliver_message(sender, DataMessage::Chunk(last, RelayDuty::None)).unwrap();
+    }
+    for _ in 0..200 {
+        node.run_for_ms(1);
+        for (peer, item) in node.take_requests() {
+            assert!(senders.contains(&peer), "{peer} was asked");
+            node.deliver_message(peer, DataMessage::Unavailable(item)).unwrap();
+        }
+    }
+    assert!(node.get_counters().chunk_request_count >= 16);
+}
+
 /// Returns a validator that holds a block of one 113 KB batch.
 fn start_server() -> (TestNode, BlockKey) {
     let (mut node, mut stream) = start_validator();

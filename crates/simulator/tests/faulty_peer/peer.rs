@@ -148,7 +148,13 @@ impl FaultyPeer {
                     mutate_number(&mut self.random, &mut indexes.start);
                     mutate_number(&mut self.random, &mut indexes.end);
                     let inclusions = vec![self.random.random()];
-                    ranges.push(ChunkRange { stream: self.stream.id(), indexes, inclusions });
+                    let last_digest = chain.compute_digest(chunk.header()).truncate();
+                    ranges.push(ChunkRange {
+                        stream: self.stream.id(),
+                        indexes,
+                        last_digest,
+                        inclusions,
+                    });
                 }
                 DataMessage::Manifest(Manifest { header, ranges }.into())
             }

@@ -70,9 +70,11 @@ fn count_stored_blocks(copy_count: usize) -> Result<usize, Violation> {
     let batch = create_batch(&cluster, 0, "a", 1);
     inject_status(&mut cluster, &stream, &recipients);
     cluster.run_for_ms(10)?;
-    inject_run(&mut cluster, &mut stream, batch.clone(), (&recipients, RelayDuty::None));
+    let chunk = stream.write_run(cluster.chain(), std::slice::from_ref(&batch)).remove(0);
+    let last_digest = cluster.chain().compute_digest(chunk.header()).truncate();
+    inject_data(&mut cluster, faulty, &recipients, DataMessage::Chunk(chunk, RelayDuty::None));
     let header = sign_block(&cluster, vec![batch.clone(); copy_count]).signed_header().clone();
-    let range = ChunkRange { stream: stream.id(), indexes: 0..1, inclusions: vec![1] };
+    let range = ChunkRange { stream: stream.id(), indexes: 0..1, last_digest, inclusions: vec![1] };
     let manifest = Manifest { header: header.clone(), ranges: vec![range; copy_count] };
     cluster.run_for_ms(230)?;
     inject_data(&mut cluster, faulty, &recipients, DataMessage::Manifest(manifest.into()));

@@ -51,7 +51,7 @@ fn f_relays_that_forward_after_the_repair_cause_no_backlog(size: Size) -> TestRe
     let received_count = sum_counters(&cluster, &honest, |c| c.received_chunk_count);
     assert!(sum_counters(&cluster, &honest, |c| c.duplicate_chunk_count) > received_count / 8);
     converge_in_first_term(&mut cluster)?;
-    assert_p99_latency(&cluster, 3_500, |_| true);
+    assert_p99_latency(&cluster, 1_200, |_| true);
     Ok(())
 }
 
@@ -73,5 +73,21 @@ fn second_relay_brings_the_last_chunk_before_a_slot_to_a_distant_primary() -> Te
     cluster.run_for_ms(1_500)?;
     let entry = cluster.final_blocks().iter().find(|entry| entry.block.batches().contains(&batch));
     assert_eq!(entry.map(|entry| entry.block.header().slot), Some(slot));
+    Ok(())
+}
+
+/// Each region has two or three validators. The two streams have 7.5 Mbit/s each, and one connection
+/// between regions carries 5.5.
+#[test]
+fn small_groups_receive_streams_that_exceed_one_connection() -> TestResult {
+    let size = Size { validator_count: 10, region_count: 4 };
+    let mut cluster = size.start_cluster(size.create_config(), 100)?;
+    let producers = Some(vec![ProducerIndex(0), ProducerIndex(4)]);
+    let profile = ClientProfile { region: Some(0), producers, ..Default::default() };
+    (0..16).for_each(|index| cluster.set_client_profile(index, profile.clone()));
+    cluster.add_market(Market::new(0..16, 8_000));
+    cluster.run_for_ms(12_000)?;
+    converge_in_first_term(&mut cluster)?;
+    assert_p99_latency(&cluster, 1_500, |trade| trade.created_at > 8 * SECOND);
     Ok(())
 }
