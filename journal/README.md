@@ -26,6 +26,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [1,000 validators in four regions](thousand-validators.md)
 - [A second relay or erasure coding](erasure-coding.md)
 - [Short queues on saturated links](saturation.md)
+- [The tail at 3,000 trades/s, and the repair delay](repair-delay.md)
 - [Keeping counterparties at the same pace](counterparty-pacing.md)
 - [Isolating one party's burst](bursts.md)
 - [Catching up across regions](catch-up.md)

@@ -209,6 +209,9 @@ impl Fetcher {
         let is_turn = context.node.role == Role::Producer
             || (request.attempt_count > 0 && now >= request.turn_at);
         let is_origin_due = is_turn && !request.was_origin_asked_last;
+        // A faulty producer may have given the item to other groups only.
+        let has_origin_failed =
+            request.origin_attempt_count > 1 || (origin.is_none() && request.attempt_count > 1);
         request.announcers.retain(|&announcer| context.is_connected(announcer));
         let mut peers = match (item, request.announcers.pop()) {
             (_, Some(announcer)) => vec![announcer],
@@ -220,7 +223,7 @@ impl Fetcher {
                 peers
             }
             _ if is_origin_due && origin.is_some() => Vec::from_iter(origin),
-            _ => self.select_peers(context, 1, origin.is_none() && request.attempt_count > 1),
+            _ => self.select_peers(context, 1, has_origin_failed),
         };
         if peers.is_empty() {
             peers =

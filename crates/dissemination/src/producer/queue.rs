@@ -19,7 +19,7 @@ const MAX_TOTAL_BYTES: usize = 128 << 20;
 const OVERTAKEN_CAPACITY_FACTOR: usize = 4;
 
 /// Returns the key that sorts a client's batches in the order in which it has signed them.
-fn get_order(batch: &Batch) -> (Slot, Nonce) {
+pub(super) fn get_order(batch: &Batch) -> (Slot, Nonce) {
     (batch.expiry_slot(), batch.nonce())
 }
 

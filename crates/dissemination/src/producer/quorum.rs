@@ -213,7 +213,7 @@ impl QuorumTracker {
             && stream.count_bytes(self.get_position(id)..u64::MAX) >= BASE_WINDOW_BYTES / 2;
         let bytes_per_s = self.get_bytes_per_s(id);
         if is_congested || self.is_saturated(context) {
-            return count_bytes_in(bytes_per_s, context.get_network_delay());
+            return count_bytes_in(bytes_per_s, context.get_network_delay() * 2);
         }
         BASE_WINDOW_BYTES + count_bytes_in(bytes_per_s, get_round_trip(context))
     }

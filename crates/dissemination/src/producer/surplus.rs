@@ -8,15 +8,21 @@
 use std::time::Duration;
 
 use hinterland_types::clock::Instant;
-use hinterland_types::{Batch, MAX_BATCH_CONFIRMATIONS, Slot};
+use hinterland_types::{Batch, MAX_BATCH_CONFIRMATIONS, Nonce, Slot};
 
+use super::queue::get_order;
 use crate::context::Context;
 
 /// The surplus up to which a signer is not ahead of its counterparties. It allows one full batch, not two.
 const MAX_SURPLUS: u64 = 3 * MAX_BATCH_CONFIRMATIONS as u64 / 2;
-/// For a batch that was signed this many slots after its signer's newest streamed one, the surplus counts
-/// twice. Of the batches that wait at different producers, the oldest therefore goes first.
-const DOUBLING_SLOT_COUNT: u64 = 4;
+/// A client's nonces are consecutive. A greater distance means another session, or random nonces.
+const MAX_NONCE_DISTANCE: u128 = 1_024;
+/// Each batch that a batch would overtake counts this many times, because it leaves its counterparties'
+/// confirmations pending. Of the batches that wait at different producers, the oldest therefore goes first.
+const OVERTAKING_WEIGHT: u64 = 2;
+/// After this long without a batch of the signer in any stream, the overtaken ones count as lost. In an
+/// overload, a small signer streams a full batch only about every 10 s.
+const OVERTAKING_TIMEOUT: Duration = Duration::from_secs(15);
 /// An overload ends this long after the latest refusal.
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// The signers with a surplus divide this fraction of each block, so a counterparty that confirms
@@ -26,8 +32,10 @@ const DECAY_DIVISOR: i64 = 64;
 #[derive(Default, Clone)]
 struct Participant {
     surplus: i64,
-    /// The latest expiry of a batch in which it has confirmed a trade of its own in this overload.
-    latest_expiry: Option<Slot>,
+    /// The order of the newest batch in which it has confirmed a trade of its own in this overload.
+    newest_batch: Option<(Slot, Nonce)>,
+    /// When the latest such batch entered a stream.
+    streamed_at: Instant,
 }
 
 #[derive(Default)]
@@ -56,10 +64,11 @@ impl Surpluses {
         self.participants.resize(directory.participants().len(), Participant::default());
         for parties in (0..batch.trade_count()).map(|index| trades.get_indexes(index)) {
             if signer == parties.buyer || signer == parties.seller {
-                let latest_expiry = &mut self.participants[signer].latest_expiry;
-                *latest_expiry = Some(batch.expiry_slot()).max(*latest_expiry);
+                let newest_batch = &mut self.participants[signer].newest_batch;
+                *newest_batch = Some(get_order(batch)).max(*newest_batch);
+                self.participants[signer].streamed_at = context.now();
                 let counterparty = &mut self.participants[parties.buyer + parties.seller - signer];
-                if counterparty.latest_expiry.is_some() {
+                if counterparty.newest_batch.is_some() {
                     counterparty.surplus -= 1;
                     self.participants[signer].surplus += 1;
                 }
@@ -86,15 +95,17 @@ impl Surpluses {
     /// Returns by how much `batch` could take its signer's surplus beyond the limit, which is usually 0.
     pub fn get_excess(&self, context: &Context, batch: &Batch) -> u64 {
         let index = context.directory.find_participant_index(batch.signer());
-        let Some(&Participant { surplus: surplus @ 1.., latest_expiry: Some(latest_expiry) }) =
+        let Some(&Participant { surplus, streamed_at, newest_batch: Some((_, newest_nonce)) }) =
             index.and_then(|index| self.participants.get(index))
         else {
             return 0;
         };
-        let slot_count = batch.expiry_slot().0.saturating_sub(latest_expiry.0);
-        let surplus = (surplus as u64)
-            .saturating_mul(slot_count.saturating_add(DOUBLING_SLOT_COUNT))
-            / DOUBLING_SLOT_COUNT;
-        (surplus + batch.trade_count() as u64).saturating_sub(MAX_SURPLUS)
+        let distance =
+            u128::from_be_bytes(batch.nonce().0).wrapping_sub(u128::from_be_bytes(newest_nonce.0));
+        let is_sequence = (1..=MAX_NONCE_DISTANCE).contains(&distance)
+            && context.now() < streamed_at + OVERTAKING_TIMEOUT;
+        let overtaken_count = if is_sequence { distance as u64 - 1 } else { 0 };
+        let size = (1 + OVERTAKING_WEIGHT * overtaken_count) * batch.trade_count() as u64;
+        size.saturating_add_signed(surplus).saturating_sub(MAX_SURPLUS)
     }
 }

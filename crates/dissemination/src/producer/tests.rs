@@ -33,6 +33,15 @@ fn create_batch(signer: u16, trade_count: usize, expiry_slot: u64) -> Arc<Batch>
     sign_trades(signer, [0, 1], trade_count, expiry_slot)
 }
 
+fn create_numbered_batch(trade_count: usize, number: u128) -> Arc<Batch> {
+    let signer = get_utility_name(0);
+    let trades =
+        (0..trade_count).map(|index| FIXTURE.create_trade(&index.to_string(), 0, 1)).collect();
+    let nonce = Nonce(number.to_be_bytes());
+    let content = BatchContent { signer, nonce, expiry_slot: Slot(NEW_EXPIRY + 1), trades };
+    Batch::sign(&FIXTURE.chain, &FIXTURE.member_keys[&signer], content).into()
+}
+
 struct Overload {
     context: Context,
     surpluses: Surpluses,
@@ -113,12 +122,16 @@ fn surpluses_divide_the_decay_and_the_large_ones_get_what_the_small_ones_leave()
 #[test]
 fn batch_that_follows_the_streamed_ones_goes_before_later_ones() {
     let mut overload = Overload::start(&[0, 1]);
-    overload.record_trades(0, [0, 1], 480);
-    let get_excess = |(trade_count, expiry_slot)| {
-        overload.surpluses.get_excess(&overload.context, &create_batch(0, trade_count, expiry_slot))
+    overload.surpluses.record_batch(&overload.context, &create_numbered_batch(480, 5));
+    let get_excess = |(trade_count, number)| {
+        overload
+            .surpluses
+            .get_excess(&overload.context, &create_numbered_batch(trade_count, number))
     };
-    let batches = [(900, 1), (900, NEW_EXPIRY + 1), (900, NEW_EXPIRY + 4), (10, NEW_EXPIRY + 4)];
-    assert_eq!(batches.map(get_excess), [0, 0, 360, 0]);
+    let batches = [(900, 4), (900, 6), (900, 7), (10, 7), (900, 1 << 64)];
+    assert_eq!(batches.map(get_excess), [0, 0, 1_680, 0, 0]);
+    overload.context.time.monotonic = Instant(Duration::from_secs(15));
+    assert_eq!(overload.surpluses.get_excess(&overload.context, &create_numbered_batch(900, 7)), 0);
 }
 
 #[test]
@@ -186,15 +199,11 @@ fn overtaken_batch_is_admitted_to_a_full_queue_and_goes_first() {
 #[test]
 fn batches_with_the_same_expiry_go_in_order_of_their_nonces() {
     let mut queue = Queue::default();
-    for nonce in [2, 0, 1].map(|byte| Nonce([byte; 16])) {
-        let signer = get_utility_name(0);
-        let trades = vec![FIXTURE.create_trade("t", 0, 1)];
-        let content = BatchContent { signer, nonce, expiry_slot: Slot(1), trades };
-        let batch = Batch::sign(&FIXTURE.chain, &FIXTURE.member_keys[&signer], content);
-        push_batch(&mut queue, batch.into());
-    }
+    [2, 0, 1]
+        .into_iter()
+        .for_each(|number| push_batch(&mut queue, create_numbered_batch(1, number)));
     let batches = std::iter::from_fn(|| pop_batch(&mut queue, |_| Some(0)));
-    assert_eq!(Vec::from_iter(batches.map(|batch| batch.nonce().0[0])), [0, 1, 2]);
+    assert_eq!(Vec::from_iter(batches.map(|batch| batch.nonce().0[15])), [0, 1, 2]);
 }
 
 #[test]
@@ -309,7 +318,12 @@ fn abandoned_block_restricts_its_producer_only_if_it_had_a_slot_for_its_repairs(
         let mut context = create_context();
         let mut outcomes = Outcomes::default();
         let header = sign_block(1, 100, Vec::new()).signed_header().clone();
-        let ranges = vec![crate::ChunkRange { stream, indexes: 0..1, inclusions: Vec::new() }];
+        let ranges = vec![crate::ChunkRange {
+            stream,
+            indexes: 0..1,
+            last_digest: 0,
+            inclusions: Vec::new(),
+        }];
         outcomes.record_block(context.now(), Manifest { header, ranges }.into(), false);
         outcomes
             .record_request(ProducerIndex(0), &Item::Chunk(crate::ChunkId { stream, index: 0 }));

@@ -97,6 +97,7 @@ pub struct Clients {
     pub statistics: ClientStatistics,
     trades: Vec<TradeRecord>,
     request_count: u64,
+    nonce_counts: BTreeMap<Name, u128>,
     /// The latest request of each batch of the `load` that may need to be resent.
     submissions: foldhash::HashMap<u64, load::Submission>,
     markets: Vec<MarketState>,
@@ -114,6 +115,7 @@ impl Clients {
             statistics: ClientStatistics::default(),
             trades: Vec::new(),
             request_count: 0,
+            nonce_counts: BTreeMap::new(),
             submissions: Default::default(),
             markets: Vec::new(),
             participants: BTreeMap::new(),
@@ -231,9 +233,10 @@ impl Cluster {
         let trades = trade_indexes.iter().map(to_trade).collect();
         let lifetime_slots = lifetime_ms / u64::from(self.config.block_interval_ms);
         let expiry_slot = Slot(self.get_current_slot().0 + lifetime_slots);
-        // The nonces of the product's client ascend too.
-        let mut nonce = Nonce(self.random.random());
-        nonce.0[..8].copy_from_slice(&self.clients.request_count.to_be_bytes());
+        // The nonces of the product's client are consecutive too.
+        let nonce_count = self.clients.nonce_counts.entry(signer).or_default();
+        *nonce_count += 1;
+        let nonce = Nonce(nonce_count.to_be_bytes());
         let content = BatchContent { signer, nonce, expiry_slot, trades };
         Arc::new(Batch::sign(&self.fixture.chain, &self.fixture.member_keys[&signer], content))
     }
