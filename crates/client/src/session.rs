@@ -1,6 +1,6 @@
 //! The batches that this client has signed, whose terms the feed does not repeat.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use foldhash::HashMap;
@@ -8,7 +8,7 @@ use hinterland_types::{Batch, BatchId, Nonce, SessionId};
 
 pub(crate) struct Session {
     pub id: SessionId,
-    nonce_count: AtomicU64,
+    nonce_count: AtomicU16,
     /// Every batch that a later block of the feed may execute.
     batches: Mutex<HashMap<BatchId, Arc<Batch>>>,
 }
@@ -17,17 +17,15 @@ impl Session {
     pub fn new() -> Arc<Self> {
         Arc::new(Self {
             id: SessionId(rand::random()),
-            nonce_count: AtomicU64::new(0),
+            nonce_count: AtomicU16::new(0),
             batches: Mutex::default(),
         })
     }
 
-    /// Returns ascending nonces, by which a producer restores the order of batches with the same expiry.
+    /// Returns numbered nonces, by which overloaded producers keep the batches in order.
     pub fn create_nonce(&self) -> Nonce {
-        let index = self.nonce_count.fetch_add(1, Ordering::Relaxed);
-        let mut nonce = Nonce(u128::from(index).to_be_bytes());
-        nonce.0[..self.id.0.len()].copy_from_slice(&self.id.0);
-        nonce
+        let sequence_number = self.nonce_count.fetch_add(1, Ordering::Relaxed);
+        Nonce(rand::random()).with_sequence_number(self.id, sequence_number)
     }
 
     /// Hashes the trades now, so that the verification of their results need not.

@@ -42,7 +42,8 @@ impl Relay {
                     DataMessage::Chunk(stored.chunk.clone(), RelayDuty::None),
                 );
             }
-            RelayDuty::Announce if is_relay => {
+            RelayDuty::Announce if is_relay && !stored.is_second_relay => {
+                stored.is_second_relay = true;
                 self.announcements.insert((stored.arrived_at + announcement_delay, id));
                 send_to_next_primary(context, stored);
             }

@@ -44,6 +44,8 @@ pub(crate) struct StoredChunk {
     pub was_requested: bool,
     /// Whether the group has had the chunk from a relay.
     pub is_relayed: bool,
+    /// Whether the producer has made this node the second relay. A repetition must cause no further copy.
+    pub is_second_relay: bool,
 }
 
 impl StoredChunk {
@@ -197,6 +199,7 @@ impl ChunkStore {
             memory_bytes: CHUNK_OVERHEAD_BYTES + chunk.payload.len(),
             was_requested: false,
             is_relayed: false,
+            is_second_relay: false,
             chunk,
         };
         stream.memory_bytes += stored.memory_bytes;

@@ -61,6 +61,27 @@ define_byte_string!(
     SessionId, 8
 );
 
+impl Nonce {
+    /// A greater difference means that the sequence numbers are random, as those of release 0.1.0 are.
+    const MAX_SEQUENCE_DISTANCE: u16 = 256;
+
+    /// Replaces the first ten bytes. The other six stay random, because a batch's salts derive from them.
+    pub fn with_sequence_number(mut self, session: SessionId, sequence_number: u16) -> Self {
+        self.0[..8].copy_from_slice(&session.0);
+        self.0[8..10].copy_from_slice(&sequence_number.to_be_bytes());
+        self
+    }
+
+    /// Returns how many batches after `other` the same session has signed this one, or 0 if that is unknown.
+    pub fn get_sequence_distance(self, other: Self) -> i16 {
+        let get_number = |nonce: Self| i16::from_be_bytes([nonce.0[8], nonce.0[9]]);
+        let distance = get_number(self).wrapping_sub(get_number(other));
+        let is_known =
+            self.0[..8] == other.0[..8] && distance.unsigned_abs() <= Self::MAX_SEQUENCE_DISTANCE;
+        if is_known { distance } else { 0 }
+    }
+}
+
 /// One consensus attempt. Views are ordered by term, then by round.
 #[derive(
     Debug,

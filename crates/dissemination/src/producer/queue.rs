@@ -18,9 +18,21 @@ const MAX_TOTAL_BYTES: usize = 128 << 20;
 /// Both sides of a trade confirm in about the same order, so each gap leaves a batch of trades pending.
 const OVERTAKEN_CAPACITY_FACTOR: usize = 4;
 
-/// Returns the key that sorts a client's batches in the order in which it has signed them.
-pub(super) fn get_order(batch: &Batch) -> (Slot, Nonce) {
-    (batch.expiry_slot(), batch.nonce())
+/// What a batch reveals of the order in which its client has signed it.
+#[derive(Clone, Copy)]
+pub(super) struct SigningOrder {
+    expiry_slot: Slot,
+    pub nonce: Nonce,
+}
+
+impl SigningOrder {
+    pub fn precedes(self, other: Self) -> bool {
+        (self.expiry_slot, self.nonce.get_sequence_distance(other.nonce)) < (other.expiry_slot, 0)
+    }
+}
+
+pub(super) fn get_order(batch: &Batch) -> SigningOrder {
+    SigningOrder { expiry_slot: batch.expiry_slot(), nonce: batch.nonce() }
 }
 
 #[derive(Clone)]
@@ -31,7 +43,7 @@ pub(super) struct QueuedBatch {
 
 #[derive(Default)]
 struct SignerQueue {
-    /// Sorted by `get_order`.
+    /// In order of signing where that is known, and otherwise of arrival.
     batches: VecDeque<QueuedBatch>,
     /// Includes the signer's deferred batches, as `Queue::byte_count` does.
     byte_count: usize,
@@ -79,7 +91,7 @@ impl Queue {
     pub fn has_capacity(&self, batch: &Batch, mut capacity_bytes: usize) -> bool {
         let queue = self.signers.get(&batch.signer());
         let newest = queue.and_then(|queue| queue.batches.back());
-        if newest.is_some_and(|newest| get_order(batch) < get_order(&newest.batch)) {
+        if newest.is_some_and(|newest| get_order(batch).precedes(get_order(&newest.batch))) {
             capacity_bytes *= OVERTAKEN_CAPACITY_FACTOR;
         }
         let signer_bytes = queue.map_or(0, |queue| queue.byte_count);
@@ -105,7 +117,11 @@ impl Queue {
         self.ready_bytes += queued.batch.encoded_length();
         let queue = &mut self.signers.get_mut(&signer).expect("the batch is counted").batches;
         let order = get_order(&queued.batch);
-        let index = queue.partition_point(|other| get_order(&other.batch) <= order);
+        let mut index =
+            queue.partition_point(|other| other.batch.expiry_slot() <= order.expiry_slot);
+        while index > 0 && order.precedes(get_order(&queue[index - 1].batch)) {
+            index -= 1;
+        }
         queue.insert(index, queued);
         if queue.len() == 1 {
             self.schedule_turn(signer);

@@ -139,8 +139,10 @@ impl QuorumTracker {
                 progress.bytes_per_s -= advance.byte_count;
             }
         }
+        // Without a limit, one small faulty stream could set the mean.
+        let max_lag = get_round_trip(context) * 2;
         let weighted_lags = store.streams.iter().map(|(&id, stream)| {
-            count_bytes_in(self.get_bytes_per_s(id), self.get_lag(now, id, stream))
+            count_bytes_in(self.get_bytes_per_s(id), self.get_lag(now, id, stream).min(max_lag))
         });
         let total_rate = self.iter_rates().sum::<usize>().max(1);
         let mean_lag_ms = weighted_lags.sum::<usize>() * 1_000 / total_rate;

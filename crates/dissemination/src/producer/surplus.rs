@@ -8,15 +8,13 @@
 use std::time::Duration;
 
 use hinterland_types::clock::Instant;
-use hinterland_types::{Batch, MAX_BATCH_CONFIRMATIONS, Nonce, Slot};
+use hinterland_types::{Batch, MAX_BATCH_CONFIRMATIONS};
 
-use super::queue::get_order;
+use super::queue::{SigningOrder, get_order};
 use crate::context::Context;
 
 /// The surplus up to which a signer is not ahead of its counterparties. It allows one full batch, not two.
 const MAX_SURPLUS: u64 = 3 * MAX_BATCH_CONFIRMATIONS as u64 / 2;
-/// A client's nonces are consecutive. A greater distance means another session, or random nonces.
-const MAX_NONCE_DISTANCE: u128 = 1_024;
 /// Each batch that a batch would overtake counts this many times, because it leaves its counterparties'
 /// confirmations pending. Of the batches that wait at different producers, the oldest therefore goes first.
 const OVERTAKING_WEIGHT: u64 = 2;
@@ -33,7 +31,7 @@ const DECAY_DIVISOR: i64 = 64;
 struct Participant {
     surplus: i64,
     /// The order of the newest batch in which it has confirmed a trade of its own in this overload.
-    newest_batch: Option<(Slot, Nonce)>,
+    newest_batch: Option<SigningOrder>,
     /// When the latest such batch entered a stream.
     streamed_at: Instant,
 }
@@ -62,10 +60,13 @@ impl Surpluses {
         let Some(signer) = directory.find_participant_index(batch.signer()) else { return };
         let Ok(trades) = batch.resolve_trades(&context.chain, directory) else { return };
         self.participants.resize(directory.participants().len(), Participant::default());
+        let order = get_order(batch);
         for parties in (0..batch.trade_count()).map(|index| trades.get_indexes(index)) {
             if signer == parties.buyer || signer == parties.seller {
                 let newest_batch = &mut self.participants[signer].newest_batch;
-                *newest_batch = Some(get_order(batch)).max(*newest_batch);
+                if newest_batch.is_none_or(|newest| !order.precedes(newest)) {
+                    *newest_batch = Some(order);
+                }
                 self.participants[signer].streamed_at = context.now();
                 let counterparty = &mut self.participants[parties.buyer + parties.seller - signer];
                 if counterparty.newest_batch.is_some() {
@@ -95,16 +96,14 @@ impl Surpluses {
     /// Returns by how much `batch` could take its signer's surplus beyond the limit, which is usually 0.
     pub fn get_excess(&self, context: &Context, batch: &Batch) -> u64 {
         let index = context.directory.find_participant_index(batch.signer());
-        let Some(&Participant { surplus, streamed_at, newest_batch: Some((_, newest_nonce)) }) =
+        let Some(&Participant { surplus, streamed_at, newest_batch: Some(newest) }) =
             index.and_then(|index| self.participants.get(index))
         else {
             return 0;
         };
-        let distance =
-            u128::from_be_bytes(batch.nonce().0).wrapping_sub(u128::from_be_bytes(newest_nonce.0));
-        let is_sequence = (1..=MAX_NONCE_DISTANCE).contains(&distance)
-            && context.now() < streamed_at + OVERTAKING_TIMEOUT;
-        let overtaken_count = if is_sequence { distance as u64 - 1 } else { 0 };
+        let distance = batch.nonce().get_sequence_distance(newest.nonce);
+        let is_recent = context.now() < streamed_at + OVERTAKING_TIMEOUT;
+        let overtaken_count = if is_recent && distance > 0 { distance as u64 - 1 } else { 0 };
         let size = (1 + OVERTAKING_WEIGHT * overtaken_count) * batch.trade_count() as u64;
         size.saturating_add_signed(surplus).saturating_sub(MAX_SURPLUS)
     }

@@ -4,7 +4,9 @@ use std::sync::LazyLock;
 
 use hinterland_types::clock::Time;
 use hinterland_types::testing::{FIXTURE_GENESIS_TIME, Fixture, get_utility_name};
-use hinterland_types::{BatchContent, BlockHeader, Nonce, Regions, Topology, compute_payload_root};
+use hinterland_types::{
+    BatchContent, BlockHeader, Nonce, Regions, SessionId, Topology, compute_payload_root,
+};
 
 use super::*;
 
@@ -33,11 +35,11 @@ fn create_batch(signer: u16, trade_count: usize, expiry_slot: u64) -> Arc<Batch>
     sign_trades(signer, [0, 1], trade_count, expiry_slot)
 }
 
-fn create_numbered_batch(trade_count: usize, number: u128) -> Arc<Batch> {
+fn create_numbered_batch(trade_count: usize, number: u16) -> Arc<Batch> {
     let signer = get_utility_name(0);
     let trades =
         (0..trade_count).map(|index| FIXTURE.create_trade(&index.to_string(), 0, 1)).collect();
-    let nonce = Nonce(number.to_be_bytes());
+    let nonce = Nonce::ZERO.with_sequence_number(SessionId::ZERO, number);
     let content = BatchContent { signer, nonce, expiry_slot: Slot(NEW_EXPIRY + 1), trades };
     Batch::sign(&FIXTURE.chain, &FIXTURE.member_keys[&signer], content).into()
 }
@@ -128,7 +130,7 @@ fn batch_that_follows_the_streamed_ones_goes_before_later_ones() {
             .surpluses
             .get_excess(&overload.context, &create_numbered_batch(trade_count, number))
     };
-    let batches = [(900, 4), (900, 6), (900, 7), (10, 7), (900, 1 << 64)];
+    let batches = [(900, 4), (900, 6), (900, 7), (10, 7), (900, 20_000)];
     assert_eq!(batches.map(get_excess), [0, 0, 1_680, 0, 0]);
     overload.context.time.monotonic = Instant(Duration::from_secs(15));
     assert_eq!(overload.surpluses.get_excess(&overload.context, &create_numbered_batch(900, 7)), 0);
@@ -197,13 +199,13 @@ fn overtaken_batch_is_admitted_to_a_full_queue_and_goes_first() {
 }
 
 #[test]
-fn batches_with_the_same_expiry_go_in_order_of_their_nonces() {
+fn batches_with_the_same_expiry_go_in_order_of_their_sequence_numbers_or_else_of_arrival() {
     let mut queue = Queue::default();
-    [2, 0, 1]
+    [1, u16::MAX, 0, 0x4003, 0x2002]
         .into_iter()
         .for_each(|number| push_batch(&mut queue, create_numbered_batch(1, number)));
     let batches = std::iter::from_fn(|| pop_batch(&mut queue, |_| Some(0)));
-    assert_eq!(Vec::from_iter(batches.map(|batch| batch.nonce().0[15])), [0, 1, 2]);
+    assert_eq!(Vec::from_iter(batches.map(|batch| batch.nonce().0[9])), [255, 0, 1, 3, 2]);
 }
 
 #[test]

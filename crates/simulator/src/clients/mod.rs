@@ -13,8 +13,8 @@ use foldhash::HashSet;
 use hinterland_consensus::Event;
 use hinterland_types::testing::{FIXTURE_GENESIS_TIME, Fixture};
 use hinterland_types::{
-    Amount, Batch, BatchContent, BatchId, Block, Name, NodeId, Nonce, Price, ProducerIndex, Slot,
-    SubmissionError, Trade, TradeId,
+    Amount, Batch, BatchContent, BatchId, Block, Name, NodeId, Nonce, Price, ProducerIndex,
+    SessionId, Slot, SubmissionError, Trade, TradeId,
 };
 use rand::RngExt;
 use rand::seq::IteratorRandom;
@@ -97,7 +97,7 @@ pub struct Clients {
     pub statistics: ClientStatistics,
     trades: Vec<TradeRecord>,
     request_count: u64,
-    nonce_counts: BTreeMap<Name, u128>,
+    nonce_counts: BTreeMap<Name, u16>,
     /// The latest request of each batch of the `load` that may need to be resent.
     submissions: foldhash::HashMap<u64, load::Submission>,
     markets: Vec<MarketState>,
@@ -233,10 +233,11 @@ impl Cluster {
         let trades = trade_indexes.iter().map(to_trade).collect();
         let lifetime_slots = lifetime_ms / u64::from(self.config.block_interval_ms);
         let expiry_slot = Slot(self.get_current_slot().0 + lifetime_slots);
-        // The nonces of the product's client are consecutive too.
+        // The nonces of the product's client are numbered too.
         let nonce_count = self.clients.nonce_counts.entry(signer).or_default();
-        *nonce_count += 1;
-        let nonce = Nonce(nonce_count.to_be_bytes());
+        *nonce_count = nonce_count.wrapping_add(1);
+        let nonce =
+            Nonce(self.random.random()).with_sequence_number(SessionId([1; 8]), *nonce_count);
         let content = BatchContent { signer, nonce, expiry_slot, trades };
         Arc::new(Batch::sign(&self.fixture.chain, &self.fixture.member_keys[&signer], content))
     }

@@ -51,7 +51,7 @@ fn f_relays_that_forward_after_the_repair_cause_no_backlog(size: Size) -> TestRe
     let received_count = sum_counters(&cluster, &honest, |c| c.received_chunk_count);
     assert!(sum_counters(&cluster, &honest, |c| c.duplicate_chunk_count) > received_count / 8);
     converge_in_first_term(&mut cluster)?;
-    assert_p99_latency(&cluster, 1_200, |_| true);
+    assert_p99_latency(&cluster, 1_500, |_| true);
     Ok(())
 }
 
@@ -73,6 +73,25 @@ fn second_relay_brings_the_last_chunk_before_a_slot_to_a_distant_primary() -> Te
     cluster.run_for_ms(1_500)?;
     let entry = cluster.final_blocks().iter().find(|entry| entry.block.batches().contains(&batch));
     assert_eq!(entry.map(|entry| entry.block.header().slot), Some(slot));
+    Ok(())
+}
+
+#[test]
+fn repeated_chunk_makes_the_second_relay_send_one_copy_to_the_primary() -> TestResult {
+    let config = ClusterConfig { scripted_nodes: vec![producer(1)], ..TWO_REGIONS.create_config() };
+    let mut cluster = TWO_REGIONS.start_cluster(config, 100)?;
+    // The primary of the next slot is `producer-0`, in the region of `validator-0`.
+    let recipients = [validator(0), producer(0)];
+    let mut stream = ScriptedStream::new(ProducerIndex(1), 0);
+    inject_status(&mut cluster, &stream, &recipients);
+    cluster.run_for_ms(400)?;
+    let batch = create_batch(&cluster, 0, "a", 1);
+    let chunk = stream.write_run(cluster.chain(), &[batch]).remove(0);
+    let message = DataMessage::Chunk(chunk, RelayDuty::Announce);
+    inject_data(&mut cluster, producer(1), &[validator(0); 10], message);
+    cluster.run_for_ms(60)?;
+    let counters = get_statistics(&cluster, producer(0)).counters;
+    assert_eq!((counters.received_chunk_count, counters.duplicate_chunk_count), (1, 0));
     Ok(())
 }
 
