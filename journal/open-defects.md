@@ -26,18 +26,15 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 
 | Defect | Evidence |
 |---|---|
-| After the links are halved, seven saturated streams keep equal shares and steady goodput on only about half of the seeds. The test's own seed is one of them, so any change of timing can fail it. With 100 validators the shares range from 720 to 1,350 trades/s | [Simulator](saturation.md#what-remains) |
-| With 100 validators, two versions of each stream cause a term change, with a gap of 3.5 s. Withheld streams give one of the honest producer's slots to a backup | [Simulator](saturation.md#what-remains) |
-| A third of the relays that forward each chunk late raise p99 to about 3 s at 3,000 trades/s | [Simulator](saturation.md#relays-that-imitate-a-queue) |
 | A member that confirms other trades, and withholds those with one counterparty, limits that one to 1/64 of the blocks in an overload | [Reasoning](saturation.md#pacing-counterparties) |
-| Links of 10 Mbit/s collapse under seven saturated streams | [Simulator](data-path-findings.md#saturated-links-made-every-block-later-than-the-last), not measured again |
+| Saturated links of 10 Mbit/s cause a term change on three of eight seeds. So did 130,000 trades/s on the `ordinary` network, in one run | [Simulator and emulated network](saturation.md#what-remains) |
+| The Python client does not number its batches, so in an overload they can overtake each other and leave more confirmations pending | [Reasoning](saturation.md#order-across-producers) |
 | A resubmission of 200,000 trades on the `ordinary` network takes 6.6 s or more, against a target of 5.9 s | [32 validators](bursts.md#on-an-idle-machine) |
 | `load-step` misses on the `ordinary` network: after one late block at 30,000 trades/s, every producer builds, blocks are abandoned and receipts take 23 to 78 s | Five runs with 10 validators on a busy host. It passes on loopback |
 | One-core validators behind tunnels have not carried 30,000 trades/s | [Separate machines](flow-control.md#what-limited-it-at-30000-tradess) |
 | With 1,000 validators on 986 machines, 30,000 trades/s collapse, and 3,000 have a p99 of up to 1.8 s. The return of a region has not been run since its two fixes | [Separate machines](thousand-validators.md#one-validator-per-machine) |
 | 60,000 trades/s collapse on one-core validators whose memory is touched for the first time | [Separate machines](slow-relays.md#a-confounder) |
 | `load-step` with 20 nodes on four cores has a gap of 9.4 s and 15 terms, against P5 | One run at `5bddf60`, not diagnosed |
-| At 3,000 trades/s, p99 is 788 ms on the `ordinary` network and over 900 ms on `poor`. It was about 735 and 800 ms before the changes for saturated links | [Emulated network](one-machine-limits.md#healthy-streams-counted-as-congested) |
 | 30,000 trades/s from one region have a p99 of 1.01 to 1.03 s on the `poor` network, and of up to 3.9 s in the first 2 s after an idle period | [56 validators](one-region-load.md#what-remains) |
 | At 30,000 trades/s a validator uses nearly twice the CPU of release 0.1.0 | [Loopback](one-machine-limits.md#the-cpu-of-a-validator-has-doubled) |
 | The send buffers of 32 and 64 KiB may not be the best | They were compared with unlimited ones only on an overloaded host |

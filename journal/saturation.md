@@ -1,5 +1,7 @@
 # Short queues on saturated links
 
+The [stateless window](#a-stateless-window) has replaced the state and the repair delay that the first sections describe.
+
 ## Problem
 
 Five [simulated scenarios](data-path-findings.md#missed-targets) missed their limits. All figures here are from the simulator. The saturated
@@ -76,13 +78,42 @@ A relay that forwards each chunk just after its repair lengthens the repair dela
 to 2.7 s before these changes. With the limit of 1 s and the small window it was 18 s and rising. Two rules restore about 2.8 s: the delay exceeds 400 ms only
 once more than a third of a group's relays have been late, and links that carry under 8 Mbit/s never count as saturated. With the first alone it was 4.7 s.
 
+## A stateless window
+
+With the state, the tests of halved links and of the Zipf overload passed on about half of the seeds. Now every stream has the window T × the fastest rate, plus a share of one base window A.
+Saturated links of capacity C then acknowledge after T + A/C, whatever the number of streams. T is 275 ms and A is 128 KiB. With 300 ms and 192 KiB, small signers had a p99 of up to 1.57 s.
+
+| Variant | Seeds that pass with halved links | Goodput after halving |
+|---|---|---|
+| The window counts only undelivered chunks, as with TCP's SACK (not kept) | 0 of 3, with term changes | |
+| The window starts at the quorum position | 2 of 4 | 5,700 to 6,800 |
+| Also a signer's batches go in order of their sequence numbers | 4 of 4 | 6,200 to 6,800 |
+| Also repairs use the bulk connection | 4 of 4 | 6,700 to 6,900 |
+| The same with the [median rule](repair-delay.md#the-rule) | 8 of 8 | 6,600 to 6,800 |
+
+- Counting undelivered chunks ignores retransmissions, but lets the whole queue gather at one relay, and a block needs that relay's chunks too.
+- The wrong guess was that the window made the goodput unsteady. Executed confirmations were steadier than settled trades: batches of one slot overtook each other.
+- An answer to a repair waited in the same queue as the chunk. After 400 ms the node fetched whole batches of 108 KB for one missing chunk, up to 950 times in a run. With the bulk connection that fell to none.
+  Waiting longer before the payload index, or before a block's repairs, made it worse.
+- Doubling the window while the links are not saturated raised the small signers' p99 to 1.6 s. With a hysteresis of 1 s it was 1.42 to 1.54 s, and it was dropped.
+
+One run each of real processes on `ordinary`, with 40 validators and 60,000 trades/s on 32 vCPU, had a p99 of 997 ms with T = 300 ms, and 958 ms with 650.
+
+## Order across producers
+
+In the Zipf overload, half of the pending confirmations were surpluses and half were gaps: a signer's batches wait at seven producers, and their expiry does not order those of one slot.
+
+| Variant | Seeds on which pending confirmations stop growing | Pending at 45 s, in thousands |
+|---|---|---|
+| The surplus counts more with a later expiry | 4 of 8 | 108 to 126 |
+| Also more queue space for a signer that is behind (not kept) | 7 of 7, with a p99 over 1.5 s under the doubled window | 114 to 130 |
+| Instead each overtaken batch counts twice, for a signer with a surplus | 6 of 8 | 106 to 131 |
+| For every signer, until 4 s after its latest streamed batch | 4 of 8 | 96 to 117 |
+| Chosen: until 15 s | 8 of 8 | 70 to 88 |
+
 ## What remains
 
-- With halved links, a producer's pair settles about ten batches in the 10 s that the test measures, and gaps move that by two. About half of the seeds
-  miss the 20% on the shares or the 85% on the goodput. The parameters were chosen among those that pass with the test's seed.
-  Scaling each window by the inverse of its stream's rate did not help.
-- The growth of the pending confirmations exceeded its test's 5% with 3 of 9 nearby settings.
-- With 100 validators, that test's shares are 720 to 1,350 trades/s after halving.
-- With 100 validators and two versions of each stream, 29 of 33 blocks are final and the gap is 3.5 s, but the term changes.
-- With 100 validators and withheld streams, a backup gets one of the honest producer's slots. A lost heartbeat may be the cause, which is not confirmed.
-- None of this was measured with real processes.
+- Links of 10 Mbit/s keep 3,200 to 3,400 trades/s on five of eight seeds. On the other three the term changes, which is not diagnosed.
+- Acknowledgements that take over 275 ms without a queue limit all streams together to 128 KiB per excess time.
+- The Python client and release 0.1.0 do not number their batches, so only their surplus paces them.
+- One run each on `ordinary`, on a contended host: 65,000 trades/s with 40 validators had a p99 of 1.94 s, and 130,000 offered to 32 validators settled 54,600/s with three term changes.
