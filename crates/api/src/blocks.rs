@@ -28,7 +28,7 @@ use crate::error::{ApiError, ApiResult};
 /// keep-alives and the acknowledgements of batches do not wait for it.
 pub const MAX_INLINE_LEAF_COUNT: u32 = 1_000;
 /// A larger block is not kept in memory for the indexer.
-const MAX_RETAINED_LEAF_COUNT: u32 = 50_000;
+const MAX_RETAINED_LEAF_COUNT: u32 = 20_000;
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
 const MAX_CONCURRENT_REBUILDS: usize = 2;
 const REBUILD_LOCK_COUNT: usize = 16;

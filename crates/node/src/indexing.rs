@@ -13,9 +13,6 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 /// a processor count, so it takes less from a busy machine. See `journal/member-index.md`.
 const TIME_SHARE: f64 = 0.03;
 const ARCHIVE_TIME_SHARE: f64 = 0.5;
-/// The thread may use its share of this period in advance. A pause after one costly step would make it
-/// read every later block from the log, which costs more than from memory.
-const BURST_PERIOD: Duration = Duration::from_secs(5);
 
 pub(crate) struct IndexThread {
     pub api: Api,
@@ -33,12 +30,10 @@ impl IndexThread {
             Err(error) => return tracing::error!(%error, "cannot open the member index"),
         };
         let share = if self.is_archive { ARCHIVE_TIME_SHARE } else { TIME_SHARE };
-        let mut repaid_at = Instant::now();
+        let mut resume_at = Instant::now();
         let mut delay = Duration::ZERO;
         while !self.stop.wait_timeout(delay) {
-            delay = repaid_at
-                .saturating_duration_since(Instant::now() + BURST_PERIOD)
-                .min(POLL_INTERVAL);
+            delay = resume_at.saturating_duration_since(Instant::now()).min(POLL_INTERVAL);
             if !delay.is_zero() && !indexer.is_requested() {
                 continue;
             }
@@ -51,7 +46,7 @@ impl IndexThread {
                     RETRY_INTERVAL
                 }
             };
-            repaid_at = repaid_at.max(start) + start.elapsed().div_f64(share);
+            resume_at = start + start.elapsed().div_f64(share);
         }
     }
 }
