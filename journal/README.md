@@ -21,6 +21,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Streams and regional relays](streams.md)
 - [Flow control of the streams](flow-control.md)
 - [The tail at 3,000 trades/s, and 100 validators on one machine](one-machine-limits.md)
+- [The CPU of a validator, and compressed streams](validator-cpu.md)
 - [30,000 trades/s from one region, and the time from finality to a receipt](one-region-load.md)
 - [Slow validators as relays](slow-relays.md)
 - [1,000 validators in four regions](thousand-validators.md)

@@ -36,7 +36,7 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 | 60,000 trades/s collapse on one-core validators whose memory is touched for the first time | [Separate machines](slow-relays.md#a-confounder) |
 | `load-step` with 20 nodes on four cores has a gap of 9.4 s and 15 terms, against P5 | One run at `5bddf60`, not diagnosed |
 | 30,000 trades/s from one region have a p99 of 1.01 to 1.03 s on the `poor` network, and of up to 3.9 s in the first 2 s after an idle period | [56 validators](one-region-load.md#what-remains) |
-| At 30,000 trades/s a validator uses nearly twice the CPU of release 0.1.0 | [Loopback](one-machine-limits.md#the-cpu-of-a-validator-has-doubled) |
+| At 30,000 trades/s a validator uses about 1.5 times the CPU of release 0.1.0 | [Loopback](validator-cpu.md#100-validators) |
 | The send buffers of 32 and 64 KiB may not be the best | They were compared with unlimited ones only on an overloaded host |
 
 ## Clients
