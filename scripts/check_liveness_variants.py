@@ -231,7 +231,7 @@ def build_tests() -> list[str]:
     """Returns the executables of the tests, compiled with every variant."""
     with tempfile.TemporaryDirectory() as directory:
         tree = Path(directory) / "tree"
-        ignore = shutil.ignore_patterns(".git", "target", "node_modules")
+        ignore = shutil.ignore_patterns(".git", "target", "node_modules", "corpus")
         shutil.copytree(REPOSITORY, tree, ignore=ignore, copy_function=shutil.copy)
         for variant in VARIANTS:
             apply_variant(tree, variant)
