@@ -191,7 +191,7 @@ VARIANTS = [
         "leader/scheduler.rs",
         "self.miss_counts.contains_key(&producer)",
         "OLD && !WEAK",
-        "starvation::slow_producer_gets_regular_blocks_among_six_mute_ones",
+        "producers::producer_that_takes_450_ms_regains_its_slots_after_one_late_block",
     ),
     Variant(
         "no-size-reduction",

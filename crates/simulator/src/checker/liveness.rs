@@ -113,6 +113,17 @@ impl Checker {
         })
     }
 
+    /// Returns whether a standby led from before the start of `slot` until after it.
+    fn is_led_by_standby(&self, slot: Slot) -> bool {
+        let start = self.chain.get_slot_start(slot).duration_since(FIXTURE_GENESIS_TIME);
+        let index = self.final_blocks.partition_point(|entry| entry.finalized_at < start);
+        let is_by_standby = |entry: &FinalBlock| {
+            !entry.term.is_attempt() && self.chain.get_leader(entry.term).role == Role::Producer
+        };
+        let adjacent_blocks = self.final_blocks.get(index.saturating_sub(1)..=index);
+        adjacent_blocks.is_some_and(|entries| entries.iter().all(is_by_standby))
+    }
+
     pub(super) fn record_build(&mut self, now: Duration, header: &BlockHeader) {
         let deadline = self.chain.get_slot_start(header.slot) + MAX_BLOCK_TIME;
         let is_primary = header.producer == self.chain.get_producer(header.slot, 0);
@@ -146,6 +157,7 @@ impl Checker {
             && self.chain.parameters().block_interval_ms >= Parameters::default().block_interval_ms
             && !parent.term.is_attempt()
             && self.chain.get_leader(parent.term).role == Role::Leader
+            && !self.is_led_by_standby(slot)
             && let Some(since) = find_healthy_since(hosts, timely_since)
             && FIXTURE_GENESIS_TIME + since + SLOT_SETTLING_TIME <= self.chain.get_slot_start(slot)
         {

@@ -132,3 +132,30 @@ fn byzantine_producer_excuses_no_fallback_block_in_the_slot_of_an_honest_one() -
     assert_eq!(cluster.run_for_ms(2_000), Err(Violation::MissedSlot { slot }));
     Ok(())
 }
+
+/// Under that standby only fallback blocks are final, so the chain falls several slots behind.
+#[test]
+fn leader_may_skip_the_slots_that_passed_under_a_standby_with_a_wrong_clock() -> TestResult {
+    let mut skip_count = 0;
+    for outage_ms in (3_000..4_300).step_by(20) {
+        let config = ClusterConfig { leader_count: 1, ..ClusterConfig::default() };
+        let mut cluster = start_cluster(config)?;
+        cluster.kill_process(leader(0));
+        assert!(cluster.run_until(2 * SECOND, |cluster| cluster.get_leader() != leader(0))?);
+        cluster.restore_process(leader(0));
+        cluster.set_clock_offset(cluster.get_leader(), 21_000);
+        let handback_at = cluster.now() + 3 * SECOND + Duration::from_millis(outage_ms);
+        cluster.set_interceptor(move |Envelope { now, sender, message, .. }| {
+            let is_heartbeat = sender == leader(0) && matches!(message, Message::Heartbeat);
+            (!is_heartbeat || now >= handback_at).then_some(Duration::ZERO)
+        });
+        cluster.run_for_ms(10_000)?;
+        let is_skip = |[parent, child]: &&[FinalBlock; 2]| {
+            cluster.chain().get_leader(parent.term) == leader(0)
+                && child.block.header().slot > parent.block.header().slot.next()
+        };
+        skip_count += cluster.final_blocks().array_windows().filter(is_skip).count();
+    }
+    assert!(skip_count > 0, "no handback has preceded a fallback block");
+    Ok(())
+}
