@@ -74,7 +74,15 @@ by a quarter each. Counting only the capacities of recent signers was rejected b
 At `be6f069`, the 20,000 seeds from 500,000 had one failure, seed 506057 above. At `186cdb6`, 60 seeds from 600,000 with 100 validators had none.
 Three of the 14,000 seeds from 700,000 failed there. In 710174 a node kept repeating a request whose answer had ended early, which is fixed.
 In 703296 and 712807 a long stall left a backlog that a `slow-replay` validator, at about 170 ms per trade, replayed as one block for longer than
-P5 assumes. Schedules with such a validator no longer have long intervals.
+P5 assumes. Removing the long intervals from those schedules hid that, and was reverted. The checker now does not count such a validator until its replay of
+a certified block ends. A first version excused every validator's long replay, and so a broken size limit too.
+
+About 50,000 seeds from 10,000, on `538dc4f` with that checker, had two failures:
+
+- **16306** is open. With six withholding or twin producers, two mute validators and a slow quorum, the chain kept stalling and 2,972 trades remained. No gap exceeded 5 s.
+- **58559** was the checker's error. A standby whose clock was 21 s ahead finalized only fallback blocks, so the chain fell five slots behind. The dedicated leader
+  then finalized one more and skipped to the current slot. A slot between two final blocks of a standby's term no longer counts as missed.
+
 No search has found a violation of P1 to P4 in the nodes.
 
 ## The cost of a schedule
@@ -82,3 +90,15 @@ No search has found a violation of P1 to P4 in the nodes.
 About a fifth of the time went to real BLS proofs of possession in changes of the node set, and a tenth to the allocator. The simulator's
 signature scheme now skips the proofs, and `simulate` uses mimalloc. Together that took 700 seeds from 0.31 to 0.20 core-seconds each, although the
 second figure includes the new variants. The profile is now flat: the largest function has 5%.
+
+The aim was then 12 core-hours per million, or 0.043 s each. It was missed. Execution has 36% of the time and the protocol handlers 40%, with no function over 8%.
+Each row compares single runs of the 600 seeds from 1,000 at the same time, at a load average of 60 to 110. The trace hashes are equal.
+
+| Change | Core-seconds per schedule | Kept |
+|---|---|---|
+| Fat LTO, one codegen unit and huge pages, not measured separately | 0.129 to 0.091 | Yes |
+| Profile-guided optimization on top of that | 0.091 to 0.087 | No: it needs a matching `llvm-profdata` and a 7 min build |
+| jemalloc, because mimalloc spends 7% on cache misses in its free lists | 0.157 to 0.158, or 0.143 with huge pages and no purging | No |
+
+The same binary took 0.091 and 0.157 s, so the host's load matters more than any of them. Sharing one replay among the nodes could save at most 30%.
+It was not built: a node would no longer replay on its own restored state, which is one of the checks.

@@ -12,15 +12,14 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 | Slots are missed when the leader and the producers are paused at the same instant, against P6 | `worst-case-paused` missed 3 on [release 0.1.0](baseline-0.1.0.md#fault-scenarios-on-loopback) |
 | Setting all clocks back stalls the chain for as long as they were ahead | [Separate machines](baseline-0.1.0.md#fault-schedules-on-separate-machines), release 0.1.0 |
 | A leader that restarts with its clock set back to exactly the millisecond of its first round repeats a view. That is evidence against it, and no threat to safety | [Reasoning](simulation-findings.md#remaining-risk) |
+| With six mute producers and one of 750 ms, which P6 does not cover, 16 blocks in 33 s are fallback blocks, and p99 is 28 s | Simulator: `slow_producer_gets_regular_blocks_…` with that time |
+| With six Byzantine producers and a slow quorum, stalls recur, and a backlog of about 16,000 trades takes over 37 s to settle | [One of about 50,000 seeds](fallback-search.md#searches) |
 
 ## Tests
 
 | Defect | Evidence |
 |---|---|
-| Random schedules combine no long stall with a validator that takes 100 ms per trade, because the checker applies P5 outside its conditions there | Commit `7a713f4` |
-| The check of missed slots exempts any late build, and honest primaries' slots while some producer is Byzantine | Reading `checker/liveness.rs`. Neither exemption applied in 4,000 seeds |
-| `slow_producer_gets_regular_blocks_…` allows two fallback blocks and has none. With a producer of 750 ms, which P6 does not cover, there are 11, and a receipt takes 22 s | Simulator |
-| Safety rule 6 has no mutation | `scripts/check-mutations` |
+| The simulator's scripted scenarios and the `data_path` fuzzer's producer do not compress their streams | Reading. Half of the random schedules do |
 
 ## Data path
 

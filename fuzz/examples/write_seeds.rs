@@ -117,6 +117,9 @@ fn write_http_seeds() {
         "/v1/clearing?min_height=1".into(),
         "/v1/directory?min_height=1".into(),
         "/v1/evidence".into(),
+        "/v1/diagnosis".into(),
+        "/v1/overview".into(),
+        "/v1/transactions\n{}".into(),
         "/v1/timings?from_height=1".into(),
         "/v1/results?min_height=1\n{\"height\":1,\"leaf_indexes\":[0]}".into(),
     ];

@@ -83,6 +83,11 @@ pub struct ClusterConfig {
     pub twins: Vec<NodeId>,
     /// The nodes that a test controls by intercepting or injecting their messages.
     pub scripted_nodes: Vec<NodeId>,
+    /// The validators that may take over `MAX_REPLAY_TIME` for a certified block, because no size
+    /// limit is small enough for them. P5 does not count them until such a replay ends.
+    pub overrunning_validators: Vec<NodeId>,
+    /// As on a real node. Off by default, because scenarios fill links with padding that compresses.
+    pub compresses_runs: bool,
     pub link: LinkQuality,
     /// The rate at which each host sends, until [`crate::Cluster::set_bandwidth`]. `None` is unlimited.
     pub uplink_bytes_per_s: Option<u32>,
@@ -111,6 +116,8 @@ impl Default for ClusterConfig {
             faults: BTreeMap::new(),
             twins: Vec::new(),
             scripted_nodes: Vec::new(),
+            overrunning_validators: Vec::new(),
+            compresses_runs: false,
             link: LinkQuality::with_delay_ms(1, 5),
             uplink_bytes_per_s: None,
             load: Load { interval: Duration::from_millis(200), trade_count: 2 },

@@ -44,7 +44,7 @@ impl Cluster {
             node: host.id.node,
             regions: self.regions.clone(),
             keys,
-            compresses_runs: false,
+            compresses_runs: self.config.compresses_runs,
             recovery_nonce: Nonce(self.random.random()),
             finalized,
             directory: executor.get_view().directory().clone(),
@@ -268,10 +268,12 @@ impl Cluster {
             + EXECUTION_TIME_PER_CONFIRMATION * confirmation_count;
         let now = self.now();
         let host = &mut self.hosts[index];
+        let may_overrun = self.config.overrunning_validators.contains(&host.id.node);
         let delay = host.fault.map(|fault| fault.get_execution_delay(&task)).unwrap_or_default();
         let process = host.get_process();
         let finished_at = process.executor_busy_until.max(now) + duration.max(delay);
         if let Task::Replay(block) = &task
+            && may_overrun
             && duration.max(delay) > MAX_REPLAY_TIME
         {
             process.slow_replays.push((block.id(), finished_at));

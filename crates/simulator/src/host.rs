@@ -66,7 +66,7 @@ pub struct Process {
     /// The number of consecutive ticks that have asked for another tick at once.
     pub immediate_tick_count: u32,
     pub executor_busy_until: Duration,
-    /// The replays that take over `MAX_REPLAY_TIME`, each with the time at which it ends.
+    /// An overrunning validator's replays of over `MAX_REPLAY_TIME`, each with its end time.
     pub slow_replays: Vec<(BlockId, Duration)>,
     pub disk_busy_until: Duration,
     pub published_height: Height,

@@ -22,6 +22,8 @@ const SHORT_BLOCK_SEED_PERIOD: u64 = 11;
 const SHORT_BLOCK_INTERVALS_MS: [u16; 3] = [60, 100, 250];
 /// In one seed in this many, any number of the other validators replay slowly.
 const CPU_LIMITED_SEED_PERIOD: u64 = 13;
+/// Half of the seeds of this period compress their streams. The others fill the links sooner.
+const COMPRESSION_SEED_PERIOD: u64 = 17;
 /// A market stops after this many trades, which bounds the cost of a schedule and of its healed phase.
 const MAX_MARKET_TRADE_COUNT: usize = 20_000;
 
@@ -133,6 +135,7 @@ fn create_plan(random: &mut Random, seed: u64, options: ScheduleOptions) -> (Clu
         },
         max_fsync_time: Duration::from_millis(random.random_range(1..=10)),
         snapshot_threshold: seed.is_multiple_of(3).then_some(2 + seed % 5),
+        compresses_runs: seed % COMPRESSION_SEED_PERIOD < COMPRESSION_SEED_PERIOD / 2,
         prints_trace: options.prints_trace,
         ..ClusterConfig::default()
     };
@@ -177,7 +180,11 @@ fn create_plan(random: &mut Random, seed: u64, options: ScheduleOptions) -> (Clu
         if random.random_ratio(1, 3) {
             config.twins.push(node);
         } else {
-            config.faults.insert(node, choose_fault(random, node.role, is_loaded));
+            let fault = choose_fault(random, node.role, is_loaded);
+            config.faults.insert(node, fault);
+            if matches!(fault, Fault::SlowReplay(_)) && !is_loaded {
+                config.overrunning_validators.push(node);
+            }
         }
     }
     let mut quorum_replay_time = Duration::ZERO;

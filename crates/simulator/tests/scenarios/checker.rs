@@ -96,7 +96,9 @@ fn checker_reports_lost_blocks_when_every_disk_is_rolled_back() -> TestResult {
 /// Returns a cluster whose quorum needs a validator that takes 1 s per trade, once that validator has
 /// begun to replay a final block of 40 trades.
 fn start_replay_overrun() -> Result<Cluster, Violation> {
-    let config = ClusterConfig { load: NO_LOAD, ..ClusterConfig::default() };
+    let overrunning_validators = vec![validator(3)];
+    let config =
+        ClusterConfig { load: NO_LOAD, overrunning_validators, ..ClusterConfig::default() };
     let mut cluster =
         start_cluster(config.with_fault([validator(3)], Fault::SlowReplay(1_500 * SECOND)))?;
     cluster.set_load(Load { interval: 100 * SECOND, trade_count: 40 });
