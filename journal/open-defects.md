@@ -27,6 +27,8 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 |---|---|
 | A member that confirms other trades, and withholds those with one counterparty, limits that one to 1/64 of the blocks in an overload | [Reasoning](saturation.md#pacing-counterparties) |
 | Saturated links of 10 Mbit/s cause a term change on three of eight seeds. So did 130,000 trades/s on the `ordinary` network, in one run | [Simulator and emulated network](saturation.md#what-remains) |
+| A live producer sometimes counts as dead in simulated runs with packet loss, and a backup takes its slot. Any change of timing can therefore fail a test that requires every primary's block | [Two traces](repair-delay.md#two-versions-of-each-stream) |
+| A faulty producer whose stream has the highest rate enlarges every window, and so the queues on saturated links | Reading `producer/quorum.rs` |
 | The Python client does not number its batches, so in an overload they can overtake each other and leave more confirmations pending | [Reasoning](saturation.md#order-across-producers) |
 | A resubmission of 200,000 trades on the `ordinary` network takes 6.6 s or more, against a target of 5.9 s | [32 validators](bursts.md#on-an-idle-machine) |
 | `load-step` misses on the `ordinary` network: after one late block at 30,000 trades/s, every producer builds, blocks are abandoned and receipts take 23 to 78 s | Five runs with 10 validators on a busy host. It passes on loopback |

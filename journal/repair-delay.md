@@ -58,7 +58,7 @@ failed, fetched the index, and polled random peers with a timeout of 130 ms each
 | Also polling every 20 ms (not kept) | 3 of 8 | 1.80 |
 | Chosen: instead, turns for batches δ/8 apart | 0 of 8 | 1.24 |
 
-The failure with withheld streams was no fault of the data path: the leader took the honest producer for dead. The simulator delays a control connection by 282 ms for one lost packet, and the heartbeat timeout was 250 ms.
+The failure with withheld streams was no fault of the data path: the leader took the honest producer for dead. The probable cause is that the simulator delays a control connection by 282 ms for one lost packet, and the heartbeat timeout was 250 ms.
 
 ## Small groups
 
