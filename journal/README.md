@@ -8,6 +8,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [The consensus protocol](consensus.md)
 - [Finality in three network delays](three-delays.md)
 - [Ending a stall with attempts that have no leader](attempts.md)
+- [One late block made the following ones late](late-blocks.md)
 - [Replaying blocks concurrently](concurrent-replay.md)
 - [Forwarding finality proofs](forwarding.md)
 - [A repaired producer's old fallback block](repaired-producer.md)

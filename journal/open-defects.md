@@ -7,10 +7,12 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 
 | Defect | Evidence |
 |---|---|
-| If every producer takes 450 ms, slots are missed once the network delay, the build and the replay together exceed 50 ms | Reasoning: each block needs its parent |
-| A chain that is two slots behind can discard a block that takes over 200 ms, because its slot expires first | [Simulator trace](trade-starvation.md#asking-every-producer-after-a-fallback-block) |
-| Slots are missed when the leader and the producers are paused at the same instant, against P6 | `worst-case-paused` missed 3 on [release 0.1.0](baseline-0.1.0.md#fault-scenarios-on-loopback) |
-| Setting all clocks back stalls the chain for as long as they were ahead | [Separate machines](baseline-0.1.0.md#fault-schedules-on-separate-machines), release 0.1.0 |
+| If every producer takes 450 ms, slots are missed once the network delay, the build and the replay together exceed 50 ms, because each block needs its parent | Simulator, 3,000 trades/s: 0, 3 and 6 of 240 slots at delays of 40, 45 and 50 ms |
+| Slots are missed when all leaders and six producers are paused at once, against P6, because each paused leader takes a heartbeat timeout | `worst-case-paused` with 10 validators misses 5 on loopback and 7 on `ordinary`. With one paused leader the simulator misses none |
+| Setting all clocks back stalls the chain for as long as they were ahead | The simulator's `setting_all_clocks_back…` |
+| A producer that sends headers without batches delays each of its slots by 650 ms | [Reasoning](late-blocks.md#options-that-failed) |
+| With the CPU as the limit, twice the peak load settles 66% of the peak, because a third of the confirmations stay pending | [20 nodes on four cores](late-blocks.md#with-the-cpu-as-the-limit), one run |
+| `load-step` with 20 nodes on two cores has gaps of 3.4 to 3.6 s and leaves trades without a result. Stalls, lost heartbeats and the complaints of producers whose slots were skipped end terms | [Loopback](late-blocks.md#with-the-cpu-as-the-limit) |
 | A leader that restarts with its clock set back to exactly the millisecond of its first round repeats a view. That is evidence against it, and no threat to safety | [Reasoning](simulation-findings.md#remaining-risk) |
 | With six mute producers and one of 750 ms, which P6 does not cover, 16 blocks in 33 s are fallback blocks, and p99 is 28 s | Simulator: `slow_producer_gets_regular_blocks_…` with that time |
 | With six Byzantine producers and a slow quorum, stalls recur, and a backlog of about 16,000 trades takes over 37 s to settle | [One of about 50,000 seeds](fallback-search.md#searches) |
@@ -31,11 +33,9 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 | A faulty producer whose stream has the highest rate enlarges every window, and so the queues on saturated links | Reading `producer/quorum.rs` |
 | The Python client does not number its batches, so in an overload they can overtake each other and leave more confirmations pending | [Reasoning](saturation.md#order-across-producers) |
 | A resubmission of 200,000 trades on the `ordinary` network takes 6.6 s or more, against a target of 5.9 s | [32 validators](bursts.md#on-an-idle-machine) |
-| `load-step` misses on the `ordinary` network: after one late block at 30,000 trades/s, every producer builds, blocks are abandoned and receipts take 23 to 78 s | Five runs with 10 validators on a busy host. It passes on loopback |
 | One-core validators behind tunnels have not carried 30,000 trades/s | [Separate machines](flow-control.md#what-limited-it-at-30000-tradess) |
 | With 1,000 validators on 986 machines, 30,000 trades/s collapse, and 3,000 have a p99 of up to 1.8 s. The return of a region has not been run since its two fixes | [Separate machines](thousand-validators.md#one-validator-per-machine) |
 | 60,000 trades/s collapse on one-core validators whose memory is touched for the first time | [Separate machines](slow-relays.md#a-confounder) |
-| `load-step` with 20 nodes on four cores has a gap of 9.4 s and 15 terms, against P5 | One run at `5bddf60`, not diagnosed |
 | 30,000 trades/s from one region have a p99 of 1.01 to 1.03 s on the `poor` network, and of up to 3.9 s in the first 2 s after an idle period | [56 validators](one-region-load.md#what-remains) |
 | At 30,000 trades/s a validator uses about 1.5 times the CPU of release 0.1.0 | [Loopback](validator-cpu.md#100-validators) |
 | The send buffers of 32 and 64 KiB may not be the best | They were compared with unlimited ones only on an overloaded host |

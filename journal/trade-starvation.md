@@ -17,5 +17,5 @@ An honest dedicated leader that takes over late in the 7 s can lose its term, an
 The model asks every producer after a fallback block, and the code did after two. Removing that rule failed no test: a producer that was late once already gets a backup
 100 ms into its slot. The rule is gone, and a test covers the early backup instead.
 
-The search for such a test found another weakness, which is open. A chain that is two slots behind asks for a slot that is up to 1.5 s old, and gives it up at 1.7 s.
+The search for such a test found another weakness, which was [removed later](late-blocks.md#the-loops). A chain that is two slots behind asks for a slot that is up to 1.5 s old, and gives it up at 1.7 s.
 A slow producer's block then arrives just too late, and the leader asks again for the current slot.
