@@ -1,6 +1,8 @@
 """Batches and tokens, as in docs/api.md, "Signing"."""
 
+import itertools
 import json
+import secrets
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from enum import Enum
@@ -92,3 +94,10 @@ class Signer:
         batch_id = blake3(content).digest()
         signature = self._key.sign(chain.compute_digest("hinterland/batch", batch_id))
         return SignedBatch(batch_id.hex(), expiry_slot, prefix_length(content) + signature)
+
+
+def generate_nonces() -> Iterator[bytes]:
+    """Yields nonces with a common prefix and a sequence number, by which overloaded producers keep batches in order."""
+    prefix = secrets.token_bytes(8)
+    for sequence_number in itertools.count():
+        yield prefix + (sequence_number % 2**16).to_bytes(2, "big") + secrets.token_bytes(6)

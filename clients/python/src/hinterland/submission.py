@@ -1,7 +1,6 @@
 """Sending batches, and resolving their trades from the verified feed."""
 
 import math
-import secrets
 import time
 from collections import defaultdict
 from collections.abc import Callable
@@ -15,7 +14,7 @@ from hinterland.open_items import OpenItem
 from hinterland.reader import Reader
 from hinterland.results import FinalResult, ProvenResults, ResultLeaf
 from hinterland.router import Router
-from hinterland.signing import Intent, PackedTrades, SignedBatch, Signer, pack_trades
+from hinterland.signing import Intent, PackedTrades, SignedBatch, Signer, generate_nonces, pack_trades
 from hinterland.trade import Identity, Trade
 
 _BATCH_LIFETIME_MS = 30_000
@@ -74,6 +73,7 @@ class Submission:
         self.intent = intent
         self._chain = chain
         self._signer = signer
+        self._nonces = generate_nonces()
         self._reader = reader
         self._router = router
         self._header = header
@@ -158,7 +158,7 @@ class Submission:
         if batch.signed is None:
             slot_count = max(1, _BATCH_LIFETIME_MS // self._chain.parameters["block_interval_ms"])
             expiry_slot = self._header["slot"] + slot_count
-            batch.signed = self._signer.sign_batch(self._chain, batch.packed, secrets.token_bytes(16), expiry_slot)
+            batch.signed = self._signer.sign_batch(self._chain, batch.packed, next(self._nonces), expiry_slot)
             batch.send_count = 0
         return batch.signed
 
