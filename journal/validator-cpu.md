@@ -52,7 +52,7 @@ The simulator does not compress. Its scenarios size their load in bytes, and the
 
 ## 100 validators
 
-An otherwise idle machine with 32 vCPU ran `89cd8b8` and `656cad4` alternately. The latter still had the indexer's credit, which cost about one core at 30,000 trades/s. The commands were
+An otherwise idle machine with 32 vCPU ran `89cd8b8` and `656cad4` alternately. The latter still had the indexer's credit, which cost about 0.7 cores at 30,000 trades/s. The commands were
 `scripts/measure_cpu.py BINARY 100 8 3000 30000` and `hinterland-scenarios measure --network ordinary -- --rate 30000 --duration-s 14 --warm-up-s 4`.
 
 | | Before | After |
@@ -66,6 +66,20 @@ An otherwise idle machine with 32 vCPU ran `89cd8b8` and `656cad4` alternately. 
 | The vCPUs waited for the host (s) | 20, 11, 1 | 10, 1, 26 |
 
 In the warm-up round they waited over 120 s. Its p99 at 30,000 trades/s was 12,296 and 1,245 ms before, and 805 and 2,386 ms after.
+
+A second machine ran `89cd8b8` and `c32a5ac`, which lacks the credit.
+
+| 30,000 trades/s | Before | After |
+|---|---|---|
+| Cores | 23.4, 23.1, 23.4 | 20.1, 20.3, 20.9 |
+| A validator (ms/s) | 201, 199, 202 | 172, 173, 178 |
+| p99 (ms), and that of the warm-up | 768, 739, 735; 6,410 | 698, 702, 710; 718 |
+| The same on `ordinary` | 1,171, 1,049, 1,234; 1,334 | 854, 858, 851; 909 |
+
+## Higher rates
+
+These are single runs of 16 s on `ordinary`, with 16 validators on 12 vCPU. The build had the indexer's credit and the restarted flush delay. At 65,000 trades/s, p99 was 1,098 ms and a validator received 34 Mbit/s.
+Offered 110,000, the chain settled 63,000 per second, with 3 missed slots and no term change, and 4,000 trades had no result 8 s after the load. The links were half idle, so the CPU was the likely limit.
 
 ## The cost per peer
 
