@@ -115,6 +115,6 @@ In the Zipf overload, half of the pending confirmations were surpluses and half 
 
 - Links of 10 Mbit/s keep 3,200 to 3,400 trades/s on five of eight seeds. On the other three the term changes, which is not diagnosed.
 - Acknowledgements that take over 275 ms without a queue limit all streams together to 128 KiB per excess time.
-- The Python client and release 0.1.0 do not number their batches, so only their surplus paces them.
+- Clients of release 0.1.0 do not number their batches, so only their surplus paces them.
 - One run each on `ordinary`, on a contended host: 65,000 trades/s with 40 validators had a p99 of 1.94 s, and 130,000 offered to 32 validators settled 54,600/s with three term changes.
   With compressed runs, 65,000 trades/s with 20 validators on 12 cores had a p99 of 1,061 ms in one run.
