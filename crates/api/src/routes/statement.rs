@@ -32,7 +32,7 @@ pub struct StatementQuery {
     height: Option<Height>,
     /// Whether a finality proof precedes each frame of over 1 MiB in the format `proven`.
     #[serde(default)]
-    headers: bool,
+    header_frames: bool,
     /// Every route has this parameter.
     #[param(ignore)]
     min_height: Option<Height>,
@@ -86,7 +86,7 @@ pub async fn get_statement(
     let reader = MemberReader::new(participant_index);
     let scan = move |state: &ServerState, output: &mut ScanOutput| match format {
         Some(format) => write_statement(state, &scope, reader, format, output),
-        None => write_proofs(state, &scope, reader, query.headers, output),
+        None => write_proofs(state, &scope, reader, query.header_frames, output),
     };
     stream_scan(state, &caller, media_type, scan).await
 }

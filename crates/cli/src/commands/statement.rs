@@ -47,7 +47,7 @@ pub fn run(args: Args) -> Result<()> {
         session.runtime.block_on(session.reader.get_positions(participant))?;
     let header = session.runtime.block_on(session.reader.get_block(height))?;
     let path = format!(
-        "/v1/accounts/{participant}/statements/{}?format=proven&headers=true&height={height}&time_zone={}",
+        "/v1/accounts/{participant}/statements/{}?format=proven&header_frames=true&height={height}&time_zone={}",
         day.date(),
         day.time_zone_name().replace('+', "%2B")
     );
