@@ -32,7 +32,8 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 | A live producer sometimes counts as dead in simulated runs with packet loss, and a backup takes its slot. Any change of timing can therefore fail a test that requires every primary's block | [Two traces](repair-delay.md#two-versions-of-each-stream) |
 | A faulty producer whose stream has the highest rate enlarges every window, and so the queues on saturated links | Reading `producer/quorum.rs` |
 | One faulty producer that names its chunks before it sends them makes honest relays look late, and can hold the repair delay of all streams at 1 s, or 250 ms for a block | Reading `reordering.rs` |
-| Clients of release 0.1.0 do not number their batches, so in an overload those overtake each other across producers and leave more confirmations pending. No simulated overload has such clients | [Reasoning](saturation.md#order-across-producers) |
+| Clients of release 0.1.0 do not number their batches. With them, seven saturated streams miss the limit on shares or steady goodput on 4 of 12 seeds after the links are halved. The test's own seed passes | [Simulator](saturation.md#what-remains) |
+| A faulty leader that calls every request overdue limits every second block of each producer to a seventh of its capacity | Reading |
 | A resubmission of 200,000 trades on the `ordinary` network takes 6.6 s or more, against a target of 5.9 s | [32 validators](bursts.md#on-an-idle-machine) |
 | One-core validators behind tunnels have not carried 30,000 trades/s | [Separate machines](flow-control.md#what-limited-it-at-30000-tradess) |
 | With 1,000 validators on 986 machines, 30,000 trades/s collapse, and 3,000 have a p99 of up to 1.8 s. The return of a region has not been run since its two fixes | [Separate machines](thousand-validators.md#one-validator-per-machine) |

@@ -111,10 +111,20 @@ In the Zipf overload, half of the pending confirmations were surpluses and half 
 | For every signer, until 4 s after its latest streamed batch | 4 of 8 | 96 to 117 |
 | Chosen: until 15 s | 8 of 8 | 70 to 88 |
 
+Those variants gave every simulated client sequence numbers, which hid a regression for the clients of release 0.1.0. Both tests therefore also run with random nonces.
+
+| Variant for batches without sequence numbers | Seeds on which pending confirmations stop growing | Pending at 45 s, in thousands |
+|---|---|---|
+| Only the surplus counts | 1 of 12 | 149 to 164 |
+| The surplus doubles with an expiry four slots later | 4 of 7 | 118 to 132 |
+| It doubles with one slot | 0 of 7 | 108 to 117 |
+| Each slot adds one batch | 3 of 7 | 80 to 104 |
+| Chosen: each slot adds half a batch | 12 of 12 | 62 to 78 |
+
 ## What remains
 
 - Links of 10 Mbit/s keep 3,200 to 3,400 trades/s on five of eight seeds. On the other three the term changes, which is not diagnosed.
 - Acknowledgements that take over 275 ms without a queue limit all streams together to 128 KiB per excess time.
-- Clients of release 0.1.0 do not number their batches, so only their surplus paces them.
+- Without sequence numbers, the small signers' p99 is 1,504 ms on one of 12 seeds, and halved links miss the limit on shares or steady goodput on four.
 - One run each on `ordinary`, on a contended host: 65,000 trades/s with 40 validators had a p99 of 1.94 s, and 130,000 offered to 32 validators settled 54,600/s with three term changes.
   With compressed runs, 65,000 trades/s with 20 validators on 12 cores had a p99 of 1,061 ms in one run.

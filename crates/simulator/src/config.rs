@@ -88,6 +88,8 @@ pub struct ClusterConfig {
     pub overrunning_validators: Vec<NodeId>,
     /// As on a real node. Off by default, because scenarios fill links with padding that compresses.
     pub compresses_runs: bool,
+    /// Whether clients put sequence numbers in their nonces. Those of release 0.1.0 do not.
+    pub numbers_batches: bool,
     pub link: LinkQuality,
     /// The rate at which each host sends, until [`crate::Cluster::set_bandwidth`]. `None` is unlimited.
     pub uplink_bytes_per_s: Option<u32>,
@@ -118,6 +120,7 @@ impl Default for ClusterConfig {
             scripted_nodes: Vec::new(),
             overrunning_validators: Vec::new(),
             compresses_runs: false,
+            numbers_batches: true,
             link: LinkQuality::with_delay_ms(1, 5),
             uplink_bytes_per_s: None,
             load: Load { interval: Duration::from_millis(200), trade_count: 2 },

@@ -167,7 +167,9 @@ async fn a_header_precedes_a_long_frame_of_a_statement_on_request() {
     let trades = Vec::from_iter((0..3_000).map(create_trade));
     let batches = trades.chunks(250).map(|trades| server.sign_batch("exchange", trades.to_vec()));
     server.finalize_block(&Vec::from_iter(batches));
-    for (query, expected) in [("", &[None, None][..]), ("&header_frames=true", &[None, Some(2), None])] {
+    for (query, expected) in
+        [("", &[None, None][..]), ("&header_frames=true", &[None, Some(2), None])]
+    {
         let path = format!("{STATEMENT_PATH}&format=proven{query}");
         let answer = server.get(&path, "utility-000").await;
         let (mut bytes, mut header_heights) = (&answer.body[..], Vec::new());

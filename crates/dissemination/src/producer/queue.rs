@@ -21,7 +21,7 @@ const OVERTAKEN_CAPACITY_FACTOR: usize = 4;
 /// What a batch reveals of the order in which its client has signed it.
 #[derive(Clone, Copy)]
 pub(super) struct SigningOrder {
-    expiry_slot: Slot,
+    pub expiry_slot: Slot,
     pub nonce: Nonce,
 }
 

@@ -18,6 +18,8 @@ const MAX_SURPLUS: u64 = 3 * MAX_BATCH_CONFIRMATIONS as u64 / 2;
 /// Each batch that a batch would overtake counts this many times, because it leaves its counterparties'
 /// confirmations pending. Of the batches that wait at different producers, the oldest therefore goes first.
 const OVERTAKING_WEIGHT: u64 = 2;
+/// Without sequence numbers, a client is assumed to sign one batch in this many slots.
+const SLOTS_PER_UNNUMBERED_BATCH: u64 = 4;
 /// After this long without a batch of the signer in any stream, the overtaken ones count as lost. In an
 /// overload, a small signer streams a full batch only about every 10 s.
 const OVERTAKING_TIMEOUT: Duration = Duration::from_secs(15);
@@ -101,10 +103,23 @@ impl Surpluses {
         else {
             return 0;
         };
-        let distance = batch.nonce().get_sequence_distance(newest.nonce);
-        let is_recent = context.now() < streamed_at + OVERTAKING_TIMEOUT;
-        let overtaken_count = if is_recent && distance > 0 { distance as u64 - 1 } else { 0 };
-        let size = (1 + OVERTAKING_WEIGHT * overtaken_count) * batch.trade_count() as u64;
+        let mut size = batch.trade_count() as u64;
+        if context.now() < streamed_at + OVERTAKING_TIMEOUT {
+            size = size.saturating_add(estimate_overtaking_cost(batch, newest));
+        }
         size.saturating_add_signed(surplus).saturating_sub(MAX_SURPLUS)
+    }
+}
+
+/// Returns the weighted number of confirmations that the client has signed between `newest` and `batch`.
+fn estimate_overtaking_cost(batch: &Batch, newest: SigningOrder) -> u64 {
+    let cost_per_batch = OVERTAKING_WEIGHT * batch.trade_count() as u64;
+    match batch.nonce().get_sequence_distance(newest.nonce) {
+        ..0 => 0,
+        0 => {
+            let slot_count = batch.expiry_slot().0.saturating_sub(newest.expiry_slot.0);
+            cost_per_batch.saturating_mul(slot_count) / SLOTS_PER_UNNUMBERED_BATCH
+        }
+        distance => cost_per_batch * (distance as u64 - 1),
     }
 }

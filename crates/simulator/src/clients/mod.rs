@@ -233,11 +233,12 @@ impl Cluster {
         let trades = trade_indexes.iter().map(to_trade).collect();
         let lifetime_slots = lifetime_ms / u64::from(self.config.block_interval_ms);
         let expiry_slot = Slot(self.get_current_slot().0 + lifetime_slots);
-        // The nonces of the product's client are numbered too.
-        let nonce_count = self.clients.nonce_counts.entry(signer).or_default();
-        *nonce_count = nonce_count.wrapping_add(1);
-        let nonce =
-            Nonce(self.random.random()).with_sequence_number(SessionId([1; 8]), *nonce_count);
+        let mut nonce = Nonce(self.random.random());
+        if self.config.numbers_batches {
+            let nonce_count = self.clients.nonce_counts.entry(signer).or_default();
+            *nonce_count = nonce_count.wrapping_add(1);
+            nonce = nonce.with_sequence_number(SessionId([1; 8]), *nonce_count);
+        }
         let content = BatchContent { signer, nonce, expiry_slot, trades };
         Arc::new(Batch::sign(&self.fixture.chain, &self.fixture.member_keys[&signer], content))
     }

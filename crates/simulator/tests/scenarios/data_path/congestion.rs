@@ -96,8 +96,8 @@ fn assert_fair_and_steady(cluster: &Cluster, start_s: u32) -> f64 {
 
 /// Returns a cluster at 7 s, whose links carry about 12,000 trades/s. One producer has saturated them
 /// for 4 s, and six more start at five times that rate.
-fn start_saturated_cluster(size: Size) -> Result<Cluster, Violation> {
-    let mut cluster = size.start_cluster(size.create_config(), 40)?;
+fn start_saturated_cluster(size: Size, config: ClusterConfig) -> Result<Cluster, Violation> {
+    let mut cluster = size.start_cluster(config, 40)?;
     let start_producer = |cluster: &mut Cluster, index: u16, trades_per_s| {
         let region = Some(index % size.region_count);
         let producers = Some(vec![ProducerIndex(index)]);
@@ -115,7 +115,7 @@ fn start_saturated_cluster(size: Size) -> Result<Cluster, Violation> {
 test_at_both_sizes!(saturated_links_delay_trades_and_not_blocks, TWO_REGIONS);
 
 fn saturated_links_delay_trades_and_not_blocks(size: Size) -> TestResult {
-    let mut cluster = start_saturated_cluster(size)?;
+    let mut cluster = start_saturated_cluster(size, size.create_config())?;
     cluster.run_for_ms(12_000)?;
     assert_eq!(cluster.client_statistics().overload_counts.len(), 14);
     let is_timely = |entry: &&FinalBlock| {
@@ -135,9 +135,19 @@ test_at_both_sizes!(
     long_full_size
 );
 
-/// After 20 s the links are halved.
 fn saturated_streams_get_equal_shares_without_a_loss_of_goodput(size: Size) -> TestResult {
-    let mut cluster = start_saturated_cluster(size)?;
+    run_saturated_streams(size, size.create_config())
+}
+
+#[test]
+fn saturated_streams_of_unnumbered_batches_have_the_same_limits() -> TestResult {
+    let config = ClusterConfig { numbers_batches: false, ..TWO_REGIONS.create_config() };
+    run_saturated_streams(TWO_REGIONS, config)
+}
+
+/// After 20 s the links are halved.
+fn run_saturated_streams(size: Size, config: ClusterConfig) -> TestResult {
+    let mut cluster = start_saturated_cluster(size, config)?;
     let single_goodput = compute_rates(&cluster, 5..7)[0];
     cluster.run_for_ms(20_000)?;
     size.set_bandwidth(&mut cluster, 20);
@@ -155,7 +165,7 @@ fn saturated_streams_get_equal_shares_without_a_loss_of_goodput(size: Size) -> T
 
 #[test]
 fn seven_saturated_streams_keep_their_goodput_on_links_of_10_mbit_per_s() -> TestResult {
-    let mut cluster = start_saturated_cluster(TWO_REGIONS)?;
+    let mut cluster = start_saturated_cluster(TWO_REGIONS, TWO_REGIONS.create_config())?;
     TWO_REGIONS.set_bandwidth(&mut cluster, 20);
     cluster.run_for_ms(4_000)?;
     TWO_REGIONS.set_bandwidth(&mut cluster, 10);
@@ -182,10 +192,20 @@ test_at_both_sizes!(
     long_full_size
 );
 
+fn zipf_overload_bounds_pending_confirmations_and_spares_small_signers(size: Size) -> TestResult {
+    run_zipf_overload(size, size.create_config())
+}
+
+#[test]
+fn zipf_overload_of_unnumbered_batches_has_the_same_limits() -> TestResult {
+    let config = ClusterConfig { numbers_batches: false, ..TWO_REGIONS.create_config() };
+    run_zipf_overload(TWO_REGIONS, config)
+}
+
 /// The links carry about 12,000 of the 30,000 trades/s. Participants 40 to 47 trade a little with each
 /// other, and `producer-0` streams forged batches in the name of the first.
-fn zipf_overload_bounds_pending_confirmations_and_spares_small_signers(size: Size) -> TestResult {
-    let config = ClusterConfig { scripted_nodes: vec![producer(0)], ..size.create_config() };
+fn run_zipf_overload(size: Size, config: ClusterConfig) -> TestResult {
+    let config = ClusterConfig { scripted_nodes: vec![producer(0)], ..config };
     let mut cluster = size.start_cluster(config, 40)?;
     let log = record_streams(&mut cluster, |_| DELIVER);
     let recipients = size.list_all_nodes();
