@@ -89,6 +89,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [What the fault scenarios found](scenario-findings.md)
 - [Faults on separate machines](real-machine-faults.md)
 - [Audit of assumptions and of changed tests](assumption-audit.md)
+- [Audit of the promises on separate machines](promise-audit.md)
 
 ## Superseded, in whole or in part
 
