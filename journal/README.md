@@ -25,6 +25,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [The CPU of a validator, and compressed streams](validator-cpu.md)
 - [30,000 trades/s from one region, and the time from finality to a receipt](one-region-load.md)
 - [Slow validators as relays](slow-relays.md)
+- [One core or two for a validator](one-core-validators.md)
 - [1,000 validators in four regions](thousand-validators.md)
 - [A second relay or erasure coding](erasure-coding.md)
 - [Short queues on saturated links](saturation.md)

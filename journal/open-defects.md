@@ -35,7 +35,8 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 | Clients of release 0.1.0 do not number their batches. With them, seven saturated streams miss the limit on shares or steady goodput on 4 of 12 seeds after the links are halved. The test's own seed passes | [Simulator](saturation.md#what-remains) |
 | A faulty leader that calls every request overdue limits every second block of each producer to a seventh of its capacity | Reading |
 | A resubmission of 200,000 trades on the `ordinary` network takes 6.6 s or more, against a target of 5.9 s | [32 validators](bursts.md#on-an-idle-machine) |
-| One-core validators behind tunnels have not carried 30,000 trades/s | [Separate machines](flow-control.md#what-limited-it-at-30000-tradess) |
+| With one-core validators at 30,000 trades/s, the loss of 33 raises p99 to 3.2 s, and a region that was cut off takes over 30 s to catch up | [Separate machines](one-core-validators.md#faults) |
+| Offered 65,000 trades/s, one-core validators settle 23,000/s, and 3% of the trades get `quota_exceeded` | [Separate machines](one-core-validators.md#overload) |
 | With 1,000 validators on 986 machines, 30,000 trades/s collapse, and 3,000 have a p99 of up to 1.8 s. The return of a region has not been run since its two fixes | [Separate machines](thousand-validators.md#one-validator-per-machine) |
 | 60,000 trades/s collapse on one-core validators whose memory is touched for the first time | [Separate machines](slow-relays.md#a-confounder) |
 | 30,000 trades/s from one region have a p99 of 1.01 to 1.03 s on the `poor` network, and of up to 3.9 s in the first 2 s after an idle period | [56 validators](one-region-load.md#what-remains) |
@@ -57,3 +58,4 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 | A crash between the rename of a key file and its overwrite leaves retired keys in free blocks. So does a copy-on-write file system or flash storage | [Reading](assumption-audit.md#remaining-limits) |
 | An archive's memory grows with its chain | [The soak](baseline-0.1.0.md#long-operation): 542 MiB with 37 GiB of data |
 | In the soak, 8 of 22 segments without a fault had a p99 between 0.9 and 1.6 s, for no known cause | [Release 0.1.0](soak.md#what-the-soak-found) |
+| `audit export` took 151 s for 118 MB on the `ordinary` network, for no known cause | [Separate machines](promise-audit.md) |
