@@ -21,6 +21,7 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 
 | Defect | Evidence |
 |---|---|
+| Six fault scenarios miss a latency target on loopback or on `ordinary`. With 100 validators, `load-step` stalled once for 1.9 s and changed the term, for no known cause | [One run each](../docs/performance.md#fault-scenarios) |
 | The simulator's scripted scenarios and the `data_path` fuzzer's producer do not compress their streams | Reading. Half of the random schedules do |
 
 ## Data path
@@ -36,6 +37,7 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 | A faulty leader that calls every request overdue limits every second block of each producer to a seventh of its capacity | Reading |
 | A resubmission of 200,000 trades on the `ordinary` network takes 6.6 s or more, against a target of 5.9 s | [32 validators](bursts.md#on-an-idle-machine) |
 | With one-core validators at 30,000 trades/s, the loss of 33 raises p99 to 3.2 s, and a region that was cut off takes over 30 s to catch up | [Separate machines](one-core-validators.md#faults) |
+| Offered 325,000 trades/s, 32 validators settle 42,000/s and change the term. At 130,000, small signers have a p99 of 2.0 s | [Emulated network](../docs/performance.md#latency-and-throughput) |
 | Offered 65,000 trades/s, one-core validators settle 23,000/s, and 3% of the trades get `quota_exceeded` | [Separate machines](one-core-validators.md#overload) |
 | With 1,000 validators on 986 machines, 30,000 trades/s collapse, and 3,000 have a p99 of up to 1.8 s. The return of a region has not been run since its two fixes | [Separate machines](thousand-validators.md#one-validator-per-machine) |
 | 60,000 trades/s collapse on one-core validators whose memory is touched for the first time | [Separate machines](slow-relays.md#a-confounder) |
