@@ -51,7 +51,8 @@ pub struct Timing {
     pub late_certificate_delay: Duration,
     /// 7 s without a final block of its own let a producer complain about the leader.
     pub omission_timeout: Duration,
-    /// 5 s without a new final block make producers refuse writes.
+    /// 5 s without a new final block make producers refuse writes. At any δ it exceeds the longest gap
+    /// with up to `MAX_PROMISED_PRODUCER_COUNT` producers.
     pub write_refusal_timeout: Duration,
     /// A validator votes up to 100 ms before the block's slot starts on its own clock.
     pub clock_skew_allowance: Duration,
@@ -82,7 +83,7 @@ impl Timing {
     /// The steps that an attempt lasts after it has closed.
     pub const CLOSED_STEP_COUNT: u32 = 4;
     /// The most producers with which a stall ends within `write_refusal_timeout`.
-    const MAX_PROMISED_PRODUCER_COUNT: usize = 7;
+    const MAX_PROMISED_PRODUCER_COUNT: u32 = 7;
 
     pub fn new(chain: &Chain) -> Self {
         let parameters = chain.parameters();
@@ -93,7 +94,7 @@ impl Timing {
         let margin = delay.max(ms(50));
         let turn_count = (200 / parameters.block_interval_ms).max(1);
         let announcement_delay = (parameters.block_interval() / 50).min(ms(10));
-        let timing = Self {
+        let mut timing = Self {
             network_delay: delay,
             heartbeat_interval: ms(50),
             heartbeat_timeout: 2 * margin + ms(150),
@@ -123,12 +124,10 @@ impl Timing {
             announcement_turn_count: turn_count,
             max_unfinalized_heights: turn_count + 1,
         };
-        let max_gap = timing.compute_max_gap().max(timing.compute_max_gap_after_partition());
-        assert!(
-            max_gap < timing.write_refusal_timeout
-                || producer_count > Self::MAX_PROMISED_PRODUCER_COUNT,
-            "max_gap {max_gap:?} must be below write_refusal_timeout"
-        );
+        let open_step_count = timing.open_step_count.min(Self::MAX_PROMISED_PRODUCER_COUNT);
+        let promised = Self { open_step_count, ..timing };
+        let max_gap = promised.compute_max_gap().max(promised.compute_max_gap_after_partition());
+        timing.write_refusal_timeout = timing.write_refusal_timeout.max(max_gap + ms(200));
         timing
     }
 

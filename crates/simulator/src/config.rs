@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hinterland_consensus::Fault;
 use hinterland_types::testing::{Fixture, FixtureConfig};
-use hinterland_types::{Chain, NodeId, Parameters, Regions, Role};
+use hinterland_types::{Chain, NodeId, Parameters, Regions, Role, encode};
 
 use crate::scheme::InsecureScheme;
 
@@ -76,6 +76,8 @@ pub struct ClusterConfig {
     /// The number of utilities.
     pub participant_count: u16,
     pub block_interval_ms: u16,
+    /// The other parameters of the genesis file.
+    pub parameters: Parameters,
     /// The number of further hosts of each role but archives, which a change can add.
     pub spare_count: u16,
     pub faults: BTreeMap<NodeId, Fault>,
@@ -114,6 +116,7 @@ impl Default for ClusterConfig {
             region_delay: Duration::ZERO,
             participant_count: LOAD_PARTICIPANT_COUNT,
             block_interval_ms: 500,
+            parameters: Parameters::default(),
             spare_count: 0,
             faults: BTreeMap::new(),
             twins: Vec::new(),
@@ -132,8 +135,8 @@ impl Default for ClusterConfig {
     }
 }
 
-/// The node count of each role, `participant_count`, `block_interval_ms`, and whether signatures are real.
-type FixtureKey = ([u16; 6], bool);
+/// The node count of each role, `participant_count`, the encoded parameters, and whether signatures are real.
+type FixtureKey = ([u16; 5], Vec<u8>, bool);
 
 /// Deriving keys takes longer than a whole schedule, so the process does it once per topology.
 static FIXTURES: Mutex<BTreeMap<FixtureKey, &OnceLock<Fixture>>> = Mutex::new(BTreeMap::new());
@@ -176,6 +179,8 @@ impl ClusterConfig {
     pub(crate) fn get_fixture(&self) -> &'static Fixture {
         let Self { validator_count, producer_count, leader_count, archive_count, .. } = *self;
         let Self { participant_count, block_interval_ms, .. } = *self;
+        let parameters =
+            Parameters { block_interval_ms: block_interval_ms.into(), ..self.parameters };
         let create_fixture = || {
             let mut fixture = Fixture::new(&FixtureConfig {
                 validator_count,
@@ -183,10 +188,7 @@ impl ClusterConfig {
                 leader_count,
                 archive_count,
                 participant_count,
-                parameters: Parameters {
-                    block_interval_ms: block_interval_ms.into(),
-                    ..Parameters::default()
-                },
+                parameters: parameters.clone(),
                 ..FixtureConfig::default()
             });
             if !self.uses_real_signatures {
@@ -197,15 +199,9 @@ impl ClusterConfig {
             }
             fixture
         };
-        let topology = [
-            validator_count,
-            producer_count,
-            leader_count,
-            archive_count,
-            participant_count,
-            block_interval_ms,
-        ];
-        let key = (topology, self.uses_real_signatures);
+        let topology =
+            [validator_count, producer_count, leader_count, archive_count, participant_count];
+        let key = (topology, encode(&parameters), self.uses_real_signatures);
         let mut fixtures = FIXTURES.lock().expect("no thread panics while it holds the lock");
         let cell = *fixtures.entry(key).or_insert_with(|| Box::leak(Box::default()));
         drop(fixtures);

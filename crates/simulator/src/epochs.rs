@@ -38,11 +38,16 @@ impl Cluster {
             NodeUpdate { node, address: String::new(), api_url: String::new(), keys }
         };
         let updates = updates.iter().map(create_update).collect();
-        let action =
-            AdminAction::ChangeNodes(NodeChange { epoch, removals: removals.into(), updates });
+        let change = NodeChange { epoch, removals: removals.into(), updates };
+        self.submit_action(AdminAction::ChangeNodes(change), 20);
+    }
+
+    /// Offers every producer a transaction of the operators that expires after `slot_count` slots.
+    pub fn submit_action(&mut self, action: AdminAction, slot_count: u64) {
         let slot = self.get_current_slot();
         let signed = self.fixture.sign_transaction(action, slot);
-        let batch = Batch::from_transaction(signed, Slot(slot.0 + 20)).expect("it is signed");
+        let batch =
+            Batch::from_transaction(signed, Slot(slot.0 + slot_count)).expect("it is signed");
         let batch = Arc::new(batch);
         for index in 0..self.hosts.len() {
             if self.hosts[index].id.node.role == Role::Producer {

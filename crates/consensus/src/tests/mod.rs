@@ -7,3 +7,4 @@ mod rates;
 mod recovery;
 mod repair;
 mod serving;
+mod timing;

@@ -12,6 +12,7 @@ mod late_blocks;
 mod leaders;
 mod memory;
 mod overload;
+mod parameters;
 mod partitions;
 mod producers;
 mod recovery;
