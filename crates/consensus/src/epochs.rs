@@ -6,10 +6,40 @@
 
 use std::sync::Arc;
 
-use hinterland_types::{Chain, Epoch, EpochProof, NodeId};
+use hinterland_types::{Chain, Epoch, EpochProof, Height, NodeId, NodeKeys};
 
 use crate::Message;
 use crate::context::{Context, PeerError};
+
+/// What a node is in its epoch. Only a `Member` signs, and answers reads.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Membership {
+    Member,
+    /// The epoch lists the node with keys that it does not hold.
+    Keyless,
+    /// Only an earlier epoch lists the node.
+    Removed,
+    /// No epoch has listed the node yet.
+    Joining,
+}
+
+impl Membership {
+    pub fn new(chain: &Chain, node: NodeId, keys: &NodeKeys) -> Self {
+        match chain.get_node(node) {
+            Some(member) if keys.matches(&member.keys) => Self::Member,
+            Some(_) => Self::Keyless,
+            None if find_removal_height(chain, node).is_some() => Self::Removed,
+            None => Self::Joining,
+        }
+    }
+}
+
+/// Returns the height of the latest block that removed `node`.
+fn find_removal_height(chain: &Chain, node: NodeId) -> Option<Height> {
+    let proofs = chain.list_epoch_proofs(chain.epoch());
+    let removal = proofs.iter().rfind(|proof| proof.change.removals.contains(&node))?;
+    Some(removal.finality_proof.header().height)
+}
 
 /// Returns the epoch of the signatures in `message`.
 fn find_message_epoch(message: &Message) -> Option<Epoch> {

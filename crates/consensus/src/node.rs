@@ -4,10 +4,13 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use hinterland_dissemination::{self as data, Dissemination, Statistics};
-use hinterland_types::{Chain, NodeId, NodeKeys, NodeStatus, Nonce, Regions, Topology};
+use hinterland_types::{
+    Chain, NodeId, NodeKeys, NodeState, NodeStatus, Nonce, Regions, SubmissionError, Topology,
+};
 
 use crate::components::Components;
 use crate::context::Context;
+use crate::epochs::Membership;
 use crate::fallback::Fallback;
 use crate::leader::Leader;
 use crate::producer::Producer;
@@ -23,6 +26,7 @@ pub struct Node {
     topology: Arc<Topology>,
     id: NodeId,
     keys: NodeKeys,
+    membership: Membership,
     recovery_nonce: Nonce,
     /// What the next validator starts from. A running validator has the current value.
     voting_state: VotingState,
@@ -62,6 +66,7 @@ impl Node {
             timing: Timing::new(&chain),
             data: Dissemination::new(data_setup, now),
             wake_at: None,
+            membership: Membership::Joining,
             regions,
             topology,
             chain,
@@ -91,7 +96,8 @@ impl Node {
             self.voting_state = validator.voter.into_voting_state();
         }
         let member = self.chain.get_node(self.id);
-        let keys = member.filter(|member| self.keys.matches(&member.keys)).map(|_| &self.keys);
+        self.membership = Membership::new(&self.chain, self.id, &self.keys);
+        let keys = (self.membership == Membership::Member).then_some(&self.keys);
         *validator = (keys.and_then(|keys| keys.voting_key.clone()))
             .and_then(|key| Voter::new(&self.chain, key, self.voting_state.clone()))
             .map(Validator::new);
@@ -198,6 +204,13 @@ impl Protocol for Node {
                 let task = keys.producer_key.clone().map(Task::SetProducerKey);
                 output.actions.extend(task.map(Action::Execute));
             }
+            &Event::BatchSubmitted { request_id, .. }
+                if self.membership == Membership::Keyless && self.components.producer.is_some() =>
+            {
+                let result = Err(SubmissionError::Syncing);
+                output.actions.push(Action::AnswerSubmission { request_id, result });
+                event = Event::Tick;
+            }
             _ => {}
         }
         while let Some(chain) = self.dispatch_event(now, event, &mut output) {
@@ -213,7 +226,12 @@ impl Protocol for Node {
         NodeStatus {
             name: self.id,
             role: self.id.role,
-            state: replica.get_state(&self.chain, &self.timing, now),
+            state: match self.membership {
+                Membership::Member => replica.get_state(&self.chain, &self.timing, now),
+                Membership::Joining => NodeState::Recovering,
+                // Clients ask a node in this state for the proofs of later epochs.
+                Membership::Keyless | Membership::Removed => NodeState::Syncing,
+            },
             term,
             leader: self.chain.get_leader(replica.certificates().regular_term()),
             finalized_height: replica.published_height(),

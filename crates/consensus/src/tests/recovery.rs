@@ -95,3 +95,19 @@ fn peer_that_keeps_sending_new_nonces_does_not_starve_recovery() {
     };
     assert!(leader.sent_messages.iter().any(is_answer));
 }
+
+#[test]
+fn member_without_its_keys_is_syncing_and_refuses_batches() {
+    for id in [VALIDATOR, PRODUCER, LEADER] {
+        let mut node = TestNode::start_recovered(id);
+        node.deliver_event(Event::KeysLoaded(NodeKeys::from_seeds(id.role, || Hash::ZERO).into()));
+        assert_eq!(node.get_status().state, NodeState::Syncing, "{id}");
+        if id == PRODUCER {
+            let (action, slot) = (AdminAction::SetNetworkDelay { network_delay_ms: 60 }, Slot(4));
+            let batch = Batch::from_transaction(FIXTURE.sign_transaction(action, slot), slot);
+            assert_eq!(node.submit_batch(batch.unwrap().into()), Err(SubmissionError::Syncing));
+        }
+        node.deliver_event(Event::KeysLoaded(FIXTURE.node_keys[&id].clone().into()));
+        assert_eq!(node.get_status().state, NodeState::Active, "{id}");
+    }
+}

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hinterland_simulator::{Cluster, ClusterConfig, Violation};
-use hinterland_types::{Epoch, NodeId, Role};
+use hinterland_types::{Epoch, NodeId, NodeState, Role};
 
 const ROLES: [Role; 3] = [Role::Leader, Role::Producer, Role::Validator];
 
@@ -101,5 +101,22 @@ fn change_that_leaves_no_validator_does_not_end_the_epoch() -> Result<(), Violat
     let mut batches = cluster.final_blocks().iter().flat_map(|block| block.block.batches());
     assert!(batches.any(|batch| batch.transaction().is_some()));
     assert_eq!(cluster.get_current_epoch().epoch(), Epoch(0));
+    cluster.run_until_converged()
+}
+
+#[test]
+fn removed_nodes_are_syncing_before_and_after_a_restart() -> Result<(), Violation> {
+    let mut cluster = start_cluster(ClusterConfig::default())?;
+    cluster.change_nodes(&list_all_roles(0..1), &[])?;
+    for _ in 0..2 {
+        cluster.run_for_ms(1_000)?;
+        for (indexes, expected) in [(0..1, NodeState::Syncing), (4..5, NodeState::Recovering)] {
+            for node in list_all_roles(indexes) {
+                assert_eq!(cluster.get_status(node).unwrap().state, expected, "{node}");
+                cluster.kill_process(node);
+                cluster.restore_process(node);
+            }
+        }
+    }
     cluster.run_until_converged()
 }
