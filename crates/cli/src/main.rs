@@ -1,5 +1,13 @@
 //! The `hinterland` command.
 
+/// Replaces the standard macro in every module. That one panics if standard error is a closed pipe
+/// or on a full disk, and a lost diagnostic must not end an operation.
+macro_rules! eprintln {
+    ($($arguments:tt)*) => {{
+        let _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("{}\n", format_args!($($arguments)*)));
+    }};
+}
+
 mod commands;
 mod diagnosis;
 mod environment;

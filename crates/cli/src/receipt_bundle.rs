@@ -40,14 +40,13 @@ pub struct BundleWriter {
 impl BundleWriter {
     /// Fails if `path` exists, because it may hold the only copy of other receipts.
     pub fn create(path: &Path, chain_id: ChainId) -> Result<Self> {
-        let create = || {
-            let mut file =
-                File::options().write(true).create_new(true).mode(SECRET_MODE).open(path)?;
-            file.write_all(&encode(&(MAGIC, FORMAT_VERSION, chain_id)))?;
-            sync_parent(path).map(|()| Self { path: path.into(), file, epoch: None })
-        };
-        create()
-            .with_context(|| format!("cannot create {}; each run needs a new file", path.display()))
+        let file = File::options().append(true).create_new(true).mode(SECRET_MODE).open(path);
+        let describe = || format!("cannot create {}; each run needs a new file", path.display());
+        let mut writer =
+            Self { path: path.into(), file: file.with_context(describe)?, epoch: None };
+        writer.append_bytes(&encode(&(MAGIC, FORMAT_VERSION, chain_id)))?;
+        sync_parent(path).with_context(describe)?;
+        Ok(writer)
     }
 
     pub fn path(&self) -> &Path {
@@ -66,16 +65,26 @@ impl BundleWriter {
             groups.entry(key).or_insert_with(|| (source, Vec::new())).1.push(index);
         }
         let mut bytes = Vec::new();
+        let mut epoch = self.epoch;
         for (source, indexes) in groups.into_values() {
-            let written_epoch = self.epoch.unwrap_or(Epoch(0));
+            let written_epoch = epoch.unwrap_or(Epoch(0));
             let proofs = source.epoch_proofs().iter().skip(written_epoch.0 as usize).cloned();
             let results = Record::Results(Box::new(source.select_results(indexes)));
             for record in proofs.map(Record::Epoch).chain([results]) {
                 encode(&record).serialize(&mut bytes)?;
             }
-            self.epoch = Some(written_epoch.max(source.header().epoch));
+            epoch = Some(written_epoch.max(source.header().epoch));
         }
-        (self.file.write_all(&bytes).and_then(|()| self.file.sync_data()))
+        self.append_bytes(&bytes)?;
+        self.epoch = epoch;
+        Ok(())
+    }
+
+    /// Appends all of `bytes` or none, so that the earlier and later records stay readable.
+    fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        let length = self.file.metadata()?.len();
+        let result = self.file.write_all(bytes).and_then(|()| self.file.sync_data());
+        (result.or_else(|error| self.file.set_len(length).and(Err(error))))
             .with_context(|| format!("cannot write {}", self.path.display()))
     }
 }

@@ -14,9 +14,19 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 /// the exit status is that of the operation.
 struct StandardOutput(StdoutLock<'static>);
 
+static IS_OUTPUT_CLOSED: AtomicBool = AtomicBool::new(false);
+
+/// Returns whether a write has found the pipe of standard output closed.
+pub fn is_output_closed() -> bool {
+    IS_OUTPUT_CLOSED.load(Ordering::Relaxed)
+}
+
 fn ignore_broken_pipe<T>(result: io::Result<T>, fallback: T) -> io::Result<T> {
     match result {
-        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(fallback),
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => {
+            IS_OUTPUT_CLOSED.store(true, Ordering::Relaxed);
+            Ok(fallback)
+        }
         result => result,
     }
 }
@@ -66,10 +76,18 @@ pub fn create_progress_bar(length: u64) -> ProgressBar {
 /// Makes the termination signals set the returned flag instead of ending the process.
 pub fn intercept_termination() -> io::Result<Arc<AtomicBool>> {
     let is_interrupted = Arc::default();
-    for signal in [SIGINT, SIGTERM, SIGHUP] {
+    for signal in [SIGINT, SIGTERM].into_iter().chain((!is_hangup_ignored()).then_some(SIGHUP)) {
         signal_hook::flag::register(signal, Arc::clone(&is_interrupted))?;
     }
     Ok(is_interrupted)
+}
+
+/// Returns whether the process inherited an ignored SIGHUP, as it does under `nohup`.
+fn is_hangup_ignored() -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    let mask = mask.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+    mask.is_some_and(|mask| mask & (1 << (SIGHUP - 1)) != 0)
 }
 
 pub async fn wait_until_interrupted(is_interrupted: &AtomicBool) {

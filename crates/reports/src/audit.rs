@@ -1,11 +1,11 @@
 //! Offline replay of an exported chain.
 
-use std::io::BufRead;
+use std::io::{BufRead, Seek, SeekFrom};
 use std::sync::mpsc;
 use std::thread;
 
 use hinterland_ledger::{ExecutionError, Finalization, Ledger};
-use hinterland_types::{BlockRef, EpochRegistry, FinalityProof, Height};
+use hinterland_types::{BlockRef, EpochRegistry, FinalityProof, Hash, Height};
 use rayon::prelude::*;
 
 use crate::{ExportError, ExportRecord};
@@ -59,7 +59,7 @@ pub fn replay_chain<E: From<BadBlock>>(
     thread::scope(|scope| {
         let (sender, groups) = mpsc::sync_channel(1);
         scope.spawn(move || {
-            while let Some(group) = read_verified_group(epochs, &mut records)
+            while let Some(group) = read_verified_group(epochs, &mut records, MAX_GROUP_LENGTH)
                 && sender.send(group).is_ok()
             {}
         });
@@ -75,14 +75,76 @@ pub fn replay_chain<E: From<BadBlock>>(
     })
 }
 
+/// The digest of an export's records up to `height`, whose links and signatures are verified.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct VerifiedPrefix {
+    height: Height,
+    digest: Hash,
+}
+
+impl VerifiedPrefix {
+    pub const EMPTY: Self = Self { height: Height(0), digest: Hash::ZERO };
+
+    fn add_record(&mut self, record: &ExportRecord) {
+        self.height = self.height.next();
+        self.digest = Hash::of_value("hinterland/export-prefix", &(self.digest, record));
+    }
+}
+
+/// Moves `records` from the first record to the one after the finalized block of `ledger`, and
+/// checks that they are the chain which leads to that block. It checks the links and signatures of
+/// all but those that `known_prefix` covers, and replays none.
+pub fn verify_prefix(
+    ledger: &Ledger,
+    records: &mut (impl BufRead + Seek),
+    known_prefix: VerifiedPrefix,
+) -> Result<VerifiedPrefix, BadBlock> {
+    let view = ledger.get_view();
+    let BlockRef { height, id, .. } = view.block();
+    let epochs = EpochRegistry::new(view.chain().clone());
+    let start = (VerifiedPrefix::EMPTY, view.chain().to_genesis().genesis_block());
+    let (mut prefix, mut parent) = start;
+    let mut verify_records = || {
+        let offset = records.stream_position()?;
+        while prefix.height < known_prefix.height.min(height)
+            && let Ok(Some(record)) = ExportRecord::read_from(records)
+        {
+            prefix.add_record(&record);
+            parent = record.block.to_ref();
+        }
+        // Another export of the same chain can have other proofs, and so another digest.
+        if prefix != known_prefix {
+            (prefix, parent) = start;
+            records.seek(SeekFrom::Start(offset))?;
+        }
+        while let length = MAX_GROUP_LENGTH.min((height.0 - prefix.height.0) as usize)
+            && let Some(group) = read_verified_group(&epochs, records, length)
+        {
+            for record in group {
+                let record = record?;
+                record.check_parent(parent)?;
+                prefix.add_record(&record);
+                parent = record.block.to_ref();
+            }
+        }
+        (parent.id == id).then_some(prefix).ok_or(ExportError::MissingBlock { height, id })
+    };
+    verify_records().map_err(|error| BadBlock {
+        height: prefix.height.next().min(height),
+        reason: Box::new(error.into()),
+    })
+}
+
 /// Returns `None` at the end of `records`. A read error is the last item of its group.
 fn read_verified_group(
     epochs: &EpochRegistry,
     records: &mut impl BufRead,
+    max_length: usize,
 ) -> Option<Vec<ReadResult>> {
     let mut group = Vec::new();
     let mut byte_count = 0;
-    while group.len() < MAX_GROUP_LENGTH
+    while group.len() < max_length
         && byte_count < MAX_GROUP_BYTES
         && let Some(record) = ExportRecord::read_from(records).transpose()
     {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use hinterland_types::{ParseError, QuarterHour, TradeRef};
 use jiff::civil::Date;
-use jiff::tz::TimeZone;
+use jiff::tz::{TimeZone, TimeZoneDatabase};
 
 /// The longest trade covers this many quarter-hours.
 const MAX_TRADE_PERIODS: u32 = 4;
@@ -22,11 +22,15 @@ pub(crate) fn get_trade_periods(trade: TradeRef) -> Range<u32> {
     start..start.saturating_add(u32::from(trade.duration_min / 15))
 }
 
+/// Uses the rules that the program contains, because those of two hosts can differ.
+pub fn parse_time_zone(name: &str) -> Result<TimeZone, ParseError> {
+    let zone = TimeZoneDatabase::bundled().get(name).ok().filter(|zone| zone.iana_name().is_some());
+    zone.ok_or_else(|| ParseError::new(name, "an IANA time zone such as Europe/Berlin"))
+}
+
 impl DeliveryDay {
     pub fn parse(date: &str, time_zone: &str) -> Result<Self, ParseError> {
-        let zone = TimeZone::get(time_zone).ok().filter(|zone| zone.iana_name().is_some());
-        let time_zone = zone
-            .ok_or_else(|| ParseError::new(time_zone, "an IANA time zone such as Europe/Berlin"))?;
+        let time_zone = parse_time_zone(time_zone)?;
         let create_error = || ParseError::new(date, "a day after 1970 such as 2030-01-31");
         let date = Date::strptime("%Y-%m-%d", date).map_err(|_| create_error())?;
         let find_start = |date: Date| {

@@ -3,7 +3,7 @@
 //! A record has no results, because a replay derives them. Every byte of it is therefore covered
 //! by a signature.
 
-use std::io::{self, BufRead, Read, Seek, Write};
+use std::io::{self, BufRead, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -111,21 +111,4 @@ fn read_record_length(reader: &mut impl BufRead) -> Result<Option<u32>, ExportEr
         return Err(ExportError::CorruptLength { length });
     }
     Ok(Some(length))
-}
-
-/// Moves `reader` from the first record to the one after `last_block`, which the export must hold.
-/// It reads only the lengths of the earlier records.
-pub fn skip_records(
-    reader: &mut (impl BufRead + Seek),
-    last_block: BlockRef,
-) -> Result<(), ExportError> {
-    let BlockRef { height, id, .. } = last_block;
-    for _ in 1..height.0 {
-        let length = read_record_length(reader)?.ok_or(ExportError::MissingBlock { height, id })?;
-        reader.seek_relative(length.into())?;
-    }
-    if height.0 > 0 && ExportRecord::read_from(reader)?.is_none_or(|r| r.block.id() != id) {
-        return Err(ExportError::MissingBlock { height, id });
-    }
-    Ok(())
 }

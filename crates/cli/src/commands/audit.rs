@@ -1,14 +1,15 @@
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Seek, SeekFrom, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use hinterland_api_types::FeedCursor;
 use hinterland_reports::{
     AuditSummary, ExportError, ExportRecord, read_export_header, write_export_header,
 };
-use hinterland_types::{BlockRef, Chain, DateTime, Height};
+use hinterland_types::{BlockRef, Chain, DateTime, EpochRegistry, Height};
 
 use super::replay::{replay_file, replay_from_checkpoint};
 use crate::identity::load_chain;
@@ -80,8 +81,8 @@ fn export_chain(session: &SessionArgs, path: &Path) -> Result<()> {
     let session = session.open()?;
     session.require_auditor()?;
     let chain = &*session.chain;
-    let (file, mut last_block) =
-        open_export(chain, path).with_context(|| format!("cannot continue {}", path.display()))?;
+    let (file, mut last_block) = open_export(session.reader.epochs(), path)
+        .with_context(|| format!("cannot continue {}", path.display()))?;
     let start_height = last_block.height;
     let mut writer = BufWriter::new(&file);
     // A verified height keeps a node from ending the export early.
@@ -107,6 +108,17 @@ fn export_chain(session: &SessionArgs, path: &Path) -> Result<()> {
     file.sync_all()?;
     result?;
     let block_count = last_block.height.0 - start_height.0;
+    // Otherwise the first appended block has proven that the chain contains the earlier ones.
+    if block_count == 0 {
+        let cursor = FeedCursor { height: last_block.height, block_id: Some(last_block.id) };
+        session.runtime.block_on(session.reader.verify_cursor(cursor)).with_context(|| {
+            format!(
+                "no node has the last block of {}, as after a restore of the network from an \
+                 earlier backup",
+                path.display()
+            )
+        })?;
+    }
     print_line(format_args!(
         "appended {block_count} blocks up to {}",
         describe_block(chain, last_block)
@@ -115,7 +127,8 @@ fn export_chain(session: &SessionArgs, path: &Path) -> Result<()> {
 }
 
 /// Opens or creates an export, positioned after its last whole record, and returns that block.
-fn open_export(chain: &Chain, path: &Path) -> Result<(File, BlockRef)> {
+fn open_export(epochs: &EpochRegistry, path: &Path) -> Result<(File, BlockRef)> {
+    let chain = &epochs.get_chain().to_genesis();
     let mut file = File::options()
         .read(true)
         .write(true)
@@ -124,7 +137,8 @@ fn open_export(chain: &Chain, path: &Path) -> Result<(File, BlockRef)> {
         .mode(0o600)
         .open(path)?;
     file.try_lock().context("another export is writing to it")?;
-    if file.metadata()?.len() == 0 {
+    let zero_offset = find_trailing_zeros(&file)?;
+    if zero_offset == 0 {
         let mut header = Vec::new();
         write_export_header(&mut header, chain)?;
         file.write_all(&header)?;
@@ -141,10 +155,31 @@ fn open_export(chain: &Chain, path: &Path) -> Result<(File, BlockRef)> {
             Ok(Some(record)) => record.check_parent(last_block).map(|()| record),
             Err(error) => Err(error),
         };
+        // After a power loss, the part that was not synced can read as zeros.
+        let is_intact = || record.as_ref().is_ok_and(|r| r.verify_signatures(epochs).is_ok());
+        if reader.stream_position()? > zero_offset && !is_intact() {
+            break length;
+        }
         let describe = || format!("the record of height {height} at byte {length} is damaged");
         last_block = record.with_context(describe)?.block.to_ref();
     };
     file.set_len(length)?;
     file.seek(SeekFrom::Start(length))?;
     Ok((file, last_block))
+}
+
+/// Returns the offset from which `file` holds only zeros.
+fn find_trailing_zeros(file: &File) -> Result<u64> {
+    let mut buffer = [0; 64 * 1024];
+    let mut end = file.metadata()?.len();
+    while end > 0 {
+        let start = end.saturating_sub(buffer.len() as u64);
+        let bytes = &mut buffer[..(end - start) as usize];
+        file.read_exact_at(bytes, start)?;
+        if let Some(index) = bytes.iter().rposition(|&byte| byte != 0) {
+            return Ok(start + index as u64 + 1);
+        }
+        end = start;
+    }
+    Ok(0)
 }

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::receipt_files::ReceiptVerifier;
 use crate::session::SessionArgs;
-use crate::terminal::{print_json_lines, print_line};
+use crate::terminal::{is_output_closed, print_json_lines, print_line};
 
 #[derive(clap::Args)]
 pub struct AccountArgs {
@@ -87,12 +87,13 @@ pub fn print_open_items(OpenItemsArgs { account, follow }: OpenItemsArgs) -> Res
         return print_json_lines(&items);
     }
     let mut watcher = session.reader.watch_open_items(participant);
-    loop {
+    while !is_output_closed() {
         match session.runtime.block_on(watcher.wait_for_changes()) {
             Ok(changes) => print_json_lines(&changes)?,
             Err(error) => eprintln!("warning: {error}"),
         }
     }
+    Ok(())
 }
 
 pub fn print_trade(args: TradeArgs) -> Result<()> {

@@ -8,8 +8,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use hinterland_ledger::{Finalization, Ledger};
-use hinterland_provisioning::files::create_private_directory;
-use hinterland_reports::{AuditSummary, read_export_header, replay_chain, skip_records};
+use hinterland_provisioning::files::{create_private_directory, read_json, replace_json};
+use hinterland_reports::{
+    AuditSummary, VerifiedPrefix, read_export_header, replay_chain, verify_prefix,
+};
 use hinterland_storage::{
     RestoredState, StateDirectory, load_epochs, open_trade_index, store_epochs,
 };
@@ -31,7 +33,7 @@ pub fn replay_file(
     let mut ledger =
         Ledger::new(chain.clone(), open_trade_index(index_directory.path(), Height(0))?);
     visit_state(&mut ledger);
-    continue_replay(&mut ledger, path, |ledger, _, _| {
+    continue_replay(&mut ledger, path, None, |ledger, _, _| {
         visit_state(ledger);
         Ok(())
     })
@@ -56,8 +58,12 @@ pub fn replay_from_checkpoint(
     let RestoredState { mut ledger, mut writer, .. } = state.restore_without_log(&chain)?;
     let mut stored_epoch = chain.epoch();
     let mut last_proof = None;
-    let result =
-        continue_replay(&mut ledger, path, |_, Finalization { view, entries, .. }, proof| {
+    let prefix_path = directory.join("verified-prefix.json");
+    let result = continue_replay(
+        &mut ledger,
+        path,
+        Some(&prefix_path),
+        |_, Finalization { view, entries, .. }, proof| {
             if view.chain().epoch() > stored_epoch {
                 store_epochs(directory, view.chain())?;
                 stored_epoch = view.chain().epoch();
@@ -66,7 +72,8 @@ pub fn replay_from_checkpoint(
             writer.append_block(&view, &proof, &entries)?;
             last_proof = Some(proof);
             Ok(())
-        });
+        },
+    );
     last_proof.map(|proof| writer.write_checkpoint(&proof)).transpose()?;
     result
 }
@@ -74,15 +81,19 @@ pub fn replay_from_checkpoint(
 fn continue_replay(
     ledger: &mut Ledger,
     path: &Path,
+    prefix_path: Option<&Path>,
     visit_block: impl FnMut(&mut Ledger, Finalization, FinalityProof) -> Result<()>,
 ) -> Result<AuditSummary> {
     let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
     let progress_bar = create_progress_bar(file.metadata()?.len()).with_message("bytes replayed");
     let mut reader = BufReader::new(progress_bar.wrap_read(file));
-    let view = ledger.get_view();
-    (read_export_header(&mut reader, view.chain()))
-        .and_then(|()| skip_records(&mut reader, view.block()))
+    read_export_header(&mut reader, ledger.get_view().chain())
         .with_context(|| path.display().to_string())?;
+    if let Some(prefix_path) = prefix_path {
+        // The file only saves work, so a missing or damaged one is no error.
+        let known_prefix = read_json(prefix_path).unwrap_or(VerifiedPrefix::EMPTY);
+        replace_json(prefix_path, &verify_prefix(ledger, &mut reader, known_prefix)?)?;
+    }
     let result = replay_chain(ledger, reader, visit_block);
     progress_bar.finish_and_clear();
     result

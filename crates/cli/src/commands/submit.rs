@@ -2,6 +2,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -24,7 +25,7 @@ use crate::terminal::{
     create_progress_bar, intercept_termination, open_standard_output, print_json_lines,
     wait_until_interrupted,
 };
-use crate::trade_file::{ReadOptions, read_trades};
+use crate::trade_file::{ReadOptions, TradeFile, parse_trades, read_trade_bytes};
 
 /// The file system creates one file at a time in a directory, and further threads only spin on
 /// its lock (`journal/read-paths.md`).
@@ -85,24 +86,29 @@ pub fn run(args: Args) -> Result<()> {
         let reader = ChainReader::new(identity.chain.clone(), Credentials::Anonymous, &options)?;
         runtime.spawn(report_stalls(reader));
     }
-    let rows = runtime
+    let TradeFile { trades: rows, skipped_row_numbers, .. } = runtime
         .block_on(check_file(&args, &identity))
         .with_context(|| format!("nothing was sent from {}", args.file.display()))?;
+    for number in skipped_row_numbers {
+        eprintln!("row {number} is skipped as a comment, a note or a control record");
+    }
     if rows.is_empty() {
         eprintln!("{} has a header and no trades.", args.file.display());
     }
+    if args.dry_run {
+        return print_json_lines(&rows);
+    }
+    let is_interrupted = intercept_termination()?;
     let output = match (&args.receipts, &args.receipt_file) {
-        (Some(directory), _) if !args.dry_run => {
+        (Some(directory), _) => {
             create_private_directory(directory)?;
             let verifier = ReceiptVerifier::new(identity.chain.clone())?;
             let writers =
                 rayon::ThreadPoolBuilder::new().num_threads(WRITER_THREAD_COUNT).build()?;
             ReceiptOutput::Directory { directory, verifier, writers }
         }
-        (_, Some(path)) if !args.dry_run => {
-            ReceiptOutput::Bundle(BundleWriter::create(path, identity.chain.id())?)
-        }
-        _ => return print_json_lines(&rows),
+        (_, Some(path)) => ReceiptOutput::Bundle(BundleWriter::create(path, identity.chain.id())?),
+        (None, None) => bail!(UsageError("either --receipts or --receipt-file is required".into())),
     };
 
     // A repeated row is sent once, and is reported with the result of its first occurrence.
@@ -114,28 +120,34 @@ pub fn run(args: Args) -> Result<()> {
             trades.len() - 1
         });
     }
-    let statuses = runtime.block_on(submit_trades(&args, identity, &trades, output))?;
+    let (statuses, write_error) =
+        runtime.block_on(submit_trades(&args, identity, &trades, output, &is_interrupted))?;
     if let repeated_count @ 1.. = rows.len() - trades.len() {
         eprintln!("{repeated_count} rows repeat an earlier row, and are not further trades");
     }
-    report_statuses(rows.iter().map(|trade| (trade, &statuses[indexes[trade]])))
+    let result = report_statuses(rows.iter().map(|trade| (trade, &statuses[indexes[trade]])));
+    let context = "receipts are missing; run the command again to save them";
+    write_error.map_or(result, |error| Err(error.context(context)))
 }
 
-/// Reads the file. A network is needed only if the genesis file does not suffice to accept it.
-async fn check_file(args: &Args, Identity { chain, name, key }: &Identity) -> Result<Vec<Trade>> {
+/// Reads the file. A network is needed only if the genesis file does not determine its trades.
+async fn check_file(args: &Args, Identity { chain, name, key }: &Identity) -> Result<TradeFile> {
+    let bytes = read_trade_bytes(&args.file)?;
     let read_rows = |directory: &Directory| {
         // A real run leaves the window to the ledger, which returns a trade's original result
         // even after its gate has closed.
         let cutoffs = Cutoffs::new(chain, directory, chain.get_slot_at(Timestamp::now()));
         let window = args.dry_run.then_some(cutoffs.first_open..=cutoffs.last_open);
-        read_trades(&args.file, &args.read_options, directory, *name, window)
+        parse_trades(&bytes, &args.read_options, directory, *name, window)
     };
-    let genesis_error = match read_rows(chain.genesis_directory()) {
-        Ok(rows) => return Ok(rows),
-        Err(error) => error,
+    let genesis_result = match read_rows(chain.genesis_directory()) {
+        Ok(file) if !file.needs_current_directory => return Ok(file),
+        result => result,
     };
-    let options =
-        ClientOptions { read_timeout: DIRECTORY_TIMEOUT, ..args.connection.create_options()? };
+    // No trade is sent on the basis of names that may be outdated.
+    let needs_network = genesis_result.is_ok() && !args.dry_run;
+    let read_timeout = if needs_network { args.connection.timeout() } else { DIRECTORY_TIMEOUT };
+    let options = ClientOptions { read_timeout, ..args.connection.create_options()? };
     let credentials = Credentials::Key { name: *name, key: key.clone() };
     let check_current_directory = async {
         let reader = ChainReader::connect(Arc::clone(chain), credentials, &options).await?;
@@ -143,24 +155,29 @@ async fn check_file(args: &Args, Identity { chain, name, key }: &Identity) -> Re
     };
     match check_current_directory.await {
         Ok(result) => result,
-        Err(ConfigError::Unreachable(error)) => {
+        Err(ConfigError::Unreachable(error)) if !needs_network => {
             eprintln!("Names are checked against the genesis file only: {error}");
-            Err(genesis_error)
+            genesis_result
         }
         Err(error) => Err(error.into()),
     }
 }
 
-/// Returns the status of each of `trades` once all are resolved, or on a timeout or a signal.
+/// Returns the status of each of `trades` once all are resolved, or on a timeout or a signal, and
+/// the first error in writing a receipt.
 async fn submit_trades(
     args: &Args,
     Identity { chain, name, key }: Identity,
     trades: &[&Trade],
     mut output: ReceiptOutput<'_>,
-) -> Result<Vec<TradeStatus>> {
+    is_interrupted: &AtomicBool,
+) -> Result<(Vec<TradeStatus>, Option<anyhow::Error>)> {
     let options = args.connection.create_options()?;
-    let client = Client::connect(chain, name, key, options).await?;
-    let is_interrupted = intercept_termination()?;
+    let mut statuses = vec![TradeStatus::default(); trades.len()];
+    let client = tokio::select! {
+        client = Client::connect(chain, name, key, options) => client?,
+        () = wait_until_interrupted(is_interrupted) => return Ok((statuses, None)),
+    };
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let intent = if args.replace { Intent::Replace } else { Intent::Confirm };
     let submitter = client.create_bulk_submitter(sender).with_intent(intent);
@@ -172,7 +189,7 @@ async fn submit_trades(
     progress_bar.enable_steady_tick(Duration::from_millis(200));
     let timeout = args.connection.timeout();
     let mut deadline = tokio::time::Instant::now() + timeout;
-    let mut statuses = vec![TradeStatus::default(); trades.len()];
+    let mut write_error = None;
     let mut reporter = MismatchReporter::new(client.reader(), name);
     let mut watch = Box::pin(reporter.watch_pending(trades));
     while progress_bar.position() < trades.len() as u64 {
@@ -180,7 +197,7 @@ async fn submit_trades(
             Some(updates) = receiver.recv() => updates,
             () = &mut watch => break,
             () = tokio::time::sleep_until(deadline) => break,
-            () = wait_until_interrupted(&is_interrupted) => break,
+            () = wait_until_interrupted(is_interrupted) => break,
         };
         let mut has_progress = !resolutions.is_empty();
         for tag in pending_tags {
@@ -196,9 +213,11 @@ async fn submit_trades(
                 final_results.push((*tag as usize, result));
             }
         }
-        for (path, (index, result)) in
-            output.save_receipts(&final_results)?.into_iter().zip(final_results)
-        {
+        let paths = output.save_receipts(&final_results).unwrap_or_else(|error| {
+            write_error.get_or_insert(error);
+            Vec::new()
+        });
+        for (path, (index, result)) in paths.into_iter().zip(final_results) {
             (statuses[index].height, statuses[index].receipt_file) =
                 (Some(result.height()), Some(path));
         }
@@ -212,7 +231,7 @@ async fn submit_trades(
     let is_open = |s: &TradeStatus| matches!(s.outcome, Some(Outcome::Pending | Outcome::Mismatch));
     let open_trades = trades.iter().zip(&statuses).filter(|(_, status)| is_open(status));
     reporter.report_unsettled(open_trades.map(|(&trade, _)| trade).collect()).await;
-    Ok(statuses)
+    Ok((statuses, write_error))
 }
 
 enum ReceiptOutput<'a> {

@@ -2,6 +2,8 @@
 //! interpretation, or is refused with its row, its column and the option that resolves it.
 
 mod convention;
+mod damage;
+mod names;
 mod number;
 #[cfg(test)]
 mod property_tests;
@@ -18,12 +20,15 @@ use std::io::Read;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
+use hinterland_reports::parse_time_zone;
 use hinterland_types::{Directory, Name, QuarterHour, Trade, TradeError, TradeIdentity};
 use jiff::tz::TimeZone;
 
 use convention::Convention;
+use names::Names;
 use number::{DecimalMark, NumberFormat, parse_duration};
+use row_kind::HashRows;
 use table::{COLUMNS, Row, Table};
 use time::DateOrder;
 
@@ -36,7 +41,7 @@ const MAX_SAMPLED_TIMES: usize = 9_600;
 #[derive(Default, clap::Args)]
 pub struct ReadOptions {
     /// The time zone of times without a UTC offset, such as UTC or Europe/Berlin
-    #[arg(long, value_name = "ZONE", value_parser = TimeZone::get)]
+    #[arg(long, value_name = "ZONE", value_parser = parse_time_zone)]
     time_zone: Option<TimeZone>,
     /// How to read a date such as 01/02/2030 [default: as the other dates of the file show]
     #[arg(long, value_name = "ORDER")]
@@ -44,31 +49,38 @@ pub struct ReadOptions {
     /// How to read a number such as 1.234 [default: as the other numbers of the file show]
     #[arg(long, value_name = "MARK")]
     decimal_mark: Option<DecimalMark>,
+    /// How to read a row that starts with # and has the cells of a trade [default: as a comment after "# ", and otherwise as an error]
+    #[arg(long, value_name = "KIND")]
+    hash_rows: Option<HashRows>,
+}
+
+pub struct TradeFile {
+    pub trades: Vec<Trade>,
+    /// The rows that are neither trades nor decoration: commented trades, and trailers.
+    pub skipped_row_numbers: Vec<u64>,
+    /// Whether a later directory, which has more names, could give the file another meaning.
+    pub needs_current_directory: bool,
+}
+
+pub fn read_trade_bytes(path: &Path) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
+    ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "the file exceeds {MAX_FILE_BYTES} bytes");
+    Ok(bytes)
 }
 
 /// Returns the trade of every row, each of which `signer` may confirm, or lists the errors.
 /// With a `window`, a delivery outside it is an error.
-pub fn read_trades(
-    path: &Path,
-    options: &ReadOptions,
-    directory: &Directory,
-    signer: Name,
-    window: Option<RangeInclusive<QuarterHour>>,
-) -> Result<Vec<Trade>> {
-    let mut bytes = Vec::new();
-    File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
-    ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "the file exceeds {MAX_FILE_BYTES} bytes");
-    parse_trades(&bytes, options, directory, signer, window)
-}
-
-fn parse_trades(
+pub fn parse_trades(
     bytes: &[u8],
     options: &ReadOptions,
     directory: &Directory,
     signer: Name,
     window: Option<RangeInclusive<QuarterHour>>,
-) -> Result<Vec<Trade>> {
-    let Table { separator, rows } = Table::parse(bytes, directory)?;
+) -> Result<TradeFile> {
+    let names = &Names::new(directory);
+    let Table { separator, rows, skipped_row_numbers } =
+        Table::parse(bytes, names, options.hash_rows)?;
     let intact_rows = rows.iter().filter(|row| row.defect.is_none());
     let numbers = intact_rows.clone().flat_map(|row| {
         let [.., quantity, price] = &row.cells;
@@ -79,7 +91,7 @@ fn parse_trades(
     let times = times.filter(|&(_, text)| distinct_times.insert(text)).take(MAX_SAMPLED_TIMES);
     let mut parser = RowParser {
         options,
-        directory,
+        names,
         signer,
         number_format: NumberFormat::select(options.decimal_mark, separator, numbers),
         date_order: Convention::select(options.date_order, times, time::interpret_time),
@@ -111,12 +123,12 @@ fn parse_trades(
         trades.push(trade);
     }
     ensure!(parser.errors.is_empty(), "the file has errors:\n  {}", parser.errors.join("\n  "));
-    Ok(trades)
+    Ok(TradeFile { trades, skipped_row_numbers, needs_current_directory: names.has_miss() })
 }
 
 struct RowParser<'a> {
     options: &'a ReadOptions,
-    directory: &'a Directory,
+    names: &'a Names<'a>,
     signer: Name,
     number_format: NumberFormat,
     date_order: Convention<DateOrder>,
@@ -133,17 +145,12 @@ impl<'a> RowParser<'a> {
             self.errors.push(format!("row {}: {defect}", row.number));
             return None;
         }
-        let directory = self.directory;
-        let parse_party = |_: &mut Self, text: &str| {
-            let names = directory.participants().iter().map(|participant| participant.name);
-            let exact_match = text.parse().ok().and_then(|name| directory.find_participant(name));
-            exact_match.map_or_else(|| find_name(text, names, "participant"), |p| Ok(p.name))
-        };
-        let zones = directory.zones().iter().copied();
+        self.errors.extend(row.ambiguity.map(|text| format!("row {}: {text}", row.number)));
+        let names = self.names;
         let trade_id = self.parse_cell(row, 0, |_, text| trade_id::parse_trade_id(text));
-        let buyer = self.parse_cell(row, 1, parse_party);
-        let seller = self.parse_cell(row, 2, parse_party);
-        let zone = self.parse_cell(row, 3, |_, text| find_name(text, zones, "zone"));
+        let buyer = self.parse_cell(row, 1, |_, text| names.find_participant(text));
+        let seller = self.parse_cell(row, 2, |_, text| names.find_participant(text));
+        let zone = self.parse_cell(row, 3, |_, text| names.find_zone(text));
         let delivery_start = self.parse_cell(row, 4, Self::parse_quarter_hour);
         let duration_min = self.parse_cell(row, 5, |_, text| Ok(parse_duration(text)?));
         let quantity_mwh =
@@ -160,7 +167,7 @@ impl<'a> RowParser<'a> {
             quantity_mwh: quantity_mwh?,
             price_per_mwh: price_per_mwh?,
         };
-        let result = directory.check_trade(self.signer, &trade);
+        let result = names.directory.check_trade(self.signer, &trade);
         result.map_err(|error| self.report_error(row, get_column(&error), error)).ok()?;
         Some(trade)
     }
@@ -196,16 +203,6 @@ impl<'a> RowParser<'a> {
 
     fn report_error(&mut self, row: &Row, column: &str, error: impl std::fmt::Display) {
         self.errors.push(format!("row {}, column {column}: {error:#}", row.number));
-    }
-}
-
-/// Returns the name that equals `text`, or else the only one that differs from it in letter case.
-fn find_name(text: &str, names: impl Iterator<Item = Name>, kind: &str) -> Result<Name> {
-    let matches: Vec<Name> =
-        names.filter(|name| name.as_str().eq_ignore_ascii_case(text)).collect();
-    match (matches.iter().find(|name| name.as_str() == text), &matches[..]) {
-        (Some(&name), _) | (None, &[name]) => Ok(name),
-        _ => bail!(hinterland_types::ParseError::new(text, format!("a {kind} of this chain"))),
     }
 }
 

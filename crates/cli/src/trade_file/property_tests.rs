@@ -151,9 +151,10 @@ fn reads_every_convention_exactly_or_refuses_it() {
                 time_zone: Some(style.time_zone.clone()),
                 date_order: is_declared.then_some(style.date_order),
                 decimal_mark: is_declared.then_some(style.decimal_mark),
+                hash_rows: None,
             };
             match parse_trades(&bytes, &options, fixture.chain.genesis_directory(), signer, None) {
-                Ok(actual) => {
+                Ok(TradeFile { trades: actual, .. }) => {
                     assert_eq!(actual, expected, "seed {seed}:\n{text}");
                     accepted_count += u64::from(!is_declared);
                 }
@@ -171,4 +172,87 @@ fn reads_every_convention_exactly_or_refuses_it() {
         accepted_count > SEED_COUNT / 2,
         "only {accepted_count} files were read without options"
     );
+}
+
+/// Returns files of three trades, with each column as the last one, with and without quotes.
+fn list_layouts() -> Vec<String> {
+    let header = COLUMNS.join(",") + ",trader";
+    let rows = (1..=3).map(|n| {
+        format!(
+            "T-1{n},utility-000,utility-001,zone-0,2030-01-31T14:15:00+01:00,15,12.{n},84.2{n},x"
+        )
+    });
+    let lines = Vec::from_iter([header].into_iter().chain(rows));
+    let format_line = |line: &str, rotation, quote: &str| {
+        let mut cells = Vec::from_iter(line.split(',').map(|cell| format!("{quote}{cell}{quote}")));
+        cells.rotate_left(rotation);
+        cells.join(",") + "\n"
+    };
+    let styles = (0..=COLUMNS.len()).flat_map(|rotation| [(rotation, ""), (rotation, "\"")]);
+    styles
+        .map(|(n, quote)| lines.iter().map(|line| format_line(line, n, quote)).collect())
+        .collect()
+}
+
+/// Returns `None` for an error, which must name a row.
+fn parse_or_name_row(directory: &Directory, text: &str) -> Option<Vec<Trade>> {
+    let options = ReadOptions { time_zone: Some(TimeZone::UTC), ..ReadOptions::default() };
+    let result =
+        parse_trades(text.as_bytes(), &options, directory, parse_name("utility-000"), None);
+    let result = result.inspect_err(|error| assert!(error.to_string().contains("row "), "{error}"));
+    result.ok().map(|file| file.trades)
+}
+
+#[test]
+fn truncation_at_any_byte_changes_no_trade() {
+    let chain = Fixture::default().chain;
+    for text in list_layouts() {
+        let expected = parse_or_name_row(chain.genesis_directory(), &text).unwrap();
+        // Only an earlier row shows that an unquoted last cell is too short.
+        let line_count = if text.starts_with('"') { 1 } else { 2 };
+        let start = text.split_inclusive('\n').take(line_count).map(str::len).sum();
+        for text in (start..text.len()).map(|length| &text[..length]) {
+            let actual = parse_or_name_row(chain.genesis_directory(), text);
+            assert!(actual.is_none_or(|actual| expected.starts_with(&actual)), "{text}");
+        }
+        assert_eq!(parse_or_name_row(chain.genesis_directory(), text.trim_end()), Some(expected));
+    }
+}
+
+#[test]
+fn stray_quotes_change_or_hide_no_trade() {
+    let chain = Fixture::default().chain;
+    for text in list_layouts() {
+        let expected = parse_or_name_row(chain.genesis_directory(), &text).unwrap();
+        let separators = text.match_indices([',', '\n']).skip(COLUMNS.len());
+        let offsets = Vec::from_iter(separators.flat_map(|(offset, _)| [offset, offset + 1]));
+        for (index, &first) in offsets.iter().enumerate() {
+            for &second in &offsets[index..] {
+                let mut text = text.clone();
+                text.insert(second, '"');
+                if first != second {
+                    text.insert(first, '"');
+                }
+                let actual = parse_or_name_row(chain.genesis_directory(), &text);
+                assert!(actual.is_none_or(|actual| actual == expected), "{text}");
+            }
+        }
+    }
+}
+
+#[test]
+fn comments_and_concatenation_create_no_new_trade() {
+    let chain = Fixture::default().chain;
+    for text in list_layouts() {
+        let expected = parse_or_name_row(chain.genesis_directory(), &text).unwrap();
+        let rows = text.split_once('\n').unwrap().1;
+        for prefix in ["#", "# ", " #", "\u{feff}", "\u{feff}#"] {
+            let text = format!("{text}{prefix}{rows}");
+            let actual = parse_or_name_row(chain.genesis_directory(), &text);
+            let expected = [&expected, &expected[usize::from(prefix.contains('#'))..]].concat();
+            assert!(actual.is_none_or(|actual| actual == expected), "{text}");
+        }
+        let actual = parse_or_name_row(chain.genesis_directory(), &format!("{text}\u{feff}{text}"));
+        assert_eq!(actual, Some([&expected[..], &expected].concat()));
+    }
 }

@@ -2,10 +2,13 @@
 
 use anyhow::{Result, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
-use hinterland_types::Directory;
 
 use super::MAX_ROW_COUNT;
-use super::row_kind::{is_decoration, is_misplaced_trade, is_trailer};
+use super::damage::{find_quote_defect, find_stray_quote, may_be_truncated};
+use super::names::Names;
+use super::row_kind::{
+    HashRows, has_comment_mark, is_certain_comment, is_decoration, is_misplaced_trade, is_trailer,
+};
 
 pub const COLUMNS: [&str; 8] = [
     "trade_id",
@@ -20,6 +23,9 @@ pub const COLUMNS: [&str; 8] = [
 const SEPARATORS: [u8; 4] = *b",;\t|";
 const MAX_TITLE_LINES: usize = 100;
 const MAX_TRAILER_ROWS: usize = 100;
+const AMBIGUOUS_COMMENT: &str = "it starts with # and has the cells of a trade; delete it, or pass \
+                                 --hash-rows comment or --hash-rows trade";
+const TRUNCATED: &str = "the file may be cut off within it; if it is complete, add a line ending";
 
 /// The trimmed cells of a row in the order of [`COLUMNS`].
 pub type Cells = [Box<str>; COLUMNS.len()];
@@ -27,6 +33,8 @@ pub type Cells = [Box<str>; COLUMNS.len()];
 pub struct Table {
     pub separator: u8,
     pub rows: Vec<Row>,
+    /// The rows that are neither trades nor decoration: commented trades, and trailers.
+    pub skipped_row_numbers: Vec<u64>,
 }
 
 pub struct Row {
@@ -35,17 +43,19 @@ pub struct Row {
     pub cells: Cells,
     /// Why the row's cells cannot be read.
     pub defect: Option<String>,
+    /// Why the row may not be the trade that its cells describe.
+    pub ambiguity: Option<&'static str>,
 }
 
-struct Header {
+pub struct Header {
     line_index: usize,
     byte_offset: usize,
-    separator: u8,
-    names: Vec<String>,
+    pub separator: u8,
+    pub names: Vec<String>,
 }
 
 impl Table {
-    pub fn parse(bytes: &[u8], directory: &Directory) -> Result<Self> {
+    pub fn parse(bytes: &[u8], names: &Names, hash_rows: Option<HashRows>) -> Result<Self> {
         // Invalid bytes become U+FFFD, which matters only in a cell that is used.
         let (text, encoding, has_errors) = encoding_rs::UTF_8.decode(bytes);
         let text = text.replace("\r\n", "\n").replace('\r', "\n");
@@ -57,7 +67,7 @@ impl Table {
         for (line, number) in text.lines().take(header.line_index).zip(1..) {
             let record = parse_line(line, header.separator)?;
             ensure!(
-                !is_misplaced_trade(&record, &select_cells(&record), directory),
+                !is_misplaced_trade(&record, &select_cells(&record), names),
                 "row {number} has data above the header in row {}",
                 header.line_index + 1
             );
@@ -70,32 +80,52 @@ impl Table {
         };
         let body = &text[header.byte_offset..];
         let mut rows = Vec::new();
+        let mut skipped_row_numbers = Vec::new();
         let mut trailer_count = 0;
-        for record in create_reader(body, header.separator).into_records().skip(1) {
-            let record = record?;
+        let mut reader = create_reader(body, header.separator);
+        let mut record = StringRecord::new();
+        while reader.read_record(&mut record)? {
+            // The position of a record precedes the empty lines that the reader skipped.
+            let position = record.position().expect("the reader sets the position");
+            let (start, end) = (position.byte() as usize, reader.position().byte() as usize);
+            let text = body[start..end].trim_start_matches('\n');
+            let number = position.line() + (header.line_index + end - start - text.len()) as u64;
             let cells = select_cells(&record);
-            let defect = header.find_defect(&record);
-            if defect.is_none() && is_decoration(&record, &cells) {
-                continue;
+            let is_last = end == body.len();
+            let quote_defect = find_quote_defect(&record, text, is_last, &header, names);
+            let has_mark = has_comment_mark(&record, hash_rows);
+            let mut defect = quote_defect.clone().or_else(|| header.find_defect(&record));
+            if quote_defect.is_none() {
+                if start == 0 || (defect.is_none() && is_decoration(&record, &cells, has_mark)) {
+                    continue;
+                }
+                if has_mark && is_certain_comment(text, hash_rows) {
+                    skipped_row_numbers.push(number);
+                    continue;
+                }
             }
-            let defect = defect.or_else(|| find_encoding_defect(&cells));
+            let is_truncated = || {
+                let last_index = column_indexes.iter().position(|&index| index + 1 == record.len());
+                let open_index = last_index.filter(|_| !text.ends_with('"'));
+                header.names.iter().skip(record.len()).any(|name| !name.is_empty())
+                    || open_index.is_some_and(|i| may_be_truncated(&cells[i], i, &rows, names))
+            };
+            defect = (defect.or_else(|| find_encoding_defect(&cells)))
+                .or_else(|| find_stray_quote(&cells, text));
+            let ambiguity = (has_mark.then_some(AMBIGUOUS_COMMENT))
+                .or_else(|| (!text.ends_with('\n') && is_truncated()).then_some(TRUNCATED));
             // Beyond the limit, such rows are reported as errors.
             if trailer_count <= MAX_TRAILER_ROWS {
-                let is_trailer = is_trailer(&record, &cells, directory);
+                let is_trailer = quote_defect.is_none() && is_trailer(&record, &cells, names);
                 trailer_count = if is_trailer { trailer_count + 1 } else { 0 };
             }
             ensure!(rows.len() < MAX_ROW_COUNT, "the file has more than {MAX_ROW_COUNT} rows");
-            // The position of a record precedes the empty lines that the reader skipped.
-            let position = record.position().expect("the reader sets the position");
-            let remainder = body.as_bytes()[position.byte() as usize..].iter();
-            let skipped_count = remainder.take_while(|&&byte| byte == b'\n').count();
-            let number = position.line() + (header.line_index + skipped_count) as u64;
-            rows.push(Row { number, cells, defect });
+            rows.push(Row { number, cells, defect, ambiguity });
         }
         if trailer_count <= MAX_TRAILER_ROWS {
-            rows.truncate(rows.len() - trailer_count);
+            skipped_row_numbers.extend(rows.drain(rows.len() - trailer_count..).map(|r| r.number));
         }
-        Ok(Self { separator: header.separator, rows })
+        Ok(Self { separator: header.separator, rows, skipped_row_numbers })
     }
 }
 
@@ -136,13 +166,9 @@ impl Header {
         Ok(indexes)
     }
 
-    /// Detects an unquoted separator, which shifts cells, and an unclosed quote, which hides rows.
+    /// Detects an unquoted separator, which shifts cells.
     fn find_defect(&self, record: &StringRecord) -> Option<String> {
         let separator = char::from(self.separator);
-        let is_row_like = |line: &str| line.matches(separator).count() >= COLUMNS.len() - 1;
-        if record.iter().any(|cell| cell.lines().skip(1).any(is_row_like)) {
-            return Some("an unclosed quotation mark makes later rows part of a cell".into());
-        }
         let named_count = self.names.iter().rposition(|name| !name.is_empty())? + 1;
         let ends_with_optional_column = !COLUMNS.contains(&&*self.names[named_count - 1]);
         let has_surplus = record.iter().skip(named_count).any(|cell| !cell.trim().is_empty())
@@ -157,7 +183,7 @@ impl Header {
     }
 }
 
-fn create_reader(text: &str, separator: u8) -> csv::Reader<&[u8]> {
+pub fn create_reader(text: &str, separator: u8) -> csv::Reader<&[u8]> {
     let mut builder = ReaderBuilder::new();
     builder.delimiter(separator).has_headers(false).flexible(true).from_reader(text.as_bytes())
 }

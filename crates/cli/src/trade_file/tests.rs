@@ -16,6 +16,7 @@ fn parse_file(bytes: impl AsRef<[u8]>, options: &ReadOptions) -> Result<Vec<Trad
         parse_name("utility-000"),
         None,
     )
+    .map(|file| file.trades)
     .map_err(|error| format!("{error:#}"))
 }
 
@@ -242,7 +243,10 @@ fn refuses_trade_ids_that_a_spreadsheet_has_replaced() {
     }
     assert_refused(&create_file("T-1", &["2027011000000010"; 2]), "row 2 also has");
     let file = create_file("T-1", &["2E15", "1E-2027", "2027011000000010", "#7"]);
-    assert_eq!(parse_file(file, &ReadOptions::default()).unwrap().len(), 4);
+    for (hash_rows, expected) in [(HashRows::Trade, 4), (HashRows::Comment, 3)] {
+        let options = ReadOptions { hash_rows: Some(hash_rows), ..ReadOptions::default() };
+        assert_eq!(parse_file(&file, &options).unwrap().len(), expected);
+    }
 }
 
 #[test]
@@ -277,4 +281,24 @@ fn skips_control_records_but_never_a_damaged_trade() {
     for row in truncated_rows.chain(damaged_rows) {
         assert_refused(&format!("{HEADER}\n{ROW}\n{row}\nEOF"), "row 3");
     }
+}
+
+#[test]
+fn never_reads_a_commented_row_or_a_total_as_a_trade() {
+    let text = format!("{HEADER}\n# {ROW}\n\u{feff}# a, b, c, d\n");
+    assert_eq!(parse_file(text, &ReadOptions::default()), Ok(Vec::new()));
+    for row in [format!("#{ROW}"), ROW.replace("T-1", "\"#T-1\""), format!(" ##{ROW}")] {
+        assert_refused(&format!("{HEADER}\n{row}\n"), "row 2: it starts with #");
+    }
+    assert_refused(&format!("note,{HEADER}\n#,{ROW}\n"), "row 2: it starts with #");
+    assert_refused(&create_file("T-1", &["Total"]), "row 2, column trade_id");
+}
+
+#[test]
+fn refuses_an_invisible_character_or_a_stray_quote_in_a_trade_id() {
+    for trade_id in ["\u{feff}T-1", "\u{feff}\"T-1\"", "T\u{200b}-1", "T\u{ad}1", "T-1\""] {
+        assert_refused(&format!("{HEADER}\n{}\n", ROW.replace("T-1", trade_id)), "row 2");
+    }
+    let trades = parse_file(create_file("T-1", &["5\"\" pipe"]), &ReadOptions::default());
+    assert_eq!(trades.unwrap()[0].trade_id.as_str(), "5\" pipe");
 }

@@ -1,9 +1,11 @@
-//! Trade ids that a spreadsheet has replaced, which would merge distinct trades.
+//! Trade ids that a spreadsheet or an editor has altered, which would merge or repeat trades.
 
 use anyhow::{Result, ensure};
 use hinterland_types::TradeId;
+use unicode_general_category::{GeneralCategory, get_general_category};
 
 use super::number::{is_digits, is_scientific_notation};
+use super::row_kind::is_total_label;
 
 /// A spreadsheet keeps this many digits of a number, and replaces the others with zeros.
 const SPREADSHEET_DIGIT_COUNT: usize = 15;
@@ -19,6 +21,12 @@ pub fn parse_trade_id(text: &str) -> Result<TradeId> {
     ensure!(
         !SPREADSHEET_ERRORS.contains(&text) && !text.trim_start_matches('#').is_empty(),
         "{text:?} is a spreadsheet's error value"
+    );
+    ensure!(!is_total_label(text), "{text:?} labels a sum, but its row has the terms of a trade");
+    ensure!(
+        !text.chars().any(|c| get_general_category(c) == GeneralCategory::Format),
+        "{text:?} has an invisible character, such as the byte order mark of an appended file; \
+         remove it"
     );
     Ok(text.parse()?)
 }

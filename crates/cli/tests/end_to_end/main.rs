@@ -3,6 +3,7 @@
 mod auditing;
 mod back_office;
 mod corrections;
+mod damaged_files;
 mod deployment;
 mod descriptors;
 mod devnet;
@@ -12,6 +13,7 @@ mod failed_fsync;
 mod failover;
 mod harness;
 mod history;
+mod interruptions;
 mod node_health;
 mod operation;
 mod probes;

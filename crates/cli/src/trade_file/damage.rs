@@ -1,0 +1,59 @@
+//! Detects stray quotation marks, and a file that ends within its last row.
+
+use csv::StringRecord;
+
+use super::names::Names;
+use super::table::{COLUMNS, Cells, Header, Row, create_reader};
+
+/// `text` is the part of the file that `record` was read from.
+pub fn find_quote_defect(
+    record: &StringRecord,
+    text: &str,
+    is_last: bool,
+    header: &Header,
+    names: &Names,
+) -> Option<String> {
+    let separator = header.separator;
+    let split_cells = |text| str::split(text, [char::from(separator), '\n']);
+    let is_row_like = |text| split_cells(text).count() >= COLUMNS.len();
+    // Quotation marks in two consecutive rows enclose the end of one and the start of the other.
+    let hides_row = |cell| {
+        record.len() > header.names.len()
+            || str::lines(cell).skip(1).any(is_row_like)
+            || (is_row_like(cell)
+                && split_cells(cell).any(|text| names.is_name(text.trim_matches([' ', '"']))))
+    };
+    if record.iter().filter(|cell| cell.contains('\n')).any(hides_row) {
+        return Some("an unclosed quotation mark makes later rows part of a cell".into());
+    }
+    // The reader closes a cell at the end of the data, so only a further row shows an open one.
+    let is_open = is_last
+        && create_reader(&format!("{text}\nfurther row"), separator).into_records().count() == 1;
+    is_open.then(|| "an unclosed quotation mark extends to the end of the file".into())
+}
+
+/// The reader keeps a quotation mark that is not escaped. Only a `trade_id` is then still valid.
+pub fn find_stray_quote([trade_id, ..]: &Cells, text: &str) -> Option<String> {
+    let is_escaped = || text.contains(&format!("\"{}\"", trade_id.replace('"', "\"\"")));
+    (trade_id.contains('"') && !is_escaped())
+        .then(|| format!("trade_id {trade_id:?} has a quotation mark that is not escaped"))
+}
+
+/// Returns whether `cell`, which ends the file without a line ending or a closing quotation mark,
+/// may be the start of a longer value of the column `COLUMNS[column_index]`.
+pub fn may_be_truncated(
+    cell: &str,
+    column_index: usize,
+    earlier_rows: &[Row],
+    names: &Names,
+) -> bool {
+    let measure_length = match COLUMNS[column_index] {
+        "buyer" | "seller" | "zone" => return names.is_name_prefix(cell, cell.len() + 1),
+        "quantity_mwh" | "price_per_mwh" => {
+            |text: &str| text.rfind(['.', ',']).map_or(0, |index| text.len() - index)
+        }
+        _ => str::len,
+    };
+    let lengths = earlier_rows.iter().map(|row| measure_length(&row.cells[column_index]));
+    cell.ends_with(['.', ',']) || lengths.min().is_some_and(|length| measure_length(cell) < length)
+}
