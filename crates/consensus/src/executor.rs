@@ -8,6 +8,7 @@ use hinterland_types::{
     IndexEntry, ResultTree, SigningKey,
 };
 
+use crate::history::import_chunk_answer;
 use crate::snapshot::Import;
 use crate::{Event, ImportOutput, ImportTask, SnapshotPart, SnapshotRequest, SnapshotStore};
 
@@ -209,7 +210,7 @@ impl Executor {
                 let SnapshotRequest::Chunk { chunk_id, .. } = request else {
                     unreachable!("a chunk is verified only if it was requested")
                 };
-                match import.importer.import_chunk(chunk_id, bytes) {
+                match import_chunk_answer(&mut import.importer, chunk_id, bytes) {
                     Ok(chunks) => {
                         store.store_chunks(chunks)?;
                         Ok(import.list_next_chunk_ids())

@@ -15,6 +15,7 @@ use hinterland_storage::{StateDirectory, StorageError, StoreReader};
 use hinterland_types::{Directory, EpochRegistry, FinalizedBlock, Height, NodeId};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 
 use crate::history::DiskHistory;
 use crate::inbox::Inbox;
@@ -23,7 +24,7 @@ use crate::storage::{Write, WriteQueue};
 
 /// Bounds the threads and the memory that serving all peers takes.
 const MAX_CONCURRENT_READS: usize = 2;
-/// How long the snapshot reader and its cache are kept. Loading the cache takes up to a second.
+/// How long the snapshot reader, with its cache and its open checkpoints, is kept after a request.
 const SNAPSHOT_READER_LIFETIME: Duration = Duration::from_secs(60);
 
 pub(crate) struct SyncServer {
@@ -31,6 +32,8 @@ pub(crate) struct SyncServer {
     store: StoreReader,
     state: StateDirectory,
     snapshot_reader: Weak<DiskHistory>,
+    /// The task that keeps `snapshot_reader` alive.
+    reader_retention: JoinSet<()>,
     inbox: Inbox,
     runtime: Handle,
     read_permits: Arc<Semaphore>,
@@ -46,8 +49,18 @@ impl SyncServer {
         runtime: Handle,
     ) -> Self {
         let read_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_READS));
-        let (snapshot_reader, peer_permits) = Default::default();
-        Self { sender, store, state, snapshot_reader, inbox, runtime, read_permits, peer_permits }
+        let (snapshot_reader, reader_retention, peer_permits) = Default::default();
+        Self {
+            sender,
+            store,
+            state,
+            snapshot_reader,
+            reader_retention,
+            inbox,
+            runtime,
+            read_permits,
+            peer_permits,
+        }
     }
 
     pub fn serve_blocks(&mut self, peer: NodeId, first_height: Height, max_count: u32) {
@@ -66,16 +79,16 @@ impl SyncServer {
 
     /// Returns the reader that recent requests have used, or else a new one.
     fn get_snapshot_reader(&mut self) -> Arc<DiskHistory> {
-        self.snapshot_reader.upgrade().unwrap_or_else(|| {
-            let reader = Arc::new(self.create_history());
-            self.snapshot_reader = Arc::downgrade(&reader);
-            let retained_reader = reader.clone();
-            self.runtime.spawn(async move {
-                tokio::time::sleep(SNAPSHOT_READER_LIFETIME).await;
-                drop(retained_reader);
-            });
-            reader
-        })
+        let reader = self.snapshot_reader.upgrade().unwrap_or_else(|| self.create_history().into());
+        self.snapshot_reader = Arc::downgrade(&reader);
+        let retained_reader = reader.clone();
+        let retain_reader = async move {
+            tokio::time::sleep(SNAPSHOT_READER_LIFETIME).await;
+            drop(retained_reader);
+        };
+        self.reader_retention = JoinSet::new();
+        self.reader_retention.spawn_on(retain_reader, &self.runtime);
+        reader
     }
 
     /// Ignores the request while an earlier response to `peer` is being read or is still queued.

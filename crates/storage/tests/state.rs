@@ -360,3 +360,18 @@ fn intact_checkpoint_that_the_chain_cannot_verify_is_an_error_and_is_kept() {
     let restored = state.restore_ledger(&FIXTURE.chain, &store.create_reader()).unwrap();
     assert_eq!(restored.ledger.get_view().block().height, Height(3));
 }
+
+#[test]
+fn snapshot_reader_serves_a_checkpoint_that_is_deleted_during_the_download() {
+    let chain = create_chain(&FIXTURE, 6);
+    let mut node = start_node(&FIXTURE, &chain[..2], 1, false);
+    let reader = SnapshotReader::new(node.state.clone());
+    let read_chunk = |reader: &SnapshotReader, chunk_index| {
+        reader.read_chunk(Height(2), ChunkId::State { chunk_index })
+    };
+    let expected = read_chunk(&SnapshotReader::new(node.state.clone()), 0).unwrap().unwrap();
+    read_chunk(&reader, 1).unwrap().unwrap();
+    chain[2..].iter().for_each(|finalized| node.append_block(finalized));
+    assert!(read_chunk(&SnapshotReader::new(node.state.clone()), 0).is_err());
+    assert_eq!(read_chunk(&reader, 0).unwrap(), Some(expected));
+}

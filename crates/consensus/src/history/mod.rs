@@ -4,6 +4,7 @@
 mod repair;
 mod restore;
 mod serving;
+mod state_chunks;
 
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use hinterland_types::{Chain, FinalityProof, FinalizedBlock, Height};
 pub use repair::{GapSelector, select_verified_blocks};
 pub use restore::{RestoreError, RestoredExecutor, restore_executor};
 pub use serving::{answer_snapshot_request, answer_sync_request, create_served_event};
+pub(crate) use state_chunks::import_chunk_answer;
 
 use crate::Publication;
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use hinterland_types::{Height, NodeId};
 
 use super::HistoryStore;
+use super::state_chunks::read_chunk_answer;
 use crate::{Event, Message, SYNC_RESPONSE_BYTES, SnapshotPart, SnapshotRequest};
 
 /// Returns the message of a [`crate::Action::ServeFinalized`].
@@ -59,7 +60,8 @@ fn read_snapshot_part<S: HistoryStore>(
             finalized.map(|finalized| SnapshotPart::Manifest { finalized, manifest })
         }
         SnapshotRequest::Chunk { height, chunk_id } => {
-            store.read_chunk(height, chunk_id)?.map(SnapshotPart::Chunk)
+            read_chunk_answer(chunk_id, |chunk_id| store.read_chunk(height, chunk_id))?
+                .map(SnapshotPart::Chunk)
         }
     })
 }

@@ -69,8 +69,16 @@ impl Generation {
         Table::open(&self.get_checkpoint_path(height))?.find_value(CheckpointKey::Manifest)
     }
 
-    pub fn read_state_chunk(&self, height: Height, chunk_index: u32) -> Result<Vec<u8>> {
-        let table = Table::open(&self.get_checkpoint_path(height))?;
-        table.find_value(CheckpointKey::Chunk { chunk_index })
+    pub fn open_checkpoint(&self, height: Height) -> Result<OpenCheckpoint> {
+        Table::open(&self.get_checkpoint_path(height)).map(OpenCheckpoint)
+    }
+}
+
+/// It stays readable after its file has been deleted.
+pub struct OpenCheckpoint(Table<CheckpointKey>);
+
+impl OpenCheckpoint {
+    pub fn read_state_chunk(&self, chunk_index: u32) -> Result<Vec<u8>> {
+        self.0.find_value(CheckpointKey::Chunk { chunk_index })
     }
 }

@@ -137,11 +137,10 @@ impl StateDirectory {
         let is_index_behind = indexed_height < height;
         let catalog = is_index_behind.then(|| JournalCatalog::load(&generation.get_journal()));
         let catalog = catalog.transpose()?;
+        let checkpoint = generation.open_checkpoint(height)?;
         while let Some(chunk_id) = importer.get_next_chunk_id() {
             let bytes = match chunk_id {
-                ChunkId::State { chunk_index } => {
-                    generation.read_state_chunk(height, chunk_index)?
-                }
+                ChunkId::State { chunk_index } => checkpoint.read_state_chunk(chunk_index)?,
                 ChunkId::Index { delivery_start, end } => {
                     let catalog = catalog.as_ref().expect("only a lagging index needs entries");
                     encode(&catalog.read_chunk(delivery_start, end, indexed_height)?)

@@ -3,23 +3,29 @@
 use std::sync::{Arc, Mutex};
 
 use hinterland_ledger::ChunkId;
-use hinterland_types::{FinalityProof, Height, encode};
+use hinterland_types::{FinalityProof, Height, QuarterHour, ResultLocation, encode};
 
 use super::StateDirectory;
 use super::catalog::JournalCatalog;
-use super::generation::Generation;
+use super::generation::{Generation, OpenCheckpoint};
 use crate::error::Result;
 
-/// Any thread may use it. It caches the journal's catalog, so drop it when no peer is downloading.
+/// Bounds the disk space of the deleted checkpoints that downloads retain.
+const MAX_OPEN_CHECKPOINTS: usize = 4;
+
+/// Any thread may use it. It caches the journal's catalog and keeps checkpoints open, so drop it
+/// when no peer is downloading.
 pub struct SnapshotReader {
     state: StateDirectory,
     /// With the height up to which the catalog is complete.
     catalog: Mutex<Option<(Height, Arc<JournalCatalog>)>>,
+    /// The least recently read comes first. A download may outlast the file of its checkpoint.
+    open_checkpoints: Mutex<Vec<(Height, Arc<OpenCheckpoint>)>>,
 }
 
 impl SnapshotReader {
     pub fn new(state: StateDirectory) -> Self {
-        Self { state, catalog: Mutex::default() }
+        Self { state, catalog: Mutex::default(), open_checkpoints: Mutex::default() }
     }
 
     /// Returns the proof and the manifest of the latest checkpoint from `min_height` on.
@@ -30,29 +36,54 @@ impl SnapshotReader {
 
     /// Returns a chunk of the snapshot at `height`, unless every checkpoint is below it.
     pub fn read_chunk(&self, height: Height, chunk_id: ChunkId) -> Result<Option<Vec<u8>>> {
-        let read_index_chunk = |catalog: &JournalCatalog, delivery_start, end| {
+        match chunk_id {
+            ChunkId::State { chunk_index } => {
+                let checkpoint = self.open_checkpoint(height)?;
+                checkpoint.map(|checkpoint| checkpoint.read_state_chunk(chunk_index)).transpose()
+            }
+            ChunkId::Index { delivery_start, end } => {
+                self.read_index_chunk(height, delivery_start, end)
+            }
+        }
+    }
+
+    fn open_checkpoint(&self, height: Height) -> Result<Option<Arc<OpenCheckpoint>>> {
+        let mut checkpoints = self.open_checkpoints.lock().expect("no thread panics");
+        let checkpoint = match checkpoints.iter().position(|&(other, _)| other == height) {
+            Some(index) => checkpoints.remove(index).1,
+            None => {
+                let Some((generation, _)) = self.find_checkpoint(height)? else { return Ok(None) };
+                Arc::new(generation.open_checkpoint(height)?)
+            }
+        };
+        if checkpoints.len() == MAX_OPEN_CHECKPOINTS {
+            checkpoints.remove(0);
+        }
+        checkpoints.push((height, checkpoint.clone()));
+        Ok(Some(checkpoint))
+    }
+
+    fn read_index_chunk(
+        &self,
+        height: Height,
+        delivery_start: QuarterHour,
+        end: ResultLocation,
+    ) -> Result<Option<Vec<u8>>> {
+        let read_from_catalog = |catalog: &JournalCatalog| {
             catalog.read_chunk(delivery_start, end, Height(0)).map(|chunk| Some(encode(&chunk)))
         };
         let cached = self.catalog.lock().expect("no thread panics").clone();
-        if let ChunkId::Index { delivery_start, end } = chunk_id
-            && let Some((_, catalog)) = cached.filter(|&(latest, _)| latest >= height)
-            && let Ok(bytes) = read_index_chunk(&catalog, delivery_start, end)
+        if let Some((_, catalog)) = cached.filter(|&(latest, _)| latest >= height)
+            && let Ok(bytes) = read_from_catalog(&catalog)
         {
             return Ok(bytes);
         }
         let Some((generation, latest)) = self.find_checkpoint(height)? else { return Ok(None) };
-        match chunk_id {
-            ChunkId::State { chunk_index } => {
-                generation.read_state_chunk(height, chunk_index).map(Some)
-            }
-            ChunkId::Index { delivery_start, end } => {
-                // The old catalog is freed first.
-                *self.catalog.lock().expect("no thread panics") = None;
-                let catalog = Arc::new(JournalCatalog::load(&generation.get_journal())?);
-                *self.catalog.lock().expect("no thread panics") = Some((latest, catalog.clone()));
-                read_index_chunk(&catalog, delivery_start, end)
-            }
-        }
+        // The old catalog is freed first.
+        *self.catalog.lock().expect("no thread panics") = None;
+        let catalog = Arc::new(JournalCatalog::load(&generation.get_journal())?);
+        *self.catalog.lock().expect("no thread panics") = Some((latest, catalog.clone()));
+        read_from_catalog(&catalog)
     }
 
     fn find_checkpoint(&self, min_height: Height) -> Result<Option<(Generation, Height)>> {
