@@ -20,7 +20,7 @@ tests:
       - {series: 'hinterland_fsync_seconds_bucket{node="validator-0", role="validator", le="2.048"}', values: 0+4x90}
       - {series: 'hinterland_fsync_seconds_bucket{node="validator-0", role="validator", le="+Inf"}', values: 0+4x90}
       - {series: 'hinterland_missing_blocks{node="archive-0", role="archive"}', values: 0x75 9x3 0x11}
-      - {series: 'hinterland_missing_blocks{node="validator-0", role="validator"}', values: 9x90}
+      - {series: 'hinterland_missing_blocks{node="validator-0", role="validator"}', values: 0x75 9x3 0x11}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -45,6 +45,7 @@ tests:
       - {series: 'hinterland_fsync_seconds_bucket{node="validator-0", role="validator", le="+Inf"}', values: 0+4x90}
       - {series: 'up{job="hinterland", node="validator-1", role="validator"}', values: 0x90}
       - {series: 'hinterland_missing_blocks{node="archive-0", role="archive"}', values: 9x90}
+      - {series: 'hinterland_missing_blocks{node="validator-0", role="validator"}', values: 9x90}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -52,6 +53,7 @@ tests:
           - {labels: '{alertname="QuorumAtRisk"}', value: 1}
           - {labels: '{alertname="MisbehaviourProven"}', value: 1}
           - {labels: '{alertname="ArchiveIncomplete"}', value: 1}
+          - {labels: '{alertname="BlocksMissing"}', value: 1}
           - {labels: '{alertname="NodeDown"}', value: 1}
           - {labels: '{alertname="NodeBehind"}', value: 1}
           - {labels: '{alertname="ProducerMissingSlots"}', value: 1}

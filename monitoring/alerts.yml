@@ -129,6 +129,14 @@ groups:
           summary: "{{ $labels.node }} lacks {{ $value }} blocks"
           runbook: docs/monitoring.md#archiveincomplete
 
+      - alert: BlocksMissing
+        expr: hinterland_missing_blocks{role!="archive"} > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} lacks {{ $value }} blocks"
+          runbook: docs/monitoring.md#blocksmissing
+
       - alert: NodeDown
         expr: up{job="hinterland"} == 0
         for: 2m

@@ -73,10 +73,11 @@ pub enum ProblemKind {
     DiskNearlyFull,
     CertificateExpired,
     CertificateExpiring,
+    MissingKeys,
 }
 
 impl ProblemKind {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::NotMember,
         Self::Isolated,
         Self::GenesisInFuture,
@@ -93,6 +94,7 @@ impl ProblemKind {
         Self::DiskNearlyFull,
         Self::CertificateExpired,
         Self::CertificateExpiring,
+        Self::MissingKeys,
     ];
 }
 

@@ -20,6 +20,7 @@ use crate::health::LocalHealth;
 use crate::inbox::{Input, Inputs};
 use crate::metrics::Metrics;
 use crate::outbound::MessageSender;
+use crate::pruning::ArchiveStatement;
 use crate::serving::{Repairer, SyncServer};
 use crate::storage::{Write, WriteQueue};
 use crate::timing::BlockTimer;
@@ -121,6 +122,7 @@ impl Driver {
         }
         let status = self.protocol.get_status(now);
         self.dispatcher.epochs.advance(status.known_height);
+        self.handle.health.set_lacks_keys(self.dispatcher.epochs.key_lookup.is_some());
         self.handle.set_status(status);
         self.dispatcher.metrics.event_seconds.observe(start.elapsed().as_secs_f64());
         if has_sent && is_vote {
@@ -169,7 +171,9 @@ impl Dispatcher {
                 self.repairer.repair_blocks(blocks, directory)
             }
             Action::RecordArchivedHeight { archive, height } => {
-                self.writes.push_write(Write::Archived { archive, height });
+                let statement =
+                    ArchiveStatement { archive, height, received_at: std::time::Instant::now() };
+                self.writes.push_write(Write::Archived(statement));
             }
             Action::EnterEpoch(chain) => self.epochs.enter_epoch(chain),
             Action::StoreEvidence(evidence) => {

@@ -1,11 +1,12 @@
 //! Decides which blocks the log may delete.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use hinterland_storage::{StorageError, Store, StoreContents};
-use hinterland_types::{Height, NodeId};
+use hinterland_types::{EpochRegistry, Height, NodeId, Role};
 
 use crate::HistoryConfig;
 
@@ -13,48 +14,79 @@ use crate::HistoryConfig;
 const MAX_SEGMENTS_PER_ROUND: usize = 4;
 /// The history must survive the loss of one archive.
 const MIN_ARCHIVE_COUNT: usize = 2;
+/// An archive makes a statement every 2 s. After this time without one it may have lost its disk.
+const STATEMENT_LIFETIME: Duration = Duration::from_secs(5);
+
+/// The height up to which an archive has stated that it holds every block.
+#[derive(Clone, Copy)]
+pub(crate) struct ArchiveStatement {
+    pub archive: NodeId,
+    pub height: Height,
+    pub received_at: Instant,
+}
 
 pub(crate) struct Pruner {
     retention_blocks: u64,
-    /// The height that each configured archive has stated since the last round.
-    archived_heights: BTreeMap<NodeId, Option<Height>>,
+    configured_archives: BTreeSet<NodeId>,
+    epochs: EpochRegistry,
+    /// The latest statement of each archive since the last round.
+    statements: BTreeMap<NodeId, ArchiveStatement>,
     covered_height: Arc<AtomicU64>,
 }
 
 impl Pruner {
-    /// Marks the blocks that an earlier run has pruned, so that they are not fetched again. With
-    /// too few archives the node prunes nothing, and fetches every block that it lacks.
+    /// Marks the blocks that an earlier run has pruned, so that they are not fetched again.
     pub fn new(
         config: &HistoryConfig,
+        epochs: EpochRegistry,
         store: &mut Store,
         contents: &StoreContents,
         covered_height: Arc<AtomicU64>,
-    ) -> Self {
-        let HistoryConfig { retention_blocks, ref archives, .. } = *config;
-        let mut archived_heights: BTreeMap<_, _> =
-            archives.iter().map(|&archive| (archive, None)).collect();
-        if archived_heights.len() < MIN_ARCHIVE_COUNT {
-            archived_heights.clear();
-        } else {
-            let expired_height = contents.greatest_height.0.saturating_sub(retention_blocks);
-            let absent_height = contents.least_height.0.saturating_sub(1);
-            store.raise_pruned_height(Height(expired_height.min(absent_height)));
-        }
-        Self { retention_blocks, archived_heights, covered_height }
+    ) -> Result<Self, StorageError> {
+        let pruner = Self {
+            retention_blocks: config.retention_blocks,
+            configured_archives: config.archives.iter().copied().collect(),
+            epochs,
+            statements: BTreeMap::new(),
+            covered_height,
+        };
+        // In a directory without a stored height, only the absence of blocks shows what was pruned.
+        let pruned_height = store.get_stored_pruned_height().unwrap_or_else(|| {
+            let expired_height = contents.greatest_height.0.saturating_sub(config.retention_blocks);
+            Height(expired_height.min(contents.least_height.0.saturating_sub(1)))
+        });
+        store.store_pruned_height(pruner.select_archives().map_or(Height(0), |_| pruned_height))?;
+        Ok(pruner)
     }
 
-    /// Prunes each time that every configured archive has made a new statement.
+    /// Returns the archives that must hold a block before it is pruned, unless they are too few.
+    /// Once a configured archive has been removed, they are all archives of the epoch.
+    fn select_archives(&self) -> Option<BTreeSet<NodeId>> {
+        let configured = &self.configured_archives;
+        let current: BTreeSet<_> = self.epochs.get_chain().iter_node_ids(Role::Archive).collect();
+        let has_enough = configured.len().min(current.len()) >= MIN_ARCHIVE_COUNT;
+        has_enough
+            .then(|| if configured.is_subset(&current) { configured.clone() } else { current })
+    }
+
+    /// Makes the pruned blocks missing, so that they are fetched, if the epoch has too few archives.
+    pub fn follow_epoch(&self, store: &mut Store) -> Result<(), StorageError> {
+        if self.select_archives().is_some() { Ok(()) } else { store.store_pruned_height(Height(0)) }
+    }
+
+    /// Prunes each time that every selected archive has made a new statement.
     pub fn record_archived_height(
         &mut self,
         store: &mut Store,
-        archive: NodeId,
-        height: Height,
+        statement: ArchiveStatement,
+        now: Instant,
     ) -> Result<(), StorageError> {
-        self.archived_heights.entry(archive).and_modify(|stated| *stated = Some(height));
-        let Some(&Some(archived_height)) = self.archived_heights.values().min() else {
-            return Ok(());
-        };
-        self.archived_heights.values_mut().for_each(|stated| *stated = None);
+        self.statements.insert(statement.archive, statement);
+        self.statements.retain(|_, statement| now < statement.received_at + STATEMENT_LIFETIME);
+        let archives = self.select_archives().into_iter().flatten();
+        let heights = archives.map(|archive| Some(self.statements.get(&archive)?.height));
+        let Some(Some(archived_height)) = heights.min() else { return Ok(()) };
+        self.statements.clear();
         let greatest_height = store.create_reader().get_greatest_height();
         let expired_height = Height(greatest_height.0.saturating_sub(self.retention_blocks));
         let covered_height = Height(self.covered_height.load(Ordering::Relaxed));
@@ -67,3 +99,6 @@ impl Pruner {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -161,24 +161,32 @@ impl<'a> Startup<'a> {
         let known_height = finalized.as_ref().map(|proof| proof.header().height);
         epochs.connect_peers(known_height.unwrap_or_default() <= chain.start_block().height);
         let mut poller = JoinSet::new();
-        let poll =
-            poll_epoch_proofs(registry, config.node, handle.clone(), api.clone(), inbox.clone());
+        let poll = poll_epoch_proofs(
+            registry.clone(),
+            config.node,
+            handle.clone(),
+            api.clone(),
+            inbox.clone(),
+        );
         poller.spawn_on(poll, runtimes.bulk.handle());
 
         let (checkpoint_jobs, checkpoint_receiver) = mpsc::sync_channel(CHECKPOINT_QUEUE_LENGTH);
         let covered_height = Arc::new(AtomicU64::new(0));
-        let pruner = Pruner::new(&config.history, &mut store, &contents, covered_height.clone());
+        let pruner =
+            Pruner::new(&config.history, registry, &mut store, &contents, covered_height.clone())?;
         let checkpointing =
             CheckpointThread { writer: checkpoints, covered_height, inbox: inbox.clone() };
         spawn_thread(scope, "checkpoint", move || checkpointing.run_jobs(checkpoint_receiver))?;
 
         let (_stop_scrub_on_drop, stop) = StopSignal::new();
-        if config.is_archive() {
-            let scrubber = Scrubber::new(store.create_reader());
-            let scrubbing =
-                ScrubThread { scrubber, inbox: inbox.clone(), metrics: metrics.clone(), stop };
-            spawn_thread(scope, "scrub", move || scrubbing.run_passes())?;
-        }
+        let scrubbing = ScrubThread {
+            scrubber: Scrubber::new(store.create_reader()),
+            is_archive: config.is_archive(),
+            inbox: inbox.clone(),
+            metrics: metrics.clone(),
+            stop,
+        };
+        spawn_thread(scope, "scrub", move || scrubbing.run_passes())?;
 
         let (_stop_indexing_on_drop, stop) = StopSignal::new();
         let indexing = IndexThread {

@@ -1,4 +1,4 @@
-//! An archive's scrub thread. It searches the log for damage, and states how much of it is intact.
+//! The scrub thread. It searches the log for damage, and on an archive states how much is intact.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,12 +13,15 @@ use crate::metrics::Metrics;
 /// The interval between statements. Each follows a check of the segments' files.
 const STATUS_INTERVAL: Duration = Duration::from_secs(2);
 const PASS_INTERVAL: Duration = Duration::from_secs(3_600);
-/// The time of each interval that is spent on reads. Pruning waits for the first pass.
+/// The time of each interval that an archive spends on reads. Pruning waits for its first pass.
 const FIRST_PASS_READ_TIME: Duration = Duration::from_secs(1);
 const READ_TIME: Duration = Duration::from_millis(200);
+/// The same for any other node, whose votes and blocks wait for the same disk.
+const NON_ARCHIVE_READ_TIME: Duration = Duration::from_millis(40);
 
 pub(crate) struct ScrubThread {
     pub scrubber: Scrubber,
+    pub is_archive: bool,
     pub inbox: Inbox,
     pub metrics: Arc<Metrics>,
     pub stop: StopSignal,
@@ -34,10 +37,15 @@ impl ScrubThread {
                 self.scrubber.start_pass();
             }
             self.scrubber.check_segments();
+            if self.is_archive {
+                self.scrubber.check_last_segment();
+            }
             let read_time = self.verify_blocks();
-            let height = self.scrubber.get_verified_height();
-            self.metrics.archived_height.set(height.0);
-            self.inbox.push_event(Event::HistoryStored { height });
+            if self.is_archive {
+                let height = self.scrubber.get_verified_height();
+                self.metrics.archived_height.set(height.0);
+                self.inbox.push_event(Event::HistoryStored { height });
+            }
             if self.stop.wait_timeout(STATUS_INTERVAL.saturating_sub(read_time)) {
                 return;
             }
@@ -47,7 +55,11 @@ impl ScrubThread {
     /// Returns the time that it took.
     fn verify_blocks(&mut self) -> Duration {
         let start = Instant::now();
-        let limit = if self.scrubber.is_first_pass() { FIRST_PASS_READ_TIME } else { READ_TIME };
+        let limit = match (self.is_archive, self.scrubber.is_first_pass()) {
+            (true, true) => FIRST_PASS_READ_TIME,
+            (true, false) => READ_TIME,
+            (false, _) => NON_ARCHIVE_READ_TIME,
+        };
         while start.elapsed() < limit {
             let result = self.scrubber.verify_next_block();
             if !result.inspect_err(|error| tracing::error!(%error, "cannot scrub")).unwrap_or(false)

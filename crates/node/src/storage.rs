@@ -10,7 +10,7 @@ use hinterland_api::Api;
 use hinterland_api_types::BlockTiming;
 use hinterland_consensus::{Event, GapSelector, Publication};
 use hinterland_storage::{CheckpointWriter, StorageError, Store};
-use hinterland_types::{Block, Evidence, FinalizedBlock, Height, NodeId, SafetyRecord};
+use hinterland_types::{Block, Evidence, FinalizedBlock, SafetyRecord};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::checkpoints::CheckpointJob;
@@ -19,7 +19,7 @@ use crate::epochs::EpochWrite;
 use crate::health::LocalHealth;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
-use crate::pruning::Pruner;
+use crate::pruning::{ArchiveStatement, Pruner};
 use crate::timing::read_unix_us;
 
 /// It also paces the backfill: one response of at most 4 MiB and one block per interval.
@@ -42,10 +42,7 @@ pub(crate) enum Write {
         blocks: Vec<FinalizedBlock>,
         _permit: OwnedSemaphorePermit,
     },
-    Archived {
-        archive: NodeId,
-        height: Height,
-    },
+    Archived(ArchiveStatement),
     Evidence(Evidence),
 }
 
@@ -132,12 +129,18 @@ impl StorageThread {
                 self.inbox.push_event(Event::Persisted { sequence });
             }
         }
+        // The gap must be visible before a block of the epoch is.
+        self.pruner.follow_epoch(&mut self.store)?;
         for write in group {
             match write {
                 Write::Publication(publication, timing) => self.publish_block(*publication, timing),
                 Write::Snapshot(writer) => self.push_checkpoint_job(CheckpointJob::Writer(writer)),
-                Write::Archived { archive, height } => {
-                    self.pruner.record_archived_height(&mut self.store, archive, height)?;
+                Write::Archived(statement) => {
+                    self.pruner.record_archived_height(
+                        &mut self.store,
+                        statement,
+                        Instant::now(),
+                    )?;
                 }
                 Write::Persist { .. }
                 | Write::Block(_)
@@ -163,7 +166,7 @@ impl StorageThread {
             Write::Repair { blocks, .. } => {
                 blocks.iter().try_for_each(|finalized| self.store.append_finalized(finalized))
             }
-            Write::Snapshot(_) | Write::Archived { .. } => Ok(()),
+            Write::Snapshot(_) | Write::Archived(_) => Ok(()),
             Write::Evidence(evidence) => self.store.append_evidence(evidence),
         }
     }

@@ -307,3 +307,75 @@ fn next_pass_of_the_scrubber_finds_damage_that_changes_no_metadata() {
     run_scrubber(&mut scrubber);
     assert_eq!(store.create_reader().list_gaps(), [Height(1)..=Height(1)]);
 }
+
+#[test]
+fn segment_that_is_restored_after_a_scan_found_it_damaged_is_used() {
+    let log = TestLog::new(3, 10, 1_000);
+    let path = &log.restore()[0];
+    flip_bit(path, 500);
+    for _ in 0..2 {
+        assert_eq!(log.list_lost_heights(&open_store(&log.directory).0), [1]);
+    }
+    fs::write(path, &log.snapshot.0[path]).unwrap();
+    assert_eq!(log.list_lost_heights(&open_store(&log.directory).0), [0; 0]);
+}
+
+#[test]
+fn truncation_at_the_end_of_a_record_hides_the_safety_record_at_every_open() {
+    let log = TestLog::new(2, 1, ONE_SEGMENT);
+    let (mut store, _) = open_store(&log.directory);
+    store.set_segment_length(2);
+    store.append_block(&create_finalized(3, 1).block).unwrap();
+    drop(store);
+    let path = &list_files(&log.directory, "log")[0];
+    fs::write(path, &log.snapshot.0[path][..log.synced_lengths[0]]).unwrap();
+    for _ in 0..3 {
+        assert_eq!(open_store(&log.directory).1.safety_record, None);
+    }
+}
+
+#[test]
+fn scrubber_finds_a_modification_or_short_truncation_of_the_growing_last_segment() {
+    let log = TestLog::new(3, 10, ONE_SEGMENT);
+    let modify_file = |path: &PathBuf| flip_bit(path, 500);
+    let truncate_file = |path: &PathBuf| {
+        fs::write(path, &fs::read(path).unwrap()[..get_file_length(path) - 1]).unwrap();
+    };
+    for (damage_file, lost_height) in [(modify_file as fn(&PathBuf), 1), (truncate_file, 4)] {
+        let path = &log.restore()[0];
+        let (mut store, _) = open_store(&log.directory);
+        let mut scrubber = Scrubber::new(store.create_reader());
+        run_scrubber(&mut scrubber);
+        scrubber.check_last_segment();
+        assert_eq!(scrubber.get_verified_height(), Height(3));
+        damage_file(path);
+        store.append_finalized(&create_finalized(4, 10)).and_then(|()| store.sync()).unwrap();
+        scrubber.check_last_segment();
+        run_scrubber(&mut scrubber);
+        assert_eq!(scrubber.get_verified_height(), Height(lost_height - 1));
+        assert_eq!(store.create_reader().list_gaps(), [Height(lost_height)..=Height(lost_height)]);
+    }
+}
+
+#[test]
+fn scrubber_finds_damage_to_a_block_that_is_several_segments_before_its_finalization() {
+    for is_damaged_first in [false, true] {
+        let directory = create_directory();
+        let (mut store, _) = open_store(&directory);
+        store.set_segment_length(2);
+        store.append_block(&create_finalized(1, 10).block).unwrap();
+        let mut scrubber = Scrubber::new(store.create_reader());
+        for height in [2, 1] {
+            store
+                .append_finalized(&create_finalized(height, 10))
+                .and_then(|()| store.sync())
+                .unwrap();
+            run_scrubber(&mut scrubber);
+            if is_damaged_first == (height == 2) {
+                fs::write(&list_files(&directory, "log")[1], []).unwrap();
+                run_scrubber(&mut scrubber);
+            }
+        }
+        assert_eq!(store.create_reader().list_gaps(), [Height(1)..=Height(1)]);
+    }
+}

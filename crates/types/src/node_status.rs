@@ -3,7 +3,7 @@
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::{Height, NodeId, Role, Term};
+use crate::{Chain, Epoch, Height, NodeId, Role, Term};
 
 #[derive(Debug, Display, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -44,6 +44,11 @@ impl NodeStatus {
     /// Returns `finalized_height` if the node answers reads. That height never decreases.
     pub fn find_readable_height(&self) -> Option<Height> {
         self.state.may_answer_reads().then_some(self.finalized_height)
+    }
+
+    /// Returns whether the node has finalized no block since the latest change of the nodes.
+    pub fn precedes_epoch(&self, chain: &Chain) -> bool {
+        chain.epoch() > Epoch(0) && self.finalized_height <= chain.start_block().height
     }
 }
 

@@ -117,9 +117,9 @@ impl Topology {
         index.is_some() && index == self.group_indexes.get(&second)
     }
 
-    /// Returns whether two nodes keep a connection. Leaders and producers connect to every node,
-    /// and the members of a group to each other. A validator also connects to its two neighbours by
-    /// index on each side, and an archive to the validators with the lowest indexes, so that
+    /// Returns whether two nodes keep a connection. Leaders and producers connect to every node, and
+    /// so do archives, which alone hold the pruned blocks. The members of a group connect to each
+    /// other. A validator also connects to its two neighbours by index on each side, so that
     /// catch-up does not load the producers.
     pub fn are_peers(&self, first: NodeId, second: NodeId) -> bool {
         const NEIGHBOUR_DISTANCE: usize = 2;
@@ -132,7 +132,6 @@ impl Topology {
             (Role::Validator, Role::Validator) => {
                 distance.min(validator_count - distance) <= NEIGHBOUR_DISTANCE
             }
-            (Role::Validator, Role::Archive) => distance <= NEIGHBOUR_DISTANCE,
             _ => true,
         }
     }

@@ -15,17 +15,24 @@ pub async fn check_liveness(State(state): SharedState) -> Json<NodeStatus> {
     Json(state.get_status())
 }
 
-/// Answers with status 503 unless the node is active and, if it is an archive, lacks no block.
+/// Answers with status 503 unless the node is active, lacks no block, and has finalized a block
+/// since the latest change of the nodes.
 #[utoipa::path(get, path = "/health/ready", responses((status = 200, body = NodeStatus)))]
 pub async fn check_readiness(State(state): SharedState) -> ApiResult<Json<NodeStatus>> {
     let status = state.get_status();
     let missing_block_count = state.blocks.count_missing_blocks();
-    if status.role == Role::Archive && missing_block_count > 0 {
+    if missing_block_count > 0 {
         let message =
             format_args!("missing_block_count of {} is {missing_block_count}", status.name);
         return Err(ApiError::new(ErrorCode::StorageUnavailable, message));
     }
+    let chain = state.epochs.get_chain();
     let code = match status.state {
+        NodeState::Active if status.precedes_epoch(&chain) => {
+            let message =
+                format_args!("{} has no final block of epoch {}", status.name, chain.epoch());
+            return Err(state.explain_refusal(ErrorCode::Syncing, message));
+        }
         NodeState::Active => return Ok(Json(status)),
         NodeState::Stalled => ErrorCode::Stalled,
         NodeState::Recovering | NodeState::Syncing => ErrorCode::Syncing,

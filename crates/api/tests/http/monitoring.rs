@@ -1,5 +1,6 @@
 use hinterland_api_types::*;
-use hinterland_types::NodeState;
+use hinterland_types::testing::Fixture;
+use hinterland_types::*;
 
 use crate::harness::*;
 
@@ -38,4 +39,25 @@ async fn panic_in_a_read_is_answered_and_the_server_continues() {
     server.node.has_defect.store(true, std::sync::atomic::Ordering::Relaxed);
     server.get("/metrics", "").await.assert_error(503, "internal_error", "log");
     assert_eq!(server.get("/health/ready", "").await.status, 200);
+}
+
+#[tokio::test]
+async fn node_is_not_ready_until_the_new_epoch_has_a_final_block() {
+    let mut server = TestServer::start().await;
+    let removals = vec![NodeId::new(Role::Leader, 1)];
+    let change = NodeChange { epoch: Epoch(0), removals, updates: Vec::new() };
+    let signed = server.fixture.sign_transaction(AdminAction::ChangeNodes(change), Slot(1));
+    let block = server.finalize_block(&[Batch::from_transaction(signed, Slot(1)).unwrap().into()]);
+    let certificate = server.fixture.prove_finality(&block).certificate;
+    let proof = EpochProof::for_block(&block, &certificate).unwrap();
+    let chain = server.fixture.chain.with_epoch(&proof.into()).unwrap().into();
+    let fixture = Fixture { chain, ..server.fixture.clone() };
+    let restarted = TestServer::start_on_fixture(fixture, create_config(|_| {})).await;
+    restarted.api.restore(server.store.create_reader(), server.ledger.get_view());
+    restarted.set_state(NodeState::Active);
+    restarted.get("/health/ready", "").await.assert_error(
+        503,
+        "syncing",
+        "no final block of epoch 1",
+    );
 }

@@ -1,13 +1,15 @@
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
+use hinterland_api_types::{Problem, ProblemKind};
 use hinterland_client::{ChainReader, Credentials};
 use hinterland_types::{Chain, NodeId, NodeState, NodeStatus, Role};
 use serde::Serialize;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::diagnosis::{MAX_CONCURRENT_REQUESTS, fetch_problems, print_problem};
 use crate::identity::{TlsArgs, load_chain};
@@ -19,7 +21,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Prints the state, finalized height and lag of every node of the current epoch.
 ///
 /// The problems that the nodes diagnose, such as the cause of a stall, follow on standard error.
-/// The exit status is 1 unless every node is active and lags by at most --max-lag blocks.
+/// The exit status is 1 unless every node is active, lags by at most --max-lag blocks, lacks no
+/// older block and has finalized a block since the latest change of the nodes, and no problem stops
+/// the chain.
 #[derive(clap::Args)]
 pub struct Args {
     /// The genesis file, which lists the endpoints
@@ -51,42 +55,84 @@ struct Row {
 }
 
 impl Row {
-    fn is_healthy(&self, max_lag: u64) -> bool {
-        self.status.as_ref().is_some_and(|status| status.state == NodeState::Active)
-            && self.lag.is_some_and(|lag| lag <= max_lag)
+    /// Returns what is wrong with the node, as the predicate of a sentence about several nodes.
+    fn find_failure(&self, chain: &Chain, max_lag: u64) -> Option<String> {
+        let is_current = self.lag.is_some_and(|lag| lag <= max_lag);
+        let active = self.status.as_ref().filter(|status| status.state == NodeState::Active);
+        let Some(status) = active.filter(|_| is_current) else {
+            return Some(format!("are not active with a lag of at most {max_lag}"));
+        };
+        if self.missing_block_count != Some(0) {
+            return Some("lack older blocks, of which another node may hold the only copy".into());
+        }
+        status
+            .precedes_epoch(chain)
+            .then(|| format!("have no final block of epoch {}", chain.epoch()))
     }
+}
+
+/// The result of one poll of all nodes.
+struct Report {
+    chain: Arc<Chain>,
+    rows: Vec<Row>,
+    problems: Vec<Problem>,
+    /// The reasons for exit status 1.
+    failures: Vec<String>,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let chain = Arc::new(load_chain(&args.genesis)?);
     let options = args.tls.create_options()?;
     let reader = ChainReader::new(chain, Credentials::Anonymous, &options)?;
-    let runtime = tokio::runtime::Runtime::new()?;
     let deadline = Instant::now() + Duration::from_secs(args.wait_s.into());
-    let count_unhealthy =
-        |rows: &[Row]| rows.iter().filter(|row| !row.is_healthy(args.max_lag)).count();
-    let mut rows = runtime.block_on(fetch_rows(&reader));
-    while count_unhealthy(&rows) > 0 && Instant::now() < deadline {
-        std::thread::sleep(POLL_INTERVAL);
-        rows = runtime.block_on(fetch_rows(&reader));
-    }
+    let Report { chain, rows, problems, failures } =
+        tokio::runtime::Runtime::new()?.block_on(poll_nodes(&reader, args.max_lag, deadline));
     if args.json {
         rows.iter().try_for_each(|row| print_line(serde_json::to_string(row)?))?;
     } else {
-        print_table(&reader.chain(), &rows)?;
-        eprintln!("Epoch {}", reader.chain().epoch());
+        print_table(&chain, &rows)?;
+        eprintln!("Epoch {}", chain.epoch());
     }
-    let nodes = rows.iter().filter(|row| row.status.is_some()).map(|row| row.node).collect();
-    let problems = runtime.block_on(fetch_problems(&reader, nodes, REQUEST_TIMEOUT));
     problems.iter().for_each(print_problem);
-    let unhealthy_count = count_unhealthy(&rows);
-    let node_count = rows.len();
-    ensure!(
-        unhealthy_count == 0,
-        "{unhealthy_count} of {node_count} nodes are not active with a lag of at most {}",
-        args.max_lag
-    );
+    ensure!(failures.is_empty(), "{}", failures.join("; "));
     Ok(())
+}
+
+/// Returns the first report that has no failure or ends after `deadline`.
+async fn poll_nodes(reader: &ChainReader, max_lag: u64, deadline: Instant) -> Report {
+    loop {
+        reader.refresh_epochs(REQUEST_TIMEOUT).await;
+        let chain = reader.chain();
+        let rows = fetch_rows(reader, &chain).await;
+        let mut failures = describe_failures(&chain, &rows, max_lag);
+        let is_last_poll = Instant::now() >= deadline;
+        if failures.is_empty() || is_last_poll {
+            let nodes =
+                rows.iter().filter(|row| row.status.is_some()).map(|row| row.node).collect();
+            let problems = fetch_problems(reader, nodes, REQUEST_TIMEOUT).await;
+            // A network that waits for its genesis time is healthy.
+            let is_failure = |problem: &Problem| {
+                problem.is_critical && problem.kind != ProblemKind::GenesisInFuture
+            };
+            if failures.is_empty() && problems.iter().any(is_failure) {
+                failures.push("the nodes report a critical problem".into());
+            }
+            if failures.is_empty() || is_last_poll {
+                return Report { chain, rows, problems, failures };
+            }
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn describe_failures(chain: &Chain, rows: &[Row], max_lag: u64) -> Vec<String> {
+    let mut node_counts = BTreeMap::<String, usize>::new();
+    for failure in rows.iter().filter_map(|row| row.find_failure(chain, max_lag)) {
+        *node_counts.entry(failure).or_default() += 1;
+    }
+    let describe_failure =
+        |(failure, node_count)| format!("{node_count} of {} nodes {failure}", rows.len());
+    node_counts.into_iter().map(describe_failure).collect()
 }
 
 async fn fetch_statuses(reader: &ChainReader, nodes: impl Iterator<Item = NodeId>) -> Vec<Row> {
@@ -103,9 +149,7 @@ async fn fetch_statuses(reader: &ChainReader, nodes: impl Iterator<Item = NodeId
     stream::iter(nodes).map(fetch_row).buffer_unordered(MAX_CONCURRENT_REQUESTS).collect().await
 }
 
-async fn fetch_rows(reader: &ChainReader) -> Vec<Row> {
-    reader.refresh_epochs(REQUEST_TIMEOUT).await;
-    let chain = reader.chain();
+async fn fetch_rows(reader: &ChainReader, chain: &Chain) -> Vec<Row> {
     let nodes = Role::ALL.into_iter().flat_map(|role| chain.iter_node_ids(role));
     let mut rows = fetch_statuses(reader, nodes).await;
 

@@ -14,7 +14,7 @@ use crate::harness::{Workspace, wait_for_value};
 const OLD_TRADE: &str = "/v1/trades/utility-000/utility-001/old";
 
 /// Starts a devnet with short history limits, settles `OLD_TRADE`, and returns its receipt.
-fn start_devnet(extra_arguments: &str) -> (Workspace, Value) {
+pub fn start_devnet(extra_arguments: &str) -> (Workspace, Value) {
     let workspace = Workspace::with_devnet(&format!("--block-interval-ms 100 {extra_arguments}"));
     let devnet = workspace.open_devnet();
     for node in devnet.nodes() {
@@ -38,21 +38,21 @@ fn start_devnet(extra_arguments: &str) -> (Workspace, Value) {
 
 impl Workspace {
     /// Only a retryable error may precede the receipt.
-    fn assert_serves_old_trade(&self, node: &str, receipt: &Value) {
+    pub fn assert_serves_old_trade(&self, node: &str, receipt: &Value) {
         let (status, body) = wait_for_value("the old trade", || {
             self.send_read(node, OLD_TRADE).filter(|(status, _)| *status != 503)
         });
         assert_eq!((status, &body["receipt"]["block_id"]), (200, &receipt["block_id"]), "{body}");
     }
 
-    fn wait_for_blocks(&self, block_count: u64) {
+    pub fn wait_for_blocks(&self, block_count: u64) {
         let get_height = || Some(self.get_status("producer-0")?.finalized_height.0);
         let height = wait_for_value("a status", get_height) + block_count;
         wait_for_value("further blocks", || get_height().filter(|&other| other >= height));
     }
 
     /// Kills the node, calls `damage` with its data directory, and starts it. Returns its new log.
-    fn restart_node(&self, name: &str, damage: &dyn Fn(&Path)) -> impl Fn() -> String + use<> {
+    pub fn restart_node(&self, name: &str, damage: &dyn Fn(&Path)) -> impl Fn() -> String + use<> {
         let node = self.get_node(name);
         self.signal_node(name, Signal::SIGKILL);
         wait_for_value("an exit", || {
@@ -64,7 +64,7 @@ impl Workspace {
         move || fs::read_to_string(&node.log_file).unwrap()
     }
 
-    fn wait_until_pruned(&self, node: &str, receipt: &Value) {
+    pub fn wait_until_pruned(&self, node: &str, receipt: &Value) {
         let path = format!("/v1/blocks/{}", receipt["height"]);
         wait_for_value("pruning", || {
             self.send_read(node, &path).filter(|(_, body)| body["code"] == "pruned")
@@ -88,7 +88,7 @@ impl Workspace {
 }
 
 /// Lists the files under `directory` that have `extension`, sorted by path.
-fn find_files(directory: &Path, extension: &str) -> Vec<PathBuf> {
+pub fn find_files(directory: &Path, extension: &str) -> Vec<PathBuf> {
     let mut paths = Vec::new();
     for path in directory.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
         if path.is_dir() {
@@ -101,7 +101,7 @@ fn find_files(directory: &Path, extension: &str) -> Vec<PathBuf> {
     paths
 }
 
-fn corrupt_file(path: &Path) {
+pub fn corrupt_file(path: &Path) {
     let mut bytes = fs::read(path).unwrap();
     bytes.iter_mut().skip(100).step_by(50).for_each(|byte| *byte ^= 1);
     fs::write(path, bytes).unwrap();
@@ -176,7 +176,7 @@ fn validator_that_cannot_write_exits_without_a_vote() {
 #[test]
 fn nodes_prune_only_what_both_archives_hold_and_clients_fail_over_to_them() {
     let (workspace, receipt) = start_devnet("--archives 2");
-    // A restart empties the cache of blocks. validator-3 has no connection to an archive.
+    // A restart empties the cache of blocks.
     for node in ["producer-0", "producer-1", "producer-2"].into_iter().chain([
         "validator-0",
         "validator-1",

@@ -1,7 +1,7 @@
-//! What the threads of this node record about its disk and its clock.
+//! What the threads of this node record about its disk, its clock and its keys.
 
 use std::path::Path;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -14,6 +14,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(crate) struct LocalHealth {
     clock_correction_ms: AtomicI64,
+    lacks_keys: AtomicBool,
     disk: Mutex<Disk>,
 }
 
@@ -49,6 +50,15 @@ impl LocalHealth {
 
     pub(super) fn set_clock_correction(&self, correction_ms: i64) {
         self.clock_correction_ms.store(correction_ms, Ordering::Relaxed);
+    }
+
+    /// Records whether the node is a member of the epoch that cannot use its keys.
+    pub fn set_lacks_keys(&self, lacks_keys: bool) {
+        self.lacks_keys.store(lacks_keys, Ordering::Relaxed);
+    }
+
+    pub(super) fn lacks_keys(&self) -> bool {
+        self.lacks_keys.load(Ordering::Relaxed)
     }
 
     pub fn get_disk(&self) -> Disk {

@@ -181,7 +181,7 @@ impl Monitor {
                 (validity < CERTIFICATE_WARNING_PERIOD).then_some(ProblemKind::CertificateExpiring)
             }
         });
-        let lacks_blocks = self.node.role == Role::Archive && metrics.missing_blocks.get() > 0;
+        let lacks_blocks = metrics.missing_blocks.get() > 0;
         let warnings = [
             certificate_warning,
             disk.is_blocked().then_some(ProblemKind::StorageBlocked),
@@ -261,6 +261,7 @@ impl Monitor {
             status: &status,
             survey,
             knows_validators,
+            lacks_keys: self.handle.health.lacks_keys(),
             connected_peer_count: self.sender.metrics.connected_peers.get(),
             time,
             is_before_genesis,

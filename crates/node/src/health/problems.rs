@@ -28,6 +28,7 @@ pub(super) struct Findings<'a> {
     pub survey: Survey,
     /// Whether `survey` covers the validators.
     pub knows_validators: bool,
+    pub lacks_keys: bool,
     pub connected_peer_count: u64,
     /// The median of the validators' clocks, or else the system clock.
     pub time: Timestamp,
@@ -80,6 +81,10 @@ impl Findings<'_> {
         let epoch = self.chain.epoch();
         let (kind, message) = if self.chain.get_node(name).is_none() {
             (ProblemKind::NotMember, format!("{name} is not a node of epoch {epoch}"))
+        } else if self.lacks_keys {
+            let message =
+                format!("{name} has no usable keys of epoch {epoch}; its log has the cause");
+            (ProblemKind::MissingKeys, message)
         } else if self.connected_peer_count == 0 {
             (ProblemKind::Isolated, format!("{name} is connected to no other node"))
         } else {

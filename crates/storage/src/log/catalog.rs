@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use hinterland_types::Height;
-use rangemap::RangeInclusiveSet;
+use rangemap::{RangeInclusiveSet, RangeSet};
 
 use super::record::Position;
 use super::segment::Segment;
@@ -21,6 +21,10 @@ pub struct Catalog {
     pub pruned_height: Height,
     /// The greatest sequence of a segment in which a read has found damage, or 0.
     pub last_damaged_sequence: u32,
+    /// The end of the durable records.
+    pub synced_end: Position,
+    /// For each segment, the final heights whose block or finalization record is, or was, in it.
+    pub segment_heights: BTreeMap<u32, RangeSet<u64>>,
     stored_heights: RangeInclusiveSet<u64>,
     /// The finalization records, in arrays so that a height costs 8 bytes.
     chunks: BTreeMap<u64, Box<[Position; CHUNK_LENGTH as usize]>>,
@@ -32,7 +36,16 @@ impl Catalog {
         self.stored_heights.contains(&height).then(|| chunk[(height % CHUNK_LENGTH) as usize])
     }
 
-    pub fn insert_finalization(&mut self, Height(height): Height, position: Position) {
+    /// Inserts the finalization record at `position`, which refers to the record at `block`.
+    pub fn insert_finalization(
+        &mut self,
+        Height(height): Height,
+        position: Position,
+        block: Position,
+    ) {
+        for Position { sequence, .. } in [position, block] {
+            self.segment_heights.entry(sequence).or_default().insert(height..height + 1);
+        }
         let create_chunk = || Box::new([Position::default(); CHUNK_LENGTH as usize]);
         let chunk = self.chunks.entry(height / CHUNK_LENGTH).or_insert_with(create_chunk);
         chunk[(height % CHUNK_LENGTH) as usize] = position;
@@ -70,19 +83,10 @@ impl Catalog {
         Some(base.next().max(Height(*range.start())))
     }
 
-    /// Iterates over the heights whose finalization record is, or was, at a selected position.
-    pub fn select_heights(
-        &self,
-        is_selected: impl Fn(Position) -> bool,
-    ) -> impl Iterator<Item = Height> {
-        let chunks = self.chunks.iter();
-        let positions = chunks.flat_map(|(index, chunk)| (index * CHUNK_LENGTH..).zip(&**chunk));
-        positions.filter(move |(_, position)| is_selected(**position)).map(|(h, _)| Height(h))
-    }
-
     /// Forgets a segment whose records are all at or below `height`, and the heights up to it.
     pub fn remove_segment(&mut self, sequence: u32, Height(height): Height) {
         self.segments.remove(&sequence);
+        self.segment_heights.remove(&sequence);
         self.evidence.retain(|position| position.sequence != sequence);
         self.stored_heights.remove(0..=height);
         self.chunks = self.chunks.split_off(&(height / CHUNK_LENGTH));

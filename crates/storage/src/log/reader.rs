@@ -10,6 +10,7 @@ use hinterland_types::{FinalityProof, FinalizedBlock, Height};
 use super::catalog::Catalog;
 use super::compression::decode_payload;
 use super::record::{Position, RecordKey};
+use super::segment::Segment;
 use crate::error::{Result, StorageError};
 
 /// The reading half: cheap to clone, `Send` and `Sync`. It sees a record once `sync` has returned.
@@ -117,15 +118,20 @@ impl StoreReader {
         let Some(segment) = segment else { return Ok(None) };
         let record =
             segment.read_record(position.offset)?.and_then(|(key, payload)| decode(key, &payload));
-        if record.is_none() {
+        // The segment may have been pruned during the read.
+        if record.is_none() && self.read_catalog().segments.contains_key(&position.sequence) {
             tracing::warn!(path = %segment.path.display(), position.offset, "corrupt log record");
-            // Without the summary the next open scans the segment and reports the gap. If the
-            // removal fails, the next read discovers the damage again.
-            fs::remove_file(segment.get_summary_path()).ok();
-            let sequence = &mut self.write_catalog().last_damaged_sequence;
-            *sequence = position.sequence.max(*sequence);
+            self.mark_damaged(&segment);
         }
         Ok(record)
+    }
+
+    pub(super) fn mark_damaged(&self, segment: &Segment) {
+        // Without the summary the next open scans the segment and reports the gap. If the removal
+        // fails, the next read discovers the damage again.
+        fs::remove_file(segment.get_summary_path()).ok();
+        let sequence = &mut self.write_catalog().last_damaged_sequence;
+        *sequence = segment.sequence().max(*sequence);
     }
 
     pub(super) fn read_catalog(&self) -> RwLockReadGuard<'_, Catalog> {

@@ -78,18 +78,25 @@ pub fn recover_log(location: &LogLocation) -> Result<RecoveredLog> {
     replay.finish(segment, summary)
 }
 
-/// Reads the summary of a sealed segment, or rebuilds it if it does not match the segment.
+/// Reads the summary of a sealed segment, or rebuilds it if it does not match the segment. One that
+/// lists damage is rebuilt too, because the segment may have been restored from a backup.
 pub fn load_summary(segment: &Segment) -> Result<Summary> {
     let length = files::ignore_data_loss(fs::metadata(&segment.path).map(|m| m.len()));
     let length = length.context("read", &segment.path)?;
-    let stored_length = match segment.read_summary()? {
-        Some(summary) if Some(summary.length.into()) == length => return Ok(summary),
-        summary => summary.map_or(0, |summary| summary.length),
+    let stored = match segment.read_summary()? {
+        Some(summary) if Some(summary.length.into()) == length && !summary.has_damage() => {
+            return Ok(summary);
+        }
+        summary => summary,
     };
     let SalvagedBytes { bytes, is_complete } = segment.read_bytes()?;
     let mut summary = segment.scan_bytes(&bytes);
-    if summary.length < stored_length {
-        summary.entries.push((summary.length, Entry::DamagedRange));
+    // A scan cannot detect a truncation at the end of a record.
+    let truncation = (summary.length, Entry::DamagedRange);
+    if stored.is_some_and(|stored| {
+        summary.length < stored.length || stored.entries.contains(&truncation)
+    }) {
+        summary.entries.push(truncation);
     }
     // Without a summary, the next open tries the unreadable pages again.
     if is_complete {
@@ -162,7 +169,7 @@ impl Replay {
             RecordKey::Finalization { height, block } => {
                 let blocks = self.unfinalized_blocks.remove(&height);
                 if blocks.is_some_and(|blocks| blocks.contains(&block)) {
-                    self.catalog.insert_finalization(height, position);
+                    self.catalog.insert_finalization(height, position, block);
                 }
             }
             RecordKey::Safety => self.safety_record = Some(position),

@@ -1,6 +1,6 @@
 //! Finds damage in the log before a client or a peer needs the block.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::time::SystemTime;
 
@@ -15,8 +15,15 @@ use crate::files;
 /// What the file system reports about a segment.
 #[derive(Clone, Copy, PartialEq)]
 enum SegmentState {
-    Active { length: u64 },
-    Sealed { length: u64, modified_at: Option<SystemTime> },
+    Active {
+        length: u64,
+    },
+    /// `height_count` grows when a block that is stored in the segment becomes final.
+    Sealed {
+        length: u64,
+        modified_at: Option<SystemTime>,
+        height_count: u64,
+    },
     Inaccessible,
 }
 
@@ -75,15 +82,31 @@ impl Scrubber {
                 (previous, _) => previous != Some(state),
             }
         };
-        // A block's finalization record may be in the next segment.
-        let sequences: BTreeSet<u32> =
-            states.iter().filter(has_changed).flat_map(|(&s, _)| [s, s + 1]).collect();
+        let sequences =
+            Vec::from_iter(states.iter().filter(has_changed).map(|(&sequence, _)| sequence));
         self.segment_states = states;
-        if !sequences.is_empty() {
-            let catalog = self.reader.read_catalog();
-            let is_suspect = |position: Position| sequences.contains(&position.sequence);
-            let heights = catalog.select_heights(is_suspect);
-            self.suspect_heights.extend(heights.map(|Height(height)| height..height + 1));
+        sequences.into_iter().for_each(|sequence| self.suspect_segment(sequence));
+    }
+
+    /// Reads the durable records of the last segment, and suspects its blocks unless all are intact.
+    /// The metadata of that file cannot show a modification, because every append changes it.
+    pub fn check_last_segment(&mut self) {
+        let catalog = self.reader.read_catalog();
+        let Position { sequence, offset: synced_length } = catalog.synced_end;
+        let Some(segment) = catalog.segments.get(&sequence).cloned() else { return };
+        drop(catalog);
+        // The reads of the suspects report the error.
+        let Ok(content) = segment.read_bytes() else { return self.suspect_segment(sequence) };
+        let synced_bytes = content.bytes.get(..synced_length as usize);
+        if synced_bytes.is_none_or(|bytes| segment.scan_bytes(bytes).has_damage()) {
+            self.reader.mark_damaged(&segment);
+            self.suspect_segment(sequence);
+        }
+    }
+
+    fn suspect_segment(&mut self, sequence: u32) {
+        if let Some(heights) = self.reader.read_catalog().segment_heights.get(&sequence) {
+            self.suspect_heights.extend(heights.iter().cloned());
         }
     }
 
@@ -131,7 +154,15 @@ fn read_segment_states(reader: &StoreReader) -> BTreeMap<u32, SegmentState> {
                 SegmentState::Active { length: file.len() }
             }
             Ok(file) => {
-                SegmentState::Sealed { length: file.len(), modified_at: file.modified().ok() }
+                let catalog = reader.read_catalog();
+                let ranges =
+                    catalog.segment_heights.get(&sequence).into_iter().flat_map(RangeSet::iter);
+                let height_count = ranges.map(|range| range.end - range.start).sum();
+                SegmentState::Sealed {
+                    length: file.len(),
+                    modified_at: file.modified().ok(),
+                    height_count,
+                }
             }
             Err(_) => SegmentState::Inaccessible,
         };

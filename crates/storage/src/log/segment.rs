@@ -71,6 +71,10 @@ pub struct Summary {
 }
 
 impl Summary {
+    pub fn has_damage(&self) -> bool {
+        self.entries.iter().any(|(_, entry)| !matches!(entry, Entry::Intact(_)))
+    }
+
     /// Returns the greatest height of a block or a finalization, or 0.
     pub fn get_greatest_height(&self) -> Height {
         let heights = self.entries.iter().filter_map(|&(_, entry)| match entry {

@@ -16,6 +16,7 @@ use super::record::{Entry, Position, RecordKey};
 use super::recovery::{RecoveredLog, load_summary, recover_log};
 use super::segment::{LogLocation, Segment, Summary};
 use super::{StoreContents, StoreReader};
+use crate::envelope::{encode_envelope, read_envelope};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, DirectoryLock};
 
@@ -23,6 +24,7 @@ pub const DEFAULT_SEGMENT_LENGTH: u32 = 32 << 20;
 const MAX_SEGMENT_LENGTH: u32 = 512 << 20;
 /// The end of the active segment stays in the page cache, for peers that fetch the latest blocks.
 const CACHED_TAIL_LENGTH: u32 = 1 << 20;
+const PRUNED_HEIGHT_FILE_NAME: &str = "pruned";
 
 /// The writing half of the log. One thread owns it. After any error the node must stop, and every
 /// later call returns [`StorageError::Poisoned`].
@@ -32,11 +34,14 @@ pub struct Store {
     active: ActiveSegment,
     reader: StoreReader,
     unfinalized_blocks: BTreeMap<(Height, BlockId), Position>,
-    unsynced_finalizations: BTreeMap<Height, Position>,
+    /// The positions of the finalization record and of its block record.
+    unsynced_finalizations: BTreeMap<Height, (Position, Position)>,
     unsynced_evidence: Vec<Position>,
     safety_record: Option<SafetyRecord>,
     /// The sequence and the greatest height of the segment that pruning has last examined.
     oldest_segment: Option<(u32, Height)>,
+    /// `None` if the file is absent or damaged.
+    stored_pruned_height: Option<Height>,
     compressor: BlockCompressor,
     is_poisoned: bool,
     _directory_lock: DirectoryLock,
@@ -91,9 +96,11 @@ impl Store {
         node: NodeId,
     ) -> Result<(Self, StoreContents)> {
         let directory_lock = files::lock_directory(directory)?;
+        let stored_pruned_height = read_envelope(&directory.join(PRUNED_HEIGHT_FILE_NAME))?;
         let location = LogLocation { directory: directory.into(), chain_id, node };
         let RecoveredLog { reader, contents, unfinalized_blocks, segment, summary } =
             recover_log(&location)?;
+        reader.write_catalog().synced_end = segment.get_position(summary.length);
         let mut store = Self {
             location,
             segment_length: DEFAULT_SEGMENT_LENGTH,
@@ -104,6 +111,7 @@ impl Store {
             unsynced_evidence: Vec::new(),
             safety_record: contents.safety_record.clone(),
             oldest_segment: None,
+            stored_pruned_height,
             compressor: BlockCompressor::default(),
             is_poisoned: false,
             _directory_lock: directory_lock,
@@ -147,7 +155,7 @@ impl Store {
             let block = store.store_block(&finalized.block)?;
             let key = RecordKey::Finalization { height, block };
             let position = store.append_record(key, &(&finalized.proof, &finalized.results))?;
-            store.unsynced_finalizations.insert(height, position);
+            store.unsynced_finalizations.insert(height, (position, block));
             let ids = (height, BlockId::ZERO)..=(height, BlockId([u8::MAX; 32]));
             store.unfinalized_blocks.extract_if(ids, |_, _| true).for_each(drop);
             Ok(())
@@ -181,11 +189,12 @@ impl Store {
             store.active.sync_data()?;
             // The marker lets recovery tell damage from a torn tail. No promise depends on it, so
             // it becomes durable with the next sync.
-            store.active.write_record(RecordKey::SyncMarker, &())?;
+            let synced_end = store.active.write_record(RecordKey::SyncMarker, &())?;
             let mut catalog = store.reader.write_catalog();
             catalog.evidence.append(&mut store.unsynced_evidence);
-            for (height, position) in mem::take(&mut store.unsynced_finalizations) {
-                catalog.insert_finalization(height, position);
+            catalog.synced_end = synced_end;
+            for (height, (position, block)) in mem::take(&mut store.unsynced_finalizations) {
+                catalog.insert_finalization(height, position, block);
             }
             Ok(())
         })
@@ -203,9 +212,31 @@ impl Store {
         catalog.pruned_height = catalog.pruned_height.max(height);
     }
 
+    /// Returns the height of the last [`Self::store_pruned_height`], also of an earlier process.
+    pub fn get_stored_pruned_height(&self) -> Option<Height> {
+        self.stored_pruned_height
+    }
+
+    /// Durably declares that exactly the heights up to `height` need not be stored.
+    pub fn store_pruned_height(&mut self, height: Height) -> Result<()> {
+        self.poison_on_error(|store| {
+            if store.stored_pruned_height.replace(height) != Some(height) {
+                let directory = &store.location.directory;
+                let path = directory.join(PRUNED_HEIGHT_FILE_NAME);
+                files::create_file_atomically(directory, &path, &encode_envelope(&height))?;
+            }
+            store.reader.write_catalog().pruned_height = height;
+            Ok(())
+        })
+    }
+
     /// Deletes the oldest segment if it is sealed and has no block above `height`, and returns
     /// whether it did. Its evidence and the latest safety record are appended again first.
     pub fn prune_segment(&mut self, height: Height) -> Result<bool> {
+        // The stored height covers every pruned block that is absent, and need not cover the others.
+        if self.reader.list_gaps().first().is_some_and(|gap| *gap.start() <= height) {
+            self.store_pruned_height(height)?;
+        }
         self.raise_pruned_height(height);
         self.poison_on_error(|store| {
             let oldest = store.reader.read_catalog().segments.values().next().cloned();
@@ -235,6 +266,7 @@ impl Store {
                 store.append_safety_record(&record)?;
             }
             store.sync()?;
+            store.store_pruned_height(store.reader.get_pruned_height())?;
             store.unfinalized_blocks.retain(|_, position| position.sequence != segment.sequence());
             store.reader.write_catalog().remove_segment(segment.sequence(), greatest_height);
             // A reader that has found damage may have removed the summary already.

@@ -12,7 +12,7 @@ use hinterland_types::{Hash, Height, NodeId, Role};
 
 use super::region::{Availability, Region, is_near};
 use super::transfers::{Transfer, Transfers, estimate_transfer_time};
-use super::{SyncItem, SyncProgress, SyncStatus};
+use super::{SyncItem, SyncProgress, SyncStatus, are_archives};
 use crate::context::Context;
 use crate::{Instant, SnapshotRequest};
 
@@ -252,6 +252,7 @@ impl Downloader {
                     is_archive(peer)
                         || (is_near(context, peer) && near_refusal_count < MAX_NEAR_REFUSALS)
                 }
+                Availability::Absent if are_archives(context.node, peer) => false,
                 Availability::Absent => continue,
             };
             let is_provider = is_likely && !self.transfers.is_suspected(peer);

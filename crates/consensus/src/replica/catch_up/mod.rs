@@ -25,7 +25,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_types::{BlockRef, Directory, FinalizedBlock, Height, NodeId};
+use hinterland_types::{BlockRef, Directory, FinalizedBlock, Height, NodeId, Role};
 
 use self::blocks::{BlockWindow, MAX_BLOCKS_PER_RESPONSE};
 use self::downloader::Downloader;
@@ -57,6 +57,12 @@ impl Position {
     fn estimate_block_bytes(&self) -> u64 {
         EMPTY_BLOCK_BYTES + BYTES_PER_CONFIRMATION * u64::from(self.finalized_block_size)
     }
+}
+
+/// Archives ask each other even for blocks above their published heights. One that applies its log
+/// again stops at a gap, and may hold the only copy of a later block that the other needs.
+fn are_archives(node: NodeId, peer: NodeId) -> bool {
+    node.role == Role::Archive && peer.role == Role::Archive
 }
 
 pub(crate) struct CatchUp {
@@ -132,8 +138,10 @@ impl CatchUp {
         first_height: Height,
         max_count: u32,
     ) {
-        let is_stored = (Height(1)..=position.published_height).contains(&first_height);
-        if !is_stored && self.window.get_block(first_height).is_none() {
+        let is_buffered = self.window.get_block(first_height).is_some();
+        let is_stored = (Height(1)..=position.published_height).contains(&first_height)
+            || (!is_buffered && are_archives(context.node, peer));
+        if !is_stored && !is_buffered {
             return context.send(peer, Message::FinalizedBlocks(Vec::new()));
         }
         if !self.server.admit_request(context, peer, SyncItem::Blocks { first_height, max_count }) {

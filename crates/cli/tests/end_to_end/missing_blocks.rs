@@ -1,0 +1,131 @@
+//! The health checks while blocks have too few copies, and the repairs that restore the copies.
+
+use std::fs;
+
+use hinterland_api_types::ProblemKind;
+use hinterland_devnet::Signal;
+use hinterland_node::NodeConfig;
+use hinterland_types::Role;
+use serde_json::Value;
+
+use crate::harness::{Workspace, wait_for_value};
+use crate::history::{corrupt_file, find_files, start_devnet};
+
+impl Workspace {
+    fn wait_until_status_passes(&self) {
+        self.run_command("status --genesis net/genesis.json --wait-s 60", 0);
+    }
+
+    /// Stops all nodes, calls `damage`, and starts them.
+    fn restart_network(&self, damage: impl FnOnce()) {
+        let devnet = self.open_devnet();
+        devnet.stop_nodes().unwrap();
+        damage();
+        let names = Vec::from_iter(devnet.nodes().iter().map(|node| node.name.to_string()));
+        self.run_command(&format!("devnet start --dir net {}", names.join(" ")), 0);
+    }
+
+    /// Waits until every node that is no archive has deleted its first `segment_count` segments.
+    fn wait_for_deletions(&self, segment_count: u32) {
+        for node in self.open_devnet().nodes().iter().filter(|node| node.role != Role::Archive) {
+            let first_retained = node.data_directory.join(format!("{:010}", segment_count + 1));
+            wait_for_value("the deletion of segments", || {
+                (find_files(&node.data_directory, "log")[0] > first_retained).then_some(())
+            });
+        }
+    }
+}
+
+fn start_pruned_devnet() -> (Workspace, Value) {
+    let (workspace, receipt) = start_devnet("--archives 2");
+    // A restart empties the cache of blocks.
+    drop(workspace.restart_node("validator-3", &|_| {}));
+    workspace.wait_until_pruned("validator-3", &receipt);
+    (workspace, receipt)
+}
+
+#[test]
+fn every_health_check_fails_until_a_block_that_all_nodes_lack_is_restored() {
+    let (workspace, receipt) = start_devnet("");
+    workspace.wait_for_blocks(40);
+    let path = find_files(&workspace.get_node("producer-0").data_directory, "log").remove(0);
+    let backup = fs::read(&path).unwrap();
+    // Only scrubbing finds this damage, because no start or client reads the first blocks.
+    workspace.restart_network(|| {
+        for node in workspace.open_devnet().nodes() {
+            corrupt_file(&find_files(&node.data_directory, "log")[0]);
+        }
+    });
+    wait_for_value("the failure of status", || {
+        let output =
+            workspace.create_command("status --genesis net/genesis.json").output().unwrap();
+        let is_reported = String::from_utf8(output.stderr)
+            .unwrap()
+            .contains("error: 9 of 9 nodes lack older blocks");
+        is_reported.then(|| assert_eq!(output.status.code(), Some(1)))
+    });
+    for node in ["leader-0", "producer-0", "validator-0"] {
+        let (status, body) = workspace.send_read(node, "/health/ready").unwrap();
+        assert_eq!((status, body["code"].as_str()), (503, Some("storage_unavailable")));
+        wait_for_value("the problem missing_blocks", || {
+            workspace
+                .list_problems(node)?
+                .into_iter()
+                .find(|problem| problem.kind == ProblemKind::MissingBlocks)
+        });
+    }
+    drop(workspace.restart_node("producer-0", &|_| fs::write(&path, &backup).unwrap()));
+    workspace.wait_until_status_passes();
+    workspace.assert_serves_old_trade("validator-0", &receipt);
+}
+
+#[test]
+fn archives_that_apply_their_logs_again_repair_each_others_gaps() {
+    let (workspace, receipt) = start_devnet("--archives 2");
+    workspace.wait_for_deletions(20);
+    workspace.restart_network(|| {
+        for (archive, segment_index) in [("archive-0", 0), ("archive-1", 4)] {
+            let directory = workspace.get_node(archive).data_directory;
+            fs::remove_dir_all(directory.join("state")).unwrap();
+            fs::remove_file(&find_files(&directory, "log")[segment_index]).unwrap();
+        }
+    });
+    workspace.wait_until_status_passes();
+    workspace.assert_serves_old_trade("archive-0", &receipt);
+}
+
+#[test]
+fn nodes_fetch_their_pruned_blocks_when_only_one_archive_remains() {
+    let (workspace, receipt) = start_pruned_devnet();
+    workspace.run_command("devnet change --dir net --remove archive-1", 0);
+    workspace.wait_until_status_passes();
+    workspace.assert_serves_old_trade("validator-3", &receipt);
+}
+
+#[test]
+fn any_validator_that_keeps_every_block_fetches_the_pruned_ones_from_an_archive() {
+    let (workspace, receipt) = start_pruned_devnet();
+    workspace.wait_for_deletions(1);
+    workspace.signal_node("archive-1", Signal::SIGKILL);
+    let config_file = workspace.get_node("validator-3").config_file;
+    let mut config = NodeConfig::load(&config_file).unwrap();
+    config.history.archives.clear();
+    config.save(&config_file).unwrap();
+    drop(workspace.restart_node("validator-3", &|_| {}));
+    wait_for_value("block 1", || {
+        workspace.send_read("validator-3", "/v1/blocks/1").filter(|(status, _)| *status == 200)
+    });
+    workspace.assert_serves_old_trade("validator-3", &receipt);
+}
+
+#[test]
+fn pruning_continues_after_an_archive_is_replaced() {
+    let (workspace, _) = start_devnet("--archives 2");
+    workspace.run_command("devnet change --dir net --add archive-2 --remove archive-0", 0);
+    workspace.submit_as_agent("new", &[("new", "1")], 0);
+    let height = &workspace.read_json(&workspace.list_files("new")[0])["height"];
+    let path = format!("/v1/chain?from_height={height}");
+    wait_for_value("pruning", || {
+        workspace.send_read("validator-0", &path).filter(|(status, _)| *status == 410)
+    });
+}
