@@ -1,6 +1,6 @@
 import json
 import threading
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import httpx
@@ -37,7 +37,8 @@ class ProxyHandler(BaseHTTPRequestHandler):
         self.send_response(status)
         self.send_header("Content-Length", str(len(content)))
         self.end_headers()
-        self.wfile.write(content)
+        with suppress(OSError):
+            self.server.write_body(self.wfile, content)
 
     def do_POST(self):
         self.do_GET()
@@ -54,6 +55,7 @@ def proxy(devnet):
         server.node_urls = {node["name"]: node["api_url"] for node in devnet.read_json("devnet.json")["nodes"]}
         server.endpoints = {name: f"http://127.0.0.1:{server.server_port}/{name}" for name in server.node_urls}
         server.intercept = lambda node, path, forward: forward()
+        server.write_body = lambda stream, content: stream.write(content)
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         yield server
         server.shutdown()

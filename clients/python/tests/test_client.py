@@ -4,15 +4,26 @@ import json
 from dataclasses import replace
 from datetime import timedelta
 from decimal import Decimal
+from unittest.mock import patch
 
 import pytest
 
 from devnet import DELIVERY_START, create_trade, run_command, start_devnet
 from hinterland import AccessDeniedError, Client, Confirmation, Position, Signer, verify_receipt
+from hinterland.reader import Reader
 
 
 def list_outcomes(submission):
     return [resolution.outcome for resolution in submission.get_resolutions()]
+
+
+def submit_without_feed(client, trades):
+    """Returns a submission that has sent its batch, and has not seen it execute."""
+    submission = client.submit(trades, timeout_s=0)
+    with patch.object(Reader, "get_feed_page", side_effect=InterruptedError), pytest.raises(InterruptedError):
+        submission.wait_until_executed()
+    assert set(list_outcomes(submission)) == {"unknown"}
+    return submission
 
 
 def test_trade_settles_when_both_parties_confirm(create_client):
@@ -55,8 +66,7 @@ def test_corrected_trade_settles_and_its_earlier_terms_conflict(create_client):
     buyer = create_client("utility-000")
     trade = create_trade()
     correction = replace(trade, price_per_mwh=Decimal("-3.25"))
-    earlier_submission = buyer.submit([trade], timeout_s=0)
-    assert list_outcomes(earlier_submission) == ["unknown"]
+    earlier_submission = submit_without_feed(buyer, [trade])
     buyer.submit([correction], replace=True)
     assert list_outcomes(earlier_submission) == ["pending"]
     assert list_outcomes(create_client("utility-001").submit([correction])) == ["settled"]
@@ -111,7 +121,7 @@ def test_withdrawal_follows_its_confirmation_and_returns_the_result_that_came_fi
     settled = create_trade()
     unknown = create_trade()
     seller.submit([settled])
-    confirmation = buyer.submit([withdrawn, settled], timeout_s=0)
+    confirmation = submit_without_feed(buyer, [withdrawn, settled])
     withdrawal = buyer.withdraw([withdrawn, settled, unknown])
     assert list_outcomes(withdrawal) == ["withdrawn", "settled", "not_pending"]
     result = withdrawal.get_resolutions()[0].result
@@ -148,6 +158,7 @@ def test_lookup_accepts_url_syntax_in_a_trade_id(create_client, trade_id):
         ({"seller": "utility-000"}, "buyer and seller are both"),
         ({"seller": "absent"}, "unknown participants"),
         ({"buyer": "utility-002"}, "neither a party nor an agent"),
+        ({"trade_id": "\ufeffT-1"}, "byte order mark"),
         ({"zone": "absent"}, "unknown zone"),
         ({"quantity_mwh": Decimal(0)}, "quantity_mwh is 0"),
         ({"price_per_mwh": Decimal(-10000)}, "price_per_mwh is -10000"),

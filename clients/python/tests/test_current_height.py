@@ -1,8 +1,12 @@
 """A new client's first read includes what another client has seen."""
 
+import time
+from unittest.mock import patch
+
 import pytest
 
 from devnet import create_trade
+from hinterland import UnavailableError
 
 
 @pytest.mark.parametrize("certified_height", [0, 2**63])
@@ -33,10 +37,30 @@ def test_new_client_is_not_misled_by_one_validator(create_client, proxy, certifi
     assert create_client("utility-000", endpoints=proxy.endpoints).get_account().height >= resolution.result.height
 
 
-def test_new_client_reads_the_greatest_proven_height_without_a_quorum(create_client, proxy):
+def test_without_a_quorum_only_a_client_with_a_height_reads(create_client, proxy):
     [resolution] = create_client("exchange").submit([create_trade()]).get_resolutions()
     refusal = 503, {"code": "overloaded", "message": ""}
-    proxy.intercept = lambda node, path, forward: refusal if node.startswith("validator") else forward()
-    client = create_client("utility-000", endpoints=proxy.endpoints)
-    client.synchronize_height()
-    assert client.verified_height >= resolution.result.height
+    proxy.intercept = lambda node, path, forward: refusal if node in ("validator-0", "validator-1") else forward()
+    client = create_client("exchange", endpoints=proxy.endpoints, read_timeout_s=0)
+    assert client.submit([create_trade()]).get_resolutions()[0].outcome == "settled"
+    with pytest.raises(UnavailableError, match="of 4 validators serve reads, expected 3"):
+        client.get_account()
+    client = create_client("exchange", endpoints=proxy.endpoints, verified_height=resolution.result.height)
+    assert client.get_account().height >= resolution.result.height
+
+
+def test_one_validator_behind_every_name_is_no_quorum(create_client, proxy):
+    endpoints = dict.fromkeys(proxy.endpoints, proxy.endpoints["validator-0"])
+    with pytest.raises(UnavailableError, match="of 4 validators serve reads, expected 3"):
+        create_client("exchange", endpoints=endpoints, read_timeout_s=0).get_account()
+
+
+@pytest.mark.parametrize("offset_s", [-360, 2 * 86_400])
+def test_client_works_with_a_wrong_clock_and_after_a_clock_step(create_client, offset_s):
+    running_client = create_client("exchange")
+    feed = running_client.read_feed(running_client.get_account().height, follow=True)
+    next(feed)
+    get_time = time.time
+    with patch("time.time", lambda: get_time() + offset_s):
+        [resolution] = create_client("exchange").submit([create_trade()]).get_resolutions()
+        assert resolution.result in next(block for block in feed if block.height == resolution.result.height).results

@@ -1,11 +1,13 @@
 """Feed cursors across a restore of the whole network."""
 
 import shutil
+from unittest.mock import patch
 
 import pytest
 
 from devnet import create_trade, run_command, start_devnet
-from hinterland import CursorMismatchError, UnavailableError
+from hinterland import CursorMismatchError
+from hinterland.reader import Reader
 
 
 def restart_with_copy(devnet, source, destination):
@@ -39,8 +41,30 @@ def test_cursor_of_a_block_that_a_restore_has_removed_is_refused():
                     list(new_client.read_feed(after_cursor=lost_block.cursor))
             with pytest.raises(CursorMismatchError):
                 next(block for block in open_feed if block.height > lost_block.height + 50)
-        with devnet.create_client("exchange", read_timeout_s=1) as client, pytest.raises(UnavailableError):
+        with devnet.create_client("exchange") as client, pytest.raises(CursorMismatchError, match="it ends at height"):
             list(client.read_feed(1_000_000))
+
+
+def test_cursor_beyond_the_chain_is_refused_at_once(create_client):
+    for verified_height in (0, 1_000_000):
+        with pytest.raises(CursorMismatchError, match="it ends at height"):
+            next(create_client("exchange", verified_height=verified_height).read_feed(after_cursor=f"1000000:{0:064}"))
+
+
+@pytest.mark.parametrize("height_offset", [0, 1_000_000], ids=["regrown chain", "lower chain"])
+def test_submission_stops_if_the_chain_lacks_its_last_block(create_client, height_offset):
+    client = create_client("utility-000")
+    get_directory = Reader.get_directory
+
+    def get_removed_directory(*arguments):
+        header, directory = get_directory(*arguments)
+        return header | {"attempt": 99, "height": header["height"] + height_offset}, directory
+
+    with patch.object(Reader, "get_directory", get_removed_directory):
+        submission = client.submit([create_trade()], timeout_s=0)
+    with pytest.raises(CursorMismatchError):
+        submission.wait_until_executed()
+    assert submission.get_resolutions()[0].outcome == "unknown"
 
 
 @pytest.mark.parametrize("cursor", ["", "12-0", "12:ab", "0:" + "0" * 64])

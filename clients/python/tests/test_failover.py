@@ -3,6 +3,7 @@
 import itertools
 import json
 import signal
+import socket
 import socketserver
 import subprocess
 import threading
@@ -13,8 +14,8 @@ from unittest.mock import patch
 
 import pytest
 
-from devnet import BINARY, DELIVERY_START, create_trade, start_devnet
-from hinterland import UnavailableError
+from devnet import BINARY, DELIVERY_START, create_trade, run_command, start_devnet
+from hinterland import Chain, Client, UnavailableError
 
 
 @contextmanager
@@ -50,6 +51,23 @@ def archived_devnet():
     with start_devnet("--archives", 1, "--block-interval-ms", 200, validator_count=10) as devnet:
         with devnet.create_client("exchange") as client:
             client.submit([create_trade(trade_id="known")])
+        yield devnet
+
+
+@pytest.fixture(scope="module")
+def replaced_devnet():
+    """Its genesis validators have been removed and restarted."""
+    with start_devnet("--block-interval-ms", 200) as devnet:
+        devnet.change_nodes("--add", "validator-8")
+        devnet.change_nodes("--remove", *(f"validator-{index}" for index in range(4)))
+        run_command("devnet", "down", "--dir", devnet.directory)
+        run_command(
+            "devnet",
+            "start",
+            "--dir",
+            devnet.directory,
+            *(node["name"] for node in devnet.read_json("devnet.json")["nodes"]),
+        )
         yield devnet
 
 
@@ -128,3 +146,66 @@ def test_clients_continue_after_every_genesis_validator_is_replaced():
         with devnet.create_client("exchange") as new_client:
             for client in (new_client, running_client):
                 assert client.submit([create_trade()]).get_resolutions()[0].outcome == "settled"
+
+
+@pytest.mark.parametrize("entry", ["leader-0", "validator-3"])
+def test_one_live_url_of_any_role_leads_to_the_current_nodes(replaced_devnet, entry):
+    urls = {node["name"]: node["api_url"] for node in replaced_devnet.read_json("devnet.json")["nodes"]}
+    genesis = replaced_devnet.read_json("genesis.json")
+    role, index = entry.split("-")
+    with socket.socket() as closed_socket:
+        closed_socket.bind(("127.0.0.1", 0))
+        for node in genesis["leaders"] + genesis["producers"] + genesis["validators"]:
+            node["api_url"] = f"http://127.0.0.1:{closed_socket.getsockname()[1]}"
+        genesis[f"{role}s"][int(index)]["api_url"] = urls["validator-0"]
+        with Client(Chain(genesis), replaced_devnet.load_signer("exchange")) as client:
+            assert client.get_account().participant == "exchange"
+
+
+@pytest.mark.parametrize(
+    "chunk",
+    [b"1;padding=" + b"x" * 0x8000 + b"\r\n \r\n", b"4000\r\n" + b" " * 0x4000 + b"\r\n"],
+    ids=["framing", "body"],
+)
+def test_endless_response_of_the_preferred_validator_does_not_hold_a_read(devnet, proxy, chunk):
+    """The other nodes fail at first, so they must also be asked again."""
+    failed_nodes = set()
+
+    def fail_once(node, path, forward):
+        if not path.startswith("/v1/directory") or node in failed_nodes:
+            return forward()
+        failed_nodes.add(node)
+        return 503, {"code": "height_not_reached", "message": ""}
+
+    proxy.intercept = fail_once
+    with (
+        serve_endlessly(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n", chunk) as url,
+        patch("random.sample", side_effect=lambda names, count: names),
+        devnet.create_client("exchange", endpoints=proxy.endpoints | {"validator-0": url}, read_timeout_s=20) as client,
+    ):
+        assert client.submit([create_trade()]).get_resolutions()[0].outcome == "settled"
+
+
+def test_response_that_takes_longer_than_the_read_timeout_arrives_over_a_slow_link(create_client, proxy):
+    """All nodes share a link of 100 kB/s, on which the response takes 9 s."""
+    link = threading.Lock()
+    link_free_at = 0
+
+    def pad_account(node, path, forward):
+        status, value = forward()
+        return status, value | {"padding": " " * 900_000 * path.startswith("/v1/accounts")}
+
+    def write_slowly(stream, content):
+        nonlocal link_free_at
+        for offset in range(0, len(content), 5000):
+            chunk = content[offset : offset + 5000]
+            with link:
+                link_free_at = sent_at = max(link_free_at, time.monotonic()) + len(chunk) / 100_000
+            time.sleep(max(sent_at - time.monotonic(), 0))
+            stream.write(chunk)
+
+    proxy.intercept = pad_account
+    proxy.write_body = write_slowly
+    assert (
+        create_client("exchange", endpoints=proxy.endpoints, read_timeout_s=8).get_account().participant == "exchange"
+    )

@@ -177,14 +177,16 @@ def test_long_page_is_read_if_its_last_block_is_large(create_client, monkeypatch
 
 def test_new_validator_is_found_if_all_those_of_genesis_refuse_reads(monkeypatch):
     request_json = Transport.request_json
+    new_validators = ["validator-8"]
 
     def refuse_reads(transport, node, path, *arguments, **options):
-        if node != "validator-8" and path != "/v1/epochs":
+        if node not in new_validators and path != "/v1/epochs":
             raise NodeError("the node has left", "syncing")
         return request_json(transport, node, path, *arguments, **options)
 
     with start_devnet("--block-interval-ms", 200) as devnet:
-        devnet.change_nodes("--add", "validator-8")
+        devnet.change_nodes("--add", *new_validators)
+        devnet.change_nodes("--remove", *(f"validator-{index}" for index in range(4)))
         monkeypatch.setattr(Transport, "request_json", refuse_reads)
         with devnet.create_client("exchange") as client:
             assert client.get_account().participant == "exchange"

@@ -39,7 +39,7 @@ def find_trade(validators, archives, read_timeout_s=30):
     replies = {f"validator-{index}": reply for index, reply in enumerate(validators)}
     replies |= {f"archive-{index}": reply for index, reply in enumerate(archives)}
     chain = Chain(GENESIS)
-    chain.node_sets = [NodeSet(dict.fromkeys(replies))]
+    chain.node_sets = [NodeSet({name: {"api_url": name} for name in replies})]
 
     def read_trade(node, identity):
         if replies[node] not in REPLIES:
@@ -74,7 +74,7 @@ def test_one_faulty_validator_does_not_change_a_lookup(honest, archive):
         (["old", "older"], "old"),
         (["unknown", "old"], "old"),
         (["syncing", "old"], "old"),
-        (["syncing", "unknown"], "unknown"),
+        (["unknown", "unknown"], "unknown"),
         ([], "unknown"),
     ],
 )
@@ -82,9 +82,10 @@ def test_lookup_returns_the_latest_result_of_all_archives(archives, expected):
     assert find_trade(["unknown"] * 4, archives) == REPLIES[expected]
 
 
-def test_trade_is_not_unknown_while_no_archive_answers():
+@pytest.mark.parametrize("archives", [["syncing"], ["syncing", "unknown"]])
+def test_trade_is_not_unknown_while_an_archive_does_not_answer(archives):
     with pytest.raises(UnavailableError, match="archive-0"):
-        find_trade(["unknown"] * 4, ["syncing"], read_timeout_s=1)
+        find_trade(["unknown"] * 4, archives, read_timeout_s=1)
 
 
 def test_lookup_asks_an_archive_that_was_added_after_genesis(monkeypatch):

@@ -1,17 +1,19 @@
 """Cases that a devnet does not produce on demand."""
 
-import contextlib
+import copy
 import dataclasses
 from datetime import timedelta
 from unittest.mock import Mock, patch
 
 import pytest
 
-from hinterland import Chain, Client, Trade
+from hinterland import Chain, Client, Confirmation, Trade, TradeStatus, UnavailableError, VerificationError
+from hinterland.chain import compute_block_id
 from hinterland.reader import Reader
 from hinterland.results import ResultLeaf
 from hinterland.submission import Submission
-from test_vectors import GENESIS, SIGNER, SIGNING
+from mock_feed import apply_block, create_header
+from test_vectors import GENESIS, RECEIPTS, SIGNER, SIGNING
 
 
 def create_router():
@@ -25,7 +27,7 @@ def test_batch_expires_after_the_latest_block(block_interval_ms, expected_expiry
     trades = [Trade.from_json(SIGNING["batch"]["content"]["trades"][0])]
     signer = Mock(wraps=SIGNER)
     reader = Mock(verified_height=10, **{"get_feed_page.side_effect": InterruptedError})
-    submission = Submission(chain, signer, reader, create_router(), {"height": 10, "slot": 10}, trades)
+    submission = Submission(chain, signer, reader, create_router(), create_header(10), trades)
     with pytest.raises(InterruptedError):
         submission.wait_until_executed()
     assert signer.sign_batch.call_args.args[-1] == expected_expiry_slot
@@ -43,45 +45,101 @@ def test_new_signer_is_accepted_although_the_first_nodes_lack_its_admission():
     assert synchronize_height.call_count == 2
 
 
+TRADE = Trade.from_json(SIGNING["batch"]["content"]["trades"][0])
+OTHER_TRADE = dataclasses.replace(TRADE, trade_id="other")
+
+
+def start_submission(trades, height=10, chain=None):
+    """Returns a submission of the buyer, whose batches have the id `own`, with its reader and its router."""
+    router = create_router()
+    reader = Mock(**{"list_open_items.return_value": [], "find_pending.return_value": None})
+    reader.synchronize_height.return_value = 0
+    signer = Mock(**{"sign_batch.return_value": Mock(id="own", expiry_slot=height + 60)})
+    signer.name = TRADE.buyer
+    return Submission(chain or Chain(GENESIS), signer, reader, router, create_header(height), trades), reader, router
+
+
+def create_leaves(outcomes):
+    """A final outcome is that of another trade."""
+    submitters = {"settled": TRADE.seller, "withdrawn": TRADE.buyer}
+    return [
+        ResultLeaf(
+            index, b"", submitters.get(outcome, TRADE.buyer), outcome, OTHER_TRADE if outcome in submitters else TRADE
+        )
+        for index, outcome in enumerate(outcomes)
+    ]
+
+
 @pytest.mark.parametrize(
-    ("blocks", "expected_outcomes"),
+    ("blocks", "is_pending", "expected_outcomes"),
     [
-        ([["quota_exceeded"]], ["quota_exceeded"]),
-        ([["quota_exceeded", "settled"], []], ["unknown", "pending"]),
-        ([["quota_exceeded", "mismatch"], ["mismatch"]], ["unknown", "mismatch"]),
-        ([["mismatch"], []], ["unknown", "pending"]),
-        ([["not_pending"]], ["pending"]),
-        ([["quota_exceeded", "settled"], ["suspended"], []], ["unknown", "unknown", "pending"]),
-        ([["mismatch"], *[["outside_window"]] * 19], [*["unknown"] * 19, "outside_window"]),
-        (
-            [["mismatch"], *[["suspended"]] * 19, [*["settled"] * 10_000, "outside_window"], ["outside_window"]],
-            [*["unknown"] * 21, "outside_window"],
-        ),
+        ([["quota_exceeded"]], False, ["quota_exceeded"]),
+        ([["quota_exceeded", "settled"], []], True, ["unknown", "pending"]),
+        ([["quota_exceeded", "withdrawn"], []], True, ["unknown", "pending"]),
+        ([["quota_exceeded", "mismatch"], ["mismatch"]], False, ["unknown", "mismatch"]),
+        ([["mismatch"], []], True, ["unknown", "pending"]),
+        ([["mismatch"], ["mismatch"]], True, ["unknown", "pending"]),
+        ([["not_pending"]], True, ["pending"]),
+        ([["quota_exceeded", "settled"], ["suspended"]], True, ["unknown", "pending"]),
+        ([["mismatch"], ["suspended"]], False, ["unknown", "suspended"]),
+        ([["mismatch"], ["outside_limits"]], False, ["unknown", "outside_limits"]),
+        ([["mismatch"], ["outside_window"]], True, ["unknown", "pending"]),
+        ([["mismatch"], ["outside_window"]], False, ["unknown", "outside_window"]),
     ],
 )
-def test_refusal_that_may_be_for_another_process_does_not_resolve_a_trade(blocks, expected_outcomes):
-    """Each block executes a batch of another process first. `settled` is the counterparty's, for another trade."""
-    trade, other_trade = map(Trade.from_json, SIGNING["batch"]["content"]["trades"][:2])
-    router = create_router()
-    reader = Mock(verified_height=10)
-    signer = Mock(wraps=SIGNER, **{"sign_batch.return_value": Mock(id="own")})
-    signer.name = SIGNER.name
-    submission = Submission(Chain(GENESIS), signer, reader, router, {"height": 10, "slot": 10}, [trade])
-    for height, (outcomes, expected) in enumerate(zip(blocks, expected_outcomes, strict=True), 11):
-        leaves = [
-            ResultLeaf(index, b"", "counterparty", outcome, other_trade)
-            if outcome == "settled"
-            else ResultLeaf(index, b"", SIGNER.name, outcome, trade)
-            for index, outcome in enumerate(outcomes)
-        ]
-        header = {"height": height, "slot": height, "trade_count": outcomes.count("settled")}
-        summary = {"batch_ids": ["foreign", "own"]}
-        block = Mock(header=header, summary=summary, leaves=leaves, list_final_results=list)
-        reader.get_feed_page.side_effect = [[(block, [])], InterruptedError]
-        with contextlib.suppress(InterruptedError):
-            submission.wait_until_executed()
-        assert submission.get_resolutions()[0].outcome == expected
+def test_refusal_that_may_be_for_another_process_does_not_resolve_a_trade(blocks, is_pending, expected_outcomes):
+    """Each block executes a batch of another process first."""
+    submission, reader, router = start_submission([TRADE])
+    reader.find_pending.return_value = Confirmation(TRADE.buyer, TRADE) if is_pending else None
+    for outcomes, expected in zip(blocks, expected_outcomes, strict=True):
+        assert apply_block(submission, reader, create_leaves(outcomes), ["foreign", "own"]) == [expected]
     assert router.send_batches.call_count == len(blocks)
+
+
+def test_mismatch_of_a_later_batch_does_not_resolve_a_pending_trade():
+    submission, reader, _ = start_submission([TRADE])
+    reader.find_pending.return_value = Confirmation(TRADE.buyer, TRADE)
+    assert apply_block(submission, reader, create_leaves(["mismatch"]), ["own", "foreign"]) == ["pending"]
+
+
+def test_refused_trade_that_settles_before_its_lookup_is_settled():
+    submission, reader, _ = start_submission([TRADE])
+    reader.synchronize_height.return_value = 12
+    assert apply_block(submission, reader, create_leaves(["suspended"]), ["own"]) == ["unknown"]
+    assert apply_block(submission, reader, results=[Mock(trade=TRADE, outcome="settled")]) == ["settled"]
+
+
+@pytest.mark.parametrize(
+    ("lookup", "expected"),
+    [
+        (TradeStatus("settled", Mock(trade=TRADE, outcome="settled")), "settled"),
+        (TradeStatus("withdrawn", Mock(trade=TRADE, outcome="withdrawn", submitter=TRADE.buyer)), "withdrawn"),
+        (TradeStatus("withdrawn", Mock(trade=TRADE, outcome="withdrawn", submitter=TRADE.seller)), "conflict"),
+        (TradeStatus("unknown"), "outside_window"),
+        (UnavailableError("an archive is down"), "unknown"),
+    ],
+)
+def test_resubmission_after_the_retention_gets_the_result_of_the_archives(lookup, expected):
+    chain = Chain(GENESIS)
+    chain.node_sets[0].nodes["archive-0"] = None
+    submission, reader, _ = start_submission([TRADE], height=10_000_000, chain=chain)
+    reader.find_trade.side_effect = [lookup]
+    apply_block(submission, reader, create_leaves(["outside_window"]), ["own"])
+    assert apply_block(submission, reader) == [expected]
+
+
+@pytest.mark.parametrize("height_offset", [-1, 0])
+def test_block_that_contradicts_the_known_end_of_its_epoch_is_refused(height_offset):
+    """A quorum of retired keys can sign such a block."""
+    chain = Chain(GENESIS)
+    proof = RECEIPTS["valid"]["epoch_2"]["epoch_proofs"][0]
+    chain.add_epoch_proof(proof)
+    forged_proof = copy.deepcopy(proof)
+    [header] = forged_proof["finality_proof"]["headers"]
+    header.update(attempt=99, height=header["height"] + height_offset)
+    forged_proof["finality_proof"]["certificate"]["data"]["justify_block"]["id"] = compute_block_id(header)
+    with patch("hinterland.chain._verify_signature"), pytest.raises(VerificationError, match="epoch 0 ended at"):
+        chain.add_epoch_proof(forged_proof)
 
 
 @pytest.mark.parametrize(
@@ -95,17 +153,8 @@ def test_refusal_that_may_be_for_another_process_does_not_resolve_a_trade(blocks
 )
 def test_result_with_other_terms_is_a_conflict_only_for_an_executed_confirmation(blocks, expected_outcomes):
     """Each block is: whether it executes the submission's batch, and the terms and outcome of its final result."""
-    trade = Trade.from_json(SIGNING["batch"]["content"]["trades"][0])
-    terms = {"new": trade, "old": dataclasses.replace(trade, delivery_start=trade.delivery_start - timedelta(days=1))}
-    reader = Mock(verified_height=10)
-    signer = Mock(wraps=SIGNER, **{"sign_batch.return_value": Mock(id="own", expiry_slot=70)})
-    submission = Submission(Chain(GENESIS), signer, reader, create_router(), {"height": 10, "slot": 10}, [trade])
-    for height, ((is_executed, key, outcome), expected) in enumerate(zip(blocks, expected_outcomes, strict=True), 11):
+    terms = {"new": TRADE, "old": dataclasses.replace(TRADE, delivery_start=TRADE.delivery_start - timedelta(days=1))}
+    submission, reader, _ = start_submission([TRADE])
+    for (is_executed, key, outcome), expected in zip(blocks, expected_outcomes, strict=True):
         results = [Mock(trade=terms[key], outcome=outcome)] if key else []
-        header = {"height": height, "slot": height}
-        summary = {"batch_ids": ["own"] * is_executed}
-        block = Mock(header=header, summary=summary, leaves=[], list_final_results=results.copy)
-        reader.get_feed_page.side_effect = [[(block, [])], InterruptedError]
-        with contextlib.suppress(InterruptedError):
-            submission.wait_until_resolved()
-        assert submission.get_resolutions()[0].outcome == expected
+        assert apply_block(submission, reader, batch_ids=["own"] * is_executed, results=results) == [expected]

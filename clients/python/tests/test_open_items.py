@@ -7,8 +7,9 @@ from unittest.mock import patch
 import pytest
 
 from devnet import create_trade
-from hinterland import Chain, Client, OpenItem
+from hinterland import Chain, Client, OpenItem, UnavailableError
 from hinterland.chain import NodeSet
+from hinterland.open_items import poll_changes
 from hinterland.reader import Reader
 from test_vectors import GENESIS, SIGNER
 
@@ -24,6 +25,19 @@ def create_page(items, next_cursor=None):
     return {"open_items": list(map(encode_item, items)), "next_cursor": next_cursor}
 
 
+def list_open_items(pages, **options):
+    """Each node always answers with its entry of `pages`. The nodes are asked in order."""
+    chain = Chain(GENESIS)
+    chain.node_sets = [NodeSet({name: {"api_url": name} for name in pages})]
+    with (
+        patch.object(Reader, "_request_json", lambda reader, node, *arguments, **query: pages[node]),
+        patch.object(Reader, "synchronize_height"),
+        patch("random.sample", side_effect=lambda names, count: names),
+        Client(chain, SIGNER, **options) as client,
+    ):
+        return client.list_open_items(TRADE.buyer)
+
+
 @pytest.mark.parametrize(
     ("expected", "faulty_page"),
     [
@@ -34,19 +48,49 @@ def create_page(items, next_cursor=None):
         ([], create_page([MISMATCH])),
     ],
 )
-def test_one_faulty_validator_cannot_hide_invent_alter_or_prolong_the_open_items(expected, faulty_page):
-    def request_json(node, *arguments, **options):
-        return faulty_page if node == "validator-0" else create_page(expected)
+@pytest.mark.parametrize("faulty_count", [1, 2])
+def test_faulty_validators_cannot_hide_invent_alter_or_prolong_the_open_items(expected, faulty_page, faulty_count):
+    pages = [faulty_page] * faulty_count + [create_page(expected)] * (2 * faulty_count + 1)
+    assert list_open_items({f"validator-{index}": page for index, page in enumerate(pages)}) == expected
 
-    chain = Chain(GENESIS)
-    chain.node_sets = [NodeSet(dict.fromkeys(f"validator-{index}" for index in range(4)))]
-    with (
-        patch.object(Reader, "_request_json", side_effect=request_json),
-        patch.object(Reader, "synchronize_height"),
-        patch("random.sample", side_effect=lambda names, count: names),
-        Client(chain, SIGNER) as client,
-    ):
-        assert client.list_open_items() == expected
+
+def test_producers_do_not_confirm_open_items():
+    pages = {f"validator-{index}": None for index in range(4)} | {
+        f"producer-{index}": create_page([]) for index in range(2)
+    }
+    with pytest.raises(UnavailableError):
+        list_open_items(pages, read_timeout_s=1)
+
+
+def test_outage_does_not_prolong_the_pause_after_a_poll():
+    with patch("hinterland.open_items.time", **{"monotonic.return_value": 0}) as clock:
+        lists = iter([[], [MISMATCH]])
+
+        def list_slowly():
+            clock.monotonic.return_value += 15
+            return next(lists)
+
+        next(poll_changes(list_slowly))
+    clock.sleep.assert_called_once_with(2)
+
+
+def test_watcher_does_not_return_to_the_state_of_validators_that_are_cut_off(create_client, proxy):
+    trade = create_trade(buyer="utility-006", seller="utility-007")
+    later_trade = replace(trade, trade_id="later")
+    buyer = create_client("utility-006")
+    buyer.submit([trade])
+    watcher = create_client("utility-007", endpoints=proxy.endpoints).watch_open_items()
+    assert next(watcher).item.trade == trade
+    height = buyer.withdraw([trade]).get_resolutions()[0].result.height
+    assert next(watcher).status == "closed"
+
+    def serve_old_items(node, path, forward):
+        is_old = "open-items" in path and int(path.rpartition("min_height=")[2]) < height
+        return (200, create_page([OpenItem(trade.buyer, trade)])) if is_old else forward()
+
+    proxy.intercept = serve_old_items
+    buyer.submit([later_trade])
+    assert next(watcher).item.trade == later_trade
 
 
 def test_both_parties_watch_the_mismatch_the_correction_and_the_withdrawal(create_client):

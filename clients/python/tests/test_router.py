@@ -1,6 +1,5 @@
 """The choice of producers, the backoff and the backlog, with a mocked transport."""
 
-import contextlib
 import threading
 from unittest.mock import Mock, patch
 
@@ -10,7 +9,8 @@ from devnet import create_trade
 from hinterland import Chain
 from hinterland.router import Router
 from hinterland.submission import Submission
-from hinterland.transport import NodeError
+from hinterland.transport import NodeError, NodeTimeoutError
+from mock_feed import apply_block, create_header
 from test_vectors import GENESIS, SIGNER
 
 ROUND_TRIPS_S = {"producer-0": 0.002, "producer-1": 0.003, "producer-2": 0.08, "producer-3": 0.085}
@@ -41,15 +41,8 @@ def router(transport):
 
 
 def run_blocks(submission, reader, heights):
-    summary = {"batch_ids": []}
-    blocks = [
-        Mock(header={"height": h, "slot": h}, summary=summary, leaves=[], list_final_results=list) for h in heights
-    ]
-    for block in blocks:
-        reader.verified_height = block.header["height"]
-        reader.get_feed_page.side_effect = [[(block, [])], InterruptedError]
-        with contextlib.suppress(InterruptedError):
-            submission.wait_until_executed()
+    for _ in heights:
+        apply_block(submission, reader)
 
 
 def test_distant_producers_get_batches_concurrently_once_the_near_ones_fail(router, transport, clock):
@@ -80,7 +73,7 @@ def test_backlog_stays_unsigned_while_producers_refuse_and_then_leaves(router, t
     signer = Mock(wraps=SIGNER)
     reader = Mock()
     trades = [create_trade() for _ in range(6_000)]
-    submission = Submission(Chain(GENESIS), signer, reader, router, {"height": 10, "slot": 10}, trades)
+    submission = Submission(Chain(GENESIS), signer, reader, router, create_header(10), trades)
     transport.send_batch.side_effect = OVERLOADED
     run_blocks(submission, reader, [11, 12])
     assert (len(transport.send_batch.call_args_list), signer.sign_batch.call_count) == (4, 2)
@@ -95,8 +88,40 @@ def test_backlog_stays_unsigned_while_producers_refuse_and_then_leaves(router, t
 def test_omitted_batch_reaches_every_producer_and_is_then_resent_ever_more_rarely(router, transport):
     reader = Mock()
     sends = []
-    transport.send_batch.side_effect = lambda producer, _: sends.append((reader.verified_height, producer))
-    submission = Submission(Chain(GENESIS), SIGNER, reader, router, {"height": 0, "slot": 0}, [create_trade()])
+    transport.send_batch.side_effect = lambda producer, *_: sends.append((reader.verified_height, producer))
+    submission = Submission(Chain(GENESIS), SIGNER, reader, router, create_header(0), [create_trade()])
     run_blocks(submission, reader, range(1, 55))
     assert {producer for _, producer in sends[:4]} == ROUND_TRIPS_S.keys()
     assert [height for height, _ in sends] == [1, 4, 7, 10, 16, 28, 52]
+
+
+def test_near_producers_that_refuse_slowly_do_not_keep_a_batch_from_the_others(router, transport, clock):
+    producers = []
+
+    def send_batch(producer, *_):
+        producers.append(producer)
+        assert len(producers) <= len(ROUND_TRIPS_S)
+        if ROUND_TRIPS_S[producer] < 0.01:
+            clock.return_value += 1
+            raise OVERLOADED
+
+    transport.send_batch.side_effect = send_batch
+    reader = Mock()
+    apply_block(Submission(Chain(GENESIS), SIGNER, reader, router, create_header(0), [create_trade()]), reader)
+    assert producers[-1] in ("producer-2", "producer-3")
+
+
+def test_full_batches_leave_over_a_slow_uplink(router, transport, clock):
+    body = bytes(128 << 10)
+
+    def send_batch(producer, body, timeout_s=1):
+        if len(bodies) * len(body) / 32_000 > timeout_s:
+            raise NodeTimeoutError("timed out")
+
+    transport.send_batch.side_effect = send_batch
+    for _ in range(5):
+        clock.return_value += 1
+        bodies = dict.fromkeys(router.select_producers(), body)
+        if not (errors := router.send_batches(bodies)):
+            break
+    assert errors == {}

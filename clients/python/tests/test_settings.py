@@ -1,12 +1,14 @@
 """The client under changed zones and limits, and its exceptions."""
 
+import copy
 from decimal import Decimal
 
 import pytest
 
 import hinterland
 from devnet import create_trade, start_devnet
-from hinterland import Chain, HinterlandError, InvalidTradeError, InvalidValueError, Signer, VerificationError
+from hinterland import Chain, HinterlandError, InvalidTradeError, InvalidValueError, Signer, Trade, VerificationError
+from test_vectors import GENESIS
 
 
 def test_client_follows_changes_of_zones_and_limits():
@@ -44,3 +46,29 @@ def test_malformed_file_raises_an_error_that_names_it(tmp_path, content):
         Signer.load("exchange", path)
     with pytest.raises(VerificationError, match=r"wrong\.json"):
         Chain.load(path)
+
+
+@pytest.mark.parametrize("field_name", ["voting_key", "proof_of_possession"])
+def test_validator_without_a_key_raises_a_verification_error(field_name):
+    genesis = copy.deepcopy(GENESIS)
+    del genesis["validators"][0]["keys"][field_name]
+    with pytest.raises(VerificationError, match=field_name):
+        Chain(genesis)
+
+
+def test_invalid_arguments_raise_the_documented_exceptions():
+    with pytest.raises(InvalidValueError, match="32 bytes"):
+        Signer("exchange", bytes(64))
+    with pytest.raises(InvalidTradeError, match="2030-02-30"):
+        Trade.from_json(create_trade().to_json() | {"delivery_start": "2030-02-30T00:00:00Z"})
+
+
+def test_lookup_of_an_invalid_trade_id_fails_at_once(create_client):
+    with pytest.raises(InvalidValueError, match="trade_id"):
+        create_client("exchange", read_timeout_s=0).find_trade("utility-000", "utility-001", "")
+
+
+def test_single_attempt_suffices_for_answers_that_need_several_validators(create_client):
+    client = create_client("utility-002", read_timeout_s=0)
+    assert client.list_open_items() == []
+    assert client.find_trade("utility-002", "utility-001", "absent").status == "unknown"

@@ -34,7 +34,15 @@ def _verify_signature(voting_keys: tuple[str, ...], message: bytes, tag: bytes, 
         raise VerificationError(f"BLS signature {signature_hex} is invalid")
 
 
-def _compute_block_id(header: Json) -> str:
+def _verify_possession(keys: Json) -> None:
+    key = keys.get("voting_key")
+    proof = keys.get("proof_of_possession")
+    if not key or not proof:
+        raise VerificationError("a validator lacks voting_key or proof_of_possession")
+    _verify_signature((key,), bytes.fromhex(key), _POSSESSION_TAG, proof)
+
+
+def compute_block_id(header: Json) -> str:
     return formats.compute_hash("hinterland/block-id", formats.encode_header(header)).hex()
 
 
@@ -80,6 +88,8 @@ class Chain:
     def __init__(self, genesis: Json) -> None:
         try:
             self.id = formats.compute_hash("hinterland/genesis", formats.encode_genesis(genesis))
+            for validator in genesis["validators"]:
+                _verify_possession(validator["keys"])
         except ValueError as error:
             raise VerificationError(f"invalid genesis file: {error}") from error
         require_equal("format_version", genesis["format_version"], 1)
@@ -88,37 +98,47 @@ class Chain:
         nodes = {f"{role}-{index}": node for role in formats.ROLES for index, node in enumerate(genesis[f"{role}s"])}
         self.node_sets = [NodeSet(nodes)]
         self.epoch_proof_texts: list[str] = []
-        self._epoch_end_heights: list[int] = []
+        self._genesis_time_ms: int = genesis["genesis_time_ms"]
+        self._epoch_ends: list[FinalBlock] = []
         self._epoch_lock = Lock()
         # The receipts of a block share their proofs. The key is the JSON text, because `1 == 1.0 == True`.
         self._verify_finality_cached = lru_cache(maxsize=1024)(self._verify_finality_text)
         self._add_epoch_proof_cached = lru_cache(maxsize=1024)(self._add_epoch_proof_text)
-        for validator in genesis["validators"]:
-            key = validator["keys"]["voting_key"]
-            proof = validator["keys"]["proof_of_possession"]
-            _verify_signature((key,), bytes.fromhex(key), _POSSESSION_TAG, proof)
 
     @classmethod
     def load(cls, genesis_file: str | PathLike[str]) -> Self:
         try:
             return cls(json.loads(Path(genesis_file).read_bytes()))
-        except ValueError as error:
+        except (ValueError, RecursionError) as error:
             raise VerificationError(f"{genesis_file}: {error}") from error
 
     def compute_digest(self, domain: str, message: bytes) -> bytes:
         return formats.compute_hash(domain, self.id + message)
 
+    def get_slot_time_s(self, slot: int) -> float:
+        """Returns the Unix time at which `slot` starts."""
+        interval_ms: int = self.parameters["block_interval_ms"]
+        return (self._genesis_time_ms + slot * interval_ms) / 1000
+
     def verify_finality(self, proof: Json) -> FinalBlock:
         block = self._verify_finality_cached(json.dumps(proof))
-        epoch = block.header["epoch"]
-        height = block.header["height"]
-        if epoch < len(self._epoch_end_heights) and height > self._epoch_end_heights[epoch]:
-            raise VerificationError(f"height is {height}, but epoch {epoch} ended at {self._epoch_end_heights[epoch]}")
+        self._check_epoch_end(block)
         return block
 
     def add_epoch_proof(self, proof: Json) -> int:
         """Verifies `proof`, adds the next node set unless it is known, and returns the epoch that `proof` ends."""
         return self._add_epoch_proof_cached(json.dumps(proof))
+
+    def _check_epoch_end(self, block: FinalBlock) -> None:
+        """Refuses a block that contradicts the known last block of its epoch."""
+        epoch = block.header["epoch"]
+        height = block.header["height"]
+        if epoch >= len(self._epoch_ends) or block.id == (end := self._epoch_ends[epoch]).id:
+            return
+        if height >= end.header["height"] or block.header.get("node_change"):
+            raise VerificationError(
+                f"block {block.id} has height {height}, but epoch {epoch} ended at {end.header['height']} with {end.id}"
+            )
 
     def _verify_finality_text(self, proof_text: str) -> FinalBlock:
         proof = json.loads(proof_text)
@@ -132,30 +152,32 @@ class Chain:
         require_equal("the set of the headers' epochs", {header["epoch"] for header in headers}, {epoch})
         require_equal("view.term", data["view"]["term"], data["justify_view"]["term"])
         require_equal("view.round", data["view"]["round"], data["justify_view"]["round"] + 1)
-        require_equal("the first header's block_id", _compute_block_id(headers[0]), data["justify_block"]["id"])
+        require_equal("the first header's block_id", compute_block_id(headers[0]), data["justify_block"]["id"])
         for child, parent in pairwise(headers):
-            require_equal("a parent header's block_id", _compute_block_id(parent), child["parent_id"])
+            require_equal("a parent header's block_id", compute_block_id(parent), child["parent_id"])
         keys = self.node_sets[epoch].get_quorum_keys(bytes.fromhex(votes["signers"]))
         digest = self.compute_digest("hinterland/vote", formats.encode_vote_data(data))
         _verify_signature(keys, digest, SIGNATURE_TAG, votes["signature"])
-        return FinalBlock(headers[-1], _compute_block_id(headers[-1]), proof_text)
+        return FinalBlock(headers[-1], compute_block_id(headers[-1]), proof_text)
 
     def _add_epoch_proof_text(self, proof_text: str) -> int:
         proof = json.loads(proof_text)
         formats.encode_epoch_proof(proof)
         change = proof["change"]
-        header = self.verify_finality(proof["finality_proof"]).header
+        block = self.verify_finality(proof["finality_proof"])
+        header = block.header
         epoch: int = header["epoch"]
         require_equal("the number of headers in an epoch proof", len(proof["finality_proof"]["headers"]), 1)
         require_equal("change.epoch", change["epoch"], epoch)
         change_hash = formats.compute_hash("hinterland/node-change", formats.encode_node_change(change))
         require_equal("node_change", header.get("node_change"), change_hash.hex())
         with self._epoch_lock:
+            self._check_epoch_end(block)
             if epoch == len(self.epoch_proof_texts):
                 removals = change["removals"]
                 updates = {update["node"]: update for update in change["updates"]}
                 nodes = {name: node for name, node in self.node_sets[-1].nodes.items() if name not in removals}
-                self._epoch_end_heights.append(header["height"])
+                self._epoch_ends.append(block)
                 self.node_sets.append(NodeSet(nodes | updates))
                 self.epoch_proof_texts.append(proof_text)
         return epoch

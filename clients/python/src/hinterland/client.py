@@ -3,6 +3,7 @@
 import ssl
 import time
 from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
 from decimal import Decimal
 from typing import Self
 
@@ -17,8 +18,8 @@ from hinterland.reader import Reader, TradeStatus
 from hinterland.results import FeedBlock
 from hinterland.router import Router
 from hinterland.signing import Intent, Signer
-from hinterland.submission import Submission
-from hinterland.trade import Identity, Trade
+from hinterland.submission import TERMINAL_ERRORS, Submission
+from hinterland.trade import Identity, Trade, validate_trade_id
 from hinterland.transport import Transport
 
 _FEED_RETRY_DELAY_S = 0.1
@@ -46,7 +47,7 @@ class Client:
         self._read_timeout_s = read_timeout_s
         self._transport = Transport(chain, signer, {} if endpoints is None else endpoints, ssl_context)
         self._reader = Reader(chain, self._transport, verified_height)
-        self._is_synchronized = False
+        self._has_height = verified_height > 0
         self._router = Router(chain, self._transport)
         self._unexecuted_submissions: list[Submission] = []
 
@@ -67,7 +68,7 @@ class Client:
     def synchronize_height(self) -> None:
         """Makes later reads include every block that is final now. The first read does this by itself."""
         self._reader.synchronize_height(self._create_deadline())
-        self._is_synchronized = True
+        self._has_height = True
 
     def submit(self, trades: Iterable[Trade], timeout_s: float = 60, *, replace: bool = False) -> Submission:
         """Confirms `trades`, and waits until final blocks have executed them or `timeout_s` has passed.
@@ -92,21 +93,31 @@ class Client:
 
     def watch_open_items(self, participant: str | None = None) -> Iterator[OpenItemChange]:
         """Yields every open item and then each change, such as the other party's mismatch. It waits through outages."""
-        return poll_changes(lambda: self.list_open_items(participant))
+
+        def list_current_items() -> list[OpenItem]:
+            self.synchronize_height()
+            return self.list_open_items(participant)
+
+        return poll_changes(list_current_items)
 
     def _start_submission(self, trades: Iterable[Trade], intent: Intent, timeout_s: float) -> Submission:
         trade_list = list(trades)
 
         def check_trades(header: Json, directory: dict[str, Json]) -> tuple[Json, dict[Identity, Trade]]:
             self._check_signer(header, directory)
-            return header, self._validate_trades(trade_list, directory)
+            return header, self._validate_trades(trade_list, directory, intent)
 
-        header, distinct_trades = self._reader.check_directory(self._signer.name, check_trades, self._prepare_read())
-        self._wait_for_earlier_terms(distinct_trades, intent, timeout_s)
+        # A submission needs no current state, and keeps retrying in a stall.
+        deadline = self._create_deadline()
+        self._reader.refresh_height(deadline)
+        header, distinct_trades = self._reader.check_directory(self._signer.name, check_trades, deadline)
+        self._wait_for_earlier_terms(distinct_trades, intent, header["slot"], timeout_s)
         submission = Submission(self._chain, self._signer, self._reader, self._router, header, trade_list, intent)
         self._unexecuted_submissions.append(submission)
         try:
-            submission.wait_until_executed(timeout_s)
+            # Trades may have settled, so the caller needs the submission. Its `last_error` has the exception.
+            with suppress(*TERMINAL_ERRORS):
+                submission.wait_until_executed(timeout_s)
         finally:
             self._unexecuted_submissions = [
                 item for item in self._unexecuted_submissions if item.list_unexecuted_trades()
@@ -114,9 +125,10 @@ class Client:
         return submission
 
     def find_trade(self, buyer: str, seller: str, trade_id: str) -> TradeStatus:
-        """Returns the latest trade with this identity. Fails if only an archive can know it and none answers."""
+        """Returns the latest trade with this identity. Fails if an archive that may know it does not answer."""
         encode_name(buyer)
         encode_name(seller)
+        validate_trade_id(trade_id)
         return self._reader.find_trade((buyer, seller, trade_id), self._prepare_read())
 
     def get_account(self, participant: str | None = None, *, with_positions: bool = False) -> Account:
@@ -130,24 +142,27 @@ class Client:
     ) -> Iterator[FeedBlock]:
         """Yields every block after `after_cursor` or `after_height`, up to the latest or, with `follow`, indefinitely.
 
-        Once it follows, it waits through stalls and outages.
-        Raises `CursorMismatchError` if the chain does not contain the block of `after_cursor` or the last one yielded.
+        With `follow` it waits through stalls and outages.
+        Raises `CursorMismatchError` if the chain does not contain the block of `after_cursor` or the last one yielded,
+        or ends before `after_height`.
         """
         if after_cursor is not None and after_height:
             raise InvalidValueError("after_height and after_cursor exclude each other")
         cursor = FeedCursor(after_height) if after_cursor is None else FeedCursor.parse(after_cursor)
-        header, directory = self._reader.check_directory(self._signer.name, self._check_signer, self._prepare_read())
-        if cursor.block_id or cursor.height > header["height"]:
-            cursor.check_block(self._reader.get_block(cursor.height, self._prepare_read()).id)
-        name = self._signer.name
-        if cursor.height < directory[name]["admission_height"]:
-            cursor = FeedCursor(directory[name]["admission_height"])
-        while follow or cursor.height < header["height"]:
+        end_height: int | None = None
+        if cursor.height and self._has_height:
+            # After a restore no node may have reached `verified_height`.
+            self._reader.check_cursor_height(cursor, self._create_deadline())
+        while follow or end_height is None or cursor.height < end_height:
             try:
-                page = self._reader.get_feed_page(name, cursor.height + 1, self._prepare_read())
+                if end_height is None:
+                    cursor, end_height = self._start_feed(cursor)
+                    continue
+                page = self._reader.get_feed_page(self._signer.name, cursor.height + 1, self._create_deadline())
             except UnavailableError as error:
                 if not follow:
                     raise
+                self._reader.check_cursor_height(cursor, self._create_deadline())
                 logger.warning("the feed is still waiting for height %d: %.1000s", cursor.height + 1, error)
                 time.sleep(_FEED_RETRY_DELAY_S)
                 continue
@@ -157,15 +172,27 @@ class Client:
                 transactions = proof.summary["transactions"]
                 yield FeedBlock(cursor.height, proof.list_final_results(), transactions, awaiting, str(cursor))
 
+    def _start_feed(self, cursor: FeedCursor) -> tuple[FeedCursor, int]:
+        """Checks `cursor`, and returns the cursor after which the signer's feed continues and the current height."""
+        header, directory = self._reader.check_directory(self._signer.name, self._check_signer, self._prepare_read())
+        if cursor.height > header["height"]:
+            self._reader.check_cursor_height(cursor, self._create_deadline())
+        if cursor.block_id or cursor.height > header["height"]:
+            cursor.check_block(self._reader.get_block(cursor.height, self._create_deadline()).id)
+        admission_height = directory[self._signer.name]["admission_height"]
+        return FeedCursor(admission_height) if cursor.height < admission_height else cursor, header["height"]
+
     def _create_deadline(self) -> float:
         return time.monotonic() + self._read_timeout_s if self._read_timeout_s > 0 else SINGLE_ATTEMPT
 
     def _prepare_read(self) -> float:
-        """Synchronizes the height before the first read, and returns the deadline of both."""
+        """Synchronizes the height, and returns the deadline of that and the read. A stall fails only a first read."""
         deadline = self._create_deadline()
-        if not self._is_synchronized:
+        if self._has_height:
+            self._reader.refresh_height(deadline)
+        else:
             self._reader.synchronize_height(deadline)
-            self._is_synchronized = True
+            self._has_height = True
         return deadline
 
     def _check_signer(self, header: Json, directory: dict[str, Json]) -> tuple[Json, dict[str, Json]]:
@@ -179,7 +206,9 @@ class Client:
             )
         return header, directory
 
-    def _validate_trades(self, trades: list[Trade], directory: dict[str, Json]) -> dict[Identity, Trade]:
+    def _validate_trades(
+        self, trades: list[Trade], directory: dict[str, Json], intent: Intent
+    ) -> dict[Identity, Trade]:
         """Applies the checks for which a producer would refuse a whole batch."""
         signer = self._signer.name
         principals = {name for name, entry in directory.items() if signer in entry["agents"] + entry["revoked_agents"]}
@@ -191,6 +220,8 @@ class Client:
             parties = {trade.buyer, trade.seller}
             if len(parties) == 1:
                 reason = f"buyer and seller are both {trade.buyer}"
+            elif "\ufeff" in trade.trade_id and intent is not Intent.WITHDRAW:
+                reason = "trade_id contains a byte order mark, so it would settle apart from the same id without one"
             elif trade.buyer not in directory or trade.seller not in directory:
                 reason = f"unknown participants {sorted(parties - directory.keys())}"
             elif signer not in parties and not parties <= principals:
@@ -208,16 +239,24 @@ class Client:
             raise InvalidTradeError(f"trades[{index}] with trade_id {trade.trade_id!r}: {reason}", index)
         return distinct_trades
 
-    def _wait_for_earlier_terms(self, trades: dict[Identity, Trade], intent: Intent, timeout_s: float) -> None:
-        """Prevents a batch of an earlier call from executing after its correction or its withdrawal."""
+    def _wait_for_earlier_terms(
+        self, trades: dict[Identity, Trade], intent: Intent, slot: int, timeout_s: float
+    ) -> None:
+        """Prevents a batch of an earlier call from executing after its correction or its withdrawal.
 
-        def find_corrected_trade(submission: Submission) -> Trade | None:
+        `slot` is that of a final block.
+        """
+        deadline = time.monotonic() + timeout_s
+        corrections = []
+        for submission in self._unexecuted_submissions:
             earlier = (old for old in submission.list_unexecuted_trades() if old.identity in trades)
-            return next((old for old in earlier if (old, submission.intent) != (trades[old.identity], intent)), None)
-
-        for submission in filter(find_corrected_trade, self._unexecuted_submissions):
-            submission.wait_until_executed(timeout_s)
-            if trade := find_corrected_trade(submission):
+            identities = {old.identity for old in earlier if (old, submission.intent) != (trades[old.identity], intent)}
+            # A plain confirmation undoes neither a replacement nor a withdrawal, so those are completed.
+            if intent is not Intent.CONFIRM or submission.intent is Intent.CONFIRM:
+                submission.supersede_trades(identities)
+            corrections.append((submission, identities))
+        for submission, identities in corrections:
+            if trade := submission.wait_for_batches(identities, slot, deadline):
                 raise UnavailableError(
-                    f"earlier terms of trade_id {trade.trade_id!r} may still execute; nothing was sent"
+                    f"earlier terms of trade_id {trade.trade_id!r} may still execute; this call's trades were not sent"
                 )

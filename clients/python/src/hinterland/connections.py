@@ -1,33 +1,71 @@
-"""Connections whose reads end at a deadline.
+"""Connections whose reads end at a deadline, and that any thread may close.
 
 A timeout of each read does not suffice, because a node can send 1xx responses or single bytes indefinitely.
 """
 
+import errno
+import os
+import socket
 import ssl
 import threading
 import time
+from contextlib import suppress
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import httpcore
 
-# A response of which this much arrives per hedge delay is not requested from a further node.
-_PROGRESS_BYTES = 256 << 10
+# A request makes progress whenever this much of its response's body has arrived.
+PROGRESS_BYTES = 4 << 10
+# By how much the headers and the chunk framing of a response may exceed its body.
+_MAX_OVERHEAD_BYTES = 256 << 10
+
+# The id of the process that created each pool.
+_pool_owners = WeakKeyDictionary[httpcore.ConnectionPool, int]()
 
 
 class Exchange:
     """The network activity of one thread."""
 
     def __init__(self) -> None:
-        self.deadline = 0.0
         self.blocked_since: float | None = None
         """When the current request started or last made progress, or `None` between requests."""
-        self._byte_count = 0
+        self.byte_count = 0
+        """The length of the bodies that have arrived, over all requests."""
+        self.is_cancelled = False
+        self._timeout_s = 0.0
+        self._deadline = 0.0
+        self._overhead_bytes = 0
 
-    def record_bytes(self, byte_count: int) -> None:
-        self._byte_count += byte_count
-        if self._byte_count >= _PROGRESS_BYTES:
-            self._byte_count = 0
-            self.blocked_since = time.monotonic()
+    @property
+    def is_downloading(self) -> bool:
+        return self.byte_count > 0 and self.blocked_since is not None
+
+    def start_timer(self, timeout_s: float) -> None:
+        """Lets reads fail after `timeout_s` without progress."""
+        self._timeout_s = timeout_s
+        self._overhead_bytes = 0
+        self._record_progress()
+
+    def record_body_bytes(self, byte_count: int) -> None:
+        if self.byte_count % PROGRESS_BYTES + byte_count >= PROGRESS_BYTES:
+            self._record_progress()
+        self.byte_count += byte_count
+        self._overhead_bytes -= 2 * byte_count
+
+    def read_stream(self, stream: httpcore.NetworkStream, max_bytes: int) -> bytes:
+        remaining_s = self._deadline - time.monotonic()
+        if remaining_s <= 0 or self.is_cancelled:
+            raise httpcore.ReadTimeout("timed out")
+        if self._overhead_bytes > _MAX_OVERHEAD_BYTES:
+            raise httpcore.ReadError(f"the framing exceeds the body by over {_MAX_OVERHEAD_BYTES} bytes")
+        data = stream.read(max_bytes, remaining_s)
+        self._overhead_bytes += len(data)
+        return data
+
+    def _record_progress(self) -> None:
+        self.blocked_since = time.monotonic()
+        self._deadline = self.blocked_since + self._timeout_s
 
 
 class _ThreadState(threading.local):
@@ -41,20 +79,28 @@ thread_state = _ThreadState()
 class _DeadlineStream(httpcore.NetworkStream):
     def __init__(self, stream: httpcore.NetworkStream) -> None:
         self._stream = stream
+        self._io_lock = threading.Lock()
+        self._close_lock = threading.RLock()
 
     def read(self, max_bytes: int, timeout: float | None = None) -> bytes:
-        remaining_s = thread_state.exchange.deadline - time.monotonic()
-        if remaining_s <= 0:
-            raise httpcore.ReadTimeout("timed out")
-        data = self._stream.read(max_bytes, min(timeout or remaining_s, remaining_s))
-        thread_state.exchange.record_bytes(len(data))
-        return data
+        with self._io_lock:
+            return thread_state.exchange.read_stream(self._stream, max_bytes)
 
     def write(self, buffer: bytes, timeout: float | None = None) -> None:
-        self._stream.write(buffer, timeout)
+        with self._io_lock:
+            self._stream.write(buffer, timeout)
 
     def close(self) -> None:
-        self._stream.close()
+        """Interrupts another thread's read or write, and frees the descriptor only after that call has returned.
+
+        OpenSSL keeps the descriptor's number during a call, and would use whichever file gets that number next.
+        """
+        with self._close_lock:
+            with suppress(OSError):
+                # `SSLSocket.shutdown` would switch to plaintext.
+                socket.socket.shutdown(self._stream.get_extra_info("socket"), socket.SHUT_RDWR)
+            with self._io_lock:
+                self._stream.close()
 
     def start_tls(
         self, ssl_context: ssl.SSLContext, server_hostname: str | None = None, timeout: float | None = None
@@ -67,14 +113,40 @@ class _DeadlineStream(httpcore.NetworkStream):
 
 class _DeadlineBackend(httpcore.SyncBackend):
     def connect_tcp(self, *arguments: Any, **options: Any) -> httpcore.NetworkStream:
-        return _DeadlineStream(super().connect_tcp(*arguments, **options))
+        try:
+            return _DeadlineStream(super().connect_tcp(*arguments, **options))
+        except httpcore.ConnectError as error:
+            if getattr(error.__cause__, "errno", None) in (errno.EMFILE, errno.ENFILE):
+                _close_idle_connections()
+            raise
 
 
-def create_pool(ssl_context: ssl.SSLContext | None) -> httpcore.ConnectionPool:
-    return httpcore.ConnectionPool(
-        ssl_context=ssl_context or httpcore.default_ssl_context(),
-        max_connections=None,
-        max_keepalive_connections=20,
-        keepalive_expiry=5,
-        network_backend=_DeadlineBackend(),
-    )
+def _close_idle_connections() -> None:
+    """Frees the descriptors of all clients of this process. A pool expires connections only while it is in use."""
+    for reference in _pool_owners.keyrefs():
+        if (pool := reference()) and _pool_owners[pool] == os.getpid():
+            for connection in pool.connections:
+                if connection.is_idle():
+                    connection.close()
+
+
+class ProcessPools:
+    """One pool per process, because processes that share a connection after `fork` read each other's responses."""
+
+    def __init__(self, ssl_context: ssl.SSLContext | None) -> None:
+        self._ssl_context = ssl_context or httpcore.default_ssl_context()
+        self._pools: dict[int, httpcore.ConnectionPool] = {}
+
+    def get_pool(self) -> httpcore.ConnectionPool:
+        process_id = os.getpid()
+        if process_id not in self._pools:
+            pool = httpcore.ConnectionPool(
+                ssl_context=self._ssl_context,
+                max_connections=None,
+                max_keepalive_connections=20,
+                keepalive_expiry=5,
+                network_backend=_DeadlineBackend(),
+            )
+            _pool_owners[pool] = process_id
+            self._pools.setdefault(process_id, pool)
+        return self._pools[process_id]

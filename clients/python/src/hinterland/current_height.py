@@ -1,10 +1,11 @@
 """Finds a height that is at least that of every block that is already final, with no stored state.
 
 A quorum has voted on the certificate of a final block, so every quorum includes an honest validator whose
-`certified_height` is at least that block's. If no quorum answers, or the chain is stalled, the result is the greatest
-height that any reachable node can prove.
+`certified_height` is at least that block's. Fewer validators prove nothing: they may be cut off from a chain that
+advances.
 """
 
+import statistics
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -14,7 +15,8 @@ from queue import Empty, SimpleQueue
 from threading import Thread
 
 from hinterland.chain import Chain
-from hinterland.encoding import require_type
+from hinterland.encoding import encode_u64, require_type
+from hinterland.epochs import EpochFinder
 from hinterland.errors import UnavailableError, require_equal
 from hinterland.failover import SINGLE_ATTEMPT, Hedging, query_nodes
 from hinterland.limits import MAX_SMALL_BODY_BYTES
@@ -25,14 +27,17 @@ _STATUS_TIMEOUT_S = 2.5
 # How long further answers are awaited after a quorum's, because they outvote a height that is too great.
 _EXTRA_ANSWER_TIMEOUT_S = 0.1
 _RETRY_DELAY_S = 0.1
+_EPOCH_SEARCH_TIMEOUT_S = 0.5
+# A shorter round would report timeouts in place of the nodes' errors.
+_MIN_ROUND_S = 0.5
 _HEDGING = Hedging(max_count=8)
 
 
 @dataclass(frozen=True)
 class _Status:
     state: str
-    finalized_height: int = 0
     certified_height: int = 0
+    clock_offset_s: float = 0
     error: str | None = None
 
 
@@ -41,8 +46,8 @@ class _StatusRequests:
 
     def __init__(self, chain: Chain, transport: Transport, nodes: list[str]) -> None:
         self.serving: dict[str, _Status] = {}
-        self.syncing_nodes: list[str] = []
         self.errors = dict.fromkeys(nodes, "no response before the timeout")
+        self._serving_urls: set[str] = set()
         self._chain = chain
         self._transport = transport
         self._outstanding_count = len(nodes)
@@ -59,10 +64,12 @@ class _StatusRequests:
                 node, answer = self._answers.get(timeout=max(deadline - time.monotonic(), 0))
                 self._outstanding_count -= 1
                 self.errors[node] = answer.error or f"state is {answer.state}"
-                if answer.state in ("active", "stalled"):
+                url = self._transport.get_url(node)
+                if url in self._serving_urls:
+                    self.errors[node] = f"another validator has the same URL {url}"
+                elif answer.state in ("active", "stalled"):
+                    self._serving_urls.add(url)
                     self.serving[node] = answer
-                elif answer.state == "syncing":
-                    self.syncing_nodes.append(node)
 
     def _send_requests(self) -> None:
         with suppress(IndexError):
@@ -70,17 +77,18 @@ class _StatusRequests:
                 try:
                     self._answers.put((node, self._fetch_status(node)))
                 except NODE_ERRORS as error:
-                    # A refusal such as `syncing` has the node's state as its code.
-                    self._answers.put((node, _Status(str(getattr(error, "code", None)), error=f"{error!r:.300}")))
+                    self._answers.put((node, _Status("unreachable", error=f"{error!r:.300}")))
 
     def _fetch_status(self, node: str) -> _Status:
         response = self._transport.request_json(node, "/v1/status", MAX_SMALL_BODY_BYTES)
         require_equal("chain_id", response["chain_id"], self._chain.id.hex())
+        require_equal("name", response["name"], node)
         if response["finalized_height"] is None:
             return _Status(response["state"])
         finalized_height = require_type(response["finalized_height"], int)
         certified_height = require_type(response.get("certified_height", finalized_height), int)
-        return _Status(response["state"], finalized_height, certified_height)
+        encode_u64(response["time_ms"])
+        return _Status(response["state"], certified_height, response["time_ms"] / 1000 - time.time())
 
 
 @dataclass(frozen=True)
@@ -89,28 +97,32 @@ class HeightSynchronizer:
     transport: Transport
     verify_height: Callable[[int, str], None]
     """Raises the verified height to at least the given one, with a header from the given node."""
-    fetch_epochs: Callable[[str], object]
+    epoch_finder: EpochFinder
     deadline: float
 
-    def run(self) -> None:
-        """Raises `UnavailableError` if no node serves reads before `deadline`."""
+    def run(self, *, is_repeated: bool) -> int:
+        """Returns the height, or raises `UnavailableError` at `deadline` or, unless `is_repeated`, after one round."""
         while True:
             node_set = self.chain.node_sets[-1]
-            validators = _StatusRequests(self.chain, self.transport, node_set.list_names("validator"))
-            is_verified = self._verify_quorum_height(validators, node_set.get_quorum_size())
-            errors = validators.errors
-            if not is_verified:
-                nodes = [name for name in node_set.nodes if not name.startswith("validator")]
-                others = _StatusRequests(self.chain, self.transport, nodes)
-                others.collect_answers(self._get_timeout_s())
-                is_verified = self._verify_reported_heights(validators, others)
-                errors = errors | others.errors
+            quorum_size = node_set.get_quorum_size()
+            names = node_set.list_names("validator")
+            validators = _StatusRequests(self.chain, self.transport, names)
+            height = self._verify_quorum_height(validators, quorum_size)
+            if height is None and self.chain.node_sets[-1] is node_set:
+                self.epoch_finder.start_search()
+                self.epoch_finder.wait_for_search(min(self._get_timeout_s(), _EPOCH_SEARCH_TIMEOUT_S))
             if self.chain.node_sets[-1] is not node_set:
                 continue
-            if is_verified:
-                return
-            if time.monotonic() + _RETRY_DELAY_S >= self.deadline:
-                raise UnavailableError("no node serves reads before the timeout", errors)
+            if height is not None:
+                # Most of a quorum is honest.
+                offsets_s = [status.clock_offset_s for status in validators.serving.values()]
+                self.transport.clock_offset_s = statistics.median_low(offsets_s)
+                return height
+            if not is_repeated or time.monotonic() + _MIN_ROUND_S >= self.deadline:
+                reason = f"{len(validators.serving)} of {len(names)} validators serve reads, expected {quorum_size}"
+                if len(validators.serving) >= quorum_size:
+                    reason = "the latest certified block is not final"
+                raise UnavailableError(f"the current height is unknown: {reason}", validators.errors)
             time.sleep(_RETRY_DELAY_S)
 
     def _get_timeout_s(self) -> float:
@@ -123,30 +135,17 @@ class HeightSynchronizer:
         answers = query_nodes(nodes, request, time.monotonic() + self._get_timeout_s(), _HEDGING)
         return any(not isinstance(answer.result, Exception) for answer in answers)
 
-    def _verify_quorum_height(self, validators: _StatusRequests, quorum_size: int) -> bool:
+    def _verify_quorum_height(self, validators: _StatusRequests, quorum_size: int) -> int | None:
         """Verifies a final block whose height no `certified_height` of some quorum exceeds."""
         validators.collect_answers(self._get_timeout_s(), quorum_size)
         deadline = time.monotonic() + 2 * self._get_timeout_s()
+        node_set = self.chain.node_sets[-1]
         while len(validators.serving) >= quorum_size and time.monotonic() < deadline:
             validators.collect_answers(_EXTRA_ANSWER_TIMEOUT_S)
             height = sorted(status.certified_height for status in validators.serving.values())[quorum_size - 1]
             if self._call_until_success(list(validators.serving), partial(self.verify_height, height)):
-                return True
+                return height
+            if self.chain.node_sets[-1] is not node_set:
+                break
             time.sleep(_RETRY_DELAY_S)
-        return False
-
-    def _verify_reported_heights(self, validators: _StatusRequests, others: _StatusRequests) -> bool:
-        """Verifies the greatest `finalized_height` that has a proof. Returns whether any node serves reads."""
-        statuses = validators.serving | others.serving
-
-        def follow_node(node: str) -> None:
-            if node in statuses:
-                self.verify_height(statuses[node].finalized_height, node)
-            else:
-                self.fetch_epochs(node)
-
-        # A node that has left reports the state `syncing`.
-        nodes = [*statuses, *validators.syncing_nodes, *others.syncing_nodes]
-        deadline = time.monotonic() + self._get_timeout_s()
-        list(query_nodes(nodes, follow_node, deadline, Hedging(initial_count=len(nodes))))
-        return bool(statuses)
+        return None

@@ -27,8 +27,16 @@ class FeedCursor:
     def check_block(self, block_id: str) -> None:
         """Compares the cursor with `block_id`, which is that of the final block at its height."""
         if self.block_id not in (None, block_id):
-            raise CursorMismatchError(
-                f"the chain does not contain the block of cursor {self}: it has block {block_id} at that height. "
-                "The network was restored from an earlier backup, or the cursor is from another chain. "
-                "Continue from the latest earlier cursor that is accepted, and undo the blocks after it"
-            )
+            raise self._create_error(f"it has block {block_id} at that height")
+
+    def check_height(self, current_height: int) -> None:
+        """Compares the cursor with `current_height`, which no block that was final before has exceeded."""
+        if self.height > current_height:
+            raise self._create_error(f"it ends at height {current_height}")
+
+    def _create_error(self, reason: str) -> CursorMismatchError:
+        return CursorMismatchError(
+            f"the chain does not contain the block of cursor {self}: {reason}. "
+            "The network was restored from an earlier backup, or the cursor is from another chain. "
+            "With a new Client, continue from the latest earlier cursor that is accepted, and undo the blocks after it"
+        )

@@ -25,6 +25,9 @@ AMOUNT_SCALE = 5
 
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,27}")
 _DECIMAL = re.compile(r"-?[0-9]{1,39}(\.[0-9]{1,39})?")
+# The JSON forms of times after 9999-12-30T22:00:00Z.
+FAR_QUARTER_HOUR = re.compile(r"quarter-hour ([0-9]{1,10})")
+_FAR_TIME = re.compile(r"([0-9]{1,20}) ms")
 
 
 def require_type(value: object, expected_type: type[T]) -> T:
@@ -52,7 +55,10 @@ def convert_to_units(value: Decimal, scale: int) -> int:
 
 
 def parse_time(value: Json) -> datetime:
-    return datetime.fromisoformat(require_type(value, str))
+    try:
+        return datetime.fromisoformat(require_type(value, str))
+    except ValueError as error:
+        raise InvalidValueError(f"{value!r:.80} is not an RFC 3339 time: {error}") from None
 
 
 def count_intervals(time: datetime, interval: timedelta) -> int:
@@ -127,10 +133,14 @@ def encode_bytes(value: Json) -> bytes:
 
 
 def encode_quarter_hour(value: Json) -> bytes:
+    if match := FAR_QUARTER_HOUR.fullmatch(require_type(value, str)):
+        return encode_u32(int(match[1]))
     return encode_u32(count_intervals(parse_time(value), QUARTER_HOUR))
 
 
 def encode_time(value: Json) -> bytes:
+    if match := _FAR_TIME.fullmatch(require_type(value, str)):
+        return encode_u64(int(match[1]))
     return encode_u64(count_intervals(parse_time(value), timedelta(milliseconds=1)))
 
 

@@ -40,7 +40,7 @@ class KeyRefusedError(AccessDeniedError, InvalidValueError):
 
 
 class CursorMismatchError(HinterlandError):
-    """A final header proves that the chain does not contain the block of a feed's cursor."""
+    """The chain does not contain the block of a feed's cursor, or one that a submission has read."""
 
 
 def require_equal(field_name: str, actual: object, expected: object) -> None:

@@ -4,8 +4,8 @@ import logging
 import math
 import random
 import time
-from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections import Counter, deque
+from collections.abc import Callable, Generator, Iterable, Iterator
 from dataclasses import dataclass
 from queue import Empty, SimpleQueue
 from threading import Thread
@@ -13,20 +13,30 @@ from typing import Generic, TypeVar
 
 from hinterland.chain import Chain
 from hinterland.connections import Exchange, thread_state
-from hinterland.errors import AccessDeniedError, UnavailableError
+from hinterland.downloads import DownloadMonitor
+from hinterland.errors import AccessDeniedError, KeyRefusedError, UnavailableError
 from hinterland.transport import NODE_ERRORS, NodeError
 
 T = TypeVar("T")
 
-# A deadline that allows one request, however long it takes.
+# A deadline that allows one round of requests.
 SINGLE_ATTEMPT = -math.inf
+_SINGLE_ATTEMPT_TIMEOUT_S = 60
+_VERIFICATION_TIMEOUT_S = 60
 _HEDGE_DELAY_S = 0.25
 _RETRY_DELAY_S = 0.1
 # The number of failures that each start one further request. Later ones start two.
 _SEQUENTIAL_FAILURE_COUNT = 2
-_DENIAL_CODES = ("unauthenticated", "forbidden", "unknown_participant")
 
 logger = logging.getLogger("hinterland")
+
+
+class UnconfirmedError(NodeError):
+    """A node has given an answer without a proof, and too few others have given the same one."""
+
+
+class TokenExpiryError(AccessDeniedError):
+    """A quorum of validators refuses the expiry of the token, so the client's clock is wrong."""
 
 
 @dataclass(frozen=True)
@@ -35,12 +45,13 @@ class Hedging:
 
     first_delay_s: float = _HEDGE_DELAY_S
     initial_count: int = 1
+    """How many answers the caller needs."""
     max_count: int = 256
+    is_repeated: bool = True
+    """Whether another round starts once every node has failed."""
 
 
 DEFAULT_HEDGING = Hedging()
-# Each request ends before the next starts, even after the deadline.
-NO_HEDGING = Hedging(first_delay_s=math.inf, max_count=1)
 
 
 @dataclass(frozen=True)
@@ -49,66 +60,127 @@ class Answer(Generic[T]):
     result: T | Exception
 
 
-def query_nodes(
-    nodes: Iterable[str], request: Callable[[str], T], deadline: float, hedging: Hedging = DEFAULT_HEDGING
-) -> Iterator[Answer[T]]:
-    """Calls `request` at most once with each node, and yields the answers as they arrive.
+class _Requests(Generic[T]):
+    """The requests of one round. They run in daemon threads, so a silent node does not delay the exit."""
 
-    The number of requests doubles whenever all have been blocked for a hedge delay. They run in daemon threads, so a
-    silent node delays neither the caller beyond `deadline` nor the exit.
-    """
-    if deadline == SINGLE_ATTEMPT:
-        hedging = NO_HEDGING
-    unasked = deque(nodes)
-    answers = SimpleQueue[Answer[T]]()
-    running: dict[str, Exchange] = {}
+    def __init__(self, request: Callable[[str], T]) -> None:
+        self.running: dict[str, Exchange] = {}
+        self._request = request
+        self._answers = SimpleQueue[tuple[Exchange, Answer[T]]]()
 
-    def run_request(node: str, exchange: Exchange) -> None:
-        thread_state.exchange = exchange
+    def start_requests(self, nodes: deque[str], count: int) -> None:
+        for _ in range(min(count, len(nodes))):
+            node = nodes.popleft()
+            self.running[node] = Exchange()
+            Thread(target=self._run_request, args=(node, self.running[node]), daemon=True).start()
+
+    def cancel_request(self, node: str) -> None:
+        self.running.pop(node).is_cancelled = True
+
+    def wait_for_answer(self, timeout_s: float) -> Answer[T] | None:
         try:
-            answers.put(Answer(node, request(node)))
-        except Exception as error:
-            answers.put(Answer(node, error))
-
-    def start_requests(count: int) -> None:
-        for _ in range(min(count, len(unasked), hedging.max_count - len(running))):
-            node = unasked.popleft()
-            running[node] = Exchange()
-            Thread(target=run_request, args=(node, running[node]), daemon=True).start()
-
-    start_requests(hedging.initial_count)
-    hedge_delay_s = hedging.first_delay_s
-    answer_count = 0
-    while running:
-        now = time.monotonic()
-        hedge_at = max(exchange.blocked_since or now for exchange in running.values()) + hedge_delay_s
-        if hedge_at <= now:
-            start_requests(len(running))
-            hedge_delay_s = _HEDGE_DELAY_S
-            hedge_at = now + _HEDGE_DELAY_S
-        try:
-            answer = answers.get(timeout=None if hedging is NO_HEDGING else max(min(hedge_at, deadline) - now, 0))
+            exchange, answer = self._answers.get(timeout=max(timeout_s, 0))
         except Empty:
-            if time.monotonic() >= deadline:
-                yield from (Answer(node, NodeError("no response before the timeout")) for node in running)
-                return
-            continue
-        del running[answer.node]
+            return None
+        if self.running.get(answer.node) is not exchange:
+            return None
+        del self.running[answer.node]
         if isinstance(answer.result, Exception) and not isinstance(answer.result, NODE_ERRORS):
             raise answer.result
-        yield answer
-        answer_count += 1
-        if time.monotonic() < deadline:
-            start_requests(1 if answer_count <= _SEQUENTIAL_FAILURE_COUNT else 2)
+        return answer
+
+    def finish_requests(self) -> Iterator[Answer[T]]:
+        """Fails the requests that wait for the network, and waits for the verification of complete responses."""
+        for exchange in self.running.values():
+            exchange.is_cancelled = True
+        deadline = time.monotonic() + _VERIFICATION_TIMEOUT_S
+        while self.running:
+            is_late = time.monotonic() >= deadline
+            for node in [node for node, exchange in self.running.items() if is_late or exchange.blocked_since]:
+                self.cancel_request(node)
+                yield Answer(node, NodeError("no response before the timeout"))
+            if self.running and (answer := self.wait_for_answer(_RETRY_DELAY_S)):
+                yield answer
+
+    def _run_request(self, node: str, exchange: Exchange) -> None:
+        thread_state.exchange = exchange
+        try:
+            self._answers.put((exchange, Answer(node, self._request(node))))
+        except Exception as error:
+            self._answers.put((exchange, Answer(node, error)))
+
+
+def query_nodes(
+    nodes: Iterable[str], request: Callable[[str], T], deadline: float, hedging: Hedging = DEFAULT_HEDGING
+) -> Generator[Answer[T]]:
+    """Calls `request` with the nodes in order, and yields the answers as they arrive. Closing it cancels the rest.
+
+    The number of requests doubles whenever all have been blocked for a hedge delay. A `DownloadMonitor` adds and
+    cancels requests while one makes progress, and only then is a node that has failed asked again.
+    """
+    if deadline == SINGLE_ATTEMPT:
+        deadline = time.monotonic() + _SINGLE_ATTEMPT_TIMEOUT_S
+    unasked = deque(nodes)
+    failed = deque[str]()
+    requests = _Requests(request)
+    running = requests.running
+    monitor = DownloadMonitor(time.monotonic())
+    hedge_delay_s = hedging.first_delay_s
+    answer_count = unconfirmed_count = 0
+
+    def start_requests(count: int) -> None:
+        requests.start_requests(unasked, min(count, hedging.max_count - len(running)))
+
+    try:
+        start_requests(hedging.initial_count)
+        while running and (now := time.monotonic()) < deadline:
+            hedge_at = max(exchange.blocked_since or now for exchange in running.values()) + hedge_delay_s
+            if hedge_at <= now:
+                start_requests(len(running))
+                hedge_delay_s = _HEDGE_DELAY_S
+                hedge_at = now + _HEDGE_DELAY_S
+            if hedging.initial_count == 1:
+                for node in monitor.take_redundant_nodes(running, now):
+                    requests.cancel_request(node)
+                    unasked.append(node)
+                deadline = max(deadline, monitor.min_deadline)
+                if any(exchange.is_downloading for exchange in running.values()) and monitor.take_probe(now):
+                    requests.start_requests(unasked or failed, 1)
+            elif unconfirmed_count and monitor.take_probe(now):
+                requests.start_requests(unasked or failed, len(running))
+            if not (answer := requests.wait_for_answer(min(hedge_at, deadline, now + _HEDGE_DELAY_S) - now)):
+                continue
+            yield answer
+            if isinstance(answer.result, Exception):
+                failed.append(answer.node)
+            if isinstance(answer.result, UnconfirmedError):
+                unconfirmed_count += 1
+                if unconfirmed_count < hedging.initial_count:
+                    continue
+            answer_count += 1
+            if time.monotonic() < deadline:
+                start_requests(1 if answer_count <= _SEQUENTIAL_FAILURE_COUNT else 2)
+        yield from requests.finish_requests()
+    finally:
+        for node in list(running):
+            requests.cancel_request(node)
+
+
+def _classify_denial(error: Exception) -> type[AccessDeniedError] | None:
+    if not isinstance(error, NodeError):
+        return None
+    if error.code == "unauthenticated":
+        return TokenExpiryError if error.height is None else KeyRefusedError
+    return AccessDeniedError if error.code in ("forbidden", "unknown_participant") else None
 
 
 class Failover:
     """Asks the node of the given roles that answered last, and then the others in a random order."""
 
-    def __init__(self, chain: Chain, *roles: str, hedging: Hedging = DEFAULT_HEDGING) -> None:
+    def __init__(self, chain: Chain, start_epoch_search: Callable[[], None], *roles: str) -> None:
         self._chain = chain
+        self._start_epoch_search = start_epoch_search
         self._roles = roles
-        self._hedging = hedging
         self._epoch_count = 0
         self._nodes: list[str] = []
 
@@ -123,19 +195,13 @@ class Failover:
     def demote_node(self, node: str) -> None:
         self._nodes = sorted(self._nodes, key=lambda name: name == node)
 
-    def call_every_node(self, request: Callable[[str], None], deadline: float) -> None:
-        """Calls `request` once with each node. If every call fails, continues as `call_until_success` does."""
-        nodes = self.list_nodes()
-        answers = list(query_nodes(nodes, request, deadline, Hedging(initial_count=len(nodes))))
-        if answers and all(isinstance(answer.result, Exception) for answer in answers):
-            self.call_until_success(request, deadline)
-
-    def call_until_success(self, request: Callable[[str], T], deadline: float, hedging: Hedging | None = None) -> T:
+    def call_until_success(self, request: Callable[[str], T], deadline: float, hedging: Hedging = DEFAULT_HEDGING) -> T:
         """Returns the first result of `request`. At `deadline`, raises `UnavailableError`."""
         errors: dict[str, str] = {}
-        denying_validators: set[str] = set()
+        denials: dict[str, type[AccessDeniedError]] = {}
+        failure_count = 0
         while True:
-            for answer in query_nodes(self.list_nodes(), request, deadline, hedging or self._hedging):
+            for answer in query_nodes(self.list_nodes(), request, deadline, hedging):
                 node = answer.node
                 result = answer.result
                 if not isinstance(result, Exception):
@@ -144,13 +210,18 @@ class Failover:
                 errors[node] = f"{result!r:.300}"
                 logger.info("request failed: %s: %s", node, errors[node])
                 self.demote_node(node)
-                if isinstance(result, NodeError) and result.code in _DENIAL_CODES and node.startswith("validator"):
-                    denying_validators.add(node)
-                    if len(denying_validators) >= self._chain.node_sets[-1].get_quorum_size():
-                        raise AccessDeniedError(str(result))
                 if self._epoch_count != len(self._chain.node_sets):
+                    denials.clear()
                     break
+                node_set = self._chain.node_sets[-1]
+                if node.startswith("validator") and (denial := _classify_denial(result)):
+                    denials[node] = denial
+                    if Counter(denials.values())[denial] >= node_set.get_quorum_size():
+                        raise denial(str(result))
+                failure_count += not isinstance(result, UnconfirmedError)
+                if failure_count > node_set.get_fault_tolerance():
+                    self._start_epoch_search()
             else:
                 time.sleep(max(min(_RETRY_DELAY_S, deadline - time.monotonic()), 0))
-            if time.monotonic() >= deadline:
+            if time.monotonic() >= deadline or not hedging.is_repeated:
                 raise UnavailableError("no verified response before the timeout", errors)

@@ -27,8 +27,9 @@ from hinterland.encoding import (
 )
 
 ROLES = ("leader", "producer", "validator", "archive")
-_SHARED_OUTCOMES = ("settled", "credit_rejected", "expired")
-FINAL_OUTCOMES = (*_SHARED_OUTCOMES, "withdrawn")
+# The outcomes that both parties receive.
+SHARED_OUTCOMES = ("settled", "credit_rejected", "expired")
+FINAL_OUTCOMES = (*SHARED_OUTCOMES, "withdrawn")
 _REFUSALS = ("conflict", "mismatch", "quota_exceeded", "outside_window", "unauthorised", "suspended")
 
 
@@ -45,7 +46,7 @@ encode_price = create_decimal_encoder(8, PRICE_SCALE)
 encode_amount = create_decimal_encoder(16, AMOUNT_SCALE)
 
 _encode_outcome_tag = create_enum_encoder(
-    "pending", *_SHARED_OUTCOMES, "duplicate", *_REFUSALS, "withdrawn", "not_pending", "outside_limits"
+    "pending", *SHARED_OUTCOMES, "duplicate", *_REFUSALS, "withdrawn", "not_pending", "outside_limits"
 )
 _encode_duplicate = create_struct_encoder(duplicate=create_struct_encoder(height=encode_u64, leaf_index=encode_u32))
 

@@ -11,8 +11,9 @@ from hinterland.errors import UnavailableError
 from hinterland.trade import Identity, Trade
 
 _MIN_POLL_INTERVAL_S = 2
-# The interval is at least this many times the duration of a poll, which bounds the load of a long list.
-_POLL_PAUSE_FACTOR = 10
+# A long list is read more rarely, which bounds the load.
+_POLL_INTERVAL_S_PER_ITEM = 0.0002
+_MAX_POLL_INTERVAL_S = 20
 
 logger = logging.getLogger("hinterland")
 
@@ -54,17 +55,19 @@ class OpenItemChange:
     item: OpenItem
 
 
-def select_agreed_items(lists: list[dict[Identity, OpenItem]]) -> list[OpenItem] | None:
-    """Takes for each identity the first version, or absence, that two of `lists` share. `None` if one has none."""
-    if len(lists) < 2:
+def select_agreed_items(lists: list[dict[Identity, OpenItem]], min_count: int) -> list[OpenItem] | None:
+    """Takes for each identity a version, or its absence, that `min_count` of `lists` share. `None` if one has none."""
+    if len(lists) < min_count:
         return None
     items: list[OpenItem] = []
-    for identity in sorted(lists[0].keys() | lists[1].keys()):
+    for identity in sorted(set[Identity]().union(*lists)):
         versions = [listed.get(identity) for listed in lists]
-        repeated = [version for index, version in enumerate(versions) if version in versions[:index]]
-        if not repeated:
+        for version in versions:
+            if versions.count(version) >= min_count:
+                items.extend([version] if version else [])
+                break
+        else:
             return None
-        items.extend(filter(None, repeated[:1]))
     return items
 
 
@@ -72,14 +75,14 @@ def poll_changes(list_items: Callable[[], list[OpenItem]]) -> Iterator[OpenItemC
     """Yields the differences between consecutive results of `list_items`, indefinitely."""
     previous: dict[Identity, OpenItem] = {}
     while True:
-        start = time.monotonic()
         try:
             current = {item.trade.identity: item for item in list_items()}
         except UnavailableError as error:
             logger.warning("the open items are unavailable: %.1000s", error)
             time.sleep(_MIN_POLL_INTERVAL_S)
             continue
-        next_poll_at = start + max(_MIN_POLL_INTERVAL_S, (time.monotonic() - start) * _POLL_PAUSE_FACTOR)
+        interval_s = min(max(len(current) * _POLL_INTERVAL_S_PER_ITEM, _MIN_POLL_INTERVAL_S), _MAX_POLL_INTERVAL_S)
+        next_poll_at = time.monotonic() + interval_s
         for identity, item in current.items():
             if previous.pop(identity, None) != item:
                 yield OpenItemChange("mismatch" if item.differing_fields else "pending", item)

@@ -1,15 +1,17 @@
 """Verified reads at monotonic heights. Each `deadline` is a value of `time.monotonic`.
 
-The requests of one read run in several threads, and can outlast it.
+The requests of one read run in several threads.
 """
 
+import json
+import math
 import re
 import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
-from datetime import UTC, datetime, timedelta
-from threading import Event, Lock
+from functools import cache
+from threading import Lock
 from typing import TypeVar
 from urllib.parse import quote
 
@@ -17,9 +19,11 @@ from hinterland import limits
 from hinterland.accounts import Account, verify_account, verify_directory, verify_positions, verify_settings
 from hinterland.chain import Chain, FinalBlock
 from hinterland.current_height import HeightSynchronizer
+from hinterland.cursor import FeedCursor
 from hinterland.encoding import Json, require_type
-from hinterland.errors import AccessDeniedError, KeyRefusedError, VerificationError, require_equal
-from hinterland.failover import Failover, Hedging
+from hinterland.epochs import EpochFinder
+from hinterland.errors import AccessDeniedError, KeyRefusedError, UnavailableError, VerificationError, require_equal
+from hinterland.failover import DEFAULT_HEDGING, Failover, Hedging, TokenExpiryError, UnconfirmedError
 from hinterland.open_items import OpenItem, select_agreed_items
 from hinterland.results import Confirmation, FinalResult, ProvenResults, TradeParser, verify_receipt
 from hinterland.trade import Identity, Trade
@@ -28,7 +32,9 @@ from hinterland.transport import TOKEN_LIFETIME_S, NodeError, Transport
 T = TypeVar("T")
 
 # How long after its gate closure the ledger retains a final result.
-_RESULT_RETENTION = timedelta(hours=1)
+_RESULT_RETENTION_S = 3600
+# A read synchronizes the height if the latest verified block is older than this.
+_MAX_BLOCK_AGE_S = 2
 # Bounds the requests that wait for a block while the chain is stalled.
 _MAX_FEED_REQUEST_COUNT = 8
 
@@ -50,12 +56,20 @@ class Reader:
             "peak_quantity_limit": chain.parameters["quantity_limit"],
         }
         """The zones and the limits on a batch's trades, from the latest verified directory. They only grow."""
+        self.admission_heights: dict[str, int] = {}
         self._settings_height = 0
+        # The latest header that this reader has verified itself. The caller's `verified_height` can be greater.
+        self._header_height = 0
+        self._header_time_s = -math.inf
+        # Such an answer may be from a block after `verified_height`.
+        self._has_unproven_answer = False
         self._lock = Lock()
         self._chain = chain
         self._transport = transport
-        self._failover = Failover(chain, "validator", "archive", "producer", "leader")
-        self._archives = Failover(chain, "archive")
+        self._epoch_finder = EpochFinder(chain, transport)
+        self._failover = Failover(chain, self._epoch_finder.start_search, "validator", "archive", "producer", "leader")
+        self._validators = Failover(chain, self._epoch_finder.start_search, "validator")
+        self._archives = Failover(chain, self._epoch_finder.start_search, "archive")
 
     def check_directory(self, signer_name: str, check: Callable[[Json, dict[str, Json]], T], deadline: float) -> T:
         """Applies `check` to the result of `get_directory`.
@@ -68,20 +82,37 @@ class Reader:
         self.synchronize_height(deadline)
         try:
             header, directory = self.get_directory(deadline)
-        except AccessDeniedError as error:
+        except KeyRefusedError as error:
             raise KeyRefusedError(f"the nodes refuse the public key of {signer_name}: {error}") from None
         return check(header, directory)
 
     def get_directory(self, deadline: float) -> tuple[Json, dict[str, Json]]:
         """Returns a final header, and the entries of its directory by name."""
-        return self._failover.call_until_success(self._read_directory, deadline)
+        return self._call_nodes(self._read_directory, deadline)
 
-    def synchronize_height(self, deadline: float) -> None:
+    def synchronize_height(self, deadline: float, *, is_repeated: bool = True) -> int:
+        """Verifies and returns a height that no block that is already final exceeds."""
+
         def verify_height(height: int, node: str) -> None:
-            if height > self.verified_height:
+            if height > self._header_height:
                 self._record_header(node, self._fetch_block(node, height).header)
 
-        HeightSynchronizer(self._chain, self._transport, verify_height, self._fetch_epochs, deadline).run()
+        synchronizer = HeightSynchronizer(self._chain, self._transport, verify_height, self._epoch_finder, deadline)
+        height = synchronizer.run(is_repeated=is_repeated)
+        self._has_unproven_answer = False
+        return height
+
+    def refresh_height(self, deadline: float) -> None:
+        """Synchronizes the height if that is possible in half of the remaining time, unless it is recent."""
+        is_recent = abs(self._transport.get_time_s() - self._header_time_s) <= _MAX_BLOCK_AGE_S
+        if self._has_unproven_answer or not is_recent:
+            with suppress(UnavailableError):
+                self.synchronize_height((time.monotonic() + deadline) / 2, is_repeated=False)
+
+    def check_cursor_height(self, cursor: FeedCursor, deadline: float) -> None:
+        """Raises `CursorMismatchError` if a quorum shows that the chain ends before `cursor`."""
+        with suppress(UnavailableError):
+            cursor.check_height(self.synchronize_height(deadline, is_repeated=False))
 
     def get_account(self, participant: str, deadline: float, *, with_positions: bool) -> Account:
         def request_account(node: str) -> Account:
@@ -95,11 +126,11 @@ class Reader:
             header, response = self._read_state(node, f"/v1/accounts/{participant}/positions", max_bytes)
             return verify_account(header, response, participant, verify_positions(zones, response))
 
-        return self._failover.call_until_success(request_positions if with_positions else request_account, deadline)
+        return self._call_nodes(request_positions if with_positions else request_account, deadline)
 
     def get_block(self, height: int, deadline: float) -> FinalBlock:
         """Waits for `height`, and returns its block."""
-        return self._failover.call_until_success(lambda node: self._fetch_block(node, height), deadline)
+        return self._call_nodes(lambda node: self._fetch_block(node, height), deadline)
 
     def find_trade(self, identity: Identity, deadline: float) -> TradeStatus:
         """Returns the latest trade with `identity`.
@@ -107,79 +138,78 @@ class Reader:
         A receipt proves a result, but not that it is the latest: an identity can be reused once the ledger no longer
         retains its result. Any answer but a retained result needs f + 1 validators.
         """
-        # The pending confirmation that each validator reports, if any.
-        confirmations: dict[str, Confirmation | None] = {}
-        old_results: dict[str, FinalResult] = {}
-
-        def request(node: str) -> TradeStatus | None:
-            try:
-                status = self._read_trade(node, identity)
-            except NodeError as error:
-                if error.code != "pruned" or not self._archives.list_nodes():
-                    raise
-                status = TradeStatus("unknown")
-            if status.result:
-                if self._is_retained(status.result.trade):
-                    return status
-                old_results[node] = status.result
-            if not status.pending:
-                # An archive may have been added since the latest known epoch.
-                self._update_epochs(node, self._fetch_epochs(node))
-            confirmations[node] = status.pending
-            agreeing_nodes = (key for key, pending in confirmations.copy().items() if pending == status.pending)
-            if not self._includes_honest_validator(agreeing_nodes):
-                raise NodeError(f"status {status.status} is not confirmed by f + 1 validators")
-            return status if status.pending else None
+        status, old_results = self._ask_validators(identity, deadline)
+        if status:
+            return status
+        answered_archives: set[str] = set()
 
         def request_archive(node: str) -> None:
             if result := self._read_trade(node, identity).result:
                 old_results[node] = result
+            answered_archives.add(node)
+            if missing_archives := set(self._chain.node_sets[-1].list_names("archive")) - answered_archives:
+                raise UnconfirmedError(f"{sorted(missing_archives)} may have a later result")
 
-        if status := self._failover.call_until_success(request, deadline):
-            return status
-        if not self._includes_honest_validator(old_results.copy()):
-            self._archives.call_every_node(request_archive, deadline)
+        needs_archives = not self._includes_honest_validator(old_results.copy())
+        while needs_archives and (archives := self._archives.list_nodes()):
+            hedging = Hedging(initial_count=len(archives), is_repeated=False)
+            try:
+                self._call_nodes(request_archive, deadline, hedging, self._archives)
+                break
+            except UnavailableError:
+                # An archive's receipt suffices while the others are down, but its denial does not.
+                if answered_archives.intersection(old_results.copy()):
+                    break
+                if time.monotonic() >= deadline:
+                    raise
         latest = max(old_results.copy().values(), key=lambda result: result.height, default=None)
         return TradeStatus(latest.outcome, result=latest) if latest else TradeStatus("unknown")
 
+    def find_pending(self, identity: Identity, deadline: float) -> Confirmation | None:
+        status, _ = self._ask_validators(identity, deadline)
+        return status.pending if status else None
+
     def list_open_items(self, participant: str, deadline: float) -> list[OpenItem]:
-        """The items have no proof, so two random nodes must agree on each one, or on its absence."""
+        """The items have no proof, so f + 1 validators must agree on each one, or on its absence."""
         path = f"/v1/accounts/{participant}/open-items"
         lists: dict[str, dict[Identity, OpenItem]] = {}
-        is_finished = Event()
+        # The lists share their equal items.
+        parse_item = cache(lambda text: OpenItem.from_json(json.loads(text)))
 
         def request(node: str) -> list[OpenItem]:
             items: dict[Identity, OpenItem] = {}
             cursor: str | None = "0-0"
             while cursor is not None:
-                if is_finished.is_set() or (cursor != "0-0" and time.monotonic() > deadline):
-                    raise NodeError("the pages of open items did not end in time")
                 options = {"cursor": require_type(cursor, str), "min_height": self.verified_height}
                 page = self._request_json(node, path, limits.MAX_OPEN_ITEMS_BYTES, **options)
-                # A confirmation that is replaced between two pages is in both.
-                items.update((item.trade.identity, item) for item in map(OpenItem.from_json, page["open_items"]))
+                for item in map(parse_item, map(json.dumps, page["open_items"])):
+                    if participant not in (item.trade.buyer, item.trade.seller):
+                        raise VerificationError(f"{participant} is no party to open item {item.trade.identity}")
+                    # A confirmation that is replaced between two pages is in both.
+                    items[item.trade.identity] = item
                 cursor = page["next_cursor"]
             lists[node] = items
-            if (agreed_items := select_agreed_items(list(lists.copy().values()))) is None:
-                raise NodeError("no other node confirms its open items")
+            current_lists = [lists[name] for name in self._select_validators(lists.copy())]
+            if (agreed_items := select_agreed_items(current_lists, self._get_agreement_count())) is None:
+                raise UnconfirmedError("its open items are not confirmed by f + 1 validators")
             return agreed_items
 
-        # Two lists are always in progress, so a slow or endless one delays nothing.
-        failover = Failover(self._chain, "validator", "archive", "producer", hedging=Hedging(initial_count=2))
-        try:
-            return failover.call_until_success(request, deadline)
-        finally:
-            is_finished.set()
+        self._has_unproven_answer = True
+        return self._call_nodes(request, deadline, Hedging(initial_count=self._get_agreement_count()), self._validators)
 
     def get_results(
         self, height: int, leaf_indexes: list[int], deadline: float, parse_trade: TradeParser
     ) -> list[FinalResult]:
-        """Returns the final results at `leaf_indexes`, which must be sorted."""
+        """Returns the final results at `leaf_indexes`, which must be sorted. It asks each node once."""
 
         def request(node: str) -> list[FinalResult]:
             body = {"height": height, "leaf_indexes": leaf_indexes}
             response = self._request_json(
-                node, "/v1/results", limits.get_max_results_bytes(len(leaf_indexes)), body=body
+                node,
+                "/v1/results",
+                limits.get_max_results_bytes(len(leaf_indexes)),
+                body=body,
+                min_height=self.verified_height,
             )
             proof = self._verify_results(node, response["proven_results"], parse_trade)
             results = proof.list_final_results()
@@ -187,10 +217,15 @@ class Reader:
             require_equal("leaf_indexes", [result.leaf_index for result in results], leaf_indexes)
             return results
 
-        return self._failover.call_until_success(request, deadline)
+        return self._call_nodes(request, deadline, Hedging(is_repeated=False))
 
     def get_feed_page(
-        self, participant: str, from_height: int, deadline: float, parse_trade: TradeParser = Trade.from_json
+        self,
+        participant: str,
+        from_height: int,
+        deadline: float,
+        parse_trade: TradeParser = Trade.from_json,
+        max_block_count: int | None = None,
     ) -> list[tuple[ProvenResults, list[Confirmation]]]:
         """Waits for `from_height`, and returns one or more consecutive blocks from it."""
 
@@ -204,7 +239,7 @@ class Reader:
                 min_height=from_height,
             )
             blocks = []
-            for height, block in enumerate(page["blocks"], from_height):
+            for height, block in enumerate(page["blocks"][:max_block_count], from_height):
                 proof = self._verify_results(node, block["proven_results"], parse_trade)
                 proof.verify_completeness(participant, height)
                 blocks.append((proof, [_parse_confirmation(item) for item in block["awaiting"]]))
@@ -215,16 +250,62 @@ class Reader:
         # A node answers only when it has the block.
         wait_s = self._chain.parameters["block_interval_ms"] / 1000 if from_height > self.verified_height else 0
         hedging = Hedging(first_delay_s=Hedging.first_delay_s + wait_s, max_count=_MAX_FEED_REQUEST_COUNT)
-        return self._failover.call_until_success(request, deadline, hedging)
+        return self._call_nodes(request, deadline, hedging)
+
+    def _call_nodes(
+        self,
+        request: Callable[[str], T],
+        deadline: float,
+        hedging: Hedging = DEFAULT_HEDGING,
+        failover: Failover | None = None,
+    ) -> T:
+        failover = failover or self._failover
+        with suppress(TokenExpiryError):
+            return failover.call_until_success(request, deadline, hedging)
+        # This also measures the offset of the local clock.
+        self.synchronize_height(deadline)
+        return failover.call_until_success(request, deadline, hedging)
+
+    def _ask_validators(self, identity: Identity, deadline: float) -> tuple[TradeStatus | None, dict[str, FinalResult]]:
+        """Returns a retained result or a pending confirmation, if any, and each validator's older result."""
+        # The pending confirmation that each validator reports, if any.
+        confirmations: dict[str, Confirmation | None] = {}
+        old_results: dict[str, FinalResult] = {}
+
+        def request(node: str) -> TradeStatus | None:
+            try:
+                status = self._read_trade(node, identity)
+            except NodeError as error:
+                if error.code != "pruned" or not self._archives.list_nodes():
+                    raise
+                status = TradeStatus("unknown")
+            if status.result:
+                # The expiry of a new token is ahead of the chain's time, or else honest nodes refuse it.
+                if is_retained(self._chain, status.result.trade, self._transport.get_time_s() + TOKEN_LIFETIME_S):
+                    return status
+                old_results[node] = status.result
+            if not status.pending:
+                # An archive may have been added since the latest known epoch.
+                self._update_epochs(node, self._fetch_epochs(node))
+            confirmations[node] = status.pending
+            agreeing_nodes = (key for key, pending in confirmations.copy().items() if pending == status.pending)
+            if not self._includes_honest_validator(agreeing_nodes):
+                raise UnconfirmedError(f"status {status.status} is not confirmed by f + 1 validators")
+            self._has_unproven_answer = True
+            return status if status.pending else None
+
+        return self._call_nodes(request, deadline), old_results
+
+    def _get_agreement_count(self) -> int:
+        return self._chain.node_sets[-1].get_fault_tolerance() + 1
+
+    def _select_validators(self, nodes: Iterable[str]) -> list[str]:
+        """Returns those of `nodes` that are current validators, one per URL."""
+        validators = set(self._chain.node_sets[-1].list_names("validator"))
+        return list({self._transport.get_url(node): node for node in nodes if node in validators}.values())
 
     def _includes_honest_validator(self, nodes: Iterable[str]) -> bool:
-        node_set = self._chain.node_sets[-1]
-        return len(set(nodes).intersection(node_set.list_names("validator"))) > node_set.get_fault_tolerance()
-
-    def _is_retained(self, trade: Trade) -> bool:
-        """Uses the expiry of a new token, which is ahead of the chain's time or else honest nodes refuse it."""
-        gate_closure = trade.delivery_start - timedelta(minutes=self._chain.parameters["gate_closure_min"])
-        return datetime.now(UTC) + timedelta(seconds=TOKEN_LIFETIME_S) < gate_closure + _RESULT_RETENTION
+        return len(self._select_validators(nodes)) >= self._get_agreement_count()
 
     def _request_json(self, node: str, path: str, max_bytes: int, **options: Json) -> Json:
         """A node that has left refuses reads with `syncing`, and its epoch proofs name the nodes to ask instead."""
@@ -274,6 +355,7 @@ class Reader:
         with self._lock:
             if header["height"] > self._settings_height:
                 self._settings_height = header["height"]
+                self.admission_heights = {name: entry["admission_height"] for name, entry in entries.items()}
                 self.settings = {name: overrides.get(name, value) for name, value in self.settings.items()}
         return header, entries
 
@@ -298,7 +380,7 @@ class Reader:
             return TradeStatus("pending", pending=confirmation)
         result = verify_receipt(self._chain, response["receipt"])
         require_equal("the trade's identity", result.trade.identity, identity)
-        self._raise_verified_height(result.height)
+        self._record_header(node, response["receipt"]["finality_proof"]["headers"][-1])
         return TradeStatus(result.outcome, result=result)
 
     def _verify_results(self, node: str, value: Json, parse_trade: TradeParser) -> ProvenResults:
@@ -310,11 +392,11 @@ class Reader:
     def _record_header(self, node: str, header: Json) -> None:
         if header.get("node_change"):
             self._update_epochs(node, header["epoch"] + 1)
-        self._raise_verified_height(header["height"])
-
-    def _raise_verified_height(self, height: int) -> None:
         with self._lock:
-            self.verified_height = max(self.verified_height, height)
+            self.verified_height = max(self.verified_height, header["height"])
+            if header["height"] > self._header_height:
+                self._header_height = header["height"]
+                self._header_time_s = self._chain.get_slot_time_s(header["slot"])
 
     def _update_epochs(self, node: str, epoch: int) -> None:
         """Fetches and verifies epoch proofs until the node set of `epoch` is known."""
@@ -330,6 +412,12 @@ class Reader:
         for proof in response["epoch_proofs"]:
             self._chain.add_epoch_proof(proof)
         return require_type(response["epoch"], int)
+
+
+def is_retained(chain: Chain, trade: Trade, time_s: float) -> bool:
+    """Returns whether the ledger is certain to retain a final result of `trade` at the Unix time `time_s`."""
+    gate_closure_s: float = trade.delivery_start.timestamp() - 60 * chain.parameters["gate_closure_min"]
+    return time_s < gate_closure_s + _RESULT_RETENTION_S
 
 
 def _parse_confirmation(value: Json) -> Confirmation:

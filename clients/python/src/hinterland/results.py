@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from hinterland import formats
 from hinterland.chain import Chain
 from hinterland.encoding import (
+    FAR_QUARTER_HOUR,
     Json,
     create_enum_encoder,
     create_list_encoder,
@@ -19,7 +20,7 @@ from hinterland.encoding import (
 )
 from hinterland.errors import VerificationError, require_equal
 from hinterland.merkle import PartialTree, hash_keyed, hash_leaf
-from hinterland.trade import Trade
+from hinterland.trade import Trade, parse_far_trade
 
 TradeParser = Callable[[Json], Trade]
 
@@ -39,6 +40,12 @@ class ResultLeaf:
         return hash_keyed(1, self.salt + self.trade.compute_digest() + outcome + encode_name(self.submitter))
 
 
+def _parse_result_trade(result: Json, parse_trade: TradeParser) -> Trade:
+    if result["outcome"] not in formats.FINAL_OUTCOMES and FAR_QUARTER_HOUR.match(result["trade"]["delivery_start"]):
+        return parse_far_trade(result["trade"])
+    return parse_trade(result["trade"])
+
+
 class ProvenResults:
     """A verified `ProvenResults` object. The constructor raises `ValueError` unless the proofs are valid."""
 
@@ -52,7 +59,7 @@ class ProvenResults:
                 formats.encode_salt(result["salt"]),
                 result["submitter"],
                 result["outcome"],
-                parse_trade(result["trade"]),
+                _parse_result_trade(result, parse_trade),
             )
             for result in value["results"]
         ]
@@ -80,7 +87,7 @@ class ProvenResults:
         require_equal("the number of results", len(self.leaves), self.summary["result_count"])
         for leaf in self.leaves:
             is_party = participant in (leaf.trade.buyer, leaf.trade.seller)
-            if leaf.submitter != participant and not (is_party and leaf.outcome in formats.FINAL_OUTCOMES):
+            if leaf.submitter != participant and not (is_party and leaf.outcome in formats.SHARED_OUTCOMES):
                 raise VerificationError(f"the result at leaf_index {leaf.leaf_index} is not for {participant}")
 
 

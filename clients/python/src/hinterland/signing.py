@@ -71,7 +71,10 @@ class Signer:
     def __init__(self, name: str, seed: bytes) -> None:
         self.name = name
         self._encoded_name = encode_name(name)
-        self._key = Ed25519PrivateKey.from_private_bytes(seed)
+        try:
+            self._key = Ed25519PrivateKey.from_private_bytes(seed)
+        except (ValueError, TypeError):
+            raise InvalidValueError(f"the seed of signer {name} is not a string of 32 bytes") from None
         self.public_key = self._key.public_key().public_bytes_raw()
 
     @classmethod

@@ -1,17 +1,21 @@
 """Sending batches, and resolving their trades from the verified feed."""
 
-import math
+import itertools
 import time
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
+from functools import partial
 
-from hinterland.chain import Chain
+from hinterland.chain import Chain, compute_block_id
+from hinterland.cursor import FeedCursor
 from hinterland.encoding import Json
-from hinterland.errors import UnavailableError
+from hinterland.errors import AccessDeniedError, CursorMismatchError, HinterlandError, KeyRefusedError, UnavailableError
 from hinterland.formats import FINAL_OUTCOMES
 from hinterland.open_items import OpenItem
+from hinterland.read_queue import ReadQueue
 from hinterland.reader import Reader
+from hinterland.refusals import RefusalChecker
 from hinterland.results import FinalResult, ProvenResults, ResultLeaf
 from hinterland.router import Router
 from hinterland.signing import Intent, PackedTrades, SignedBatch, Signer, generate_nonces, pack_trades
@@ -23,18 +27,24 @@ _RESEND_AFTER_BLOCKS = 3
 # How long sending may delay the next read of the feed.
 _SEND_INTERVAL_S = 2
 _OPEN_ITEMS_TIMEOUT_S = 5
-# The limits under which the ledger postpones expiry.
-_MAX_EXPIRIES_PER_BLOCK = 10_000
-_MIN_OUTAGE_MS = 5_000
-_EXPIRY_HOLD_MS = 10_000
-_MIN_HOLD_BLOCK_COUNT = 2
+# After this long without a block, a submission checks for a restore and continues its other reads.
+_MIN_FEED_TIMEOUT_S = 5.0
+_MAX_FEED_TIMEOUT_S = 60.0
+_RESTORE_CHECK_TIMEOUT_S = 0.5
+# For how long after its start or a final result a submission expects the counterparties to release quota.
+_QUOTA_TIMEOUT_S = 10
+# The refusals that a pending or final trade can get too.
+_INCONCLUSIVE_REFUSALS = ("suspended", "outside_limits", "outside_window")
+
+# The errors after which a submission cannot read its feed.
+TERMINAL_ERRORS = (AccessDeniedError, CursorMismatchError)
 
 
 @dataclass(frozen=True, slots=True)
 class Resolution:
     trade: Trade
     outcome: str
-    """A final outcome, `conflict`, a refusal, `pending` or `unknown`. Only the last two can change."""
+    """A final outcome, `conflict`, a refusal, `superseded`, `pending` or `unknown`. Only the last two can change."""
     result: FinalResult | None = None
     """Present if the outcome is `settled`, `credit_rejected`, `expired` or `withdrawn`."""
     open_item: OpenItem | None = field(default=None, compare=False)
@@ -49,6 +59,13 @@ class _OutstandingBatch:
     """The producer that acknowledged `signed`, or `None` if the batch must be sent."""
     resend_height: int = 0
     send_count: int = 0
+    refusing_producers: set[str] = field(default_factory=set)
+    """They get the batch again only after every other producer has refused it too."""
+    is_superseded: bool = False
+    """Whether a later call has replaced or withdrawn one of the trades. The batch is then never sent again."""
+
+    def may_execute_after(self, slot: int) -> bool:
+        return not (self.is_superseded and self.signed and self.signed.expiry_slot <= slot)
 
 
 class Submission:
@@ -68,7 +85,7 @@ class Submission:
         intent: Intent = Intent.CONFIRM,
     ) -> None:
         """`header` is final before any batch is signed, so the feed after it has every result of the batches."""
-        self.last_error: UnavailableError | None = None
+        self.last_error: HinterlandError | None = None
         """The latest failure to send a batch or to read the feed, which can explain an `unknown` outcome."""
         self.intent = intent
         self._chain = chain
@@ -77,17 +94,25 @@ class Submission:
         self._reader = reader
         self._router = router
         self._header = header
+        self._cursor = FeedCursor(header["height"], compute_block_id(header))
         self._trades = trades
         self._unresolved = {trade.identity: trade for trade in trades}
         self._resolutions: dict[Identity, Resolution] = {}
-        self._batches = [_OutstandingBatch(packed) for packed in pack_trades(self._unresolved.values(), intent)]
-        self._duplicates: dict[int, set[int]] = defaultdict(set)
-        # The trades of which an earlier confirmation had an ambiguous result, and may be pending.
-        self._possibly_stored: set[Identity] = set()
+        self._superseded: set[Identity] = set()
+        self._batches: list[_OutstandingBatch] = []
+        self._reads = ReadQueue()
+        self._refusals = RefusalChecker(
+            chain, signer.name, reader, self._reads, self._resolve_outcome, self._resolve_final
+        )
         # The trades that were confirmed again after a `mismatch` that may have been for another submission.
         self._repeated_mismatches: set[Identity] = set()
-        # The height of the latest block that may have followed an outage.
-        self._outage_height: int = header["height"]
+        # The trades that got `quota_exceeded`, and whether others have become final since those were queued.
+        self._over_quota: list[Trade] = []
+        self._has_released_quota = False
+        # The Unix time until which they wait for a further release.
+        self._quota_deadline_s = chain.get_slot_time_s(header["slot"]) + _QUOTA_TIMEOUT_S
+        self._feed_timeout_s = _MIN_FEED_TIMEOUT_S
+        self._queue_trades(list(self._unresolved.values()))
 
     def get_resolutions(self) -> list[Resolution]:
         """Returns the current resolution of each trade, in the order of submission."""
@@ -95,12 +120,12 @@ class Submission:
 
     def wait_until_executed(self, timeout_s: float = 60) -> list[Resolution]:
         """Waits until no outcome is `unknown`, or until the timeout."""
-        self._run_until(lambda: not self._batches and not self._duplicates, timeout_s)
+        self._run_until(self._is_executed, time.monotonic() + timeout_s)
         return self.get_resolutions()
 
     def wait_until_resolved(self, timeout_s: float = 60) -> list[Resolution]:
         """Waits until no outcome is `unknown` or `pending`, or until the timeout. It then reads each `open_item`."""
-        self._run_until(lambda: not self._unresolved, timeout_s)
+        self._run_until(lambda: not self._unresolved, time.monotonic() + timeout_s)
         resolutions = self.get_resolutions()
         identities = {item.trade.identity for item in resolutions if item.outcome in ("pending", "mismatch")}
         if not identities or timeout_s <= 0:
@@ -115,20 +140,77 @@ class Submission:
         return [replace(item, open_item=open_items.get(item.trade.identity)) for item in resolutions]
 
     def list_unexecuted_trades(self) -> list[Trade]:
-        """Returns the trades of the batches that may still execute."""
-        return [trade for batch in self._batches for trade in batch.packed.trades]
+        """Returns the trades that may still execute."""
+        return [trade for batch in self._batches for trade in batch.packed.trades] + self._over_quota
 
-    def _run_until(self, is_done: Callable[[], bool], timeout_s: float) -> None:
-        deadline = time.monotonic() + timeout_s
+    def supersede_trades(self, identities: set[Identity]) -> None:
+        """Never signs or sends these trades again. A batch that is already signed may execute until it expires."""
+        self._superseded |= identities
+        batches, self._batches = self._batches, []
+        for batch in batches:
+            batch.is_superseded |= any(trade.identity in identities for trade in batch.packed.trades)
+            if batch.is_superseded and not batch.signed:
+                self._queue_trades(batch.packed.trades)
+            else:
+                self._batches.append(batch)
+        self._over_quota = self._drop_superseded(self._over_quota)
+
+    def wait_for_batches(self, identities: set[Identity], slot: int, deadline: float) -> Trade | None:
+        """Waits until no trade of `identities` can execute after `slot`. At `deadline`, returns one that can."""
+
+        def find_trade() -> Trade | None:
+            batches = (batch for batch in self._batches if batch.may_execute_after(slot))
+            trades = itertools.chain(*(batch.packed.trades for batch in batches), self._over_quota)
+            return next((trade for trade in trades if trade.identity in identities), None)
+
+        self._run_until(lambda: not find_trade(), deadline, may_send=not identities <= self._superseded)
+        return find_trade()
+
+    def _is_executed(self) -> bool:
+        has_reads = self._unresolved and (self._reads or self._refusals.held_refusals)
+        return not (self._batches or self._over_quota or has_reads)
+
+    def _run_until(self, is_done: Callable[[], bool], deadline: float, *, may_send: bool = True) -> None:
         while not is_done() and time.monotonic() < deadline:
-            self._send_batches(min(deadline, time.monotonic() + _SEND_INTERVAL_S))
-            try:
-                next_height = self._header["height"] + 1
-                for block, _ in self._reader.get_feed_page(self._signer.name, next_height, deadline, self._parse_trade):
-                    self._apply_block(block)
-                self._resolve_duplicates(deadline)
-            except UnavailableError as error:
-                self.last_error = error
+            if may_send:
+                self._send_batches(min(deadline, time.monotonic() + _SEND_INTERVAL_S))
+            for read in (self._read_feed, self._reads.run_reads):
+                try:
+                    read(deadline)
+                except UnavailableError as error:
+                    self.last_error = error
+                except TERMINAL_ERRORS as error:
+                    # A rotation cancels pending confirmations, and a restore may have removed them.
+                    self._resolutions = {
+                        key: item for key, item in self._resolutions.items() if item.outcome != "pending"
+                    }
+                    self.last_error = error
+                    raise
+                self._refusals.release_refusals(self._header)
+
+    def _read_feed(self, deadline: float) -> None:
+        page_deadline = min(deadline, time.monotonic() + self._feed_timeout_s)
+        try:
+            page = self._reader.get_feed_page(
+                self._signer.name, self._cursor.height + 1, page_deadline, self._parse_trade
+            )
+        except UnavailableError:
+            self._feed_timeout_s = min(2 * self._feed_timeout_s, _MAX_FEED_TIMEOUT_S)
+            self._reader.check_cursor_height(self._cursor, max(deadline, time.monotonic() + _RESTORE_CHECK_TIMEOUT_S))
+            raise
+        self._feed_timeout_s = _MIN_FEED_TIMEOUT_S
+        for block, _ in page:
+            self._apply_block(block)
+
+    def _queue_trades(self, trades: list[Trade]) -> None:
+        self._batches += map(_OutstandingBatch, pack_trades(self._drop_superseded(trades), self.intent))
+
+    def _drop_superseded(self, trades: list[Trade]) -> list[Trade]:
+        """Resolves the superseded ones of `trades`, which no batch can execute, and returns the others."""
+        for trade in trades:
+            if trade.identity in self._superseded:
+                self._resolve_outcome(trade, "superseded")
+        return [trade for trade in trades if trade.identity not in self._superseded]
 
     def _parse_trade(self, value: Json) -> Trade:
         """Reuses the submitted object if `value` has its terms, which saves validation, hashing and memory."""
@@ -137,14 +219,18 @@ class Submission:
 
     def _send_batches(self, deadline: float) -> None:
         """Sends the oldest batches, one per producer at a time, until none is left or no producer is available."""
-        while unsent := [batch for batch in self._batches if batch.producer is None]:
-            assigned = dict(zip(self._router.select_producers(), unsent, strict=False))
+        while unsent := [batch for batch in self._batches if batch.producer is None and not batch.is_superseded]:
+            refusing_producers = unsent[0].refusing_producers
+            if refusing_producers.issuperset(self._router.list_producers()):
+                refusing_producers.clear()
+            assigned = dict(zip(self._router.select_producers(refusing_producers), unsent, strict=False))
             if not assigned:
                 return
             errors = self._router.send_batches({name: self._sign_batch(batch).body for name, batch in assigned.items()})
             for producer, batch in assigned.items():
                 if producer in errors:
                     self.last_error = UnavailableError(f"{producer} did not accept a batch: {errors[producer]}")
+                    batch.refusing_producers.add(producer)
                     continue
                 batch.producer = producer
                 batch.send_count = batch.send_count + 1
@@ -163,9 +249,8 @@ class Submission:
         return batch.signed
 
     def _apply_block(self, block: ProvenResults) -> None:
-        empty_slot_count = block.header["slot"] - self._header["slot"] - 1
-        if empty_slot_count * self._chain.parameters["block_interval_ms"] >= _MIN_OUTAGE_MS:
-            self._outage_height = block.header["height"]
+        self._cursor.check_block(block.header["parent_id"])
+        self._cursor = FeedCursor(block.header["height"], block.block.id)
         self._header = block.header
         executed_ids = set(block.summary["batch_ids"])
         own_ids = {batch.signed.id for batch in self._batches if batch.signed}
@@ -185,27 +270,47 @@ class Submission:
             was_pending = identity in self._resolutions
             has_executed = identity in executed_trades and result.outcome != "expired"
             if was_pending or has_executed or self._unresolved.get(identity) == result.trade:
+                self._has_released_quota = True
+                self._quota_deadline_s = self._chain.get_slot_time_s(self._header["slot"]) + _QUOTA_TIMEOUT_S
                 self._resolve_final(result)
         leaves = [leaf for leaf in block.leaves if not self._is_for_other_intent(leaf)]
         ambiguous = self._find_ambiguous(leaves, executed_trades, is_foreign != sorted(is_foreign))
         retried_trades = [executed_trades.pop(identity) for identity in ambiguous]
+        self._apply_leaves(leaves, executed_trades, has_foreign_batch=any(is_foreign))
+        has_progress = len(outstanding_batches) < len(self._batches)
+        self._batches = outstanding_batches
+        self._queue_trades(retried_trades)
+        self._schedule_retries(has_progress)
+
+    def _apply_leaves(
+        self, leaves: list[ResultLeaf], executed_trades: dict[Identity, Trade], *, has_foreign_batch: bool
+    ) -> None:
+        """Resolves those of `executed_trades` that have no final result in the latest block, or queues their reads."""
+        duplicates: dict[int, list[tuple[int, Trade]]] = defaultdict(list)
+        inconclusive = []
         for leaf in leaves:
             if leaf.outcome in FINAL_OUTCOMES or executed_trades.get(leaf.trade.identity) != leaf.trade:
                 continue
             del executed_trades[leaf.trade.identity]
+            if leaf.trade.identity not in self._unresolved:
+                continue
             if isinstance(leaf.outcome, dict):
                 location = leaf.outcome["duplicate"]
-                self._duplicates[location["height"]].add(location["leaf_index"])
-            elif self._unresolved.pop(leaf.trade.identity, None):
-                self._resolutions[leaf.trade.identity] = Resolution(leaf.trade, leaf.outcome)
+                duplicates[location["height"]].append((location["leaf_index"], leaf.trade))
+            elif leaf.outcome in _INCONCLUSIVE_REFUSALS or (leaf.outcome == "mismatch" and has_foreign_batch):
+                inconclusive.append(leaf)
+            elif leaf.outcome == "quota_exceeded":
+                self._over_quota.append(leaf.trade)
+            else:
+                self._resolve_outcome(leaf.trade, leaf.outcome)
+        for height, items in duplicates.items():
+            for index in range(0, len(items), _MAX_LEAF_INDEXES):
+                trades = dict(items[index : index + _MAX_LEAF_INDEXES])
+                self._reads.add_read(partial(self._resolve_duplicates, height, trades), height)
+        self._refusals.add_refusals(inconclusive, self._header, may_be_pending=self.intent is not Intent.WITHDRAW)
         # The block's results are complete, so an executed confirmation without a result is pending.
-        for identity in executed_trades.keys() & self._unresolved.keys():
-            self._resolutions[identity] = Resolution(self._unresolved[identity], "pending")
-
-        has_progress = len(outstanding_batches) < len(self._batches)
-        retried_batches = [_OutstandingBatch(packed) for packed in pack_trades(retried_trades, self.intent)]
-        self._batches = outstanding_batches + retried_batches
-        self._schedule_retries(has_progress)
+        for trade in executed_trades.values():
+            self._resolve_outcome(trade, "pending")
 
     def _is_for_other_intent(self, leaf: ResultLeaf) -> bool:
         if self.intent is Intent.WITHDRAW:
@@ -218,10 +323,10 @@ class Submission:
         """Returns the executed trades whose outcome `leaves` leave open, which must be confirmed again.
 
         A result names its signer and terms but not its batch, so the first one may be for another submission. This
-        one's outcome is then a later one, or `pending` if a counterparty has released quota in between, or if it
+        one's outcome is then a later one, or `pending` if a final result has released quota in between, or if it
         replaces the terms that caused a `mismatch`. One repetition decides that case.
         """
-        releases = (leaf for leaf in leaves if leaf.outcome in FINAL_OUTCOMES and leaf.submitter != self._signer.name)
+        releases = (leaf for leaf in leaves if leaf.outcome in FINAL_OUTCOMES)
         last_release_index = max((leaf.leaf_index for leaf in releases), default=0)
         first_outcomes: dict[Identity, Json] = {}
         ambiguous = set()
@@ -230,47 +335,61 @@ class Submission:
             outcome = leaf.outcome
             if identity not in self._unresolved or executed_trades.get(identity) != leaf.trade:
                 continue
-            if follows_foreign_batch and outcome == "quota_exceeded" and leaf.leaf_index < last_release_index:
-                self._possibly_stored.add(identity)
-                ambiguous.add(identity)
-            elif follows_foreign_batch and first_outcomes.setdefault(identity, outcome) != outcome:
+            may_have_quota = outcome == "quota_exceeded" and leaf.leaf_index < last_release_index
+            if follows_foreign_batch and (may_have_quota or first_outcomes.setdefault(identity, outcome) != outcome):
                 ambiguous.add(identity)
             may_have_replaced = follows_foreign_batch and outcome == "mismatch" and self.intent is not Intent.WITHDRAW
             if may_have_replaced and identity not in self._repeated_mismatches:
                 self._repeated_mismatches.add(identity)
-                self._possibly_stored.add(identity)
-                ambiguous.add(identity)
-            if identity in self._possibly_stored and self._may_leave_pending(leaf):
                 ambiguous.add(identity)
         return ambiguous
 
-    def _may_leave_pending(self, leaf: ResultLeaf) -> bool:
-        """Returns whether an earlier confirmation can remain pending despite `leaf` of the latest block."""
-        if leaf.outcome != "outside_window":
-            return leaf.outcome in ("suspended", "outside_limits")
-        hold_block_count = math.ceil(_EXPIRY_HOLD_MS / self._chain.parameters["block_interval_ms"])
-        hold_end_height = self._outage_height + max(hold_block_count, _MIN_HOLD_BLOCK_COUNT)
-        # Each expiry is a final result, and its leaf precedes those of the batches.
-        max_expiry_count = min(self._header["trade_count"], leaf.leaf_index)
-        return bool(self._header["height"] < hold_end_height or max_expiry_count >= _MAX_EXPIRIES_PER_BLOCK)
-
     def _schedule_retries(self, has_progress: bool) -> None:
         """While blocks execute some batches, the others are assumed to be queued and are not sent again."""
-        for batch in self._batches:
-            if batch.signed and self._header["slot"] >= batch.signed.expiry_slot:
+        for batch in list(self._batches):
+            if not batch.may_execute_after(self._header["slot"]):
+                self._batches.remove(batch)
+                self._queue_trades(batch.packed.trades)
+            elif batch.signed and self._header["slot"] >= batch.signed.expiry_slot:
                 batch.signed = batch.producer = None
             elif batch.producer and not has_progress and self._header["height"] >= batch.resend_height:
                 self._router.avoid_producer(batch.producer)
+                batch.refusing_producers.add(batch.producer)
                 batch.producer = None
+        if self._over_quota and not self._batches:
+            self._retry_over_quota()
 
-    def _resolve_duplicates(self, deadline: float) -> None:
-        for height, leaf_indexes in list(self._duplicates.items()):
-            while leaf_indexes:
-                chunk = sorted(leaf_indexes)[:_MAX_LEAF_INDEXES]
-                for result in self._reader.get_results(height, chunk, deadline, self._parse_trade):
-                    self._resolve_final(result)
-                leaf_indexes.difference_update(chunk)
-            del self._duplicates[height]
+    def _retry_over_quota(self) -> None:
+        """Confirms the trades that got `quota_exceeded` again, for as long as the other trades keep becoming final."""
+        has_pending = len(self._unresolved) > len(self._over_quota)
+        if self._has_released_quota:
+            self._queue_trades(self._over_quota)
+        elif has_pending and self._chain.get_slot_time_s(self._header["slot"]) < self._quota_deadline_s:
+            return
+        else:
+            for trade in self._over_quota:
+                self._resolve_outcome(trade, "quota_exceeded")
+        self._over_quota = []
+        self._has_released_quota = False
+
+    def _resolve_duplicates(self, height: int, trades: dict[int, Trade], deadline: float) -> None:
+        """`trades` maps the `leaf_index` of each original result to its trade."""
+        try:
+            results = self._reader.get_results(height, sorted(trades), deadline, self._parse_trade)
+        except KeyRefusedError:
+            raise
+        except AccessDeniedError:
+            # A party has since revoked this agent. The ledger now gives its trades `unauthorised`.
+            self._queue_trades(list(trades.values()))
+            return
+        for result in results:
+            self._resolve_final(result)
+
+    def _resolve_outcome(self, trade: Trade, outcome: str) -> None:
+        if trade.identity in self._unresolved:
+            self._resolutions[trade.identity] = Resolution(trade, outcome)
+            if outcome != "pending":
+                del self._unresolved[trade.identity]
 
     def _resolve_final(self, result: FinalResult) -> None:
         identity = result.trade.identity

@@ -12,10 +12,12 @@ from hinterland.encoding import (
     PRICE_SCALE,
     QUANTITY_SCALE,
     QUARTER_HOUR,
+    UNIX_EPOCH,
     Json,
     convert_to_units,
     count_intervals,
     encode_name,
+    encode_quarter_hour,
     encode_string,
     encode_varint,
     encode_zigzag,
@@ -23,7 +25,7 @@ from hinterland.encoding import (
     parse_time,
     require_type,
 )
-from hinterland.errors import InvalidTradeError, require_equal
+from hinterland.errors import InvalidTradeError, InvalidValueError, require_equal
 from hinterland.merkle import hash_keyed
 
 Identity = tuple[str, str, str]
@@ -41,6 +43,12 @@ _JSON_FIELDS = {
 }
 _DELIVERY = struct.Struct("<IB")
 _TERMS = struct.Struct("<IBqq")
+_MAX_QUARTER_HOUR = (datetime.max.replace(tzinfo=UTC) - UNIX_EPOCH) // QUARTER_HOUR
+
+
+def validate_trade_id(trade_id: str) -> None:
+    if not _TRADE_ID.fullmatch(require_type(trade_id, str)):
+        raise InvalidValueError("expected 1 to 100 characters and no control character in trade_id")
 
 
 @lru_cache(maxsize=4096)
@@ -67,8 +75,7 @@ class Trade:
     def __post_init__(self) -> None:
         field_name = "trade_id"
         try:
-            if not _TRADE_ID.fullmatch(require_type(self.trade_id, str)):
-                raise ValueError("expected 1 to 100 characters and no control character")
+            validate_trade_id(self.trade_id)
             for field_name in ("buyer", "seller", "zone"):
                 encode_name(getattr(self, field_name))
             field_name = "delivery_start"
@@ -93,16 +100,22 @@ class Trade:
 
     @classmethod
     def from_json(cls, value: Json) -> Self:
-        require_equal("the set of trade fields", require_type(value, dict).keys(), _JSON_FIELDS)
+        try:
+            require_equal("the set of trade fields", require_type(value, dict).keys(), _JSON_FIELDS)
+            delivery_start = parse_time(value["delivery_start"])
+            quantity_mwh = parse_decimal(value["quantity_mwh"])
+            price_per_mwh = parse_decimal(value["price_per_mwh"])
+        except ValueError as error:
+            raise InvalidTradeError(f"invalid trade: {error}") from None
         return cls(
             trade_id=value["trade_id"],
             buyer=value["buyer"],
             seller=value["seller"],
             zone=value["zone"],
-            delivery_start=parse_time(value["delivery_start"]),
+            delivery_start=delivery_start,
             duration_min=value["duration_min"],
-            quantity_mwh=parse_decimal(value["quantity_mwh"]),
-            price_per_mwh=parse_decimal(value["price_per_mwh"]),
+            quantity_mwh=quantity_mwh,
+            price_per_mwh=price_per_mwh,
         )
 
     def to_json(self) -> dict[str, Json]:
@@ -136,3 +149,12 @@ class Trade:
         quarter_hour, duration_min, quantity, price = _TERMS.unpack(self._terms)
         parts += _DELIVERY.pack(quarter_hour, duration_min), encode_zigzag(quantity), encode_zigzag(price)
         return b"".join(parts)
+
+
+def parse_far_trade(value: Json) -> Trade:
+    """Parses a refused trade whose delivery may be beyond `datetime`. That field is capped, and the digest is exact."""
+    encoded_start = encode_quarter_hour(value["delivery_start"])
+    capped_start = UNIX_EPOCH + min(int.from_bytes(encoded_start, "little"), _MAX_QUARTER_HOUR) * QUARTER_HOUR
+    trade = Trade.from_json(value | {"delivery_start": capped_start.isoformat()})
+    object.__setattr__(trade, "_terms", encoded_start + trade._terms[len(encoded_start) :])
+    return trade

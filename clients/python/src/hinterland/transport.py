@@ -4,12 +4,12 @@ import json
 import ssl
 import time
 from collections.abc import Callable, Mapping
-from urllib.parse import urlencode
+from urllib.parse import urlencode, urlsplit
 
 import httpcore
 
 from hinterland.chain import Chain
-from hinterland.connections import create_pool, thread_state
+from hinterland.connections import ProcessPools, thread_state
 from hinterland.encoding import Json
 from hinterland.limits import MAX_SMALL_BODY_BYTES
 from hinterland.signing import Signer
@@ -19,20 +19,24 @@ LimitExtension = Callable[[bytearray], int]
 
 TOKEN_LIFETIME_S = 300
 _CONNECT_TIMEOUT_S = 1
-# The limit on the wait for the header, and for each part of the body. A node waits up to 2 s for `min_height`.
+# The limit on the wait for the header, and for each progress of the body. A node waits up to 2 s for `min_height`.
 _READ_TIMEOUT_S = 4
-_SEND_TIMEOUT_S = 1
-# The limit on a body that may exceed `MAX_SMALL_BODY_BYTES`.
-_LONG_BODY_TIMEOUT_S = 60
+# A client learns from these routes whether a node has been removed.
+_PUBLIC_PATHS = ("/v1/status", "/v1/blocks/", "/v1/epochs")
 _HTTP_ERRORS = (httpcore.TimeoutException, httpcore.NetworkError, httpcore.ProtocolError, httpcore.UnsupportedProtocol)
 
 
 class NodeError(Exception):
     """One node failed or returned an error. `code` is the API's error code, if there is one."""
 
-    def __init__(self, message: str, code: str | None = None) -> None:
+    def __init__(self, message: str, code: str | None = None, height: int | None = None) -> None:
         super().__init__(message)
         self.code = code
+        self.height = height
+
+
+class NodeTimeoutError(NodeError):
+    """A request made no progress in time."""
 
 
 # A response is untrusted JSON, so accessing it can raise any of these.
@@ -46,10 +50,16 @@ class Transport:
         self._chain = chain
         self._signer = signer
         self._endpoints = endpoints
-        self._http = create_pool(ssl_context)
+        self._pools = ProcessPools(ssl_context)
+        self.clock_offset_s = 0.0
+        """The validators' time minus the local time."""
 
     def close(self) -> None:
-        self._http.close()
+        self._pools.get_pool().close()
+
+    def get_time_s(self) -> float:
+        """Returns the validators' Unix time."""
+        return time.time() + self.clock_offset_s
 
     def request_json(
         self,
@@ -61,27 +71,43 @@ class Transport:
         body: Json = None,
         **query: int | str,
     ) -> Json:
-        """Sends an authenticated GET, or a POST if `body` is given."""
-        token = self._signer.create_token(self._chain, int((time.time() + TOKEN_LIFETIME_S) * 1000))
-        headers = {"Authorization": f"Bearer {token}"}
+        """Sends a GET, or a POST if `body` is given.
+
+        A token works on every node, so none goes to a removed node or a public route.
+        """
+        headers = {}
+        if node not in self._chain.node_sets[-1].nodes:
+            raise NodeError("the node has been removed")
+        if not path.startswith(_PUBLIC_PATHS):
+            token = self._signer.create_token(self._chain, int((self.get_time_s() + TOKEN_LIFETIME_S) * 1000))
+            headers["Authorization"] = f"Bearer {token}"
         content = None if body is None else json.dumps(body).encode()
         if content:
             headers["Content-Type"] = "application/json"
         target = f"{path}?{urlencode(query)}" if query else path
-        return self._send_request(node, target, headers, content, _READ_TIMEOUT_S, max_bytes, extend_limit)
+        return self._send_request(
+            self.get_url(node) + target, headers, content, _READ_TIMEOUT_S, max_bytes, extend_limit
+        )
 
-    def send_batch(self, node: str, body: bytes) -> None:
+    def fetch_public_json(self, url: str, max_bytes: int) -> Json:
+        return self._send_request(url, {}, None, _READ_TIMEOUT_S, max_bytes)
+
+    def send_batch(self, node: str, body: bytes, timeout_s: float) -> None:
         headers = {"Content-Type": "application/octet-stream"}
-        self._send_request(node, "/v1/batches", headers, body, _SEND_TIMEOUT_S, MAX_SMALL_BODY_BYTES)
+        self._send_request(f"{self.get_url(node)}/v1/batches", headers, body, timeout_s, MAX_SMALL_BODY_BYTES)
 
-    def _get_url(self, node: str) -> str:
+    def get_url(self, node: str) -> str:
         urls = (node_set.nodes[node]["api_url"] for node_set in self._chain.node_sets[::-1] if node in node_set.nodes)
         return (self._endpoints.get(node) or next(urls)).rstrip("/")
 
+    def list_urls(self) -> list[str]:
+        """Returns the distinct URLs of the nodes of all known epochs, starting with the latest."""
+        entries = (entry for node_set in self._chain.node_sets[::-1] for entry in node_set.nodes.items())
+        return list(dict.fromkeys((self._endpoints.get(name) or node["api_url"]).rstrip("/") for name, node in entries))
+
     def _send_request(
         self,
-        node: str,
-        target: str,
+        url: str,
         headers: dict[str, str],
         body: bytes | None,
         timeout_s: float,
@@ -89,36 +115,45 @@ class Transport:
         extend_limit: LimitExtension | None = None,
     ) -> Json:
         method = "GET" if body is None else "POST"
-        url = self._get_url(node) + target
-        extensions = {"timeout": {"connect": _CONNECT_TIMEOUT_S, "read": timeout_s, "write": timeout_s}}
+        # The default of httpcore lacks the brackets of an IPv6 literal.
+        header_list = [("Host", urlsplit(url).netloc.rpartition("@")[2]), *headers.items()]
+        extensions = {"timeout": {"connect": _CONNECT_TIMEOUT_S, "write": timeout_s}}
         exchange = thread_state.exchange
+        if exchange.is_cancelled:
+            raise NodeTimeoutError("no response before the timeout")
         content = bytearray()
-        # `extend_limit` sends requests while this one is open.
-        outer_state = exchange.deadline, exchange.blocked_since
-        exchange.blocked_since = time.monotonic()
-        exchange.deadline = exchange.blocked_since + timeout_s
+        pool = self._pools.get_pool()
+        exchange.start_timer(timeout_s)
         try:
-            with self._http.stream(
-                method, url, headers=list(headers.items()), content=body, extensions=extensions
-            ) as response:
+            with pool.stream(method, url, headers=header_list, content=body, extensions=extensions) as response:
                 is_success = 200 <= response.status < 300
                 if not is_success:
                     max_bytes = MAX_SMALL_BODY_BYTES
                     extend_limit = None
-                is_long = max_bytes > MAX_SMALL_BODY_BYTES or extend_limit
-                exchange.deadline = time.monotonic() + (_LONG_BODY_TIMEOUT_S if is_long else timeout_s)
+                exchange.start_timer(timeout_s)
                 for chunk in response.iter_stream():
                     content += chunk
+                    exchange.record_body_bytes(len(chunk))
                     if len(content) > max_bytes and extend_limit:
                         max_bytes = extend_limit(content)
                         extend_limit = None
+                        # The requests of `extend_limit` have used the same exchange.
+                        exchange.start_timer(timeout_s)
                     if len(content) > max_bytes:
                         raise NodeError(f"the response exceeds {max_bytes} bytes")
         except _HTTP_ERRORS as error:
-            raise NodeError(f"{type(error).__name__}: {error}") from error
+            error_type = NodeTimeoutError if isinstance(error, httpcore.TimeoutException) else NodeError
+            raise error_type(f"{type(error).__name__}: {error}") from error
         finally:
-            exchange.deadline, exchange.blocked_since = outer_state
-        value = json.loads(content)
+            exchange.blocked_since = None
         if not is_success:
-            raise NodeError(f"status {response.status}, {value['code']}: {value['message']}", value["code"])
-        return value
+            raise _parse_error(response.status, content)
+        return json.loads(content)
+
+
+def _parse_error(status: int, content: bytearray) -> NodeError:
+    try:
+        value = json.loads(content)
+        return NodeError(f"status {status}, {value['code']}: {value['message']}", value["code"], value.get("height"))
+    except NODE_ERRORS:
+        return NodeError(f"status {status}: {bytes(content[:200])!r}")

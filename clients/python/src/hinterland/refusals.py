@@ -1,0 +1,152 @@
+"""Checks the refusals that the ledger also gives to a trade that is pending or final.
+
+It refuses a suspension, a limit and a closed gate before it looks at the signer's pending confirmation, and it drops a
+final result 1 h after the gate has closed.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+from hinterland.chain import Chain
+from hinterland.encoding import Json
+from hinterland.read_queue import ReadQueue
+from hinterland.reader import Reader, is_retained
+from hinterland.results import Confirmation, FinalResult, ResultLeaf
+from hinterland.trade import Trade
+
+# More trades are checked together, in the open items or the feed.
+_MAX_LOOKUP_COUNT = 20
+_SCAN_BLOCK_COUNT = 200
+_DAY_S = 86_400
+
+
+@dataclass
+class RefusalChecker:
+    chain: Chain
+    signer_name: str
+    reader: Reader
+    reads: ReadQueue
+    resolve_outcome: Callable[[Trade, str], None]
+    resolve_final: Callable[[FinalResult], None]
+    held_refusals: list[tuple[int, list[ResultLeaf]]] = field(default_factory=list)
+    """Refusals whose trades were not pending at some height up to the given one, so the feed may have their results."""
+
+    def add_refusals(self, leaves: list[ResultLeaf], header: Json, *, may_be_pending: bool) -> None:
+        """`leaves` are from the block of `header`."""
+        own_leaves: list[ResultLeaf] = []
+        other_leaves: list[ResultLeaf] = []
+        for leaf in leaves:
+            is_party = self.signer_name in (leaf.trade.buyer, leaf.trade.seller)
+            (own_leaves if is_party and may_be_pending else other_leaves).append(leaf)
+        self._accept_refusals(other_leaves, header)
+        for group in [own_leaves] if len(own_leaves) > _MAX_LOOKUP_COUNT else [[leaf] for leaf in own_leaves]:
+            self.reads.add_read(partial(self._check_pending, group), header["height"])
+
+    def release_refusals(self, header: Json) -> None:
+        """`header` is the latest that the submission has applied."""
+        while self.held_refusals and self.held_refusals[0][0] <= header["height"]:
+            self._accept_refusals(self.held_refusals.pop(0)[1], header)
+
+    def _check_pending(self, leaves: list[ResultLeaf], deadline: float) -> None:
+        if len(leaves) == 1:
+            pending = {self.reader.find_pending(leaves[0].trade.identity, deadline)}
+        else:
+            items = self.reader.list_open_items(self.signer_name, deadline)
+            pending = {Confirmation(item.submitter, item.trade) for item in items}
+        refusals = []
+        for leaf in leaves:
+            if Confirmation(self.signer_name, leaf.trade) in pending:
+                self.resolve_outcome(leaf.trade, "pending")
+            else:
+                refusals.append(leaf)
+        if refusals:
+            self.held_refusals.append((self.reader.synchronize_height(deadline), refusals))
+
+    def _accept_refusals(self, leaves: list[ResultLeaf], header: Json) -> None:
+        old_trades = []
+        for leaf in leaves:
+            if leaf.outcome == "outside_window" and self._may_have_dropped_result(leaf.trade, header):
+                old_trades.append(leaf.trade)
+            else:
+                self.resolve_outcome(leaf.trade, leaf.outcome)
+        if not old_trades:
+            return
+        scan = _FeedScan(self, header)
+        if self._has_archives() or len(old_trades) <= _MAX_LOOKUP_COUNT:
+            for trade in old_trades:
+                self.reads.add_read(partial(self._find_original, trade, scan), height=1)
+        else:
+            scan.add_trades(old_trades)
+
+    def _may_have_dropped_result(self, trade: Trade, header: Json) -> bool:
+        # A gate can be extended until a day after the delivery.
+        was_open = trade.delivery_start.timestamp() + _DAY_S >= self.chain.get_slot_time_s(0)
+        return was_open and not is_retained(self.chain, trade, self.chain.get_slot_time_s(header["slot"]))
+
+    def _has_archives(self) -> bool:
+        return bool(self.chain.node_sets[-1].list_names("archive"))
+
+    def _find_original(self, trade: Trade, scan: "_FeedScan", deadline: float) -> None:
+        has_archives = self._has_archives()
+        status = self.reader.find_trade(trade.identity, deadline)
+        if status.result and status.result.trade == trade:
+            if status.result.outcome == "withdrawn" and status.result.submitter != self.signer_name:
+                self.resolve_outcome(trade, "conflict")
+            else:
+                self.resolve_final(status.result)
+        elif status.status == "unknown" and has_archives:
+            self.resolve_outcome(trade, "outside_window")
+        else:
+            scan.add_trades([trade])
+
+
+class _FeedScan:
+    """Searches the signer's feed for the final results of trades, backward from `header`."""
+
+    def __init__(self, checker: RefusalChecker, header: Json) -> None:
+        self._checker = checker
+        self._header = header
+        self._trades: set[Trade] = set()
+        # The heights that remain, without `_end_height`.
+        self._first_height = self._end_height = header["height"]
+        self._next_height: int | None = None
+
+    def add_trades(self, trades: list[Trade]) -> None:
+        chain = self._checker.chain
+        if not self._trades:
+            self._checker.reads.add_read(self._scan_blocks)
+        self._trades.update(trades)
+        horizon_s = chain.parameters["delivery_horizon_days"] * _DAY_S
+        opened_at_s = min(trade.delivery_start for trade in trades).timestamp() - horizon_s
+        age_ms = (chain.get_slot_time_s(self._header["slot"]) - opened_at_s) * 1000
+        # A slot has at most one block.
+        block_count = math.ceil(age_ms / chain.parameters["block_interval_ms"])
+        self._end_height = self._header["height"]
+        self._next_height = None
+        self._first_height = min(self._first_height, self._end_height - block_count)
+
+    def _scan_blocks(self, deadline: float) -> None:
+        checker = self._checker
+        first_height = max(self._first_height, checker.reader.admission_heights[checker.signer_name] + 1)
+        start_height = max(first_height, self._end_height - _SCAN_BLOCK_COUNT)
+        height = self._next_height or start_height
+        while height < self._end_height:
+            page = checker.reader.get_feed_page(
+                checker.signer_name, height, deadline, max_block_count=self._end_height - height
+            )
+            height += len(page)
+            for result in (result for block, _ in page for result in block.list_final_results()):
+                if result.trade in self._trades:
+                    self._trades.remove(result.trade)
+                    checker.resolve_final(result)
+            # A repetition after a failure skips this page.
+            self._next_height = height
+        self._end_height = start_height
+        self._next_height = None
+        if self._trades and start_height > first_height:
+            checker.reads.add_read(self._scan_blocks)
+            return
+        while self._trades:
+            checker.resolve_outcome(self._trades.pop(), "outside_window")
