@@ -14,7 +14,7 @@ const fn ms(milliseconds: u64) -> Duration {
 pub struct Timing {
     /// δ.
     pub network_delay: Duration,
-    /// 50 ms.
+    /// 50 ms. It grows with δ up to 250 ms, so that heartbeats do not saturate a leader that shares a core.
     pub heartbeat_interval: Duration,
     /// 250 ms without a heartbeat mark a leader or producer as dead.
     pub heartbeat_timeout: Duration,
@@ -96,7 +96,7 @@ impl Timing {
         let announcement_delay = (parameters.block_interval() / 50).min(ms(10));
         let mut timing = Self {
             network_delay: delay,
-            heartbeat_interval: ms(50),
+            heartbeat_interval: margin.min(ms(250)),
             heartbeat_timeout: 2 * margin + ms(150),
             resend_interval: 2 * margin + ms(150),
             producer_timeout: parameters.get_producer_timeout(),

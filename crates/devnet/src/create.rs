@@ -26,9 +26,9 @@ use crate::{AUDITOR_NAME, Devnet, DevnetNode, Placement};
 /// The number of nodes that can share a core with the default `network_delay_ms`.
 const MAX_NODES_PER_CORE: u32 = 32;
 /// About the CPU time that a node takes for one round: it verifies a certificate, signs and syncs.
-const ROUND_TIME_PER_NODE: Duration = Duration::from_millis(6);
-/// Twice the CPU time that a node takes to start, connect and recover.
-const START_TIME_PER_NODE: Duration = Duration::from_millis(220);
+const ROUND_TIME_PER_NODE: Duration = Duration::from_millis(15);
+/// Above the CPU time that a node takes to start, connect and recover.
+const START_TIME_PER_NODE: Duration = Duration::from_millis(400);
 const MAX_NETWORK_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Clone)]

@@ -17,9 +17,10 @@ use crate::error::ConnectionError;
 use crate::tls::{Identity, PinnedKeys};
 use crate::{Lane, Lanes, NetworkConfig, epoch_query, socket};
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
-/// The number of one-way network delays that is added to `HANDSHAKE_TIMEOUT`.
-const DELAY_ALLOWANCE: u32 = 8;
+const MIN_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The handshake timeout in one-way network delays: 3.4 s by default. The delay includes the wait for
+/// a core, and a starting node that abandons its handshakes for lack of CPU only has to repeat them.
+const HANDSHAKE_DELAY_COUNT: u32 = 68;
 /// rustls reads 4 KiB per system call. This holds a whole frame of the stream lane.
 const STREAM_READ_BUFFER_BYTES: usize = 16 * 1024;
 /// The least capacity of a `BufReader`. Every read bypasses it, so it never holds a byte.
@@ -164,7 +165,8 @@ impl Endpoint {
         &self,
         handshake: impl Future<Output = Result<T, ConnectionError>>,
     ) -> Result<T, ConnectionError> {
-        timeout(HANDSHAKE_TIMEOUT + DELAY_ALLOWANCE * self.get_network_delay(), handshake).await?
+        let limit = MIN_HANDSHAKE_TIMEOUT.max(HANDSHAKE_DELAY_COUNT * self.get_network_delay());
+        timeout(limit, handshake).await?
     }
 
     async fn write_hello(
