@@ -16,23 +16,26 @@ pub struct FeedCursor {
     pub block_id: Option<BlockId>,
 }
 
-/// The chain has another block at the height of `cursor`.
+/// The chain has another block at the height of `cursor`, or has not reached that height.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "the chain does not contain the block of cursor {cursor}: it has block {block_id} at that \
+    "the chain does not contain the block of cursor {cursor}: it has {} at that \
      height. The network was restored from an earlier backup, or the cursor is from another \
-     chain. Continue from the latest earlier cursor that is accepted, and undo the events after it"
+     chain. Continue from the latest earlier cursor that is accepted, and undo the events after it",
+    block_id.map_or("no block".into(), |block_id| format!("block {block_id}"))
 )]
 pub struct CursorMismatch {
     pub cursor: FeedCursor,
-    pub block_id: BlockId,
+    pub block_id: Option<BlockId>,
 }
 
 impl FeedCursor {
     /// Compares the cursor with `block_id`, which is that of the final block at its height.
     pub fn check_block(self, block_id: BlockId) -> Result<(), CursorMismatch> {
         match self.block_id {
-            Some(own_id) if own_id != block_id => Err(CursorMismatch { cursor: self, block_id }),
+            Some(own_id) if own_id != block_id => {
+                Err(CursorMismatch { cursor: self, block_id: Some(block_id) })
+            }
             _ => Ok(()),
         }
     }

@@ -44,25 +44,29 @@ impl<'a> MismatchReporter<'a> {
         }
     }
 
-    /// Explains `trades`, whose outcome is `pending` or `mismatch`.
-    pub async fn report_unsettled(&mut self, trades: Vec<&Trade>) {
+    /// Explains `trades`, whose outcome is `pending` or `mismatch`. Returns those in whose place the
+    /// member has other terms pending, since the feed does not show a replacement by another process.
+    pub async fn report_unsettled<'t>(&mut self, trades: Vec<&'t Trade>) -> HashSet<&'t Trade> {
+        let mut replaced = HashSet::new();
         if trades.is_empty() {
-            return;
+            return replaced;
         }
         let Ok(Ok(items)) =
             timeout(LAST_READ_TIMEOUT, self.reader.list_open_items(self.name)).await
         else {
-            return eprintln!(
-                "warning: no node listed the open items; run `hinterland open-items`"
-            );
+            eprintln!("warning: no node listed the open items; run `hinterland open-items`");
+            return replaced;
         };
         let items: HashMap<_, _> =
             items.iter().map(|item| (item.trade.to_identity(), item)).collect();
         for trade in trades {
             if let Some(item) = items.get(&trade.to_identity()) {
                 self.print_explanation(trade, item);
+                replaced
+                    .extend((item.submitter == self.name && item.trade != *trade).then_some(trade));
             }
         }
+        replaced
     }
 
     fn print_explanation(&mut self, submitted: &Trade, item: &OpenItem) {

@@ -1,16 +1,20 @@
 //! Blocking reads from a chain's nodes, as one member.
 
+use std::collections::{HashMap, HashSet};
 use std::io::{self, BufRead, BufReader, Cursor, Read};
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
-use hinterland_client::{ChainReader, Credentials, Download};
+use anyhow::{Result, anyhow, bail};
+use hinterland_api_types::ErrorCode;
+use hinterland_client::{ChainReader, Credentials, Download, ReadError, ReadErrorKind};
 use hinterland_types::{Chain, Height, Name, NodeId};
 use tokio::runtime::Runtime;
 
 use crate::commands::UsageError;
 use crate::identity::{ConnectionArgs, Identity, IdentityArgs};
+
+const ROUND_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct SessionArgs {
@@ -18,6 +22,9 @@ pub struct SessionArgs {
     identity: IdentityArgs,
     #[command(flatten)]
     connection: ConnectionArgs,
+    /// Reads at or above this height even if the current height is unknown, as in a stall
+    #[arg(long, value_name = "HEIGHT")]
+    min_height: Option<u64>,
 }
 
 pub struct Session {
@@ -26,10 +33,27 @@ pub struct Session {
     pub reader: ChainReader,
     pub runtime: Runtime,
     pub timeout: Duration,
+    /// A download that continues from a later height has a new path, which shows progress.
+    download_paths: Mutex<HashSet<String>>,
 }
 
 impl SessionArgs {
+    /// Fails unless the verified height and the directory are current, or at `--min-height`.
     pub fn open(&self) -> Result<Session> {
+        let session = self.connect()?;
+        if self.min_height.is_some() || !session.reader.has_min_height() {
+            session.runtime.block_on(session.reader.refresh_directory()).map_err(
+                |error| match self.min_height {
+                    Some(_) => anyhow!(error),
+                    None => anyhow!("{error}. With --min-height, older state is accepted"),
+                },
+            )?;
+        }
+        Ok(session)
+    }
+
+    /// Succeeds in a stall too, so the verified height and the directory may be old.
+    pub fn connect(&self) -> Result<Session> {
         let Identity { chain, name, key } = self.identity.load()?;
         let options = self.connection.create_options()?;
         let timeout = self.connection.timeout();
@@ -37,7 +61,10 @@ impl SessionArgs {
         let credentials = Credentials::Key { name, key };
         let reader =
             runtime.block_on(ChainReader::connect(chain.clone(), credentials, &options))?;
-        Ok(Session { chain, name, reader, runtime, timeout })
+        if let Some(min_height) = self.min_height {
+            reader.set_min_height(Height(min_height));
+        }
+        Ok(Session { chain, name, reader, runtime, timeout, download_paths: Mutex::default() })
     }
 }
 
@@ -64,7 +91,12 @@ impl Session {
         Ok(participant.unwrap_or(self.name))
     }
 
+    fn lock_download_paths(&self) -> MutexGuard<'_, HashSet<String>> {
+        self.download_paths.lock().expect("no holder of download_paths panics")
+    }
+
     pub fn download(&self, node: NodeId, path: &str) -> Result<impl BufRead> {
+        self.lock_download_paths().insert(path.to_owned());
         let request = self.reader.start_download(node, path, self.timeout);
         let download = self.runtime.block_on(request)?;
         Ok(BufReader::new(BodyReader {
@@ -75,22 +107,57 @@ impl Session {
     }
 
     /// Calls `attempt` with one responsive node after another until it succeeds. A local I/O error ends the
-    /// search, because another node would not cure it.
+    /// search, because another node would not cure it. Unavailable nodes are tried again until the timeout passes without progress.
     pub fn try_nodes<T>(&self, mut attempt: impl FnMut(NodeId) -> Result<T>) -> Result<T> {
         let is_local = |error: &io::Error| error.raw_os_error().is_some();
-        let mut nodes = self.reader.list_history_nodes();
-        let node_count = nodes.len();
-        while let Some(node) = self.runtime.block_on(self.reader.find_responsive_node(&nodes)) {
-            nodes.retain(|&other| other != node);
-            match attempt(node) {
-                Err(error) if !error.downcast_ref().is_some_and(is_local) => {
-                    eprintln!("warning: {node}: {error:#}");
+        let mut faulty_nodes = HashSet::new();
+        let mut warnings = HashSet::new();
+        let mut deadlines = HashMap::new();
+        loop {
+            let mut nodes = self.reader.list_history_nodes();
+            let node_count = nodes.len();
+            nodes.retain(|node| !faulty_nodes.contains(node));
+            while let Some(node) = self.runtime.block_on(self.reader.find_responsive_node(&nodes)) {
+                nodes.retain(|&other| other != node);
+                let error = match attempt(node) {
+                    Err(error) if !error.downcast_ref().is_some_and(is_local) => error,
+                    result => return result,
+                };
+                faulty_nodes.extend((!is_unavailable(&error)).then_some(node));
+                let warning = format!("warning: {node}: {error:#}");
+                if warnings.insert(warning.clone()) {
+                    eprintln!("{warning}");
                 }
-                result => return result,
             }
+            let path_count = self.lock_download_paths().len();
+            let deadline = *deadlines.entry(path_count).or_insert(Instant::now() + self.timeout);
+            if faulty_nodes.len() >= node_count || Instant::now() >= deadline {
+                bail!("none of the {node_count} nodes gave a verified answer");
+            }
+            std::thread::sleep(ROUND_DELAY);
+            self.runtime.block_on(self.reader.refresh_epochs(ROUND_DELAY));
         }
-        bail!("none of the {node_count} nodes gave a verified answer")
     }
+}
+
+fn is_unavailable(error: &anyhow::Error) -> bool {
+    error.chain().any(|cause| {
+        let wrapped = cause.downcast_ref::<io::Error>().and_then(|e| e.get_ref()?.downcast_ref());
+        let error: Option<&ReadError> = cause.downcast_ref().or(wrapped);
+        error.is_some_and(|error| error.kind == ReadErrorKind::Unavailable)
+    })
+}
+
+/// Lets `--follow` continue after `error`, unless every retry would be refused too.
+pub fn warn_unless_refused(error: ReadError) -> Result<()> {
+    match error.kind {
+        ReadErrorKind::Refused(ErrorCode::Unauthenticated) => {
+            bail!("the nodes refuse the key, as they do once it is rotated: {error}")
+        }
+        ReadErrorKind::Refused(_) => bail!(error),
+        _ => eprintln!("warning: {error}"),
+    }
+    Ok(())
 }
 
 struct BodyReader<'a> {

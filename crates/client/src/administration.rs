@@ -30,9 +30,14 @@ impl ChainReader {
         let reader = Self::new_unchecked(chain, credentials, options)?;
         match *reader.credentials() {
             Credentials::Anonymous => {}
-            Credentials::Token(_) => drop(reader.refresh_directory().await?),
+            Credentials::Token(_) => {
+                drop(reader.fetch_directory(reader.refresh_height().await).await?)
+            }
             Credentials::Key { name, .. } => {
-                if !reader.is_key_valid(reader.select_min_height().await?).await? {
+                // A stall must not prevent writes, so only a refusal needs the current height.
+                if !reader.is_key_valid(reader.refresh_height().await).await?
+                    && !reader.is_key_valid(reader.select_min_height().await?).await?
+                {
                     return Err(match reader.get_directory().find_member_key(name) {
                         Some(_) => ConfigError::WrongKey { name },
                         None => ConfigError::UnknownMember { name },

@@ -103,6 +103,17 @@ impl Client {
         let _ = self.0.is_ready.clone().wait_for(|&is_ready| is_ready).await;
     }
 
+    /// Returns `KeyRotated` or `ChainRestored` once the client has stopped. Its unresolved
+    /// submissions then get no further update, and one that was pending may no longer be.
+    pub async fn wait_until_stopped(&self) -> SubmitError {
+        let _ = self.0.is_ready.clone().wait_for(|_| false).await;
+        match self.0.inbox.find_stop_cause() {
+            Some(cause) => cause,
+            // The runtime is shutting down.
+            None => std::future::pending().await,
+        }
+    }
+
     /// Checks and queues `trade` without blocking. Dropping the future does not cancel the trade.
     pub fn submit(&self, trade: Trade) -> Result<Submission, SubmitError> {
         self.submit_with_intent(trade, Intent::Confirm)
@@ -148,7 +159,9 @@ impl Client {
         let reserve = |used| Some(used + byte_count).filter(|&total| total <= max_queued_bytes);
         let reserved =
             inbox.queued_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, reserve);
-        reserved.map_err(|_| SubmitError::QueueFull { max_queued_bytes })?;
+        reserved.map_err(|_| {
+            inbox.find_stop_cause().unwrap_or(SubmitError::QueueFull { max_queued_bytes })
+        })?;
         inbox.push_trade(queued)
     }
 }

@@ -26,7 +26,7 @@ use crate::delivery::{Delivery, QueuedTrade};
 use crate::router::{OpenRequest, Reply, Router, SMALL_BATCH_CONFIRMATIONS, Target};
 use crate::schedule::Schedule;
 use crate::session::Session;
-use crate::tracker::{Duplicate, EntryKey, Tracker};
+use crate::tracker::{EntryKey, Tracker};
 
 pub(crate) type RequestId = u64;
 
@@ -36,6 +36,7 @@ pub(crate) struct Request {
     pub producer: ProducerIndex,
     /// The encoded batch.
     pub body: Bytes,
+    pub max_duration: Duration,
 }
 
 struct SignedBatch {
@@ -59,7 +60,7 @@ pub(crate) struct Dispatcher {
     key: SigningKey,
     pub session: Arc<Session>,
     max_batch_size: usize,
-    tracker: Tracker,
+    pub tracker: Tracker,
     pub router: Router,
     schedule: Schedule,
     /// Nothing is signed before the first block of the feed. That block was final before any batch
@@ -186,13 +187,13 @@ impl Dispatcher {
         }
     }
 
-    /// Processes the next block of the feed. Returns the duplicates, whose originals are needed.
+    /// Processes the next block of the feed.
     pub fn handle_block(
         &mut self,
         now: Now,
         block: &Arc<VerifiedResults>,
         delivery: &mut Delivery,
-    ) -> Vec<Duplicate> {
+    ) {
         self.has_feed = true;
         let header = block.header();
         self.awaited_slot = Some(header.slot.next());
@@ -239,8 +240,7 @@ impl Dispatcher {
         self.tracker.restore_unsigned(&expired);
         self.is_flushing |= !expired.is_empty();
         self.queue_omitted_batches(now, header, last_executed, suspects);
-        self.tracker.observe_header(&self.chain, header);
-        self.tracker.apply_block(block, &executed, follows_foreign_batch, delivery)
+        self.tracker.apply_block(block, &executed, follows_foreign_batch, delivery);
     }
 
     /// Signs a batch only when it can leave, so that a backlog neither expires nor fragments.
@@ -296,8 +296,9 @@ impl Dispatcher {
         let batch = self.batches.get_mut(&batch_sequence).expect("the batch exists");
         batch.recipients.push(producer);
         let request = self.router.open_request(now, producer, batch.keys.len(), target.is_busy);
+        let max_duration = request.max_duration;
         self.requests.insert(id, (batch_sequence, request));
-        Request { id, producer, body: batch.body.clone() }
+        Request { id, producer, body: batch.body.clone(), max_duration }
     }
 
     fn allocate_sequence(&mut self) -> u64 {

@@ -17,14 +17,13 @@ use crate::feed::Feed;
 use crate::limits::MAX_SMALL_BODY_BYTES;
 use crate::originals::OriginalFetcher;
 use crate::probe::probe_node;
+use crate::refusals::check_refusals;
 use crate::router::Reply;
 use crate::transport::{NodeError, Payload, read_body};
 use crate::{ChainReader, SubmitError};
 
 /// A node verifies a repeated token once per connection.
 const TOKEN_REUSE_DURATION: Duration = Duration::from_secs(60);
-/// The time after which a request is abandoned. Its batch is resent much earlier.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Passes submissions to the driver, and wakes it only when it has something to do.
 #[derive(Default)]
@@ -57,6 +56,10 @@ impl Inbox {
         Ok(())
     }
 
+    pub fn find_stop_cause(&self) -> Option<SubmitError> {
+        self.lock_state().stop_cause.clone()
+    }
+
     fn set_wake_threshold(&self, wake_threshold: usize) {
         let mut state = self.lock_state();
         state.wake_threshold = wake_threshold;
@@ -78,7 +81,7 @@ pub(crate) async fn run_driver(
     inbox: Arc<Inbox>,
     is_ready: watch::Sender<bool>,
 ) {
-    let originals = OriginalFetcher::new(reader.clone(), inbox.clone());
+    let originals = OriginalFetcher::new(reader.clone(), participant, inbox.clone());
     let (block_sender, mut blocks) = mpsc::channel(1);
     let mut tasks = JoinSet::new();
     let mut requests = JoinSet::new();
@@ -89,6 +92,8 @@ pub(crate) async fn run_driver(
     feed_task.spawn(feed.run());
     let mut probes = JoinSet::new();
     let mut directory_read = JoinSet::new();
+    let mut refusals = Vec::new();
+    let mut refusal_check = JoinSet::new();
     let mut probe_candidates = dispatcher.router.list_producers();
     let mut trades = Vec::new();
     let mut has_block = false;
@@ -103,6 +108,14 @@ pub(crate) async fn run_driver(
             if dispatcher.router.take_due_probe(producer, Instant::now()) {
                 probes.spawn(probe_node(reader.clone(), producer.into()));
             }
+        }
+        let reads = dispatcher.tracker.take_required_reads();
+        originals.spawn_fetches(reads.duplicates, &mut tasks);
+        originals.spawn_searches(reads.searches, &mut tasks);
+        refusals.extend(reads.refusals);
+        if refusal_check.is_empty() && !refusals.is_empty() {
+            let refusals = std::mem::take(&mut refusals);
+            refusal_check.spawn(check_refusals(reader.clone(), participant, refusals));
         }
         if has_block && probes.is_empty() {
             is_ready.send_if_modified(|is_ready| !std::mem::replace(is_ready, true));
@@ -130,10 +143,8 @@ pub(crate) async fn run_driver(
                 };
                 dispatcher.adopt_network_delay(reader.get_directory().settings());
                 let mut delivery = Delivery::new(block.verified_at);
-                let duplicates =
                     dispatcher.handle_block(reader.read_clock(), &block.results, &mut delivery);
                 delivery.send_updates(&inbox.queued_bytes);
-                originals.spawn_fetches(duplicates, &mut tasks);
                 has_block = true;
                 // Its next slot is the furthest away, so the probe takes no flush's connection.
                 probe_candidates.push(block.results.header().producer);
@@ -153,6 +164,11 @@ pub(crate) async fn run_driver(
             }
             Some(Ok((id, reply, received_at))) = requests.join_next() => {
                 dispatcher.handle_reply(reader.read_clock(), id, reply, received_at);
+            }
+            Some(Ok(checked)) = refusal_check.join_next() => {
+                let mut delivery = Delivery::new(Instant::now());
+                dispatcher.tracker.apply_checked_refusals(checked, &mut delivery);
+                delivery.send_updates(&inbox.queued_bytes);
             }
             Some(_) = tasks.join_next() => {}
             Some(_) = directory_read.join_next() => {}
@@ -178,7 +194,10 @@ async fn send_request(
         );
         read_body(response.await?, MAX_SMALL_BODY_BYTES).await
     };
-    let reply = match timeout(REQUEST_TIMEOUT, exchange).await.unwrap_or(Err(NodeError::Timeout)) {
+    let reply = match timeout(request.max_duration, exchange)
+        .await
+        .unwrap_or(Err(NodeError::Timeout))
+    {
         Ok(_) => Reply::Accepted,
         Err(NodeError::Refused(error)) if error.code == ErrorCode::Overloaded => Reply::Overloaded,
         Err(error) => {

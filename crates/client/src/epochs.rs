@@ -1,34 +1,71 @@
 //! Follows the chain from epoch to epoch, which changes the keys that verify and the nodes to ask.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use hinterland_api_types::{EpochsResponse, MAX_EPOCH_PROOFS_PER_RESPONSE};
-use hinterland_types::{NodeId, Role};
-use tokio::time::timeout;
+use hinterland_types::NodeId;
+use rand::seq::SliceRandom;
+use tokio::time::{sleep, timeout};
 
 use crate::ChainReader;
-use crate::transport::NodeError;
+use crate::failover::MAX_CONCURRENT_REQUESTS;
+use crate::transport::{NodeError, Payload};
 
-const MAX_ASKED_NODE_COUNT: usize = 16;
+const DISCOVERY_INTERVAL: Duration = Duration::from_secs(2);
 
 impl ChainReader {
-    /// Asks several known nodes for later epochs, for at most
-    /// `max_duration`. Reads follow epochs by themselves.
+    /// Asks the endpoint of every node of every known epoch for later epochs, and then those of the
+    /// later epochs, for at most `max_duration`. Reads follow epochs by themselves.
     pub async fn refresh_epochs(&self, max_duration: Duration) {
-        let nodes =
-            self.transport().list_nodes(&[Role::Producer, Role::Leader, Role::Validator], 0);
-        let requests = nodes.into_iter().take(MAX_ASKED_NODE_COUNT).map(|n| self.fetch_epochs(n));
-        let _ = timeout(max_duration, join_all(requests)).await;
+        let search = async {
+            let mut known_urls = BTreeSet::new();
+            let mut unasked = Vec::new();
+            let mut listed_epoch = None;
+            let mut requests = FuturesUnordered::new();
+            loop {
+                let epoch = self.chain().epoch();
+                if listed_epoch.replace(epoch) != Some(epoch) {
+                    let urls = self.transport().list_known_urls().into_iter();
+                    unasked.extend(urls.filter(|url| known_urls.insert(url.clone())));
+                    unasked.shuffle(&mut rand::rng());
+                }
+                while requests.len() < MAX_CONCURRENT_REQUESTS
+                    && let Some(url) = unasked.pop()
+                {
+                    requests.push(self.fetch_epochs_from_url(url));
+                }
+                if requests.next().await.is_none() {
+                    return;
+                }
+            }
+        };
+        let _ = timeout(max_duration, search).await;
+    }
+
+    /// Refreshes the epochs after every node has failed, and pauses if there is no later one.
+    pub(crate) async fn discover_epochs(&self) {
+        let epoch = self.chain().epoch();
+        self.refresh_epochs(self.get_status_timeout()).await;
+        if self.chain().epoch() == epoch {
+            sleep(DISCOVERY_INTERVAL).await;
+        }
     }
 
     /// Verifies and adds the epochs that `node` knows beyond the latest known one.
     pub(crate) async fn fetch_epochs(&self, node: NodeId) -> Result<(), NodeError> {
+        self.fetch_epochs_from_url(self.transport().get_base_url(node)?).await
+    }
+
+    async fn fetch_epochs_from_url(&self, base_url: String) -> Result<(), NodeError> {
         loop {
             let first_epoch = self.chain().epoch();
-            let path = format!("/v1/epochs?first_epoch={first_epoch}");
+            let url = format!("{base_url}/v1/epochs?first_epoch={first_epoch}");
+            let body = self.transport().send_to_url(&url, false, None, Payload::None).await?;
             let EpochsResponse { epoch, epoch_proofs, .. } =
-                self.transport().get_json(node, &path, None).await?;
+                self.transport().decode_json(body).await?;
             for proof in epoch_proofs.iter().take(MAX_EPOCH_PROOFS_PER_RESPONSE) {
                 self.epochs().add_epoch(proof)?;
             }
@@ -48,3 +85,6 @@ impl ChainReader {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,14 +1,18 @@
 //! Repeats a read across nodes until one gives a verified answer.
 
-use std::collections::VecDeque;
+mod transfers;
+
+use std::collections::{BTreeMap, VecDeque};
 use std::mem::discriminant;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hinterland_types::{NodeId, Role};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
+use self::transfers::Transfers;
+pub(crate) use self::transfers::{record_received_bytes, run_until_silent};
 use crate::ReadErrorKind;
 use crate::transport::NodeError;
 
@@ -16,61 +20,78 @@ use crate::transport::NodeError;
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// The pause after every node has failed.
 const ROUND_DELAY: Duration = Duration::from_millis(100);
+/// The silence after which a request fails.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// The limit when every node is asked at once.
+pub(crate) const MAX_CONCURRENT_REQUESTS: usize = 256;
 
 /// The node that answered or failed last, with its answer.
 pub(crate) type Answer<T> = (NodeId, Result<T, NodeError>);
 
 /// Returns the first success. A failure starts requests to two further nodes. A negative answer
 /// has no proof, so it is returned only when more than `fault_threshold` validators have given the
-/// same one. After a node that has pruned the data, the archives are asked next.
+/// same one. After a node that has pruned the data, the archives are asked next. A response that
+/// keeps arriving extends `total_timeout`.
 pub(crate) async fn query_nodes<T, F: Future<Output = Result<T, NodeError>>>(
     nodes: &[NodeId],
     fault_threshold: usize,
     total_timeout: Duration,
     query: impl Fn(NodeId) -> F,
 ) -> Answer<T> {
-    let deadline = Instant::now() + total_timeout;
     let Some(&first_node) = nodes.first() else {
         let error = NodeError::from_transport("no node of the latest epoch has an api_url");
         return (NodeId::new(Role::Producer, 0), Err(error));
     };
     let mut last_failure = (first_node, NodeError::Timeout);
-    let start_request = |node| {
-        let request = timeout(REQUEST_TIMEOUT, query(node));
-        async move { (node, request.await.unwrap_or(Err(NodeError::Timeout))) }
-    };
-    while Instant::now() < deadline {
-        let mut unasked = VecDeque::from_iter(nodes.iter().copied());
-        let mut requests = FuturesUnordered::from_iter(unasked.pop_front().map(start_request));
-        let mut negative_answers = Vec::new();
-        while !requests.is_empty() && Instant::now() < deadline {
-            let hedge_at = deadline.min(Instant::now() + HEDGE_DELAY);
-            match timeout_at(hedge_at, requests.next()).await {
-                Ok(Some((node, Err(error)))) => {
-                    if error.is_pruned() {
-                        unasked.make_contiguous().sort_by_key(|node| node.role != Role::Archive);
-                    }
-                    if is_negative(&error) {
-                        if node.role == Role::Validator {
-                            let answer = classify_answer(&error);
-                            negative_answers.push(answer);
-                            let equal_answers = negative_answers.iter().filter(|&&a| a == answer);
-                            if equal_answers.count() > fault_threshold {
-                                return (node, Err(error));
-                            }
-                        }
-                        last_failure = (node, NodeError::Unconfirmed(Box::new(error)));
-                    } else {
-                        last_failure = (node, error);
-                    }
-                }
-                Ok(Some(success)) => return success,
-                Ok(None) | Err(_) => {}
-            }
-            requests.extend(unasked.drain(..unasked.len().min(2)).map(start_request));
+    let mut transfers = Transfers::new(total_timeout);
+    let mut requests = FuturesUnordered::new();
+    let mut unasked = VecDeque::from_iter(nodes.iter().copied());
+    let mut negative_answers = BTreeMap::new();
+    let mut start_count = 1;
+    while Instant::now() < transfers.get_deadline() {
+        for node in unasked.drain(..unasked.len().min(start_count)) {
+            requests.push(transfers.start_request(node, query(node)));
         }
-        sleep(ROUND_DELAY).await;
+        let hedge_at = transfers.get_deadline().min(Instant::now() + HEDGE_DELAY);
+        start_count = match timeout_at(hedge_at, requests.next()).await {
+            Ok(Some(Ok((node, Err(error))))) => {
+                transfers.record_failure(node);
+                if error.is_pruned() {
+                    unasked.make_contiguous().sort_by_key(|node| node.role != Role::Archive);
+                }
+                if is_negative(&error) {
+                    if node.role == Role::Validator {
+                        negative_answers.insert(node, classify_answer(&error));
+                        let answer = &negative_answers[&node];
+                        let equal_answers = negative_answers.values().filter(|&a| a == answer);
+                        if equal_answers.count() > fault_threshold {
+                            return (node, Err(error));
+                        }
+                    }
+                    last_failure = (node, NodeError::Unconfirmed(Box::new(error)));
+                } else {
+                    last_failure = (node, error);
+                }
+                2
+            }
+            Ok(Some(Ok(success))) => return success,
+            Ok(Some(Err(_cancelled))) => 0,
+            Ok(None) => {
+                if unasked.is_empty() {
+                    sleep(ROUND_DELAY).await;
+                    unasked.extend(nodes);
+                }
+                1
+            }
+            Err(_) => {
+                // A response that trickles must not postpone the next round.
+                if unasked.is_empty() && transfers.have_all_responded() {
+                    unasked.extend(nodes.iter().filter(|&&node| !transfers.contains(node)));
+                }
+                transfers.take_hedge_count()
+            }
+        };
+        unasked.extend(transfers.cancel_competitors());
     }
     (last_failure.0, Err(last_failure.1))
 }
@@ -89,19 +110,20 @@ pub(crate) fn get_error_kind(error: &NodeError) -> ReadErrorKind {
 fn is_negative(error: &NodeError) -> bool {
     match error {
         NodeError::Refused(response) => !response.code.is_retryable() && !error.is_pruned(),
-        NodeError::Pending | NodeError::NoCurrentTrade | NodeError::MayBeStale => true,
+        NodeError::Pending(_) | NodeError::NoCurrentTrade | NodeError::MayBeStale => true,
         _ => false,
     }
 }
 
 /// Returns what two negative answers must share to confirm each other.
-fn classify_answer(error: &NodeError) -> impl PartialEq + Copy + use<> {
+fn classify_answer(error: &NodeError) -> impl PartialEq + use<> {
     // The presence of `height` distinguishes a refused key from an expired token.
     let refusal = match error {
         NodeError::Refused(response) => Some((response.code, response.height.is_some())),
         _ => None,
     };
-    (discriminant(error), refusal)
+    let terms = if let NodeError::Pending(terms) = error { terms.clone() } else { None };
+    (discriminant(error), refusal, terms)
 }
 
 #[cfg(test)]

@@ -15,15 +15,16 @@ use hinterland_types::{
     CompactResults, Height, Name, NodeId, ProofError, Role, Timestamp, VerifiedResults,
 };
 use rand::seq::IndexedRandom;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use self::frames::{FrameStream, SILENCE_TIMEOUT};
 use self::nearest::{NearestNodes, RoundTrips};
 use self::opening::{MAX_RECONNECT_DELAY, OpenFeed};
 use crate::clock::get_slot_time;
+use crate::failover::{Answer, REQUEST_TIMEOUT};
 use crate::session::Session;
-use crate::transport::NodeError;
+use crate::transport::{NodeError, Payload};
 use crate::{ChainReader, SubmitError};
 
 const FEED_ROLES: [Role; 3] = [Role::Producer, Role::Validator, Role::Archive];
@@ -62,7 +63,7 @@ pub(crate) struct Feed {
     nodes: Vec<NodeId>,
     next_height: Height,
     /// The last block that was sent.
-    cursor: FeedCursor,
+    cursor: watch::Sender<FeedCursor>,
     /// The earliest timestamp that the block at `next_height` can have.
     next_slot_time: Duration,
     lag_tolerance: Duration,
@@ -100,7 +101,7 @@ impl Feed {
             nearest: NearestNodes::new(round_trips),
             sender,
             next_height: Height(0),
-            cursor: FeedCursor::default(),
+            cursor: watch::Sender::default(),
             next_slot_time: Duration::ZERO,
             lag_tolerance: MIN_LAG_TOLERANCE,
             asked_nodes: BTreeSet::new(),
@@ -113,6 +114,14 @@ impl Feed {
     /// Sends every block from a recent one onward, until the task is cancelled, the key is rotated or
     /// the chain no longer contains the last block. Returns the error for later submissions.
     pub async fn run(mut self) -> SubmitError {
+        let (reader, cursor) = (self.reader.clone(), self.cursor.subscribe());
+        tokio::select! {
+            cause = self.follow_nodes() => cause,
+            _ = reader.wait_for_restore(|| *cursor.borrow()) => SubmitError::ChainRestored,
+        }
+    }
+
+    async fn follow_nodes(&mut self) -> SubmitError {
         let (start_node, start_height) = self.find_start().await;
         let directory = self.reader.get_directory();
         let entry =
@@ -185,22 +194,30 @@ impl Feed {
         let epochs = self.reader.epochs().clone();
         let mut stream = FrameStream::new(body, epochs, self.round_trip_timeout);
         loop {
-            let proven = tokio::select! {
+            let (result, faster_node) = tokio::select! {
                 biased;
-                proven = stream.read_results(self.next_height) => proven?,
+                result = stream.read_results(self.next_height) => (Some(result), node),
                 faster_node = self.find_faster_node(node) => {
                     let tolerance = self.lag_tolerance + self.nearest.get_move_time(faster_node);
-                    match stream.read_results_within(self.next_height, tolerance).await {
-                        Some(proven) => proven?,
-                        None => { self.nearest.remove_node(node); return Ok(faster_node); }
-                    }
+                    (stream.read_results_within(self.next_height, tolerance).await, faster_node)
                 }
             };
-            let ends_epoch =
-                proven.finality_proof.headers.last().is_some_and(|h| h.node_change.is_some());
-            self.accept_results(proven).await?;
-            if ends_epoch {
-                self.needs_epochs = true;
+            match result {
+                // The cause may be the client's own link, on which no node meets these timeouts.
+                None | Some(Err(NodeError::Timeout)) if stream.has_partial_frame() => {
+                    drop(stream);
+                    self.nearest.remove_node(node);
+                    let (next_node, proven) = self.fetch_frame().await;
+                    self.accept_results(proven?).await?;
+                    return Ok(next_node);
+                }
+                None => {
+                    self.nearest.remove_node(node);
+                    return Ok(faster_node);
+                }
+                Some(proven) => self.accept_results(proven?).await?,
+            }
+            if self.needs_epochs {
                 return Ok(node);
             }
             self.nearest.record_transfer_time(node, stream.get_transfer_time());
@@ -209,6 +226,20 @@ impl Feed {
                 return Ok(nearer_node);
             }
         }
+    }
+
+    /// Reads the frame at `next_height` with the timeouts of a read, which measure silence.
+    async fn fetch_frame(&self) -> Answer<Box<CompactResults>> {
+        let (reader, path, height) = (&self.reader, &self.format_path(), self.next_height);
+        let query = |node| async move {
+            let token = reader.create_token();
+            let body = reader.transport().send_request(node, path, token.as_ref(), Payload::None);
+            let mut stream =
+                FrameStream::new(body.await?, reader.epochs().clone(), REQUEST_TIMEOUT);
+            stream.read_results(height).await
+        };
+        let roles = [Role::Validator, Role::Producer, Role::Archive];
+        reader.query_roles(&roles, rand::random::<u16>().into(), REQUEST_TIMEOUT, query).await
     }
 
     /// Returns once a node other than `current_node` claims to have the block at `next_height`. A
@@ -253,6 +284,8 @@ impl Feed {
         }
         let chain = self.reader.chain();
         let session = self.session.clone();
+        let ends_epoch =
+            proven.finality_proof.headers.last().is_some_and(|h| h.node_change.is_some());
         let has_pending = proven.has_pending();
         let verify = move || proven.verify(&chain, |id| session.find_batch(id));
         let verification = tokio::task::spawn_blocking(verify);
@@ -262,10 +295,11 @@ impl Feed {
         let summary = summary.ok_or_else(|| NodeError::from_malformed("summary is absent"))?;
         ProofError::check_field("participant", summary.participant, self.participant)?;
         ProofError::check_field("height", header.height, self.next_height)?;
-        self.cursor.check_block(header.parent_id)?;
+        self.cursor.borrow().check_block(header.parent_id)?;
 
-        self.cursor = header.into();
+        self.cursor.send_replace(header.into());
         self.reader.observe_header(header);
+        self.needs_epochs |= ends_epoch;
         self.needs_other_results |= has_pending;
         self.next_height = header.height.next();
         self.next_slot_time = get_slot_time(&self.reader.chain(), header.slot.next());

@@ -57,15 +57,24 @@ pub fn get_max_statement_frame_bytes(header: &BlockHeader) -> usize {
 }
 
 pub(crate) trait JsonResponse: DeserializeOwned {
+    /// A public route gets no token, because it is read before the current nodes are known.
+    const IS_PUBLIC: bool = false;
+    /// Bounds the decoded size of a long response, since a short name takes more memory than text.
+    const MAX_VALUE_COUNT: Option<usize> = None;
+
     fn get_max_bytes(_chain: &Chain) -> usize {
         MAX_PROOF_BYTES
     }
 }
 
 impl JsonResponse for AccountResponse {}
-impl JsonResponse for BlockResponse {}
+impl JsonResponse for BlockResponse {
+    const IS_PUBLIC: bool = true;
+}
 impl JsonResponse for Diagnosis {}
-impl JsonResponse for TransactionResponse {}
+impl JsonResponse for TransactionResponse {
+    const IS_PUBLIC: bool = true;
+}
 
 impl JsonResponse for StatusResponse {
     fn get_max_bytes(_: &Chain) -> usize {
@@ -96,6 +105,8 @@ impl JsonResponse for EpochsResponse {
 /// 10,000 participants with 100 agents each take 33 MB, and 500,000 more revoked agents 17 MB.
 /// The rest is for gate extensions.
 impl JsonResponse for DirectoryResponse {
+    const MAX_VALUE_COUNT: Option<usize> = Some(2_000_000);
+
     fn get_max_bytes(_: &Chain) -> usize {
         64 * MIB
     }

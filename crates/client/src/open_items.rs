@@ -1,17 +1,21 @@
 //! Reads a participant's open items, page by page, and follows their changes.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Mutex;
-use std::time::{Duration, Instant};
+mod tally;
 
-use futures_util::{StreamExt, stream};
+use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use hinterland_types::{
     Chain, Height, MAX_OPEN_ITEMS_PER_PAGE, Name, NodeId, OpenItem, OpenItemCursor,
     OpenItemsResponse, Role, TradeIdentity,
 };
-use tokio::time::{sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::failover::REQUEST_TIMEOUT;
+use self::tally::{ItemList, Tally};
+use crate::failover::{Answer, HEDGE_DELAY, run_until_silent};
 use crate::limits::JsonResponse;
 use crate::reader::{check_min_height, convert_answer};
 use crate::transport::NodeError;
@@ -19,9 +23,14 @@ use crate::{ChainReader, ReadError};
 
 /// Exceeds an item whose two trades have the longest `trade_id` and names.
 const MAX_ITEM_JSON_BYTES: usize = 4 * 1024;
+/// With `pending_quota`, exceeds the pending confirmations of all participants.
+const MAX_SHARED_ITEM_COUNT: usize = 1_100_000;
+/// Two consecutive pages hold or pass over more than a full page of pending confirmations.
+const MIN_ITEMS_PER_PAGE: usize = MAX_OPEN_ITEMS_PER_PAGE / 2;
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// The pause after a poll is this many times its duration, which bounds the load of a long list.
-const POLL_PAUSE_FACTOR: u32 = 10;
+/// The pause after a poll grows with the list, which bounds the load of a long one.
+const POLL_PAUSE_PER_ITEM: Duration = Duration::from_micros(100);
+const MAX_POLL_PAUSE: Duration = Duration::from_secs(20);
 
 type ItemsByIdentity = BTreeMap<TradeIdentity, OpenItem>;
 
@@ -43,6 +52,7 @@ pub struct OpenItemWatcher {
     participant: Name,
     items: ItemsByIdentity,
     next_poll_at: Instant,
+    has_listed: bool,
 }
 
 impl OpenItemWatcher {
@@ -51,11 +61,18 @@ impl OpenItemWatcher {
     pub async fn wait_for_changes(&mut self) -> Result<Vec<OpenItemChange>, ReadError> {
         let mut changes = Vec::new();
         while changes.is_empty() {
-            sleep_until(self.next_poll_at.into()).await;
-            let start = Instant::now();
-            self.next_poll_at = start + MIN_POLL_INTERVAL;
-            let items = self.reader.list_open_items(self.participant).await?;
-            self.next_poll_at = self.next_poll_at.max(start + start.elapsed() * POLL_PAUSE_FACTOR);
+            sleep_until(self.next_poll_at).await;
+            self.next_poll_at = Instant::now() + MIN_POLL_INTERVAL;
+            let items = if self.has_listed {
+                // The previous list is of a height that is final now.
+                self.reader.synchronize_height().await?;
+                self.reader.query_open_items(self.participant).await?
+            } else {
+                self.reader.list_open_items(self.participant).await?
+            };
+            self.has_listed = true;
+            let pause = MAX_POLL_PAUSE.min(POLL_PAUSE_PER_ITEM * items.len() as u32);
+            self.next_poll_at = self.next_poll_at.max(Instant::now() + pause);
             let mut previous = std::mem::take(&mut self.items);
             for item in items {
                 let identity = item.trade.to_identity();
@@ -86,73 +103,133 @@ impl ChainReader {
     pub fn watch_open_items(&self, participant: Name) -> OpenItemWatcher {
         let reader = self.clone();
         let items = BTreeMap::new();
-        OpenItemWatcher { reader, participant, items, next_poll_at: Instant::now() }
+        OpenItemWatcher {
+            reader,
+            participant,
+            items,
+            next_poll_at: Instant::now(),
+            has_listed: false,
+        }
     }
 
     /// Returns the pending confirmations that `participant` has signed or awaits, ordered by
-    /// identity. They have no proof, so two random nodes must agree on each item, or on its absence.
+    /// identity. They have no proof, so f + 1 validators must agree on each item, or on its absence.
     pub async fn list_open_items(&self, participant: Name) -> Result<Vec<OpenItem>, ReadError> {
-        let read = OpenItemRead {
-            reader: self,
-            path: format!("/v1/accounts/{participant}/open-items"),
-            min_height: self.select_min_height().await?,
-            deadline: Instant::now() + self.read_timeout(),
-            used_nodes: Mutex::default(),
-        };
-        // Two lists are always in progress, so a slow or endless one delays nothing.
-        let mut responses = stream::repeat_with(|| read.fetch_list()).buffer_unordered(2);
-        let mut lists = Vec::new();
+        if self.has_min_height() {
+            // No list raises the verified height, and this one must not precede an earlier one.
+            let _ = self.find_current_height(self.get_status_timeout()).await;
+        } else {
+            self.select_min_height().await?;
+        }
+        self.query_open_items(participant).await
+    }
+
+    async fn query_open_items(&self, participant: Name) -> Result<Vec<OpenItem>, ReadError> {
+        let deadline = Instant::now() + self.read_timeout();
         loop {
-            lists.extend(responses.next().await.expect("the stream is endless")?);
-            if let Some(items) = select_agreed_items(&lists) {
-                return Ok(items);
+            let read = OpenItemRead {
+                reader: self,
+                path: format!("/v1/accounts/{participant}/open-items"),
+                min_height: self.get_verified_height(),
+                tally: Mutex::default(),
+            };
+            let answer = read.collect_lists().await;
+            if answer.1.is_ok() || Instant::now() >= deadline {
+                return convert_answer(&read.path, answer);
             }
+            // This follows the epochs, and fails if f + 1 validators refuse the request.
+            let query = |node| read.fetch_page(node, OpenItemCursor::default());
+            let time_left = deadline.saturating_duration_since(Instant::now());
+            convert_answer(
+                &read.path,
+                self.query_roles(&[Role::Validator], 0, time_left, query).await,
+            )?;
+            sleep(HEDGE_DELAY).await;
         }
     }
 }
 
-/// One call of `list_open_items`.
+/// One round of `list_open_items`, which asks each validator at most once.
 struct OpenItemRead<'a> {
     reader: &'a ChainReader,
     path: String,
     min_height: Height,
-    deadline: Instant,
-    /// The nodes whose list is complete or in progress.
-    used_nodes: Mutex<BTreeSet<NodeId>>,
+    tally: Mutex<Tally>,
 }
 
 impl OpenItemRead<'_> {
-    /// Returns all pages of an unused node, or `None` if that node fails after its first page.
-    async fn fetch_list(&self) -> Result<Option<ItemsByIdentity>, ReadError> {
-        let lock_nodes = || self.used_nodes.lock().expect("no holder of used_nodes panics");
-        let used_error = || NodeError::from_transport("no other node confirms its open items");
-        let claim_node = async |node| {
-            if lock_nodes().contains(&node) {
-                return Err(used_error());
-            }
-            let page = self.fetch_page(node, OpenItemCursor::default()).await?;
-            lock_nodes().insert(node).then_some((node, page)).ok_or_else(used_error)
-        };
-        let roles = [Role::Validator, Role::Archive, Role::Producer];
-        let first_index = rand::random::<u16>().into();
-        let total_timeout = self.deadline.saturating_duration_since(Instant::now());
-        let answer = self.reader.query_roles(&roles, first_index, total_timeout, claim_node).await;
-        let (node, mut page) = convert_answer(&self.path, answer)?;
-        let mut items = ItemsByIdentity::new();
+    /// Reads the lists of f + 1 random validators, and further ones after a failure, a disagreement
+    /// or a delay.
+    async fn collect_lists(&self) -> Answer<Vec<OpenItem>> {
+        let started_at = Instant::now();
+        let required_count = self.reader.chain().fault_threshold() + 1;
+        let validators = self.reader.list_nodes(&[Role::Validator], rand::random::<u16>().into());
+        let mut unasked = VecDeque::from(validators);
+        let mut requests = FuturesUnordered::new();
+        let mut failure = (NodeId::new(Role::Validator, 0), NodeError::Timeout);
+        let mut missing_count = required_count;
+        let mut spare_count = 0;
         loop {
-            // A confirmation that is replaced between two pages is in both.
-            for OpenItem { submitter, trade, refused_trade, .. } in page.open_items {
-                items.insert(trade.to_identity(), OpenItem::new(submitter, trade, refused_trade));
+            while requests.len() < missing_count + spare_count
+                && let Some(node) = unasked.pop_front()
+            {
+                requests.push(async move { (node, self.fetch_list(node).await) });
             }
-            let Some(cursor) = page.next_cursor else { return Ok(Some(items)) };
-            match timeout(REQUEST_TIMEOUT, self.fetch_page(node, cursor)).await {
-                Ok(Ok(next_page)) if Instant::now() < self.deadline => page = next_page,
-                _ => {
-                    lock_nodes().remove(&node);
-                    return Ok(None);
+            // The delay grows, so that few spare lists compete with long ones.
+            let delay = HEDGE_DELAY.max(started_at.elapsed());
+            match timeout(delay, requests.next()).await {
+                Ok(Some((node, Ok(list)))) => {
+                    let mut tally = self.lock_tally();
+                    tally.add_list(list);
+                    match tally.select_items(required_count) {
+                        Ok(items) => return (node, Ok(items)),
+                        Err(count) => missing_count = count,
+                    }
+                    let message =
+                        format!("fewer than {required_count} validators agree on the open items");
+                    failure = (node, NodeError::Transport(message));
                 }
+                Ok(Some((node, Err(error)))) => failure = (node, error),
+                Ok(None) => break,
+                // Only faulty validators may remain, so the next round asks the others again.
+                Err(_)
+                    if unasked.is_empty()
+                        && requests.len() < required_count
+                        && delay >= self.reader.get_status_timeout() =>
+                {
+                    break;
+                }
+                Err(_) => spare_count += required_count.div_ceil(4),
+            }
+            if requests.len() + unasked.len() < missing_count {
+                break;
             }
         }
+        (failure.0, Err(NodeError::Unconfirmed(failure.1.into())))
+    }
+
+    /// Returns all pages of `node`. A replaced confirmation moves to the end, so only the last page
+    /// shows that an item is absent.
+    async fn fetch_list(&self, node: NodeId) -> Result<ItemList, NodeError> {
+        let pending_quota = self.reader.get_directory().settings().pending_quota;
+        let max_item_count = MAX_SHARED_ITEM_COUNT.saturating_add(pending_quota as usize);
+        let max_page_count = max_item_count / MIN_ITEMS_PER_PAGE;
+        let mut list = ItemList::default();
+        let mut cursor = OpenItemCursor::default();
+        for _ in 0..max_page_count {
+            let page = run_until_silent(Arc::default(), self.fetch_page(node, cursor)).await?;
+            self.lock_tally().extend_list(&mut list, page.open_items);
+            match page.next_cursor {
+                None => return Ok(list),
+                Some(next) if next > cursor && list.len() <= max_item_count => cursor = next,
+                Some(_) => break,
+            }
+        }
+        Err(NodeError::Malformed(format!("the list does not end within {max_page_count} pages")))
+    }
+
+    fn lock_tally(&self) -> std::sync::MutexGuard<'_, Tally> {
+        self.tally.lock().expect("no holder of the tally panics")
     }
 
     async fn fetch_page(
@@ -164,21 +241,14 @@ impl OpenItemRead<'_> {
         let token = self.reader.create_token();
         let page: OpenItemsResponse =
             self.reader.transport().get_json(node, &path, token.as_ref()).await?;
+        // The versions of one identity are compared one by one.
+        let identities =
+            HashSet::<_>::from_iter(page.open_items.iter().map(|i| i.trade.to_identity()));
+        if identities.len() < page.open_items.len() {
+            return Err(NodeError::from_malformed("open_items repeats an identity"));
+        }
         check_min_height(page.height, self.min_height).map(|()| page)
     }
-}
-
-/// Takes for each identity the first version, or absence, that two of `lists` share. Returns `None`
-/// if an identity has none.
-fn select_agreed_items(lists: &[ItemsByIdentity]) -> Option<Vec<OpenItem>> {
-    let identities = BTreeSet::from_iter(lists.get(..2)?.iter().flat_map(BTreeMap::keys));
-    let mut items = Vec::new();
-    for identity in identities {
-        let versions = Vec::from_iter(lists.iter().map(|list| list.get(identity)));
-        let index = (1..versions.len()).find(|&i| versions[..i].contains(&versions[i]))?;
-        items.extend(versions[index].cloned());
-    }
-    Some(items)
 }
 
 #[cfg(test)]

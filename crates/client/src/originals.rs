@@ -1,9 +1,12 @@
 //! Fetches the original results of resubmitted trades, in bulk per height.
 
+mod search;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hinterland_api_types::{ErrorCode, MAX_LEAF_INDEXES, ResultsRequest};
+use hinterland_types::Name;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
@@ -14,17 +17,39 @@ use crate::transport::NodeError;
 use crate::{ChainReader, Resolution, ResultHandle};
 
 const MAX_CONCURRENT_FETCHES: usize = 8;
+const MAX_CONCURRENT_SEARCHES: usize = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// Repeats a read on which a resolution depends, until it succeeds.
+pub(crate) async fn repeat_read<T, E: std::fmt::Display, F: Future<Output = Result<T, E>>>(
+    read: impl Fn() -> F,
+) -> T {
+    loop {
+        match read().await {
+            Ok(value) => return value,
+            Err(error) => tracing::warn!(%error, "a resolution waits for a read that failed"),
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
 
 pub(crate) struct OriginalFetcher {
     reader: ChainReader,
+    signer: Name,
     inbox: Arc<Inbox>,
     permits: Semaphore,
+    search_permits: Semaphore,
 }
 
 impl OriginalFetcher {
-    pub fn new(reader: ChainReader, inbox: Arc<Inbox>) -> Arc<Self> {
-        Arc::new(Self { reader, inbox, permits: Semaphore::new(MAX_CONCURRENT_FETCHES) })
+    pub fn new(reader: ChainReader, signer: Name, inbox: Arc<Inbox>) -> Arc<Self> {
+        Arc::new(Self {
+            reader,
+            signer,
+            inbox,
+            permits: Semaphore::new(MAX_CONCURRENT_FETCHES),
+            search_permits: Semaphore::new(MAX_CONCURRENT_SEARCHES),
+        })
     }
 
     pub fn spawn_fetches(

@@ -6,7 +6,7 @@ mod history;
 mod monitoring;
 mod trades;
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -58,7 +58,15 @@ struct ReaderState {
     transport: Transport,
     read_timeout: Duration,
     verified_height: AtomicU64,
+    /// The timestamp of the highest verified header.
+    latest_block_time_ms: AtomicU64,
+    has_min_height: AtomicBool,
+    /// Whether an answer without a proof may have been above `verified_height`.
+    has_unproven_height: AtomicBool,
+    /// Lets concurrent first reads share one synchronization.
     is_synchronized: OnceCell<()>,
+    /// When a read last ended a synchronization, with or without success.
+    refreshed_at: tokio::sync::Mutex<Option<tokio::time::Instant>>,
     /// The index of the validator that is asked first.
     preferred_index: AtomicUsize,
     clock: Mutex<ChainClock>,
@@ -90,7 +98,11 @@ impl ChainReader {
             credentials,
             read_timeout: options.read_timeout,
             verified_height: AtomicU64::new(0),
+            latest_block_time_ms: AtomicU64::new(0),
+            has_min_height: AtomicBool::new(false),
+            has_unproven_height: AtomicBool::new(false),
             is_synchronized: OnceCell::new(),
+            refreshed_at: Default::default(),
             preferred_index: AtomicUsize::new(rand::random::<u16>().into()),
             clock: Mutex::default(),
         })))
@@ -121,13 +133,13 @@ impl ChainReader {
         participant: Name,
     ) -> Result<Verified<Vec<Position>>, ReadError> {
         let min_height = self.select_min_height().await?;
-        let token = self.create_token();
         let path = format!("/v1/accounts/{participant}/positions");
         let query = async |node| {
             // The directory names the zones, whose number also limits the response.
             let directory = self.fetch_node_directory(node, min_height).await?;
             let max_bytes = get_max_positions_bytes(&self.chain(), directory.zones().len());
             let path = format!("{path}?min_height={min_height}");
+            let token = self.create_token();
             let body =
                 self.transport().send_request(node, &path, token.as_ref(), Payload::None).await?;
             let PositionsResponse { proven_account: response, positions } =
@@ -143,7 +155,15 @@ impl ChainReader {
     /// Returns the header of the final block at `height`.
     pub async fn get_block(&self, height: Height) -> Result<BlockHeader, ReadError> {
         let verify = |response, _| self.verify_block(&response, height);
-        self.read_json(&format!("/v1/blocks/{height}"), verify).await
+        let path = format!("/v1/blocks/{height}");
+        let min_height = self.refresh_height().await;
+        // Only the absence of a block depends on the current height.
+        if !self.has_min_height()
+            && let (_, Ok(header)) = self.query_json_from(min_height, &path, verify).await
+        {
+            return Ok(header);
+        }
+        self.read_json(&path, verify).await
     }
 
     /// Returns the chain in the latest epoch that this reader has verified.
@@ -157,7 +177,14 @@ impl ChainReader {
 
     /// Returns the latest directory that this reader has verified, or that of genesis.
     pub fn get_directory(&self) -> Arc<Directory> {
-        self.0.directory.lock().expect("no holder of the directory panics").1.clone()
+        self.get_verified_directory().value
+    }
+
+    /// Like [`ChainReader::get_directory`], with the height at which it was proven.
+    pub fn get_verified_directory(&self) -> Verified<Arc<Directory>> {
+        let (height, value) =
+            self.0.directory.lock().expect("no holder of the directory panics").clone();
+        Verified { height, value }
     }
 
     pub(crate) fn update_directory(&self, height: Height, directory: Directory) {
@@ -192,7 +219,9 @@ impl ChainReader {
     /// Records a header whose finality has been verified.
     pub(crate) fn observe_header(&self, header: &BlockHeader) {
         self.raise_verified_height(header.height);
-        self.lock_clock().observe_block(Instant::now(), get_slot_time(&self.chain(), header.slot));
+        let slot_time = get_slot_time(&self.chain(), header.slot);
+        self.0.latest_block_time_ms.fetch_max(slot_time.as_millis() as u64, Ordering::Relaxed);
+        self.lock_clock().observe_block(Instant::now(), slot_time);
     }
 
     pub(crate) fn create_token(&self) -> Option<Token> {
@@ -224,10 +253,10 @@ impl ChainReader {
     /// Returns exactly the results that `request` names, whose indexes are strictly increasing.
     pub(crate) async fn fetch_results(&self, request: &ResultsRequest) -> Answer<VerifiedResults> {
         const PATH: &str = "/v1/results";
-        let token = self.create_token();
         let max_bytes = get_max_results_bytes(request.leaf_indexes.len());
         let json = bytes::Bytes::from(serde_json::to_vec(request).expect("the request is JSON"));
         let query = async |node| {
+            let token = self.create_token();
             let payload = Payload::Json(json.clone());
             let body = self.transport().send_request(node, PATH, token.as_ref(), payload).await?;
             let proven = borsh::from_slice::<ProvenResults>(&read_body(body, max_bytes).await?);
@@ -260,9 +289,9 @@ impl ChainReader {
     ) -> Answer<T> {
         let separator = if path.contains('?') { '&' } else { '?' };
         let path = &format!("{path}{separator}min_height={min_height}");
-        let token = &self.create_token();
         let verify = &verify;
         let query = |node| async move {
+            let token = if R::IS_PUBLIC { None } else { self.create_token() };
             let response = self.transport().get_json(node, path, token.as_ref());
             verify(response.await?, min_height)
         };
@@ -286,7 +315,7 @@ impl ChainReader {
 
     /// Lists the nodes role by role, each starting at `first_index`. The rest are in random order,
     /// because nodes with adjacent indexes share a host or a region, and so fail together.
-    fn list_nodes(&self, roles: &[Role], first_index: usize) -> Vec<NodeId> {
+    pub(crate) fn list_nodes(&self, roles: &[Role], first_index: usize) -> Vec<NodeId> {
         let mut nodes = self.transport().list_nodes(roles, first_index);
         for role_nodes in nodes.chunk_by_mut(|a, b| a.role == b.role) {
             role_nodes[1..].shuffle(&mut rand::rng());
@@ -298,7 +327,8 @@ impl ChainReader {
         self.0.read_timeout
     }
 
-    /// Starts again with the new nodes whenever an answer reveals a later epoch.
+    /// Starts again with the new nodes whenever an answer reveals a later epoch. After a failed
+    /// round, all known endpoints are asked for one.
     pub(crate) async fn query_roles<T, F: Future<Output = Result<T, NodeError>>>(
         &self,
         roles: &[Role],
@@ -310,7 +340,18 @@ impl ChainReader {
             let chain = self.chain();
             let epoch_change = Notify::new();
             let nodes = self.list_nodes(roles, first_index);
+            let failed_round = Notify::new();
+            let request_count = AtomicUsize::new(0);
+            let discover_epoch = async {
+                while self.chain().epoch() == chain.epoch() {
+                    failed_round.notified().await;
+                    self.discover_epochs().await;
+                }
+            };
             let query_node = async |node| {
+                if request_count.fetch_add(1, Ordering::Relaxed) >= nodes.len() {
+                    failed_round.notify_one();
+                }
                 let result = query(node).await;
                 if let Err(error) = &result {
                     self.follow_epochs(node, error).await;
@@ -323,6 +364,7 @@ impl ChainReader {
             let answer = tokio::select! {
                 biased;
                 () = epoch_change.notified() => continue,
+                () = discover_epoch => continue,
                 answer = query_nodes(&nodes, chain.fault_threshold(), total_timeout, query_node) => answer,
             };
             if answer.1.is_ok() || self.chain().epoch() == chain.epoch() {

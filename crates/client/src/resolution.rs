@@ -49,8 +49,9 @@ pub enum Resolution {
     /// The identity has a final result with other terms, or the other party has withdrawn it. The
     /// handle holds the ledger's `conflict` outcome or that final result.
     Conflict(ResultHandle),
-    /// The outcome is `mismatch`, `quota_exceeded`, `outside_window`, `unauthorised`, `suspended`
-    /// or `not_pending`. No confirmation changed, and the refusal says nothing about an earlier result.
+    /// The outcome is `mismatch`, `quota_exceeded`, `outside_window`, `unauthorised`, `suspended`,
+    /// `outside_limits` or `not_pending`. No confirmation changed, and confirmed terms are not
+    /// pending. `unauthorised` says nothing about an earlier result.
     Refused(ResultHandle),
 }
 

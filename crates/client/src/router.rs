@@ -4,6 +4,7 @@
 //! producer of a block. A near one is the fastest, and all together have the most bandwidth.
 
 mod producer_state;
+mod uplink;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use hinterland_types::{Chain, EpochRegistry, MAX_BATCH_CONFIRMATIONS, ProducerIn
 use rand::seq::IndexedRandom;
 
 use self::producer_state::ProducerState;
+use self::uplink::Uplink;
 use crate::probe::{NEAR_ROUND_TRIP, Probe};
 
 /// About as many confirmations fill one chunk of a stream, and TCP's initial congestion window.
@@ -21,6 +23,8 @@ pub(crate) const SMALL_BATCH_CONFIRMATIONS: usize = 200;
 const PROBE_INTERVAL: Duration = Duration::from_secs(12);
 const MAX_IDLE_TIME: Duration = Duration::from_secs(60);
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(10);
+/// The time after which a request is abandoned. Its batch is resent much earlier.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const ACKNOWLEDGEMENT_MARGIN: Duration = Duration::from_millis(50);
 /// Added to the timeout of a full batch. It belongs to a backlog, which a resend only lengthens.
 const BACKLOG_MARGIN: Duration = Duration::from_secs(1);
@@ -49,6 +53,8 @@ pub(crate) struct OpenRequest {
     pub sent_at: Instant,
     /// `None` once the request has timed out. A late reply still counts.
     pub deadline: Option<Instant>,
+    /// The time after which the request is abandoned.
+    pub max_duration: Duration,
 }
 
 /// The block that a batch should reach.
@@ -66,13 +72,15 @@ pub(crate) struct Router {
     /// Includes those that have left, which may still answer a request.
     producers: BTreeMap<ProducerIndex, ProducerState>,
     last_request_at: Option<Instant>,
+    uplink: Uplink,
 }
 
 impl Router {
     pub fn new(epochs: EpochRegistry) -> Self {
         let chain = epochs.get_chain();
         let producers = BTreeMap::new();
-        let mut router = Self { epochs, chain, producers, last_request_at: None };
+        let mut router =
+            Self { epochs, chain, producers, last_request_at: None, uplink: Uplink::default() };
         router.follow_epoch();
         router
     }
@@ -137,6 +145,9 @@ impl Router {
         target: Target,
         confirmation_count: usize,
     ) -> Option<ProducerIndex> {
+        if !self.uplink.has_capacity() {
+            return None;
+        }
         let is_near = self.create_near_filter(&candidates);
         candidates.retain(|&producer| self.get_state(producer).has_capacity());
         let is_in_time = |producer, retransmission_count: u32| {
@@ -284,13 +295,21 @@ impl Router {
     ) -> OpenRequest {
         let may_connect = self.get_state(producer).request_count > 0;
         let round_trip_count = u32::from(may_connect) + get_further_round_trips(confirmation_count);
+        let extra_time = self.uplink.record_request(confirmation_count);
         let timeout = self.get_acknowledgement_timeout(producer)
+            + extra_time
             + self.get_round_trip(producer) * round_trip_count
             + BUSY_MARGIN * u32::from(is_busy)
             + BACKLOG_MARGIN * u32::from(confirmation_count == MAX_BATCH_CONFIRMATIONS);
         self.last_request_at = Some(now);
         self.get_state_mut(producer).request_count += 1;
-        OpenRequest { producer, confirmation_count, sent_at: now, deadline: Some(now + timeout) }
+        OpenRequest {
+            producer,
+            confirmation_count,
+            sent_at: now,
+            deadline: Some(now + timeout),
+            max_duration: REQUEST_TIMEOUT + extra_time,
+        }
     }
 
     pub fn record_timeout(&mut self, producer: ProducerIndex, now: Instant) {
@@ -298,6 +317,7 @@ impl Router {
     }
 
     pub fn record_reply(&mut self, request: &OpenRequest, reply: Reply, received_at: Instant) {
+        self.uplink.record_reply(request, reply, received_at);
         // The late reply of a producer that was paused must not move the flushes seconds ahead.
         let timeout = self.get_acknowledgement_timeout(request.producer);
         let sample = timeout.min(received_at.saturating_duration_since(request.sent_at));

@@ -8,8 +8,8 @@ use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hinterland_types::{
-    BlockHeader, Chain, Height, Intent, MAX_BATCH_BYTES, MAX_EXPIRIES_PER_BLOCK, Name, Outcome,
-    ProvenResult, ResultLocation, Slot, Trade, VerifiedResults,
+    Height, Intent, MAX_BATCH_BYTES, Name, Outcome, ProvenResult, ResultLocation, Trade,
+    VerifiedResults,
 };
 use slotmap::SlotMap;
 
@@ -29,6 +29,8 @@ enum State {
     Unexecuted,
     /// The block that is being processed executed the confirmation.
     Executed,
+    /// The confirmation was refused, but an earlier one of the same terms may be pending.
+    Refused,
     Pending,
 }
 
@@ -37,8 +39,6 @@ struct Entry {
     identity_hash: u64,
     sequence: u64,
     state: State,
-    /// Whether an earlier confirmation had an ambiguous result, and may be pending.
-    may_be_stored: bool,
     /// Whether the submission was repeated after a `Mismatch` that may have been another process's.
     has_repeated_mismatch: bool,
 }
@@ -47,6 +47,28 @@ struct Entry {
 pub(crate) struct Duplicate {
     pub location: ResultLocation,
     pub queued: QueuedTrade,
+}
+
+/// A refusal that the ledger gives before it looks at the signer's pending confirmation.
+pub(crate) struct Refusal {
+    key: EntryKey,
+    pub result: ResultHandle,
+}
+
+/// What the validators have answered about the terms of refusals, at heights up to `height`.
+pub(crate) struct CheckedRefusals {
+    pub pending: Vec<Refusal>,
+    pub absent: Vec<Refusal>,
+    pub height: Height,
+}
+
+/// The submissions whose resolution needs a read.
+#[derive(Default)]
+pub(crate) struct RequiredReads {
+    pub duplicates: Vec<Duplicate>,
+    pub refusals: Vec<Refusal>,
+    /// Each with an answer that its terms also get once their result is no longer retained.
+    pub searches: Vec<(QueuedTrade, Resolution)>,
 }
 
 pub(crate) struct Tracker {
@@ -61,9 +83,10 @@ pub(crate) struct Tracker {
     /// The submissions that wait for an earlier one with the same identity and other terms or
     /// another intent to execute. Batches can overtake each other, which must not reverse a correction.
     deferred: Vec<EntryKey>,
-    latest_slot: Option<Slot>,
-    /// The first height that no expiry hold after a known or possible outage covers.
-    hold_end_height: Height,
+    latest_height: Height,
+    /// Their terms may have had a final result in between, so they wait for the feed.
+    checked_refusals: Vec<CheckedRefusals>,
+    required_reads: RequiredReads,
 }
 
 impl Tracker {
@@ -76,8 +99,9 @@ impl Tracker {
             next_sequence: 0,
             unsigned: VecDeque::new(),
             deferred: Vec::new(),
-            latest_slot: None,
-            hold_end_height: Height(0),
+            latest_height: Height(0),
+            checked_refusals: Vec::new(),
+            required_reads: RequiredReads::default(),
         }
     }
 
@@ -90,7 +114,6 @@ impl Tracker {
             identity_hash,
             sequence,
             state: State::Unexecuted,
-            may_be_stored: false,
             has_repeated_mismatch: false,
         };
         let key = self.entries.insert(entry);
@@ -135,11 +158,37 @@ impl Tracker {
         }
     }
 
-    /// Precedes each [`Self::apply_block`]. An outage may have preceded the first header.
-    pub fn observe_header(&mut self, chain: &Chain, header: &BlockHeader) {
-        let parent_slot = self.latest_slot.replace(header.slot);
-        if parent_slot.is_none_or(|parent_slot| chain.is_outage(parent_slot, header.slot)) {
-            self.hold_end_height = Height(header.height.0 + chain.count_expiry_hold_blocks());
+    pub fn take_required_reads(&mut self) -> RequiredReads {
+        std::mem::take(&mut self.required_reads)
+    }
+
+    pub fn apply_checked_refusals(&mut self, checked: CheckedRefusals, delivery: &mut Delivery) {
+        for refusal in &checked.pending {
+            if let Some(entry) = self.entries.get_mut(refusal.key) {
+                entry.state = State::Pending;
+                delivery.add_pending(&mut entry.queued.recipient);
+            }
+        }
+        self.checked_refusals.push(checked);
+        self.resolve_checked_refusals(delivery);
+    }
+
+    fn resolve_checked_refusals(&mut self, delivery: &mut Delivery) {
+        let reached = self.checked_refusals.extract_if(.., |c| c.height <= self.latest_height);
+        for Refusal { key, result } in Vec::from_iter(reached.flat_map(|checked| checked.absent)) {
+            if self.entries.contains_key(key) {
+                self.refuse_entry(key, result, delivery);
+            }
+        }
+    }
+
+    fn refuse_entry(&mut self, key: EntryKey, result: ResultHandle, delivery: &mut Delivery) {
+        let queued = self.remove_entry(key);
+        match result.outcome() {
+            Outcome::OutsideWindow => {
+                self.required_reads.searches.push((queued, Resolution::Refused(result)))
+            }
+            _ => delivery.add_resolution(queued, Resolution::Refused(result)),
         }
     }
 
@@ -151,19 +200,18 @@ impl Tracker {
         executed: &[EntryKey],
         follows_foreign_batch: bool,
         delivery: &mut Delivery,
-    ) -> Vec<Duplicate> {
-        let mut may_be_ambiguous = follows_foreign_batch;
+    ) {
+        self.latest_height = block.header().height;
         for &key in executed {
             if let Some(entry) = self.entries.get_mut(key) {
                 entry.state = State::Executed;
-                may_be_ambiguous |= entry.may_be_stored;
             }
         }
         let superseded = self.apply_final_results(block, delivery);
-        if may_be_ambiguous {
-            self.retry_ambiguous_entries(block, follows_foreign_batch);
+        if follows_foreign_batch {
+            self.retry_ambiguous_entries(block.results());
         }
-        let duplicates = self.apply_other_results(block, delivery);
+        self.apply_other_results(block, delivery);
         for (key, result) in superseded {
             if self.entries.contains_key(key) {
                 delivery.add_resolution(self.remove_entry(key), Resolution::Conflict(result));
@@ -181,7 +229,7 @@ impl Tracker {
         for key in std::mem::take(&mut self.deferred) {
             self.enqueue_entry(key);
         }
-        duplicates
+        self.resolve_checked_refusals(delivery);
     }
 
     /// Resolves every submission with the terms of a final result, executed or not. Returns the
@@ -219,46 +267,34 @@ impl Tracker {
 
     /// Queues the submissions again whose outcome `results` leave open. A result names its signer
     /// and terms but not its batch, so the first one may be another process's. This client's outcome
-    /// is then a later one, or `Pending` if a counterparty has released quota in between, or if it
+    /// is then a later one, or `Pending` if a final result has released quota in between, or if it
     /// replaces the terms that caused a `Mismatch`. One repetition decides that case, because the
     /// replaced terms cause no further one.
-    fn retry_ambiguous_entries(&mut self, block: &VerifiedResults, follows_foreign_batch: bool) {
-        let (header, results) = (block.header(), block.results());
-        let last_release_index =
-            results.iter().rposition(|r| r.outcome.is_final() && r.submitter != self.signer);
+    fn retry_ambiguous_entries(&mut self, results: &[ProvenResult]) {
+        // Expiry precedes the batches, and a match by the signer releases the other party's quota.
+        let last_release_index = results.iter().rposition(|result| {
+            result.outcome == Outcome::Withdrawn
+                || (result.outcome.is_final() && result.submitter != self.signer)
+        });
         let mut first_outcomes = HashMap::default();
         let mut ambiguous = Vec::new();
         for (index, result) in results.iter().enumerate() {
             for (key, entry) in self.iter_candidates(result) {
                 let may_be_stored = match result.outcome {
-                    Outcome::QuotaExceeded => {
-                        follows_foreign_batch && Some(index) < last_release_index
-                    }
+                    Outcome::QuotaExceeded => Some(index) < last_release_index,
                     Outcome::Mismatch => {
-                        follows_foreign_batch
-                            && entry.queued.intent != Intent::Withdraw
-                            && !entry.has_repeated_mismatch
-                    }
-                    // A suspension leaves a pending confirmation in place.
-                    Outcome::Suspended | Outcome::OutsideLimits => entry.may_be_stored,
-                    // So does a closed gate while expiry is postponed. Each expiry is a final
-                    // result, and its leaf precedes those of the batches.
-                    Outcome::OutsideWindow if entry.may_be_stored => {
-                        let max_expiry_count = header.trade_count.min(result.leaf_index) as usize;
-                        header.height < self.hold_end_height
-                            || max_expiry_count >= MAX_EXPIRIES_PER_BLOCK
+                        entry.queued.intent != Intent::Withdraw && !entry.has_repeated_mismatch
                     }
                     _ => false,
                 };
                 let first_outcome = *first_outcomes.entry(key).or_insert(result.outcome);
-                if may_be_stored || (follows_foreign_batch && first_outcome != result.outcome) {
-                    ambiguous.push((key, may_be_stored, result.outcome));
+                if may_be_stored || first_outcome != result.outcome {
+                    ambiguous.push((key, result.outcome));
                 }
             }
         }
-        for (key, may_be_stored, outcome) in ambiguous {
+        for (key, outcome) in ambiguous {
             let entry = &mut self.entries[key];
-            entry.may_be_stored |= may_be_stored;
             entry.has_repeated_mismatch |= outcome == Outcome::Mismatch;
             if std::mem::replace(&mut entry.state, State::Unexecuted) == State::Executed {
                 self.unsigned.push_back(key);
@@ -278,26 +314,33 @@ impl Tracker {
     }
 
     /// Matches each refusal, conflict and duplicate to one confirmation that the block executed.
-    fn apply_other_results(
-        &mut self,
-        block: &Arc<VerifiedResults>,
-        delivery: &mut Delivery,
-    ) -> Vec<Duplicate> {
-        let mut duplicates = Vec::new();
+    fn apply_other_results(&mut self, block: &Arc<VerifiedResults>, delivery: &mut Delivery) {
         for (index, result) in block.results().iter().enumerate() {
             let candidates = self.iter_candidates(result);
-            let Some((key, _)) = candidates.min_by_key(|(_, entry)| entry.sequence) else {
+            let Some((key, entry)) = candidates.min_by_key(|(_, entry)| entry.sequence) else {
                 continue;
             };
-            let queued = self.remove_entry(key);
-            let handle = ResultHandle { results: block.clone(), index };
-            match result.outcome {
-                Outcome::Duplicate(location) => duplicates.push(Duplicate { location, queued }),
-                Outcome::Conflict => delivery.add_resolution(queued, Resolution::Conflict(handle)),
-                _ => delivery.add_resolution(queued, Resolution::Refused(handle)),
+            let may_be_pending =
+                entry.queued.intent != Intent::Withdraw && result.trade.has_party(self.signer);
+            let result = ResultHandle { results: block.clone(), index };
+            match result.outcome() {
+                Outcome::Duplicate(location) => {
+                    let queued = self.remove_entry(key);
+                    self.required_reads.duplicates.push(Duplicate { location, queued });
+                }
+                Outcome::Conflict => {
+                    let queued = self.remove_entry(key);
+                    self.required_reads.searches.push((queued, Resolution::Conflict(result)));
+                }
+                Outcome::Suspended | Outcome::OutsideLimits | Outcome::OutsideWindow
+                    if may_be_pending =>
+                {
+                    self.entries[key].state = State::Refused;
+                    self.required_reads.refusals.push(Refusal { key, result });
+                }
+                _ => self.refuse_entry(key, result, delivery),
             }
         }
-        duplicates
     }
 
     fn enqueue_entry(&mut self, key: EntryKey) {

@@ -1,15 +1,15 @@
 //! HTTP requests to the nodes. No redirect is followed and no proxy is used.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use hinterland_api_types::{BINARY_MEDIA_TYPE, CursorMismatch, ErrorCode, ErrorResponse};
-use hinterland_types::{Epoch, EpochRegistry, NodeId, ProofError, Role, Token};
+use hinterland_types::{Epoch, EpochRegistry, NodeId, ProofError, Role, Token, Trade};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
-use hyper::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE};
+use hyper::header::{ACCEPT, AUTHORIZATION, CONNECTION, CONTENT_TYPE};
 use hyper::{Method, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{Client, connect::HttpConnector};
@@ -17,6 +17,8 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 use rustls::RootCertStore;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 
+use crate::descriptors::{DescriptorShare, record_connection_error};
+use crate::failover::record_received_bytes;
 use crate::limits::{JsonResponse, MAX_SMALL_BODY_BYTES};
 use crate::{ClientOptions, ConfigError};
 
@@ -40,12 +42,15 @@ pub(crate) enum NodeError {
     Proof(#[from] ProofError),
     #[error(transparent)]
     CursorMismatch(#[from] CursorMismatch),
+    /// With the terms, if the validators must agree on them.
     #[error("the trade is pending")]
-    Pending,
+    Pending(Option<Box<Trade>>),
     #[error("the identity has neither a pending confirmation nor a retained result")]
     NoCurrentTrade,
     #[error("the node may lack the latest block")]
     MayBeStale,
+    #[error("{0}, so the current height is unknown")]
+    UnknownHeight(String),
     /// A negative answer that f + 1 validators have not given.
     #[error("{0} (unconfirmed)")]
     Unconfirmed(Box<NodeError>),
@@ -90,6 +95,7 @@ pub(crate) struct Transport {
     epochs: EpochRegistry,
     /// Replaces the `api_url` of a node.
     endpoints: BTreeMap<NodeId, String>,
+    descriptors: DescriptorShare,
 }
 
 impl Transport {
@@ -123,25 +129,45 @@ impl Transport {
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build(connector);
-        Ok(Self { client, epochs, endpoints: options.endpoints.clone() })
+        Ok(Self {
+            client,
+            epochs,
+            endpoints: options.endpoints.clone(),
+            descriptors: DescriptorShare::new(),
+        })
     }
 
     /// A node that has left keeps the URL of its last epoch, since it still serves epoch proofs.
-    fn find_base_url(&self, node: NodeId) -> Option<String> {
+    pub fn find_base_url(&self, node: NodeId) -> Option<String> {
         let latest = self.epochs.get_chain();
         let epochs = (0..=latest.epoch().0).rev();
         let mut chains = epochs.filter_map(|epoch| latest.find_epoch(Epoch(epoch)));
         let url = self.endpoints.get(&node).cloned();
         let url =
             url.or_else(|| chains.find_map(|chain| Some(chain.get_node(node)?.api_url.clone())));
-        url.filter(|url| !url.is_empty())
+        normalize_url(&url?)
+    }
+
+    /// Lists the endpoints of all nodes of all known epochs, including those that a later epoch replaced.
+    pub fn list_known_urls(&self) -> BTreeSet<String> {
+        let latest = self.epochs.get_chain();
+        let mut urls =
+            BTreeSet::from_iter(self.endpoints.values().filter_map(|u| normalize_url(u)));
+        for chain in (0..=latest.epoch().0).filter_map(|epoch| latest.find_epoch(Epoch(epoch))) {
+            let nodes = Role::ALL.into_iter().flat_map(|role| chain.iter_node_ids(role));
+            let nodes = nodes.filter(|node| !self.endpoints.contains_key(node));
+            urls.extend(nodes.filter_map(|node| normalize_url(&chain.get_node(node)?.api_url)));
+        }
+        urls
     }
 
     /// Lists the nodes of the latest epoch that have an endpoint, role by role. Each role starts at the index `offset`.
+    /// Nodes of one role that share an endpoint are listed once, so that one server is no quorum.
     pub fn list_nodes(&self, roles: &[Role], offset: usize) -> Vec<NodeId> {
         let list_role = |&role: &Role| {
             let mut nodes = Vec::from_iter(self.epochs.get_chain().iter_node_ids(role));
-            nodes.retain(|&node| self.find_base_url(node).is_some());
+            let mut urls = BTreeSet::new();
+            nodes.retain(|&node| self.find_base_url(node).is_some_and(|url| urls.insert(url)));
             let rotation = offset.checked_rem(nodes.len()).unwrap_or(0);
             nodes.rotate_left(rotation);
             nodes
@@ -157,11 +183,31 @@ impl Transport {
         token: Option<&Token>,
         payload: Payload,
     ) -> Result<Incoming, NodeError> {
-        let base_url = self
-            .find_base_url(node)
-            .ok_or_else(|| NodeError::Transport(format!("{node} has no api_url")))?;
-        let mut request =
-            hyper::Request::builder().uri(format!("{}{path}", base_url.trim_end_matches('/')));
+        // A former node's operator could read the member's data from other nodes with the token.
+        if token.is_some() && self.epochs.get_chain().get_node(node).is_none() {
+            return Err(NodeError::Transport(format!("{node} is not a node of the latest epoch")));
+        }
+        let url = format!("{}{path}", self.get_base_url(node)?);
+        self.send_to_url(&url, node.role == Role::Producer, token, payload).await
+    }
+
+    pub fn get_base_url(&self, node: NodeId) -> Result<String, NodeError> {
+        self.find_base_url(node)
+            .ok_or_else(|| NodeError::Transport(format!("{node} has no api_url")))
+    }
+
+    pub async fn send_to_url(
+        &self,
+        url: &str,
+        is_producer: bool,
+        token: Option<&Token>,
+        payload: Payload,
+    ) -> Result<Incoming, NodeError> {
+        let mut request = hyper::Request::builder().uri(url);
+        let validator_count = self.epochs.get_chain().count_nodes(Role::Validator);
+        if !is_producer && !self.descriptors.covers_nodes(validator_count) {
+            request = request.header(CONNECTION, "close");
+        }
         if let Some(token) = token {
             request = request.header(AUTHORIZATION, format!("Bearer {token}"));
         }
@@ -180,7 +226,10 @@ impl Transport {
             }
         };
         let request = request.map_err(NodeError::from_transport)?;
-        let response = self.client.request(request).await.map_err(NodeError::from_transport)?;
+        let response = self.client.request(request).await;
+        let response = response
+            .inspect_err(|error| record_connection_error(error))
+            .map_err(NodeError::from_transport)?;
         let status = response.status();
         if status.is_success() {
             return Ok(response.into_body());
@@ -197,10 +246,22 @@ impl Transport {
         path: &str,
         token: Option<&Token>,
     ) -> Result<T, NodeError> {
-        let body = self.send_request(node, path, token, Payload::None).await?;
-        serde_json::from_slice(&read_body(body, T::get_max_bytes(&self.epochs.get_chain())).await?)
-            .map_err(NodeError::from_malformed)
+        self.decode_json(self.send_request(node, path, token, Payload::None).await?).await
     }
+
+    pub async fn decode_json<T: JsonResponse>(&self, body: Incoming) -> Result<T, NodeError> {
+        let bytes = read_body(body, T::get_max_bytes(&self.epochs.get_chain())).await?;
+        if let Some(max_count) = T::MAX_VALUE_COUNT
+            && bytes.split(|&byte| byte == b',').count() > max_count
+        {
+            return Err(NodeError::Malformed(format!("it has more than {max_count} values")));
+        }
+        serde_json::from_slice(&bytes).map_err(NodeError::from_malformed)
+    }
+}
+
+fn normalize_url(url: &str) -> Option<String> {
+    (!url.is_empty()).then(|| url.trim_end_matches('/').to_owned())
 }
 
 pub(crate) async fn read_body(mut body: Incoming, max_bytes: usize) -> Result<Vec<u8>, NodeError> {
@@ -218,6 +279,7 @@ pub(crate) async fn append_body(
     while bytes.len() <= max_bytes {
         let Some(frame) = body.frame().await else { return Ok(()) };
         if let Some(data) = frame.map_err(NodeError::from_transport)?.data_ref() {
+            record_received_bytes(data.len());
             bytes.extend_from_slice(data);
         }
     }

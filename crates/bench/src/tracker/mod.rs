@@ -165,6 +165,10 @@ impl Tracker {
         let missing_count = trade_count - self.progress.completed_count;
         if missing_count > 0 {
             self.failures.push(format!("{missing_count} of {trade_count} trades have no result"));
+            if hinterland_client::has_reached_descriptor_limit() {
+                self.failures
+                    .push("the clients reached the limit on open files; raise `ulimit -n`".into());
+            }
         }
         if let Some(Err(error)) = self.history.map(HistoryWriter::close) {
             self.failures.push(format!("cannot write the history file: {error}"));

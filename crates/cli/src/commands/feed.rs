@@ -12,7 +12,7 @@ use hinterland_types::{
 };
 
 use super::UsageError;
-use crate::session::{Session, SessionArgs};
+use crate::session::{Session, SessionArgs, warn_unless_refused};
 
 /// Prints a member's final results, payments and the confirmations that await it, as JSON lines.
 ///
@@ -113,7 +113,7 @@ fn iter_events(block: &BlockActivity) -> impl Iterator<Item = Event<'_>> {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let session = args.session.open()?;
+    let session = if args.follow { args.session.connect() } else { args.session.open() }?;
     let Some(admission_height) = session.find_admission_height() else {
         bail!(UsageError(format!("--as {} is not a participant, so it has no feed", session.name)));
     };
@@ -135,7 +135,7 @@ pub fn run(args: Args) -> Result<()> {
 fn verify_start(session: &Session, cursor: Cursor, should_follow: bool) -> Result<Cursor> {
     loop {
         match session.runtime.block_on(session.reader.verify_cursor(cursor.block)) {
-            Err(FeedError::Read(error)) if should_follow => eprintln!("warning: {error}"),
+            Err(FeedError::Read(error)) if should_follow => warn_unless_refused(error)?,
             Err(FeedError::Read(error)) => bail!(
                 "no node has the block of --after {cursor}, as after a restore of the network \
                  from an earlier backup: {error}"
@@ -159,7 +159,7 @@ fn fetch_pages(
         let request = session.reader.read_feed_page(session.name, cursor);
         let blocks = match session.runtime.block_on(request) {
             Err(FeedError::Read(error)) if should_follow => {
-                eprintln!("warning: {error}");
+                warn_unless_refused(error)?;
                 Vec::new()
             }
             result => result?,

@@ -8,8 +8,11 @@ use hinterland_types::{Name, TradeId, TradeIdentity};
 use serde_json::{Value, json};
 
 use crate::receipt_files::ReceiptVerifier;
-use crate::session::SessionArgs;
+use crate::session::{SessionArgs, warn_unless_refused};
 use crate::terminal::{is_output_closed, print_json_lines, print_line};
+
+/// How often `account` tries to read the directory and an account within one block interval.
+const MAX_REREAD_COUNT: usize = 10;
 
 #[derive(clap::Args)]
 pub struct AccountArgs {
@@ -57,12 +60,27 @@ pub fn print_accounts(args: AccountArgs) -> Result<()> {
         (None, None) => directory.participants().iter().map(|entry| entry.name).collect(),
         (participant, _) => vec![session.select_participant(participant)?],
     };
+    let mut reread_count = 0;
     for participant in participants {
-        let Verified { height, value: account } =
-            session.runtime.block_on(session.reader.get_account(participant))?;
-        let mut value = json!(account);
-        value["height"] = json!(height);
-        if let Some(entry) = directory.find_participant(participant) {
+        let read_account = || session.runtime.block_on(session.reader.get_account(participant));
+        let mut account = read_account()?;
+        let mut directory = session.reader.get_verified_directory();
+        while directory.height != account.height && reread_count < MAX_REREAD_COUNT {
+            reread_count += 1;
+            session.runtime.block_on(session.reader.refresh_directory())?;
+            directory = session.reader.get_verified_directory();
+            if directory.height != account.height {
+                account = read_account()?;
+            }
+        }
+        let mut value = json!(account.value);
+        value["height"] = json!(account.height);
+        if directory.height == account.height {
+            reread_count = 0;
+        } else {
+            value["directory_height"] = json!(directory.height);
+        }
+        if let Some(entry) = directory.value.find_participant(participant) {
             value["is_suspended"] = json!(entry.is_suspended);
             value["agents"] = json!(entry.agents);
         }
@@ -80,24 +98,24 @@ pub fn print_positions(args: AccountArgs) -> Result<()> {
 }
 
 pub fn print_open_items(OpenItemsArgs { account, follow }: OpenItemsArgs) -> Result<()> {
-    let session = account.session.open()?;
+    let session = if follow { account.session.connect() } else { account.session.open() }?;
     let participant = session.select_participant(account.participant)?;
-    let items = session.runtime.block_on(session.reader.list_open_items(participant))?;
     if !follow {
+        let items = session.runtime.block_on(session.reader.list_open_items(participant))?;
         return print_json_lines(&items);
     }
     let mut watcher = session.reader.watch_open_items(participant);
     while !is_output_closed() {
         match session.runtime.block_on(watcher.wait_for_changes()) {
             Ok(changes) => print_json_lines(&changes)?,
-            Err(error) => eprintln!("warning: {error}"),
+            Err(error) => warn_unless_refused(error)?,
         }
     }
     Ok(())
 }
 
 pub fn print_trade(args: TradeArgs) -> Result<()> {
-    let session = args.session.open()?;
+    let session = args.session.connect()?;
     let identity =
         TradeIdentity { buyer: args.buyer, seller: args.seller, trade_id: args.trade_id };
     match session.runtime.block_on(session.reader.find_trade(&identity))? {

@@ -192,9 +192,24 @@ async fn submit_trades(
     let mut write_error = None;
     let mut reporter = MismatchReporter::new(client.reader(), name);
     let mut watch = Box::pin(reporter.watch_pending(trades));
+    // Whether a trade has got a final result since `tags_without_quota` were last sent.
+    let mut has_released_quota = false;
+    let mut unanswered_count = trades.len();
+    let mut tags_without_quota = Vec::new();
     while progress_bar.position() < trades.len() as u64 {
         let Updates { resolutions, pending_tags, .. } = tokio::select! {
             Some(updates) = receiver.recv() => updates,
+            cause = client.wait_until_stopped() => match receiver.try_recv() {
+                Ok(updates) => updates,
+                Err(_) => {
+                    eprintln!("error: {cause}");
+                    // A rotation cancels the pending confirmations, and a restore may lose them.
+                    for status in &mut statuses {
+                        status.outcome.take_if(|outcome| *outcome == Outcome::Pending);
+                    }
+                    break;
+                }
+            },
             () = &mut watch => break,
             () = tokio::time::sleep_until(deadline) => break,
             () = wait_until_interrupted(is_interrupted) => break,
@@ -203,11 +218,16 @@ async fn submit_trades(
         for tag in pending_tags {
             let outcome = &mut statuses[tag as usize].outcome;
             has_progress |= outcome.is_none();
+            unanswered_count -= usize::from(outcome.is_none());
             outcome.get_or_insert(Outcome::Pending);
         }
         let mut final_results = Vec::new();
         for (tag, resolution) in &resolutions {
-            statuses[*tag as usize].outcome = Some(resolution.outcome());
+            let outcome = resolution.outcome();
+            let previous = statuses[*tag as usize].outcome.replace(outcome);
+            unanswered_count -= usize::from(previous.is_none());
+            has_released_quota |= outcome.is_final();
+            tags_without_quota.extend((outcome == Outcome::QuotaExceeded).then_some(*tag));
             // A refusal or a conflict gets no receipt.
             if let Resolution::Final(result) = resolution {
                 final_results.push((*tag as usize, result));
@@ -222,6 +242,15 @@ async fn submit_trades(
                 (Some(result.height()), Some(path));
         }
         progress_bar.inc(resolutions.len() as u64);
+        if unanswered_count == 0 && std::mem::take(&mut has_released_quota) {
+            unanswered_count = tags_without_quota.len();
+            progress_bar.dec(unanswered_count as u64);
+            for tag in tags_without_quota.drain(..) {
+                // A stopped client fails here, and the next iteration reports the cause.
+                let _ = submitter.submit(trades[tag as usize].clone(), tag);
+                statuses[tag as usize].outcome = None;
+            }
+        }
         if has_progress {
             deadline = tokio::time::Instant::now() + timeout;
         }
@@ -230,7 +259,12 @@ async fn submit_trades(
     drop(watch);
     let is_open = |s: &TradeStatus| matches!(s.outcome, Some(Outcome::Pending | Outcome::Mismatch));
     let open_trades = trades.iter().zip(&statuses).filter(|(_, status)| is_open(status));
-    reporter.report_unsettled(open_trades.map(|(&trade, _)| trade).collect()).await;
+    let replaced = reporter.report_unsettled(open_trades.map(|(&trade, _)| trade).collect()).await;
+    for (trade, status) in trades.iter().zip(&mut statuses) {
+        if replaced.contains(trade) {
+            status.outcome = Some(Outcome::Mismatch);
+        }
+    }
     Ok((statuses, write_error))
 }
 
@@ -298,8 +332,12 @@ fn explain_outcome(outcome: Option<Outcome>) -> &'static str {
         Some(Outcome::Withdrawn) => {
             ": this member withdrew the trade; a new one needs a new trade_id"
         }
-        Some(Outcome::QuotaExceeded) => ": too many confirmations of this participant are pending",
-        Some(Outcome::Unauthorised) => ": a party has revoked the signer as its agent",
+        Some(Outcome::QuotaExceeded) => {
+            ": too many confirmations of this participant are pending; submit again once some have a result"
+        }
+        Some(Outcome::Unauthorised) => {
+            ": a party has revoked the signer as its agent, which therefore gets no earlier result either"
+        }
         Some(Outcome::Suspended) => ": the signer, a party or the zone is suspended",
         Some(Outcome::OutsideLimits) => {
             ": the price or the quantity exceeds the current limit; see `hinterland directory`"

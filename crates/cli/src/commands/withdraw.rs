@@ -1,16 +1,24 @@
-use std::collections::HashMap;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use hinterland_client::{Client, Resolution, Submission, TradeLookup};
+use hinterland_client::{Client, Resolution, TradeLookup};
 use hinterland_provisioning::files::create_private_directory;
-use hinterland_types::{Name, Outcome, Receipt, TradeId, TradeIdentity};
-use tokio::time::timeout;
+use hinterland_types::{
+    MAX_BATCH_LIFETIME, Name, Outcome, Receipt, Timestamp, TradeId, TradeIdentity,
+};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::UsageError;
 use crate::identity::{ConnectionArgs, Identity, IdentityArgs};
 use crate::receipt_files::ReceiptVerifier;
-use crate::terminal::print_line;
+use crate::terminal::{intercept_termination, print_line, wait_until_interrupted};
+
+const MAX_CONCURRENT_LOOKUPS: usize = 4;
+const WATCH_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Withdraws the member's pending confirmations, permanently, and saves the receipts.
 ///
@@ -55,33 +63,33 @@ pub fn run(args: Args) -> Result<()> {
     tokio::runtime::Runtime::new()?.block_on(withdraw_trades(&args, identity))
 }
 
-async fn withdraw_trades(args: &Args, Identity { chain, name, key }: Identity) -> Result<()> {
+async fn withdraw_trades(args: &Args, identity: Identity) -> Result<()> {
     let &Args { buyer, seller, .. } = args;
-    let verifier = ReceiptVerifier::new(chain.clone())?;
-    let client = Client::connect(chain, name, key, args.connection.create_options()?).await?;
-    let items = client.reader().list_open_items(name).await?;
-    let items: HashMap<_, _> = items.iter().map(|item| (item.trade.to_identity(), item)).collect();
-    let mut withdrawals = Vec::new();
-    for trade_id in &args.trade_ids {
-        let identity = TradeIdentity { buyer, seller, trade_id: trade_id.clone() };
-        // The item has no proof, so the ledger decides whether it is this member's.
-        let submission = items.get(&identity).map(|item| client.withdraw_trade(item.trade.clone()));
-        withdrawals.push((identity, submission.transpose()?));
+    let verifier = ReceiptVerifier::new(identity.chain.clone())?;
+    let identities = args.trade_ids.iter().cloned();
+    let identities =
+        Vec::from_iter(identities.map(|trade_id| TradeIdentity { buyer, seller, trade_id }));
+    let mut statuses = Vec::from_iter(identities.iter().map(|_| None));
+    let is_interrupted = intercept_termination()?;
+    tokio::select! {
+        result = collect_statuses(args, identity, &identities, &mut statuses) => result?,
+        () = wait_until_interrupted(&is_interrupted) => {}
     }
+    let mut write_error = None;
     let mut failed_count = 0;
-    for (identity, submission) in withdrawals {
+    for (identity, status) in identities.iter().zip(statuses) {
         let trade_id = &identity.trade_id;
-        let status =
-            timeout(args.connection.timeout(), resolve_withdrawal(&client, &identity, submission));
         let unknown =
             Status::Open("unknown".into(), "no verified answer arrived; run the command again");
-        match status.await.ok().flatten().unwrap_or(unknown) {
+        match status.unwrap_or(unknown) {
             Status::Final(receipt) => {
                 let Receipt { result, height, .. } = *receipt;
                 let mut line = format!("{trade_id}\t{result}\t{buyer}\t{seller}\t{height}");
                 if let Some(output_directory) = &args.receipts {
-                    let path = verifier.save_in_directory(output_directory, &receipt)?;
-                    line += &format!("\t{}", path.display());
+                    match verifier.save_in_directory(output_directory, &receipt) {
+                        Ok(path) => line += &format!("\t{}", path.display()),
+                        Err(error) => write_error = Some(error),
+                    }
                 }
                 print_line(line)?;
                 if result != Outcome::Withdrawn {
@@ -96,37 +104,93 @@ async fn withdraw_trades(args: &Args, Identity { chain, name, key }: Identity) -
             }
         }
     }
+    write_error.map_or(Ok(()), Err)?;
     let trade_count = args.trade_ids.len();
     ensure!(failed_count == 0, "{failed_count} of {trade_count} trades were not withdrawn");
     Ok(())
 }
 
-/// Returns `None` if no verified answer arrives. Without a `submission`, it looks the trade up.
-async fn resolve_withdrawal(
-    client: &Client,
-    identity: &TradeIdentity,
-    submission: Option<Submission>,
-) -> Option<Status> {
-    if let Some(submission) = submission {
-        match submission.await.ok()? {
-            Resolution::Final(result) => {
-                return Some(Status::Final(result.create_receipt().into()));
+/// Sets the status of each of `identities`, until the timeout passes without a new one.
+async fn collect_statuses(
+    args: &Args,
+    Identity { chain, name, key }: Identity,
+    identities: &[TradeIdentity],
+    statuses: &mut [Option<Status>],
+) -> Result<()> {
+    let client = Client::connect(chain, name, key, args.connection.create_options()?).await?;
+    let lookup_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_LOOKUPS));
+    // The client libraries sign batches for half of the maximum lifetime.
+    let watch_end = Instant::now() + MAX_BATCH_LIFETIME.min(args.connection.timeout()) / 2;
+    let mut withdrawals = JoinSet::new();
+    for (index, identity) in identities.iter().cloned().enumerate() {
+        let (client, permits) = (client.clone(), lookup_permits.clone());
+        withdrawals.spawn(async move {
+            (index, withdraw_trade(&client, name, &identity, &permits, watch_end).await)
+        });
+    }
+    let mut deadline = Instant::now() + args.connection.timeout();
+    while let Ok(Some(joined)) = timeout_at(deadline, withdrawals.join_next()).await {
+        match joined? {
+            (index, Ok(status)) => {
+                statuses[index] = Some(status);
+                deadline = Instant::now() + args.connection.timeout();
             }
-            Resolution::Refused(result) => return Some(explain_refusal(result.outcome())),
-            Resolution::Conflict(_) => {}
+            (index, Err(error)) => eprintln!("trade {}: {error}", identities[index]),
         }
     }
-    match client.reader().find_trade(identity).await.ok()? {
-        TradeLookup::Final(receipt) => Some(Status::Final(receipt)),
-        TradeLookup::Unknown => Some(explain_refusal(Outcome::NotPending)),
-        // The node that listed the open items has omitted this one.
-        TradeLookup::Pending => None,
+    Ok(())
+}
+
+/// Looks up only this identity, because a counterparty can make the list of open items endless.
+async fn withdraw_trade(
+    client: &Client,
+    name: Name,
+    identity: &TradeIdentity,
+    lookup_permits: &Semaphore,
+    watch_end: Instant,
+) -> Result<Status> {
+    let reader = client.reader();
+    loop {
+        let permit = lookup_permits.acquire().await?;
+        let pending_terms = reader.find_pending_terms(name, identity).await?;
+        drop(permit);
+        if let Some(trade) = pending_terms {
+            match client.withdraw_trade(trade)?.await? {
+                Resolution::Final(result) => {
+                    return Ok(Status::Final(result.create_receipt().into()));
+                }
+                Resolution::Refused(result) => return Ok(explain_refusal(result.outcome())),
+                Resolution::Conflict(_) => {}
+            }
+        }
+        let permit = lookup_permits.acquire().await?;
+        let receipt = match reader.find_trade(identity).await? {
+            TradeLookup::Final(receipt) => receipt,
+            TradeLookup::Pending if reader.find_pending_terms(name, identity).await?.is_some() => {
+                continue;
+            }
+            _ => return Ok(explain_refusal(Outcome::NotPending)),
+        };
+        drop(permit);
+        if reader.is_retained_at(&receipt.trade, Timestamp::now()) {
+            return Ok(Status::Final(receipt));
+        }
+        // The identity is free, and a batch that reuses it may be on its way.
+        if Instant::now() >= watch_end {
+            eprintln!(
+                "trade {identity}: nothing is pending, and the result is that of the trade with \
+                 delivery_start {}. A later trade with this trade_id can still settle",
+                receipt.trade.delivery_start
+            );
+            return Ok(Status::Final(receipt));
+        }
+        sleep_until(watch_end.min(Instant::now() + WATCH_INTERVAL)).await;
     }
 }
 
 fn explain_refusal(outcome: Outcome) -> Status {
     let explanation = match outcome {
-        Outcome::Mismatch => "its pending terms differ from the listed ones; run the command again",
+        Outcome::Mismatch => "its pending terms have just been replaced; run the command again",
         Outcome::OutsideWindow => "its gate has closed; run the command again for the result",
         _ => "this member has no pending confirmation of it; see `hinterland open-items`",
     };

@@ -14,6 +14,7 @@ mod failover;
 mod harness;
 mod history;
 mod interruptions;
+mod member_commands;
 mod missing_blocks;
 mod node_health;
 mod operation;

@@ -6,3 +6,4 @@ mod flushes;
 pub mod harness;
 mod resolutions;
 mod retries;
+mod uplink;

@@ -54,3 +54,46 @@ async fn fails_if_no_node_has_an_endpoint() {
     let (_, result) = query_nodes(&[], 1, Duration::from_secs(60), async |_| Ok(())).await;
     assert!(result.unwrap_err().to_string().contains("api_url"));
 }
+
+/// Reads from 100 validators over a link of 100 kB/s, which the honest ones share equally. The
+/// first `faulty_count` send 4 kB/s for ever. Returns whether the read succeeds, and its seconds.
+async fn download_response(length: Option<usize>, faulty_count: u16) -> (bool, u64) {
+    let nodes = Vec::from_iter((0..100).map(|index| NodeId::new(Role::Validator, index)));
+    let link = std::sync::Arc::new(());
+    let query = async |node: NodeId| {
+        if node.index < faulty_count {
+            loop {
+                sleep(Duration::from_millis(100)).await;
+                record_received_bytes(400);
+            }
+        }
+        let mut remaining_bytes = length.ok_or(NodeError::Timeout)?;
+        let share = link.clone();
+        while remaining_bytes > 0 {
+            sleep(Duration::from_millis(100)).await;
+            let byte_count = 10_000 / (std::sync::Arc::strong_count(&share) - 1);
+            record_received_bytes(byte_count);
+            remaining_bytes = remaining_bytes.saturating_sub(byte_count);
+        }
+        Ok(())
+    };
+    let started_at = Instant::now();
+    let (_, result) = query_nodes(&nodes, 33, Duration::from_secs(10), query).await;
+    (result.is_ok(), started_at.elapsed().as_secs())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_response_that_needs_100_s_of_the_link_gets_most_of_it() {
+    let result = download_response(Some(10_000_000), 0).await;
+    assert!(matches!(result, (true, 100..125)), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_trickle_neither_delay_a_read_nor_prevent_its_timeout() {
+    let result = download_response(Some(1_000), 1).await;
+    assert!(matches!(result, (true, 0)), "{result:?}");
+    let result = download_response(Some(1_000_000), 3).await;
+    assert!(matches!(result, (true, 10..20)), "{result:?}");
+    let result = download_response(None, 1).await;
+    assert!(matches!(result, (false, 10..25)), "{result:?}");
+}

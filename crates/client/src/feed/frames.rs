@@ -10,6 +10,7 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::time::timeout;
 
+use crate::failover::record_received_bytes;
 use crate::limits::{MAX_BYTES_PER_LEAF, MAX_PROOF_BYTES};
 use crate::transport::NodeError;
 
@@ -52,8 +53,14 @@ impl FrameStream {
         self.transfer_times[0].min(self.transfer_times[1])
     }
 
+    pub fn has_partial_frame(&self) -> bool {
+        !self.buffer.is_empty()
+    }
+
     /// Returns the next results, which are expected for `height`. Cancellation loses no data.
     pub async fn read_results(&mut self, height: Height) -> Result<Box<CompactResults>, NodeError> {
+        // Keep-alives are no progress.
+        let mut max_length = 0;
         loop {
             let frame = FeedFrame::decode_prefixed(&self.buffer);
             if let Some((frame, length)) = frame.map_err(NodeError::from_malformed)? {
@@ -74,6 +81,8 @@ impl FrameStream {
                     }
                 }
             }
+            record_received_bytes(self.buffer.len().saturating_sub(max_length));
+            max_length = max_length.max(self.buffer.len());
             if self.buffer.len() >= MAX_PROOF_BYTES && !self.is_length_verified {
                 self.verify_length(height)?;
                 self.is_length_verified = true;

@@ -28,10 +28,8 @@ impl Feed {
     /// Asks `preferred`, and one more node after each failure and while none answers. The earlier
     /// requests continue, so a distant client connects too. Returns `None` if the key is rotated.
     pub(super) async fn open_feed(&mut self, mut preferred: Option<NodeId>) -> Option<OpenFeed> {
-        let path = format!(
-            "/v1/feed?from_height={}&session={}&complete={}&matches=true",
-            self.next_height, self.session.id, self.needs_other_results
-        );
+        let path = self.format_path();
+        let mut discovery = JoinSet::new();
         let mut requests = JoinSet::new();
         let mut next_request_at = Instant::now() + self.get_reconnect_delay();
         loop {
@@ -45,9 +43,14 @@ impl Feed {
                     }
                     Err(error) => {
                         self.record_failure(node, &error);
+                        if self.failure_count as usize >= self.nodes.len() && discovery.is_empty() {
+                            let reader = self.reader.clone();
+                            discovery.spawn(async move { reader.discover_epochs().await });
+                        }
                         next_request_at = next_request_at.min(Instant::now() + self.get_reconnect_delay());
                     }
                 },
+                Some(_) = discovery.join_next() => {}
                 () = sleep_until(next_request_at) => {
                     let node = preferred.take().unwrap_or_else(|| self.select_node());
                     self.asked_nodes.insert(node);
@@ -59,6 +62,13 @@ impl Feed {
                 }
             }
         }
+    }
+
+    pub(super) fn format_path(&self) -> String {
+        format!(
+            "/v1/feed?from_height={}&session={}&complete={}&matches=true",
+            self.next_height, self.session.id, self.needs_other_results
+        )
     }
 
     pub(super) fn record_failure(&mut self, node: NodeId, error: &NodeError) {

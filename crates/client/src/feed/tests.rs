@@ -9,12 +9,12 @@ use super::*;
 use crate::dispatcher::tests::epochs::replace_producers;
 use crate::dispatcher::tests::harness::{create_ledger, finalize_results};
 use crate::mock_node::{INITIAL_WINDOW_BYTES, connect_to_mock, encode_block, encode_status};
-use crate::transport::Payload;
 use crate::{ClientOptions, Credentials};
 
 fn create_feed(fixture: &Fixture, round_trips: BTreeMap<NodeId, Duration>) -> Feed {
     let nodes = [Role::Producer, Role::Validator].map(|role| fixture.chain.iter_node_ids(role));
-    let endpoints = nodes.into_iter().flatten().map(|node| (node, "http://unused.invalid".into()));
+    let endpoints =
+        nodes.into_iter().flatten().map(|node| (node, format!("http://unused.invalid/{node}")));
     let options = ClientOptions { endpoints: endpoints.collect(), ..Default::default() };
     let reader = ChainReader::new(fixture.chain.clone(), Credentials::Anonymous, &options).unwrap();
     let round_trips = watch::Sender::new(round_trips);
@@ -259,4 +259,13 @@ async fn a_long_round_trip_does_not_extend_the_timeout_between_frames() {
         .read_results(Height(1))
         .await;
     assert!(matches!(result, Err(NodeError::Timeout)));
+}
+
+#[tokio::test]
+async fn reads_a_frame_whose_remainder_is_late_from_every_node() {
+    let fixture = Fixture::default();
+    let mut feed = create_distant_feed(&fixture, create_frame(&fixture, 250)).await;
+    let opened = feed.open_feed(None).await.unwrap();
+    let _ = feed.follow_node(OpenFeed { duration: Duration::ZERO, ..opened }).await;
+    assert_eq!(feed.next_height, Height(2));
 }

@@ -192,3 +192,13 @@ fn the_longest_values_fit_their_limits() {
     finality_proof.headers = vec![header; 1_024];
     assert!(encode_block(&finality_proof).len() < MAX_PROOF_BYTES - 256 * KIB);
 }
+
+#[tokio::test]
+async fn refuses_a_directory_with_too_many_values_before_decoding_it() {
+    let names = r#""a","#.repeat(2_000_000);
+    let body = format!(r#"{{"directory":{{"participants":[{{"agents":[{names}"a"]}}]}}}}"#);
+    let create_body = move |_: &str| body.clone().into_bytes();
+    let reader = connect_to_mock(Fixture::default().chain, Duration::ZERO, create_body).await;
+    let error = reader.fetch_node_directory(NODE, Height(0)).await.err().unwrap().to_string();
+    assert!(error.contains("more than 2000000 values"), "{error}");
+}

@@ -1,9 +1,9 @@
-use hinterland_types::testing::Fixture;
+use hinterland_types::testing::{Fixture, FixtureConfig};
 use hinterland_types::{Price, Trade};
 
 use super::*;
 use crate::ClientOptions;
-use crate::mock_node::connect_to_nodes;
+use crate::mock_node::{connect_to_mock, connect_to_nodes};
 
 fn create_item(refused_price: Option<i64>) -> OpenItem {
     let trade = Fixture::default().create_trade("a", 0, 1);
@@ -52,4 +52,32 @@ async fn the_list_of_a_single_node_is_not_accepted() {
     let options = ClientOptions { read_timeout: Duration::from_secs(1), ..Default::default() };
     let reader = connect_to_nodes(Fixture::default().chain, Duration::ZERO, options, respond).await;
     assert!(reader.list_open_items(create_item(None).submitter).await.is_err());
+}
+
+#[tokio::test]
+async fn f_validators_and_all_producers_cannot_hide_or_invent_an_item() {
+    let items = vec![create_item(None)];
+    let chain = Fixture::new(&FixtureConfig { validator_count: 7, ..Default::default() }).chain;
+    for (expected, falsified) in [(&items[..], &[][..]), (&[], &items)] {
+        let pages = [expected, falsified].map(|items| encode_page(items, None));
+        let respond = move |node: NodeId, _: &str| {
+            (200, pages[usize::from(node.role != Role::Validator || node.index < 2)].clone())
+        };
+        let options = ClientOptions::default();
+        let reader = connect_to_nodes(chain.clone(), Duration::ZERO, options, respond).await;
+        for _ in 0..60 {
+            assert_eq!(reader.list_open_items(items[0].submitter).await.unwrap(), expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_slow_poll_does_not_postpone_the_next_one() {
+    let item = create_item(None);
+    let page = encode_page(std::slice::from_ref(&item), None);
+    let delay = Duration::from_secs(1);
+    let reader = connect_to_mock(Fixture::default().chain, delay, move |_| page.clone()).await;
+    let mut watcher = reader.watch_open_items(item.submitter);
+    watcher.wait_for_changes().await.unwrap();
+    assert!(watcher.next_poll_at <= Instant::now() + MIN_POLL_INTERVAL);
 }

@@ -4,162 +4,238 @@
 //! validator whose `certified_height` is at least that block's. A validator that reports too great a
 //! height is outvoted by the others, and one that reports too small a height changes nothing.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
-use hinterland_types::{Height, NodeId, NodeState, NodeStatus, ProofError, Role};
+use hinterland_api_types::{CursorMismatch, FeedCursor};
+use hinterland_types::{BlockHeader, Height, NodeId, NodeStatus, ProofError, Role};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::monitoring::STATUS_PATH;
 use super::{ChainReader, convert_answer};
 use crate::ReadError;
-use crate::failover::Answer;
+use crate::failover::{Answer, MAX_CONCURRENT_REQUESTS};
 use crate::transport::NodeError;
 
-const MAX_CONCURRENT_REQUESTS: usize = 256;
+/// The timeout of the first round. It doubles with each round, for a slow link.
 const MAX_STATUS_TIMEOUT: Duration = Duration::from_millis(2_500);
+const MAX_TIMEOUT_FACTOR: u32 = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A reader whose latest block and latest synchronization are older asks the validators again.
+const MAX_HEIGHT_AGE: Duration = Duration::from_secs(2);
+const RESTORE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl ChainReader {
     /// Makes later reads include every block that is final now, whichever client has seen it. The
     /// first read of a reader does this by itself.
     ///
-    /// If no quorum answers, or the chain is stalled, they include every block that any reachable
-    /// node can prove.
+    /// Fails unless a quorum answers within `read_timeout` with a height that is final, because a
+    /// stall cannot be told from a chain that continues without the nodes that answer.
     pub async fn synchronize_height(&self) -> Result<(), ReadError> {
-        convert_answer(STATUS_PATH, self.find_current_height().await)
+        let deadline = Instant::now() + self.read_timeout();
+        let min_timeout = self.get_status_timeout();
+        let mut status_timeout = min_timeout;
+        loop {
+            let result = self.find_current_height(status_timeout).await;
+            let time_left = deadline.saturating_duration_since(Instant::now());
+            if result.is_ok() || time_left.is_zero() {
+                return result.map(drop);
+            }
+            status_timeout = (2 * status_timeout).min(time_left / 2);
+            status_timeout = status_timeout.clamp(min_timeout, MAX_TIMEOUT_FACTOR * min_timeout);
+            sleep(RETRY_DELAY).await;
+        }
     }
 
     /// Makes later reads include what those of `other` do, in place of this reader's own first
     /// synchronization. The readers of one process then ask the validators once in all.
     pub async fn inherit_height(&self, other: &Self) -> Result<(), ReadError> {
-        self.raise_verified_height(other.select_min_height().await?);
-        self.0.is_synchronized.get_or_init(|| async {}).await;
+        self.set_min_height(other.select_min_height().await?);
+        self.epochs().advance_to(other.chain());
+        *self.0.refreshed_at.lock().await = Some(Instant::now());
         Ok(())
     }
 
-    /// Synchronizes the height unless that has been done, and returns the `min_height` of a read.
+    /// Makes later reads answer at or above `height` even if no quorum answers, as in a stall. They
+    /// may then lack later blocks.
+    pub fn set_min_height(&self, height: Height) {
+        self.raise_verified_height(height);
+        self.0.has_min_height.store(true, Ordering::Release);
+    }
+
+    /// Returns whether a synchronization has succeeded, or the caller has supplied a height.
+    pub fn has_min_height(&self) -> bool {
+        self.0.has_min_height.load(Ordering::Acquire)
+    }
+
+    /// Returns the `min_height` of a read of current state.
     pub(crate) async fn select_min_height(&self) -> Result<Height, ReadError> {
+        if self.has_min_height() {
+            return Ok(self.refresh_height().await);
+        }
         self.0.is_synchronized.get_or_try_init(|| self.synchronize_height()).await?;
+        *self.0.refreshed_at.lock().await = Some(Instant::now());
         Ok(self.get_verified_height())
+    }
+
+    /// Tries once to synchronize unless the verified height is recent, and returns that height. An
+    /// idle reader thereby leaves a node that is cut off or removed.
+    pub(crate) async fn refresh_height(&self) -> Height {
+        let block_time = Duration::from_millis(self.0.latest_block_time_ms.load(Ordering::Relaxed));
+        let max_age = MAX_HEIGHT_AGE + self.chain().parameters().block_interval();
+        let is_behind = self.0.has_unproven_height.swap(false, Ordering::Relaxed);
+        if is_behind
+            || !self.has_min_height()
+            || self.read_clock().lower_bound > block_time + max_age
+        {
+            let mut refreshed_at = self.0.refreshed_at.lock().await;
+            if is_behind || refreshed_at.is_none_or(|instant| instant.elapsed() > MAX_HEIGHT_AGE) {
+                let _ = self.find_current_height(self.get_status_timeout()).await;
+                *refreshed_at = Some(Instant::now());
+            }
+        }
+        self.get_verified_height()
+    }
+
+    /// Returns once a quorum shows that the chain is below the block of `cursor`, which was final.
+    pub(crate) async fn wait_for_restore(&self, cursor: impl Fn() -> FeedCursor) -> CursorMismatch {
+        let status_timeout = self.get_status_timeout();
+        loop {
+            let earlier = cursor();
+            sleep(RESTORE_CHECK_INTERVAL).await;
+            if earlier.height == Height(0) || cursor() != earlier {
+                continue;
+            }
+            // Asking one validator first spares the others in a stall.
+            let nodes =
+                self.transport().list_nodes(&[Role::Validator], rand::random::<u16>().into());
+            if let Some(&node) = nodes.first()
+                && let Ok(Ok(status)) =
+                    timeout(status_timeout, self.fetch_serving_status(node)).await
+                && status.certified_height < earlier.height
+                && self.find_current_height(status_timeout).await.is_ok_and(|h| h < earlier.height)
+            {
+                return CursorMismatch { cursor: earlier, block_id: None };
+            }
+        }
     }
 
     /// For mocks that serve no status.
     #[cfg(test)]
     pub(crate) fn skip_synchronization(self) -> Self {
-        self.0.is_synchronized.set(()).expect("the reader is new");
+        self.set_min_height(Height(0));
+        *self.0.refreshed_at.try_lock().unwrap() = Some(Instant::now() + Duration::from_hours(1));
         self
     }
 
-    async fn find_current_height(&self) -> Answer<()> {
-        let deadline = Instant::now() + self.read_timeout();
+    /// Asks the validators once in each epoch that it learns of. The result is below the verified
+    /// height at the start only if a restore has removed blocks.
+    pub(crate) async fn find_current_height(
+        &self,
+        status_timeout: Duration,
+    ) -> Result<Height, ReadError> {
         loop {
             let epoch = self.chain().epoch();
-            let answer = match self.verify_quorum_height().await {
-                Ok(node) => (node, Ok(())),
-                Err(statuses) => self.verify_reported_heights(statuses).await,
-            };
-            if self.chain().epoch() > epoch {
-                continue;
+            let answer = self.verify_quorum_height(status_timeout).await;
+            if answer.1.is_err() && self.chain().epoch() == epoch {
+                self.refresh_epochs(status_timeout).await;
             }
-            if answer.1.is_ok() || Instant::now() >= deadline {
-                return answer;
+            if self.chain().epoch() == epoch {
+                return convert_answer(STATUS_PATH, answer).inspect(|&h| self.set_min_height(h));
             }
-            sleep(RETRY_DELAY).await;
         }
     }
 
-    /// Verifies a final block whose height no `certified_height` of some quorum exceeds, and returns
-    /// the node that served it. On failure, returns the validators' answers.
-    async fn verify_quorum_height(&self) -> Result<NodeId, Vec<Answer<NodeStatus>>> {
-        let quorum_size = self.chain().quorum_threshold();
-        let mut requests = std::pin::pin!(self.request_statuses(&[Role::Validator]).fuse());
-        let mut answers = Vec::new();
-        let mut heights = Vec::new();
-        loop {
+    /// Verifies a final block whose height no `certified_height` of some quorum exceeds.
+    async fn verify_quorum_height(&self, status_timeout: Duration) -> Answer<Height> {
+        let chain = self.chain();
+        let quorum_size = chain.quorum_threshold();
+        let mut requests = std::pin::pin!(self.request_statuses(status_timeout).fuse());
+        let mut failure = (NodeId::new(Role::Validator, 0), "too few distinct api_urls".to_owned());
+        let mut heights = Vec::<(Height, NodeId)>::new();
+        let (node, cause) = loop {
             let target = heights.get(quorum_size - 1).copied();
             // Returns true once a further answer completes the quorum or lowers its height.
             let collect_answers = async {
-                while let Some(answer) = requests.next().await {
-                    heights.extend(answer.1.as_ref().map(|status| status.certified_height));
+                while self.chain().epoch() == chain.epoch()
+                    && let Some((node, result)) = requests.next().await
+                {
+                    match result {
+                        Ok(status) => heights.push((status.certified_height.max(Height(1)), node)),
+                        Err(error) => failure = (node, error.to_string()),
+                    }
                     heights.sort_unstable();
-                    answers.push(answer);
-                    if heights.get(quorum_size - 1).copied() != target {
+                    if heights.get(quorum_size - 1).map(|entry| entry.0) != target.map(|t| t.0) {
                         return true;
                     }
                 }
                 false
             };
-            let Some(target) = target else {
+            let Some((height, node)) = target else {
                 if collect_answers.await {
                     continue;
                 }
-                return Err(answers);
+                let ((node, error), count) = (failure, heights.len());
+                break (
+                    node,
+                    format!("{error}; {count} of the {quorum_size} required validators answered"),
+                );
             };
-            let verification = timeout(self.get_status_timeout() * 2, self.wait_for_block(target));
-            tokio::select! {
-                true = collect_answers => {}
-                result = verification => return result.ok().flatten().ok_or(answers),
+            let header = tokio::select! {
+                true = collect_answers => continue,
+                header = timeout(status_timeout * 2, self.wait_for_block(height)) => header,
+            };
+            match header {
+                // Only the next epoch's validators know how far the chain has continued.
+                Ok(Ok(header)) if header.node_change.is_some() && header.epoch == chain.epoch() => {
+                    break (
+                        node,
+                        format!("epoch {} has ended, and no node has its proof", header.epoch),
+                    );
+                }
+                Ok(Ok(_)) => return (node, Ok(height)),
+                _ => break (node, format!("certified_height {height} is not final on any node")),
             }
-        }
+        };
+        (node, Err(NodeError::UnknownHeight(cause)))
     }
 
-    async fn wait_for_block(&self, height: Height) -> Option<NodeId> {
-        let height = height.max(self.get_verified_height());
+    pub(crate) async fn wait_for_block(&self, height: Height) -> Result<BlockHeader, ReadError> {
         let path = format!("/v1/blocks/{height}");
         let verify = |response, _| self.verify_block(&response, height);
-        let (node, header) = self.query_json_from(height, &path, verify).await;
-        if header.ok()?.node_change.is_some() {
-            self.refresh_epochs(self.get_status_timeout()).await;
-        }
-        Some(node)
+        convert_answer(&path, self.query_json_from(height, &path, verify).await)
     }
 
-    /// Verifies the latest block of every node that claims to be ahead. Fails if no node serves reads.
-    async fn verify_reported_heights(&self, mut answers: Vec<Answer<NodeStatus>>) -> Answer<()> {
-        let other_requests = self.request_statuses(&[Role::Producer, Role::Archive]);
-        answers.extend(other_requests.collect::<Vec<_>>().await);
-        let get_height = |(node, result): &Answer<NodeStatus>| {
-            Some((*node, result.as_ref().ok()?.finalized_height))
-        };
-        let heights: Vec<_> = answers.iter().filter_map(get_height).collect();
-        let verify = |(node, height)| async move {
-            if height > self.get_verified_height() {
-                // A claim without a proof is ignored.
-                let _ = timeout(self.get_status_timeout(), self.fetch_header(node, height)).await;
-            }
-        };
-        stream::iter(heights).for_each_concurrent(MAX_CONCURRENT_REQUESTS, verify).await;
-        let answer = answers.into_iter().max_by_key(|(_, result)| result.is_ok());
-        let (node, result) = answer.expect("every producer has an api_url");
-        (node, result.map(drop))
-    }
-
-    /// Asks every node of `roles` once. A node that may not answer reads counts as failed.
-    fn request_statuses(&self, roles: &[Role]) -> impl Stream<Item = Answer<NodeStatus>> {
+    /// Asks every validator once. One that may not answer reads counts as failed.
+    fn request_statuses(&self, status_timeout: Duration) -> impl Stream<Item = Answer<NodeStatus>> {
         let request = move |node| async move {
-            let status = timeout(self.get_status_timeout(), self.fetch_serving_status(node)).await;
+            let status = timeout(status_timeout, self.fetch_serving_status(node)).await;
             (node, status.unwrap_or(Err(NodeError::Timeout)))
         };
-        let nodes = self.transport().list_nodes(roles, rand::random::<u16>().into());
+        let nodes = self.transport().list_nodes(&[Role::Validator], rand::random::<u16>().into());
         stream::iter(nodes).map(request).buffer_unordered(MAX_CONCURRENT_REQUESTS)
     }
 
     async fn fetch_serving_status(&self, node: NodeId) -> Result<NodeStatus, NodeError> {
         let response = self.fetch_status(node).await?;
-        ProofError::check_field("chain_id", response.chain_id, self.chain().id())?;
-        let state = response.status.state;
-        if state == NodeState::Syncing {
-            // A node that has left reports this state.
-            self.fetch_epochs(node).await?;
+        let chain = self.chain();
+        ProofError::check_field("chain_id", response.chain_id, chain.id())?;
+        let NodeStatus { name, state, .. } = response.status;
+        // An edited genesis file may give one validator the endpoint of another.
+        let [asked_url, own_url] = [node, name].map(|node| self.transport().find_base_url(node));
+        if name.role != node.role || chain.get_node(name).is_none() || asked_url != own_url {
+            ProofError::check_field("name", name, node)?;
         }
         if !state.may_answer_reads() {
+            // The node may have left.
+            self.fetch_epochs(node).await?;
             return Err(NodeError::Transport(format!("the node is {state}")));
         }
         Ok(response.status)
     }
 
-    fn get_status_timeout(&self) -> Duration {
+    pub(crate) fn get_status_timeout(&self) -> Duration {
         MAX_STATUS_TIMEOUT.min(self.read_timeout() / 2)
     }
 }

@@ -10,9 +10,9 @@ use hinterland_types::{
 use hyper::body::Incoming;
 
 use super::{ChainReader, convert_answer};
-use crate::FeedError;
 use crate::limits::{BASE_PAGE_BYTES, get_max_page_bytes};
 use crate::transport::{NodeError, Payload, append_body};
+use crate::{FeedError, ReadError};
 
 /// What one final block holds for a member.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -36,16 +36,13 @@ impl BlockActivity {
 }
 
 impl ChainReader {
-    /// Waits until a node has reached `cursor`, checks that the chain contains its block, and
-    /// returns it with its `block_id`.
+    /// Checks that the chain contains the block of `cursor`, and returns it with its `block_id`.
     pub async fn verify_cursor(&self, cursor: FeedCursor) -> Result<FeedCursor, FeedError> {
         let height = cursor.height;
         if height == Height(0) {
             return Ok(cursor);
         }
-        let path = format!("/v1/blocks/{height}");
-        let verify = |response, _| self.verify_block(&response, height);
-        let header = convert_answer(&path, self.query_json_from(height, &path, verify).await)?;
+        let header = self.read_unless_restored(cursor, self.wait_for_block(height)).await?;
         cursor.check_block(header.compute_id())?;
         Ok((&header).into())
     }
@@ -59,9 +56,9 @@ impl ChainReader {
     ) -> Result<Vec<BlockActivity>, FeedError> {
         let from_height = cursor.height.next();
         let min_height = self.select_min_height().await?;
-        let token = self.create_token();
         let path = format!("/v1/feed/page?from_height={from_height}&min_height={min_height}");
         let query = async |node| {
+            let token = self.create_token();
             let request =
                 self.transport().send_request(node, &path, token.as_ref(), Payload::AcceptBinary);
             let page = self.read_page(node, request.await?, from_height).await?;
@@ -70,12 +67,27 @@ impl ChainReader {
             }
             self.verify_page(page.blocks, participant, from_height)
         };
-        let blocks = convert_answer(&path, self.query_read_nodes(query).await)?;
+        let read = async { convert_answer(&path, self.query_read_nodes(query).await) };
+        let blocks = self.read_unless_restored(cursor, read).await?;
         match blocks.first() {
             Some(first) => cursor.check_block(first.parent_id)?,
+            None if cursor.block_id.is_some() && cursor.height > self.get_verified_height() => {
+                self.verify_cursor(cursor).await?;
+            }
             None => _ = self.0.preferred_index.fetch_add(1, Ordering::Relaxed),
         }
         Ok(blocks)
+    }
+
+    async fn read_unless_restored<T>(
+        &self,
+        cursor: FeedCursor,
+        read: impl Future<Output = Result<T, ReadError>>,
+    ) -> Result<T, FeedError> {
+        tokio::select! {
+            result = read => Ok(result?),
+            mismatch = self.wait_for_restore(|| cursor) => Err(mismatch.into()),
+        }
     }
 
     /// Reads beyond [`BASE_PAGE_BYTES`] only as far as the verified header of the last block allows.

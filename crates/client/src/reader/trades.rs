@@ -5,23 +5,26 @@
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use hinterland_api_types::{ErrorCode, TradeResponse};
-use hinterland_types::{NodeId, ProofError, QuarterHour, Receipt, Role, Trade, TradeIdentity};
+use hinterland_types::{
+    Height, Name, NodeId, ProofError, QuarterHour, Receipt, Role, Timestamp, Trade, TradeIdentity,
+};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{ChainReader, convert_answer};
+use super::{ChainReader, check_min_height, convert_answer};
 use crate::ReadError;
-use crate::failover::{Answer, REQUEST_TIMEOUT};
+use crate::failover::{Answer, HEDGE_DELAY, REQUEST_TIMEOUT};
 use crate::transport::NodeError;
 
 /// The state of the latest trade with an identity. Only `Final` has a proof.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum TradeLookup {
-    /// Neither f + 1 validators nor the archives know the trade.
+    /// Neither f + 1 validators nor any archive knows the trade.
     Unknown,
     /// f + 1 validators report a pending confirmation.
     Pending,
@@ -45,25 +48,70 @@ impl OldResults {
     }
 }
 
+fn format_trade_path(identity: &TradeIdentity, min_height: Height) -> String {
+    let TradeIdentity { buyer, seller, trade_id } = identity;
+    let trade_id = utf8_percent_encode(trade_id.as_str(), NON_ALPHANUMERIC);
+    format!("/v1/trades/{buyer}/{seller}/{trade_id}?min_height={min_height}")
+}
+
 impl ChainReader {
-    /// Fails if only an archive can know the trade and none answers.
+    /// Fails if an archive that does not answer may be the only node that knows the trade.
     pub async fn find_trade(&self, identity: &TradeIdentity) -> Result<TradeLookup, ReadError> {
-        let TradeIdentity { buyer, seller, trade_id } = identity;
-        let trade_id = utf8_percent_encode(trade_id.as_str(), NON_ALPHANUMERIC);
+        let min_height = self.refresh_height().await;
+        // A retained result is the latest at any height.
+        if !self.has_min_height()
+            && let Ok(TradeLookup::Final(receipt)) = self.query_trade(identity, min_height).await
+            && self.is_retained(&receipt.trade)
+        {
+            return Ok(TradeLookup::Final(receipt));
+        }
+        self.query_trade(identity, self.select_min_height().await?).await
+    }
+
+    /// Returns the terms of the pending confirmation of `identity` if `signer` has signed it. The
+    /// answer has no proof, and is that of f + 1 validators.
+    pub async fn find_pending_terms(
+        &self,
+        signer: Name,
+        identity: &TradeIdentity,
+    ) -> Result<Option<Trade>, ReadError> {
         let min_height = self.select_min_height().await?;
-        let path = format!("/v1/trades/{buyer}/{seller}/{trade_id}?min_height={min_height}");
+        let query = async |node| match self.fetch_trade(node, identity, min_height).await {
+            Ok(Some(TradeResponse { receipt: None, submitter, trade, .. }))
+                if submitter == signer =>
+            {
+                Err(NodeError::Pending(Some(trade.into())))
+            }
+            Err(error) if !error.is_pruned() => Err(error),
+            _ => Err(NodeError::NoCurrentTrade),
+        };
+        match self.query_read_nodes(query).await {
+            (_, Err(NodeError::Pending(trade))) => Ok(trade.map(|trade| *trade)),
+            (_, Err(NodeError::NoCurrentTrade)) => Ok(None),
+            answer => convert_answer(&format_trade_path(identity, min_height), answer),
+        }
+    }
+
+    async fn query_trade(
+        &self,
+        identity: &TradeIdentity,
+        min_height: Height,
+    ) -> Result<TradeLookup, ReadError> {
+        let path = format_trade_path(identity, min_height);
         let deadline = Instant::now() + self.read_timeout();
         let old_results = Mutex::new(OldResults::default());
         let lock_results = || old_results.lock().expect("no holder of the results panics");
 
         let query_current = async |node| {
-            match self.fetch_trade(node, &path, identity).await {
-                Ok(TradeLookup::Final(receipt)) if self.is_retained(&receipt.trade) => {
-                    return Ok(TradeLookup::Final(receipt));
+            match self.fetch_trade(node, identity, min_height).await {
+                Ok(Some(TradeResponse { receipt: Some(receipt), .. })) => {
+                    if self.is_retained(&receipt.trade) {
+                        return Ok(TradeLookup::Final(receipt.into()));
+                    }
+                    lock_results().insert_receipt(node, receipt.into());
                 }
-                Ok(TradeLookup::Final(receipt)) => lock_results().insert_receipt(node, receipt),
-                Ok(TradeLookup::Pending) => return Err(NodeError::Pending),
-                Ok(TradeLookup::Unknown) => {}
+                Ok(Some(_)) => return Err(NodeError::Pending(None)),
+                Ok(None) => {}
                 Err(error) if error.is_pruned() && !self.list_archives().is_empty() => {}
                 Err(error) => return Err(error),
             }
@@ -72,7 +120,10 @@ impl ChainReader {
             Err(NodeError::NoCurrentTrade)
         };
         match self.query_read_nodes(query_current).await {
-            (_, Err(NodeError::Pending)) => return Ok(TradeLookup::Pending),
+            (_, Err(NodeError::Pending(_))) => {
+                self.0.has_unproven_height.store(true, Ordering::Relaxed);
+                return Ok(TradeLookup::Pending);
+            }
             (_, Err(NodeError::NoCurrentTrade)) => {}
             answer => return convert_answer(&path, answer),
         }
@@ -81,69 +132,95 @@ impl ChainReader {
         let fault_threshold = self.chain().fault_threshold();
         if lock_results().validators.len() <= fault_threshold {
             let query_archive = async |node| {
-                if let TradeLookup::Final(receipt) = self.fetch_trade(node, &path, identity).await?
-                {
-                    lock_results().insert_receipt(node, receipt);
+                let response = self.fetch_trade(node, identity, min_height).await?;
+                if let Some(receipt) = response.and_then(|response| response.receipt) {
+                    lock_results().insert_receipt(node, receipt.into());
                 }
                 Ok(())
             };
-            if let Some(answer) = self.query_archives(deadline, query_archive).await {
+            let has_result = || lock_results().latest.is_some();
+            if let Some(answer) = self.query_archives(deadline, query_archive, has_result).await {
                 convert_answer(&path, answer)?;
             }
         }
         Ok(lock_results().latest.take().map_or(TradeLookup::Unknown, TradeLookup::Final))
     }
 
-    /// Returns the answer of one node.
+    /// Returns the answer of one node, with a verified receipt, or `None` for an unknown trade.
     async fn fetch_trade(
         &self,
         node: NodeId,
-        path: &str,
         identity: &TradeIdentity,
-    ) -> Result<TradeLookup, NodeError> {
+        min_height: Height,
+    ) -> Result<Option<TradeResponse>, NodeError> {
         let token = self.create_token();
-        let receipt = match self.transport().get_json(node, path, token.as_ref()).await {
-            Ok(TradeResponse { receipt: Some(receipt), .. }) => receipt,
-            Ok(_) => return Ok(TradeLookup::Pending),
-            Err(NodeError::Refused(error)) if error.code == ErrorCode::UnknownTrade => {
-                return Ok(TradeLookup::Unknown);
-            }
-            Err(error) => return Err(error),
-        };
-        receipt.verify(&self.chain())?;
-        ProofError::check_field("the identity", &receipt.trade.to_identity(), identity)?;
-        ProofError::check_field("the finality of result", receipt.result.is_final(), true)?;
-        self.observe_header(receipt.finality_proof.header());
-        Ok(TradeLookup::Final(Box::new(receipt)))
+        let path = format_trade_path(identity, min_height);
+        let response: TradeResponse =
+            match self.transport().get_json(node, &path, token.as_ref()).await {
+                Err(NodeError::Refused(error)) if error.code == ErrorCode::UnknownTrade => {
+                    return Ok(None);
+                }
+                result => result?,
+            };
+        let trade = response.receipt.as_ref().map_or(&response.trade, |receipt| &receipt.trade);
+        ProofError::check_field("the identity", &trade.to_identity(), identity)?;
+        check_min_height(response.height, min_height)?;
+        if let Some(receipt) = &response.receipt {
+            receipt.verify(&self.chain())?;
+            ProofError::check_field("the finality of result", receipt.result.is_final(), true)?;
+            self.observe_header(receipt.finality_proof.header());
+        }
+        Ok(Some(response))
     }
 
     /// Returns whether the ledger retains the result of `trade` until a new token expires. That
     /// time is ahead of the chain's, or else honest nodes refuse this client's tokens.
     fn is_retained(&self, trade: &Trade) -> bool {
-        let gate_closure = Duration::from_mins(self.chain().parameters().gate_closure_min.into());
-        let end = trade.delivery_start.0.saturating_add(QuarterHour::RESULT_RETENTION);
-        self.get_token_expiry() + gate_closure < QuarterHour(end).start()
+        self.is_retained_at(trade, self.get_token_expiry())
     }
 
-    fn list_archives(&self) -> Vec<NodeId> {
+    /// Returns whether a result of `trade` is certain to be retained at the chain's time `timestamp`.
+    pub fn is_retained_at(&self, trade: &Trade, timestamp: Timestamp) -> bool {
+        let gate_closure = Duration::from_mins(self.chain().parameters().gate_closure_min.into());
+        let end = trade.delivery_start.0.saturating_add(QuarterHour::RESULT_RETENTION);
+        timestamp + gate_closure < QuarterHour(end).start()
+    }
+
+    pub(crate) fn list_archives(&self) -> Vec<NodeId> {
         self.transport().list_nodes(&[Role::Archive], 0)
     }
 
-    /// Waits for every archive's answer or failure. If all fail, repeats `query` until one succeeds
-    /// or `deadline` passes, and returns that answer.
+    /// Repeats `query` until every archive has answered, or one has and `has_result` holds. Any
+    /// number of archives may be faulty, so the absence of a result needs all. Returns a failure if
+    /// `deadline` passes.
     async fn query_archives<F: Future<Output = Result<(), NodeError>>>(
         &self,
         deadline: Instant,
         query: impl Fn(NodeId) -> F,
+        has_result: impl Fn() -> bool,
     ) -> Option<Answer<()>> {
-        let request_timeout = REQUEST_TIMEOUT.min(self.read_timeout());
-        let archives = self.list_archives().into_iter();
-        let results = join_all(archives.map(|node| timeout(request_timeout, query(node)))).await;
-        if results.is_empty() || results.iter().any(|result| matches!(result, Ok(Ok(())))) {
-            return None;
+        let mut answered = BTreeSet::new();
+        loop {
+            let mut archives = self.list_archives();
+            archives.retain(|node| !answered.contains(node));
+            let request_timeout = REQUEST_TIMEOUT.min(self.read_timeout());
+            let requests =
+                archives.clone().into_iter().map(|node| timeout(request_timeout, query(node)));
+            let mut failure = None;
+            for (result, node) in join_all(requests).await.into_iter().zip(archives) {
+                match result.unwrap_or(Err(NodeError::Timeout)) {
+                    Ok(()) => _ = answered.insert(node),
+                    Err(error) => failure = Some((node, Err(NodeError::Unconfirmed(error.into())))),
+                }
+            }
+            if failure.is_none() || (!answered.is_empty() && has_result()) {
+                return None;
+            }
+            if Instant::now() >= deadline {
+                return failure;
+            }
+            sleep(HEDGE_DELAY).await;
         }
-        let total_timeout = deadline.saturating_duration_since(Instant::now());
-        Some(self.query_roles(&[Role::Archive], 0, total_timeout, query).await)
     }
 }
 

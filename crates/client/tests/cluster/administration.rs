@@ -5,7 +5,7 @@ use hinterland_types::*;
 
 use crate::harness::{Cluster, resolve_trade, wait_for};
 
-async fn apply_action(cluster: &Cluster, reader: &ChainReader, action: AdminAction) {
+pub async fn apply_action(cluster: &Cluster, reader: &ChainReader, action: AdminAction) {
     let slot = cluster.fixture.chain.get_slot_at(Timestamp::now());
     let signed = cluster.fixture.sign_transaction(action, slot);
     let receipt = reader.submit_transaction(&signed).await.unwrap();
@@ -143,4 +143,19 @@ async fn connects_when_the_system_clock_is_an_hour_behind_the_chain() {
     let key = cluster.fixture.member_keys[&name].clone();
     let client = Client::connect(chain, name, key, cluster.options.clone()).await;
     assert_eq!(client.err().map(|error| error.to_string()), None);
+}
+
+#[tokio::test]
+async fn a_full_client_reports_the_rotation_of_its_key() {
+    let cluster = Cluster::start();
+    let participant = get_utility_name(0);
+    let options = ClientOptions { max_queued_bytes: 2_000, ..cluster.options.clone() };
+    let client = cluster.create_client_with("utility-000", options);
+    let submit_trade = || client.submit(cluster.create_trade("t"));
+    let submissions = join_all(std::iter::from_fn(|| submit_trade().ok()));
+    let public_key = SigningKey::generate().public_key();
+    apply_action(&cluster, client.reader(), AdminAction::RotateKey { participant, public_key })
+        .await;
+    wait_for(submissions).await;
+    assert_eq!(submit_trade().unwrap_err(), SubmitError::KeyRotated { name: participant });
 }

@@ -1,7 +1,10 @@
 //! A new reader's first read includes every block that is already final.
 
+use std::time::Duration;
+
 use futures_util::FutureExt;
-use hinterland_client::{ChainReader, Credentials, TradeLookup};
+use hinterland_api_types::FeedCursor;
+use hinterland_client::{ChainReader, ClientOptions, Credentials, FeedError, TradeLookup};
 use hinterland_types::testing::parse_name;
 use hinterland_types::{Height, NodeId, Role};
 
@@ -75,11 +78,53 @@ async fn includes_a_block_that_no_validator_has_published() {
 }
 
 #[tokio::test]
-async fn reads_the_greatest_proven_height_without_a_quorum() {
+async fn without_a_quorum_only_a_reader_with_a_height_reads_current_state() {
     let cluster = Cluster::start();
+    let name = parse_name("utility-000");
     settle_without_validators(&cluster, 1).await;
+    let synchronized = create_reader(&cluster);
+    wait_for(synchronized.synchronize_height()).await.unwrap();
     [2, 3].into_iter().for_each(|index| cluster.kill_node(get_validator(index)));
-    assert_new_readers_are_current(&cluster).await;
+    assert_first_read_fails(&cluster, cluster.options.clone()).await;
+
+    let lookup = create_reader(&cluster).find_trade(&cluster.create_trade("a").to_identity()).await;
+    assert!(matches!(lookup, Ok(TradeLookup::Final(_))), "{lookup:?}");
+    let resumed = create_reader(&cluster);
+    resumed.set_min_height(cluster.get_height());
+    for reader in [synchronized, resumed] {
+        assert_eq!(wait_for(reader.get_account(name)).await.unwrap().height, cluster.get_height());
+    }
+}
+
+async fn assert_first_read_fails(cluster: &Cluster, options: ClientOptions) {
+    let options = ClientOptions { read_timeout: Duration::from_secs(2), ..options };
+    let reader =
+        ChainReader::new(cluster.fixture.chain.clone(), create_credentials(cluster), &options);
+    let error = wait_for(reader.unwrap().get_account(parse_name("utility-000"))).await.unwrap_err();
+    assert!(error.reason.contains("the current height is unknown"), "{error}");
+}
+
+#[tokio::test]
+async fn one_stale_node_under_several_names_is_no_quorum() {
+    let cluster = Cluster::start();
+    cluster.lock_behaviour(get_validator(0)).reported_certified_height = Some(Height(1));
+    settle_without_validators(&cluster, 1).await;
+    let mut options = cluster.options.clone();
+    let url = options.endpoints[&get_validator(0)].clone();
+    options.endpoints.extend((1..4).map(|index| (get_validator(index), url.clone())));
+    assert_first_read_fails(&cluster, options).await;
+}
+
+#[tokio::test]
+async fn a_cursor_above_the_height_of_a_quorum_is_a_mismatch() {
+    let cluster = Cluster::start();
+    let block_id = Some(cluster.fixture.chain.genesis_block().id);
+    let cursor = FeedCursor { height: Height(1_000_000), block_id };
+    let reader = create_reader(&cluster);
+    let result = wait_for(reader.verify_cursor(cursor)).await;
+    assert!(matches!(result, Err(FeedError::CursorMismatch(_))), "{result:?}");
+    let result = wait_for(reader.read_feed_page(parse_name("utility-000"), cursor)).await;
+    assert!(matches!(result, Err(FeedError::CursorMismatch(_))), "{result:?}");
 }
 
 #[tokio::test]
@@ -94,4 +139,18 @@ async fn inherited_height_is_current_and_replaces_the_first_synchronization() {
     // A synchronization of `second` would have to wait for the nodes.
     third.inherit_height(&second).now_or_never().unwrap().unwrap();
     assert_eq!(third.get_verified_height(), cluster.get_height());
+}
+
+#[tokio::test]
+async fn open_items_do_not_return_to_the_height_of_stale_validators() {
+    let cluster = Cluster::start();
+    let (name, reader) = (parse_name("utility-000"), create_reader(&cluster));
+    assert_eq!(wait_for(reader.list_open_items(name)).await.unwrap(), []);
+    (0..2).for_each(|index| cluster.lock_behaviour(get_validator(index)).is_stale = true);
+    let client = cluster.create_client("utility-000");
+    assert!(wait_for(client.submit(cluster.create_trade("a")).unwrap().wait_until_pending()).await);
+    let lists = (0..20).map(|_| reader.list_open_items(name));
+    for items in wait_for(futures_util::future::join_all(lists)).await {
+        assert_eq!(items.unwrap().len(), 1);
+    }
 }

@@ -81,6 +81,24 @@ impl NodeHandle for MockNode {
     }
 }
 
+/// Drops no expired entry, like the index of an archive.
+#[derive(Default)]
+struct PermanentIndex(MemoryIndex);
+
+impl TradeIndex for PermanentIndex {
+    fn find_entry(&self, identity: IdentityDigest) -> Option<IndexEntry> {
+        self.0.find_entry(identity)
+    }
+
+    fn insert_entries(&self, height: Height, entries: &[IndexEntry], _: QuarterHour) {
+        self.0.insert_entries(height, entries, QuarterHour(0));
+    }
+
+    fn visit_entries(&self, visit: &mut dyn FnMut(IndexEntry)) {
+        self.0.visit_entries(visit);
+    }
+}
+
 struct Server {
     node: Arc<MockNode>,
     api: Api,
@@ -132,13 +150,16 @@ impl Cluster {
         let chain = fixture.chain.clone();
         let directory = tempfile::tempdir().unwrap();
         let (store, _) = Store::open(directory.path(), chain.id(), get_producer(0)).unwrap();
-        let ledger = Ledger::new(chain.clone(), Arc::new(MemoryIndex::default()));
+        let ledger = match config.archive_count {
+            0 => Ledger::new(chain.clone(), Arc::new(MemoryIndex::default())),
+            _ => Ledger::new(chain.clone(), Arc::new(PermanentIndex::default())),
+        };
         let mut options = ClientOptions::default();
         let mut servers = BTreeMap::new();
         options.read_timeout = Duration::from_secs(60);
         let mempool = Arc::<Mutex<_>>::default();
-        for name in chain.iter_node_ids(Role::Producer).chain(chain.iter_node_ids(Role::Validator))
-        {
+        let roles = [Role::Producer, Role::Validator, Role::Archive];
+        for name in roles.into_iter().flat_map(|role| chain.iter_node_ids(role)) {
             let node =
                 Arc::new(MockNode { name, behaviour: Mutex::default(), mempool: mempool.clone() });
             let listener = TcpListener::bind("127.0.0.1:0").unwrap();

@@ -4,5 +4,6 @@ mod administration;
 mod current_height;
 mod faults;
 mod harness;
+mod resubmissions;
 mod slot_wait;
 mod usage;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
-use hinterland_ledger::{BlockTemplate, Ledger, MemoryIndex};
+use hinterland_ledger::{BlockTemplate, Ledger, MemoryIndex, TradeStatus};
 use hinterland_types::EpochRegistry;
 use hinterland_types::testing::*;
 use hinterland_types::*;
@@ -16,7 +16,7 @@ use crate::delivery::{Delivery, QueuedTrade, Recipient, UpdateSender};
 use crate::dispatcher::Dispatcher;
 use crate::probe::Probe;
 use crate::router::Reply;
-use crate::tracker::Duplicate;
+use crate::tracker::{CheckedRefusals, Duplicate};
 use crate::{Resolution, Updates};
 
 pub fn create_ledger(fixture: &Fixture) -> Ledger {
@@ -180,7 +180,8 @@ impl Harness {
         let results = Arc::new(proven.verify(&chain, |id| session.find_batch(id)).unwrap());
         let now = self.read_clock();
         let mut delivery = Delivery::new(now.instant);
-        self.duplicates.extend(self.dispatcher.handle_block(now, &results, &mut delivery));
+        self.dispatcher.handle_block(now, &results, &mut delivery);
+        self.answer_reads(&mut delivery);
         delivery.send_updates(&AtomicUsize::new(usize::MAX));
         while let Ok(updates) = self.updates.try_recv() {
             self.pending_tags.extend(updates.pending_tags);
@@ -211,7 +212,25 @@ impl Harness {
         self.resolutions.iter().map(|(&tag, resolution)| (tag, resolution.outcome())).collect()
     }
 
-    fn read_clock(&self) -> Now {
+    /// Answers from the ledger, in place of the driver. No trade has a result beyond its retention.
+    fn answer_reads(&mut self, delivery: &mut Delivery) {
+        let (tracker, view) = (&mut self.dispatcher.tracker, self.ledger.get_view());
+        let reads = tracker.take_required_reads();
+        self.duplicates.extend(reads.duplicates);
+        let (pending, absent) = reads.refusals.into_iter().partition(|refusal| {
+            let trade = refusal.result.trade().clone();
+            view.find_trade(&trade.to_identity())
+                == TradeStatus::Pending(Confirmation { submitter: get_utility_name(0), trade })
+        });
+        let height = view.block().height;
+        tracker.apply_checked_refusals(CheckedRefusals { pending, absent, height }, delivery);
+        let checked = tracker.take_required_reads().searches;
+        for (queued, resolution) in reads.searches.into_iter().chain(checked) {
+            delivery.add_resolution(queued, resolution);
+        }
+    }
+
+    pub fn read_clock(&self) -> Now {
         let time = Duration::from_millis(FIXTURE_GENESIS_TIME.0 + self.time_ms);
         let instant = self.origin + Duration::from_millis(self.time_ms);
         Now { instant, estimate: time, lower_bound: time }

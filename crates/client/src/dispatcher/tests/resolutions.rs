@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use hinterland_types::Outcome::{
-    Conflict, Expired, Mismatch, OutsideWindow, QuotaExceeded, Settled, Withdrawn,
+    Conflict, Expired, Mismatch, OutsideWindow, QuotaExceeded, Settled, Suspended, Withdrawn,
 };
 use hinterland_types::testing::FixtureConfig;
 use hinterland_types::{
-    AdminAction, Batch, Height, Intent, MAX_EXPIRIES_PER_BLOCK, Parameters, Price, QuarterHour,
-    Slot, Trade,
+    AdminAction, Batch, BatchContent, Height, Intent, MAX_EXPIRIES_PER_BLOCK, Nonce, Parameters,
+    Price, QuarterHour, Slot, Trade,
 };
 
 use super::harness::Harness;
@@ -210,4 +210,53 @@ fn the_mismatch_of_another_process_does_not_resolve_a_replacement() {
     harness.execute_sent_batches(3, &[foreign_batch]);
     harness.execute_sent_batches(4, &[]);
     assert_eq!((harness.list_outcomes(), &harness.pending_tags), (vec![], &vec![0, 1]));
+}
+
+fn sign_as_other_process(harness: &Harness, trade: Trade, intent: Intent) -> Arc<Batch> {
+    let (signer, fixture) = (trade.buyer, &harness.fixture);
+    let content =
+        BatchContent { signer, nonce: Nonce::ZERO, expiry_slot: Slot(100), trades: vec![trade] };
+    Batch::sign_with_intent(&fixture.chain, &fixture.member_keys[&signer], content, intent).into()
+}
+
+#[test]
+fn the_refusal_of_another_process_does_not_resolve_a_confirmation_after_a_withdrawal() {
+    let (mut harness, foreign_batch) = create_quota_race();
+    let withdrawal =
+        sign_as_other_process(&harness, harness.create_trade("0", 100), Intent::Withdraw);
+    harness.execute_sent_batches(3, &[foreign_batch, withdrawal]);
+    harness.execute_sent_batches(4, &[confirm_as_seller(&harness, "1")]);
+    assert_eq!(harness.list_outcomes(), [(0, Withdrawn), (1, Settled)]);
+}
+
+#[test]
+fn a_suspension_ends_the_repetition_after_an_ambiguous_mismatch() {
+    let mut harness = Harness::new();
+    harness.submit_trades(0..1);
+    let other_terms = harness.create_trade("0", 200);
+    let action = AdminAction::SuspendParticipant { participant: other_terms.seller };
+    let suspension =
+        Batch::from_transaction(harness.fixture.sign_transaction(action, Slot(1)), Slot(100));
+    let foreign_batch =
+        sign_as_other_process(&harness, harness.create_trade("1", 1), Intent::Confirm);
+    let others = [harness.sign_as_seller(other_terms), foreign_batch, suspension.unwrap().into()];
+    harness.execute_sent_batches(2, &others);
+    harness.execute_sent_batches(3, &[]);
+    assert_eq!(harness.list_outcomes(), [(0, Suspended)]);
+}
+
+#[test]
+#[should_panic(expected = "the delayed batch has reverted the correction")]
+fn a_delayed_replacement_of_an_interrupted_process_does_not_revert_a_correction() {
+    let mut harness = Harness::new();
+    let delayed = sign_as_other_process(&harness, harness.create_trade("0", 200), Intent::Replace);
+    harness.submit_with_intent(harness.create_trade("0", 100), Intent::Replace, 0);
+    harness.execute_sent_batches(2, &[]);
+    harness.execute_sent_batches(3, &[delayed]);
+    harness.execute_sent_batches(4, &[confirm_as_seller(&harness, "0")]);
+    assert_eq!(
+        harness.list_outcomes(),
+        [(0, Settled)],
+        "the delayed batch has reverted the correction"
+    );
 }

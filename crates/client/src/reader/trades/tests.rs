@@ -134,7 +134,7 @@ async fn returns_the_latest_result_of_all_archives() {
         ([Settled(1), Settled(0)], Settled(1)),
         ([UNKNOWN, Settled(1)], Settled(1)),
         ([UNAVAILABLE, Settled(1)], Settled(1)),
-        ([UNAVAILABLE, UNKNOWN], UNKNOWN),
+        ([UNKNOWN, UNKNOWN], UNKNOWN),
     ] {
         assert_eq!(find_trade(&chain, [UNKNOWN; 4], &archives).await, Some(expected));
     }
@@ -152,4 +152,10 @@ async fn asks_an_archive_that_was_added_after_genesis() {
     assert_eq!(find_trade(&chain, [UNKNOWN; 4], &[]).await, Some(UNKNOWN));
     chain.0.chain = change_nodes(&chain.0, &mut chain.2, Vec::new(), NodeId::new(Role::Archive, 0));
     assert_eq!(find_trade(&chain, [UNKNOWN; 4], &[Settled(1)]).await, Some(Settled(1)));
+}
+
+#[tokio::test]
+async fn trade_is_not_unknown_on_the_word_of_one_of_two_archives() {
+    let validators = [UNKNOWN, UNKNOWN, UNKNOWN, UNAVAILABLE];
+    assert_eq!(find_trade(&create_receipts(2), validators, &[UNAVAILABLE, UNKNOWN]).await, None);
 }

@@ -1,0 +1,161 @@
+//! What the member commands report after a rotation, without quota, in a stall and behind a proxy.
+
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::process::Stdio;
+use std::sync::{Arc, Mutex, Once};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use hinterland_devnet::Signal;
+use serde_json::Value;
+
+use crate::harness::{Workspace, wait_for_value};
+
+const PARTIES: &str = "--buyer utility-000 --seller utility-001";
+const SUBMIT: &str = "submit --dir net --receipts out --as";
+const PROXIED_BUYER: &str =
+    "--genesis proxied.json --as utility-000 --key net/keys/utility-000.secret.json";
+
+/// Writes `proxied.json`, whose endpoints close a connection unless `allows_request` holds.
+fn start_proxies(
+    workspace: &Workspace,
+    allows_request: impl Fn(&str) -> bool + Send + Sync + 'static,
+) {
+    let allows_request = Arc::new(allows_request);
+    let mut genesis = workspace.read_json("net/genesis.json");
+    let lists = genesis.as_object_mut().unwrap().values_mut().filter_map(Value::as_array_mut);
+    for api_url in lists.flatten().filter_map(|node| node.get_mut("api_url")) {
+        let address = api_url.as_str().unwrap().replace("http://", "");
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        *api_url = format!("http://{}", listener.local_addr().unwrap()).into();
+        let allows_request = allows_request.clone();
+        let forward = move |client: TcpStream| {
+            let node = TcpStream::connect(&address)?;
+            thread::scope(|scope| {
+                scope.spawn(|| {
+                    io::copy(&mut &node, &mut &client).and(client.shutdown(Shutdown::Both))
+                });
+                let mut buffer = [0; 65_536];
+                while let Ok(length @ 1..) = (&client).read(&mut buffer)
+                    && allows_request(&String::from_utf8_lossy(&buffer[..length]))
+                    && (&node).write_all(&buffer[..length]).is_ok()
+                {}
+                node.shutdown(Shutdown::Both)
+            })
+        };
+        thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                let forward = forward.clone();
+                thread::spawn(move || forward(client));
+            }
+        });
+    }
+    workspace.write_file("proxied.json", &genesis.to_string());
+}
+
+/// Submits trade `a` as the buyer, and returns the running command once the trade is pending.
+fn start_pending_submission(workspace: &Workspace) -> std::process::Child {
+    workspace.write_trades("a.csv", &[("a", "50")]);
+    let mut command = workspace.create_command(&format!("{SUBMIT} utility-000 a.csv"));
+    let child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let list_items = || workspace.run_command("open-items --dir net --as utility-000", 0).stdout;
+    wait_for_value("the open item", || (!list_items().is_empty()).then_some(()));
+    child
+}
+
+#[test]
+fn a_rotation_ends_submit_and_the_followed_feed() {
+    let workspace = Workspace::with_devnet("");
+    workspace.submit_as_agent("out", &[("b", "50")], 0);
+    let submission = start_pending_submission(&workspace);
+    let mut command = workspace.create_command("feed --dir net --as utility-000 --follow");
+    let mut follower = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    BufReader::new(follower.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    workspace.run_command("keygen --role participant --output rotated", 0);
+    workspace.apply_action("rotate-key utility-000 --public-key rotated.public.json");
+
+    let output = submission.wait_with_output().unwrap();
+    assert!(output.stdout.starts_with(b"a\tunknown\t"), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("has been rotated"), "{output:?}");
+    let status = wait_for_value("the feed to exit", || follower.try_wait().unwrap());
+    assert_eq!(status.code(), Some(1));
+}
+
+#[test]
+fn files_in_opposite_order_settle_although_they_exceed_the_quota() {
+    let workspace = Workspace::with_devnet("");
+    workspace.apply_action("set-pending-quota 2");
+    let mut trades = ["a", "b", "c", "d", "e", "f", "g", "h"].map(|trade_id| (trade_id, "50"));
+    workspace.write_trades("utility-000.csv", &trades);
+    trades.reverse();
+    workspace.write_trades("utility-001.csv", &trades);
+    let submit_file = |name| workspace.run_command(&format!("{SUBMIT} {name} {name}.csv"), 0);
+    thread::scope(|scope| {
+        scope.spawn(|| submit_file("utility-000"));
+        submit_file("utility-001");
+    });
+}
+
+#[test]
+fn in_a_stall_reads_need_a_height_and_withdraw_has_one_timeout() {
+    let workspace = Workspace::with_devnet("");
+    workspace.submit_as_agent("out", &[("a", "50")], 0);
+    for validator in ["validator-0", "validator-1"] {
+        workspace.signal_node(validator, Signal::SIGKILL);
+    }
+    let output = workspace.run_command("account --dir net --as utility-000 --timeout-s 3", 1);
+    assert!(output.stderr.contains("--min-height"), "{output:?}");
+    workspace.run_command("account --dir net --as utility-000 --min-height 1", 0);
+    workspace.run_command("open-items --dir net --as utility-000 --min-height 1", 0);
+
+    let trade_ids = String::from_iter((0..60).map(|index| format!(" {index}")));
+    let command = format!("withdraw --dir net --as utility-000 --timeout-s 3 {PARTIES}{trade_ids}");
+    let started_at = Instant::now();
+    assert_eq!(workspace.run_command(&command, 1).list_results(), ["unknown"; 60]);
+    assert!(started_at.elapsed() < Duration::from_secs(40));
+}
+
+#[test]
+fn withdraw_needs_no_list_of_the_open_items() {
+    let workspace = Workspace::with_devnet("");
+    let mut submission = start_pending_submission(&workspace);
+    start_proxies(&workspace, |request| !request.contains("/open-items"));
+    workspace.run_command(&format!("withdraw {PROXIED_BUYER} {PARTIES} a"), 0);
+    submission.wait().unwrap();
+}
+
+#[test]
+fn account_includes_a_suspension_between_its_reads() {
+    let workspace = Arc::new(Workspace::with_devnet(""));
+    let (weak_workspace, suspension) = (Arc::downgrade(&workspace), Once::new());
+    start_proxies(&workspace, move |request| {
+        if request.contains("/v1/accounts/") {
+            suspension.call_once(|| {
+                let workspace = weak_workspace.upgrade().unwrap();
+                workspace.apply_action("suspend utility-000");
+                let output = workspace.run_command("account --dir net --as utility-000", 0);
+                let account: Value = serde_json::from_str(&output.stdout).unwrap();
+                for node in workspace.list_running_nodes().iter().map(ToString::to_string) {
+                    if !node.starts_with("leader") {
+                        workspace.read_buyer_balance(&node, &account["height"]);
+                    }
+                }
+            });
+        }
+        true
+    });
+    let output = workspace.run_command(&format!("account {PROXIED_BUYER}"), 0);
+    assert!(output.stdout.contains(r#""is_suspended":true"#), "{output:?}");
+}
+
+#[test]
+fn an_export_asks_the_nodes_again_after_all_were_unavailable() {
+    let workspace = Workspace::with_devnet("");
+    let failures = Mutex::new(0..workspace.list_running_nodes().len());
+    start_proxies(&workspace, move |request| {
+        !request.contains("/v1/chain") || failures.lock().unwrap().next().is_none()
+    });
+    let auditor = "--genesis proxied.json --as auditor --key net/keys/auditor.secret.json";
+    workspace.run_command(&format!("audit export {auditor} --output chain.bin"), 0);
+}

@@ -1,0 +1,64 @@
+//! A resubmission gets the state of its terms, even where the ledger answers with a refusal.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use hinterland_types::testing::FixtureConfig;
+use hinterland_types::*;
+
+use crate::administration::apply_action;
+use crate::harness::{Cluster, resolve_trade, wait_for};
+
+#[tokio::test]
+async fn pending_terms_stay_pending_in_a_suspension() {
+    // The client looks up a few trades, and lists the open items for many.
+    for pending_count in [1, 150] {
+        let cluster = Cluster::start();
+        let trades =
+            Vec::from_iter((0..=pending_count).map(|i| cluster.create_trade(&i.to_string())));
+        let [first, second] = [(); 2].map(|()| cluster.create_client("utility-000"));
+        let submissions = trades[1..].iter().map(|trade| first.submit(trade.clone()).unwrap());
+        wait_for(join_all(submissions.map(async |mut s| assert!(s.wait_until_pending().await))))
+            .await;
+        let suspension = AdminAction::SuspendParticipant { participant: trades[0].seller };
+        apply_action(&cluster, first.reader(), suspension).await;
+
+        let mut submissions = Vec::from_iter(trades.into_iter().map(|t| second.submit(t).unwrap()));
+        assert_eq!(wait_for(submissions.remove(0)).await.unwrap().outcome(), Outcome::Suspended);
+        for mut submission in submissions {
+            assert!(wait_for(submission.wait_until_pending()).await);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_result_beyond_its_retention_is_returned_even_if_its_identity_is_reused() {
+    for archive_count in [0, 1] {
+        let age = Duration::from_hours(5);
+        let genesis_time = Timestamp(Timestamp::now().0 - age.as_millis() as u64);
+        let parameters = Parameters { block_interval_ms: 50, ..Default::default() };
+        let config = FixtureConfig {
+            genesis_time,
+            parameters,
+            archive_count,
+            has_operators: false,
+            ..Default::default()
+        };
+        let cluster = Cluster::start_chain(&config, |_| Default::default());
+        let delivery_start = QuarterHour::containing(genesis_time + Duration::from_hours(2));
+        let [settled, reused, late] =
+            ["a", "b", "c"].map(|id| Trade { delivery_start, ..cluster.create_trade(id) });
+        let client = cluster.create_client("exchange");
+        let get_receipt = async |trade: &Trade| {
+            resolve_trade(&client, trade.clone()).await.result().create_receipt()
+        };
+        let originals = [get_receipt(&settled).await, get_receipt(&reused).await];
+        cluster.resume_chain(age);
+        assert_eq!(get_receipt(&cluster.create_trade("b")).await.result, Outcome::Settled);
+        for original in originals {
+            let receipt = get_receipt(&original.trade).await;
+            assert_eq!((receipt.result, receipt.height), (Outcome::Settled, original.height));
+        }
+        assert_eq!(resolve_trade(&client, late).await.outcome(), Outcome::OutsideWindow);
+    }
+}
