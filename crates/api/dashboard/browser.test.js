@@ -264,3 +264,47 @@ test("an archive shows how many blocks it lacks", async (context) => {
   assert.equal(await findFigure(page, "Missing blocks", "1,234").getAttribute("data-level"), "warning");
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
+
+test("a node that recovers, syncs or is isolated shows no old figure as current", async (context) => {
+  const { devnet, page } = await openOwnDevnet(context, 4, 1);
+  const waitForFigures = () => page.locator("#slots [data-kind=primary]").first().waitFor();
+  const assertNoFigures = async () => {
+    assert.equal(await page.locator("#slots [data-kind=primary]").count(), 0);
+    for (const name of ["Trades per second", "Finality", "Leader"]) {
+      assert.doesNotMatch(await findFigure(page, name, "").locator("dd").first().innerText(), /\d/, name);
+    }
+    assert.equal(await findProblem(page, "warning", "not following the chain").count(), 1);
+  };
+  await waitForFigures();
+  devnet.signalNodes("SIGKILL", "validator-0", "validator-2", "validator-3");
+  devnet.runCommand("start validator-0");
+  await page.locator("#node-state", { hasText: "recovering" }).waitFor();
+  await assertNoFigures();
+
+  devnet.runCommand("start validator-2 validator-3");
+  await waitForFigures();
+  const others = devnet.listNodes().map((node) => node.name).filter((name) => name !== "validator-0");
+  devnet.signalNodes("SIGKILL", ...others);
+  await findProblem(page, "critical", "connected to no other node").waitFor();
+  await assertNoFigures();
+
+  devnet.runCommand(`start ${others.join(" ")}`);
+  await waitForFigures();
+  devnet.runCommand("change --remove validator-0");
+  await page.locator("#node-state", { hasText: "syncing" }).waitFor();
+  await assertNoFigures();
+});
+
+test("an open page drops the blocks of a chain that was replaced or restored", async (context) => {
+  const { page } = await openOwnDevnet(context, 4, 1);
+  for (const change of [{ chain_id: "f".repeat(64) }, { height: 0 }]) {
+    await page.locator("#slots [data-kind=primary]").first().waitFor();
+    await page.route("**/v1/overview*", async (route) => {
+      const json = { ...(await (await route.fetch()).json()), ...change, blocks: [], missing_block_count: 1234 };
+      await route.fulfill({ json });
+    });
+    await findFigure(page, "Missing blocks", "1,234").waitFor();
+    assert.equal(await page.locator("#slots [data-kind=primary]").count(), 0);
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  }
+});

@@ -1,6 +1,6 @@
 // Polls the node that served the page.
 
-import { SLOT_COUNT } from "./model.js";
+import { isFollowingChain, SLOT_COUNT } from "./model.js";
 import { renderPanels, renderSummary } from "./view.js";
 
 /** @import {Block, Evidence, Overview} from "./model.js" */
@@ -33,7 +33,11 @@ async function pollOverview() {
   if (!overview) return;
   // A gap in the heights would look like missed slots.
   const hasGap = (overview.blocks[0]?.height ?? nextHeight) !== nextHeight;
-  blocks = [...(hasGap ? [] : blocks), ...overview.blocks].slice(-SLOT_COUNT);
+  const isOtherChain = latest !== undefined && overview.chain_id !== latest.chain_id;
+  const isRestored = (overview.height ?? 0) < (latest?.height ?? 0);
+  if (isOtherChain) evidence = undefined;
+  if (hasGap || isOtherChain || isRestored) blocks = [];
+  blocks = isFollowingChain(overview) ? [...blocks, ...overview.blocks].slice(-SLOT_COUNT) : [];
   // An earlier epoch had another schedule and other validators.
   const epochBlocks = blocks.filter(({ epoch }) => epoch === overview.epoch);
   [latest, updatedAt] = [{ ...overview, blocks: epochBlocks }, performance.now()];

@@ -25,6 +25,15 @@ const GRACE_SLOTS = 3;
 const MAX_PIPELINE_DEPTH = 4;
 
 /**
+ * Returns whether the node's blocks and leader are those of the chain at present.
+ * @param {Overview} overview
+ */
+export function isFollowingChain({ status, diagnosis }) {
+  const isExcluded = diagnosis.problems.some(({ kind }) => kind === "not_member" || kind === "isolated");
+  return !isExcluded && (status.state === "active" || status.state === "stalled");
+}
+
+/**
  * Returns the finality latency of each block, or undefined for one that this node received while it
  * caught up: that time is the node's lag, not the chain's latency.
  * @param {Block[]} blocks
@@ -44,11 +53,8 @@ export function listLatencies(blocks) {
  * @param {Overview} overview
  * @returns {Column[]}
  */
-export function listColumns({ blocks, current_slot, status, diagnosis }) {
-  // A node that does not follow the chain cannot tell whether the later slots have blocks.
-  const isExcluded = diagnosis.problems.some(({ kind }) => kind === "not_member" || kind === "isolated");
-  const isFollowing = !isExcluded && (status.state === "active" || status.state === "stalled");
-  const lastSlot = Math.max(blocks.at(-1)?.slot ?? 0, isFollowing ? current_slot - GRACE_SLOTS : 0);
+export function listColumns({ blocks, current_slot }) {
+  const lastSlot = Math.max(blocks.at(-1)?.slot ?? 0, current_slot - GRACE_SLOTS);
   const firstSlot = Math.max(blocks[0]?.slot ?? Infinity, lastSlot - SLOT_COUNT + 1);
   const latencies = listLatencies(blocks);
   const indexes = new Map(blocks.map(({ slot, is_fallback }, index) => [slot, is_fallback ? -1 : index]));

@@ -12,6 +12,7 @@ const RATE_WINDOW_MS = 5000;
 const MAX_DATA_AGE_MS = 2500;
 /** The latest block is old after this many block intervals. */
 const OLD_BLOCK_INTERVALS = 4;
+const NOT_FOLLOWING_NOTICE = "this node is not following the chain, so it has no current figures";
 
 /** @param {Column | undefined} column */
 function describeColumn(column) {
@@ -145,6 +146,7 @@ function renderFigures(overview, columns, latencies) {
   const [p50, p99] = [0.5, 0.99].map((q) => formatNumber(model.findQuantile(latencies, q)));
   const filledCount = columns.filter(({ block }) => block).length;
   const backupCount = columns.filter(({ block }) => block?.producer_rank).length;
+  const isFollowing = model.isFollowingChain(overview);
   const lag = status.known_height - (height ?? status.sync_height ?? 0);
   const age = block_age_ms === null ? "no block yet" : `${formatAge(block_age_ms)} old`;
   const isOld = (block_age_ms ?? Infinity) > OLD_BLOCK_INTERVALS * Math.max(500, block_interval_ms);
@@ -155,12 +157,12 @@ function renderFigures(overview, columns, latencies) {
   const marginText = margin === undefined ? "unknown here" : margin < 0 ? `${-margin} too few` : `margin ${margin}`;
   /** @type {[string, string, string, string][]} */
   const figures = [
-    ["Final height", formatNumber(height ?? undefined), `${age}, lag ${lag}`, lag > 2 || isOld ? "warning" : ""],
-    ["Trades per second", formatNumber(recentS ? tradeCount / recentS : undefined), `over ${recentS} s`, ""],
+    ["Final height", formatNumber(height ?? undefined), isFollowing || lag > 0 ? `${age}, lag ${lag}` : age, lag > 2 || isOld ? "warning" : ""],
+    ["Trades per second", formatNumber(recentS ? tradeCount / recentS : undefined), recentS ? `over ${recentS} s` : "unknown here", ""],
     ["Finality, median", `${p50} ms`, `p99 ${p99} ms`, ""],
     ["Slots filled", `${filledCount} / ${columns.length}`, `${backupCount} by a backup`, filledCount < columns.length ? "warning" : ""],
     ["Validators available", `${formatNumber(count)} / ${formatNumber(overview.validators.length)}`, `quorum ${quorum_threshold}, ${marginText}`, marginLevel],
-    ["Leader", status.leader, `term ${status.term}`, ""],
+    ["Leader", isFollowing ? status.leader : formatNumber(undefined), isFollowing ? `term ${status.term}` : "unknown here", ""],
   ];
   if (status.name.startsWith("archive-") || missing_block_count > 0) {
     const level = missing_block_count > 0 ? "warning" : "";
@@ -193,6 +195,7 @@ export function renderSummary(overview, evidence, ageMs) {
   const problems = [
     ...(isStale ? [{ is_critical: true, message: staleNotice }] : []),
     ...(overview?.diagnosis.problems ?? []),
+    ...(overview && !model.isFollowingChain(overview) ? [{ is_critical: false, message: NOT_FOLLOWING_NOTICE }] : []),
     ...(offences.length ? [{ is_critical: true, message: `proven misbehaviour of ${offences.join(", ")}` }] : []),
   ].toSorted((first, second) => +second.is_critical - +first.is_critical);
   const items = problems.map(({ is_critical, message }) => ({

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use hinterland_node::Fault;
+use hinterland_node::{Fault, NodeConfig};
 use hinterland_provisioning::files::{acquire_lock, read_json, replace_json};
 use hinterland_provisioning::key_files::read_member_secret_key;
 use hinterland_provisioning::layout::Layout;
@@ -162,7 +162,7 @@ impl Devnet {
 
         let started_nodes = self.nodes().iter().filter(|node| names.contains(&node.name));
         let get_listener = |node: &DevnetNode| {
-            Ok((node.name, node.api_url.trim_start_matches("http://").parse()?))
+            Ok((node.name, NodeConfig::load(&node.config_file)?.peer_listen_address))
         };
         check_startup(&self.layout, &started_nodes.map(get_listener).collect::<Result<Vec<_>>>()?)
     }

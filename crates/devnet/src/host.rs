@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::File;
+use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use hinterland_node::{NodeConfig, init_node_with_chain};
 use hinterland_provisioning::files::{acquire_lock, read_json};
 use hinterland_provisioning::layout::{Layout, list_configured_nodes};
@@ -53,11 +54,18 @@ impl Host {
         let mut listeners = Vec::new();
         for (&node, config) in &self.configs {
             if !is_running(&self.layout, node)? {
-                let mut option = OsString::from("--data-directory=");
-                option.push(&config.data_directory);
-                spawn_node(&self.layout, Command::new(executable), node, Some(option))?;
-                listeners.push((node, config.api_listen_address));
+                // Another process on this address would respond in place of the node.
+                let address = config.peer_listen_address;
+                TcpListener::bind(address).with_context(|| {
+                    format!("{node} cannot listen on peer_listen_address {address}")
+                })?;
+                listeners.push((node, address));
             }
+        }
+        for &(node, _) in &listeners {
+            let mut option = OsString::from("--data-directory=");
+            option.push(&self.configs[&node].data_directory);
+            spawn_node(&self.layout, Command::new(executable), node, Some(option))?;
         }
         check_startup(&self.layout, &listeners)?;
         Ok(listeners.into_iter().map(|(node, _)| node).collect())

@@ -6,8 +6,8 @@
 
 use std::ffi::OsString;
 use std::fs::{self, OpenOptions, TryLockError};
-use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::io::Read;
+use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -25,7 +25,7 @@ use nix::unistd::Pid;
 
 /// How long a node may take to exit after SIGTERM or SIGKILL.
 pub(crate) const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a new process may take to listen or to exit.
+/// How long a new process may take to accept peers or to exit.
 const LISTEN_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const QUOTED_LOG_LINE_COUNT: usize = 3;
@@ -124,22 +124,22 @@ pub(crate) fn stop_nodes(layout: &Layout, mut nodes: Vec<NodeId>) -> Result<()> 
     Err(error).with_context(|| format!("these nodes are still running: {nodes:?}"))
 }
 
-/// Waits for the first byte of an HTTP response or a TLS alert. A successful connection is not
-/// enough, because a node listens before it has read its keys.
-fn wait_for_response(api_address: &SocketAddr) -> io::Result<()> {
-    let mut stream = TcpStream::connect_timeout(api_address, LISTEN_TIMEOUT)?;
-    stream.set_read_timeout(Some(LISTEN_TIMEOUT))?;
-    stream.write_all(b"GET /health/live HTTP/1.0\r\n\r\n")?;
-    stream.read_exact(&mut [0])
+/// Waits until the node closes a connection. It listens from its start, and serves its API early,
+/// but accepts peers only once it has restored its data directory.
+fn wait_for_response(peer_address: &SocketAddr, timeout: Duration) -> io::Result<()> {
+    let mut stream = TcpStream::connect_timeout(peer_address, timeout)?;
+    stream.set_read_timeout(Some(timeout))?;
+    stream.shutdown(Shutdown::Write)?;
+    stream.read(&mut [0]).map(drop)
 }
 
-/// Waits briefly until each new process responds on its API address, and fails if one has exited.
+/// Waits briefly until each new process responds on its peer address, and fails if one has exited.
 pub(crate) fn check_startup(layout: &Layout, nodes: &[(NodeId, SocketAddr)]) -> Result<()> {
     let deadline = Instant::now() + LISTEN_TIMEOUT;
-    for (node, api_address) in nodes {
-        while Instant::now() < deadline
+    for (node, peer_address) in nodes {
+        while let Some(timeout) = deadline.checked_duration_since(Instant::now())
             && is_running(layout, *node)?
-            && wait_for_response(api_address).is_err()
+            && wait_for_response(peer_address, timeout).is_err()
         {
             thread::sleep(POLL_INTERVAL);
         }

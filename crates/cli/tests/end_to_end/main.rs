@@ -17,6 +17,7 @@ mod interruptions;
 mod member_commands;
 mod missing_blocks;
 mod node_health;
+mod node_startup;
 mod operation;
 mod probes;
 mod receipt_bundle;

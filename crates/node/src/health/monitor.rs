@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_api::{Api, NodeHandle};
-use hinterland_api_types::{ProblemKind, Unavailability};
+use hinterland_api_types::{Diagnosis, ProblemKind, Unavailability};
 use hinterland_network::{Credit, Lane};
 use hinterland_types::{Chain, EpochRegistry, Height, NodeId, NodeState, Role, Timestamp};
 use tokio::sync::mpsc;
@@ -28,8 +28,10 @@ const TICKS_PER_HEARTBEAT: u32 = 4;
 const MIN_REPLY_INTERVAL_MS: i64 = 100;
 /// A peer is unresponsive after this plus 10δ without a heartbeat.
 const BASE_HEARTBEAT_TIMEOUT_MS: i64 = 2_000;
-/// How long peers get to connect to a node that has started, before it reports on them.
+/// How long peers get to reach a node that has started or was paused, before it reports on them.
 const STARTUP_DELAY_MS: i64 = 1_500;
+/// After this time without a tick, the node's own pause can make its peers' heartbeats overdue.
+const MAX_TICK_GAP_MS: i64 = 1_250;
 /// The skew from which an observer follows the validators' median instead of its system clock.
 const CORRECTION_TOLERANCE_MS: i64 = 20;
 /// The skew that is reported as a problem.
@@ -59,6 +61,10 @@ pub(crate) struct Monitor {
     survey: Option<(u64, Arc<Survey>)>,
     /// The greatest known final height, and since when it has been expected to rise.
     progress: (Height, i64),
+    /// The node reports nothing before this time.
+    next_diagnosis_ms: i64,
+    /// The time of the previous tick, if that one reported.
+    diagnosed_at_ms: Option<i64>,
 }
 
 impl Monitor {
@@ -80,6 +86,8 @@ impl Monitor {
             report: SelfReport { process_id: rand::random(), ..SelfReport::default() },
             survey: None,
             progress: (Height(0), 0),
+            next_diagnosis_ms: STARTUP_DELAY_MS,
+            diagnosed_at_ms: None,
         }
     }
 
@@ -246,9 +254,15 @@ impl Monitor {
         if status.known_height != self.progress.0 || is_before_genesis {
             self.progress = (status.known_height, now_ms);
         }
-        if now_ms < STARTUP_DELAY_MS {
+        // Only a node that has reported since its last pause waits again, so a slow one still reports.
+        if self.diagnosed_at_ms.take().is_some_and(|at_ms| now_ms - at_ms > MAX_TICK_GAP_MS) {
+            self.next_diagnosis_ms = now_ms + STARTUP_DELAY_MS;
+            self.handle.set_diagnosis(Diagnosis::default());
+        }
+        if now_ms < self.next_diagnosis_ms {
             return;
         }
+        self.diagnosed_at_ms = Some(now_ms);
         if is_observer(self.node) {
             let survey = self.create_survey(now_ms, own_clock, median);
             if self.survey.as_ref().is_none_or(|(_, previous)| **previous != survey) {
