@@ -19,4 +19,4 @@ validator.
 **Not covered.** The checks do not wait for the first scrub after a start, which takes hours on a long chain and would fail every rolling restart. Damage that no pass has reached is unknown to them.
 
 **Tests.** `missing_blocks::every_health_check_fails_until_a_block_that_all_nodes_lack_is_restored` and
-`missing_blocks::any_validator_that_keeps_every_block_fetches_the_pruned_ones_from_an_archive`.
+`topology::tests::every_validator_is_a_peer_of_every_archive`.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use hinterland_types::merkle::LeafHasher;
 use hinterland_types::{
     Account, AccountProof, Amount, BlockRef, Chain, Confirmation, Directory, DirectoryProof,
-    IdentityDigest, IndexEntry, Name, Position, ResultLocation, RulesVersion, SettingsProof,
-    TradeIdentity, TradeIndex, TransactionId,
+    Height, IdentityDigest, IndexEntry, Name, Position, ResultLocation, RulesVersion,
+    SettingsProof, TradeIdentity, TradeIndex, TransactionId,
 };
 
 use crate::records::get_transaction_key;
@@ -108,6 +108,13 @@ impl LedgerView {
                 || !self.index.may_hold_superseded_entries()
         });
         entry.map_or(TradeStatus::Unknown, |(_, entry)| TradeStatus::Final(entry.location))
+    }
+
+    /// Returns the height of the identity's latest result, if that is above this view. Such a result
+    /// hides the earlier ones from [`Self::find_trade`].
+    pub fn find_later_result_height(&self, identity: &TradeIdentity) -> Option<Height> {
+        let height = self.index.find_entry(identity.compute_digest())?.location.height();
+        (height > self.block.height).then_some(height)
     }
 
     /// Looks `identities` up in the index, which may be ahead of this view.

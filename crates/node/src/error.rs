@@ -41,8 +41,10 @@ pub enum NodeError {
     ApiTls(#[from] TlsError),
     #[error(transparent)]
     Fault(#[from] FaultError),
-    #[error("data_directory {data_directory} is not empty; init never overwrites data")]
-    AlreadyInitialised { data_directory: PathBuf },
+    #[error(
+        "data_directory {data_directory} is not empty: it holds {entry}; init never overwrites data"
+    )]
+    AlreadyInitialised { data_directory: PathBuf, entry: PathBuf },
     #[error("cannot listen on {field} {address}: {cause}")]
     Listen { field: &'static str, address: SocketAddr, cause: io::Error },
     #[error("cannot {operation}: {cause}")]

@@ -1,6 +1,7 @@
 //! The one-time creation of a node's data directory.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
 
 use hinterland_storage::Store;
 use hinterland_types::{Chain, Role, SafetyRecord};
@@ -20,8 +21,8 @@ pub fn init_node(config: &NodeConfig) -> Result<(), NodeError> {
 pub fn init_node_with_chain(config: &NodeConfig, chain: &Chain) -> Result<(), NodeError> {
     config.validate(chain)?;
     let data_directory = config.data_directory.clone();
-    match data_directory.read_dir().map(|mut entries| entries.next()) {
-        Ok(Some(_)) => return Err(NodeError::AlreadyInitialised { data_directory }),
+    match find_entry(&data_directory) {
+        Ok(Some(entry)) => return Err(NodeError::AlreadyInitialised { data_directory, entry }),
         Err(cause) if cause.kind() != ErrorKind::NotFound => {
             return Err(NodeError::File { path: data_directory, cause });
         }
@@ -32,4 +33,18 @@ pub fn init_node_with_chain(config: &NodeConfig, chain: &Chain) -> Result<(), No
         store.append_safety_record(&SafetyRecord::for_genesis(chain))?;
     }
     Ok(store.sync()?)
+}
+
+/// Returns the name of an entry of `directory`, except the `lost+found` of a new file system.
+fn find_entry(directory: &Path) -> io::Result<Option<PathBuf>> {
+    for entry in directory.read_dir()? {
+        let name = entry?.file_name();
+        // Usually only root may list `lost+found`.
+        let has_files =
+            || directory.join(&name).read_dir().is_ok_and(|mut files| files.next().is_some());
+        if name != "lost+found" || has_files() {
+            return Ok(Some(name.into()));
+        }
+    }
+    Ok(None)
 }

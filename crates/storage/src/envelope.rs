@@ -1,6 +1,7 @@
 //! The encoding of a stored value with its format version and a checksum.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Read;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -45,4 +46,16 @@ pub fn decode_envelope<T: BorshDeserialize>(bytes: &[u8], path: &Path) -> Result
 pub fn read_envelope<T: BorshDeserialize>(path: &Path) -> Result<Option<T>> {
     let bytes = ignore_data_loss(fs::read(path)).context("read", path)?;
     decode_envelope(&bytes.unwrap_or_default(), path)
+}
+
+/// Fails if the file at `path` is an intact envelope of an unknown version. It reads the whole file
+/// only if that starts with such a version.
+pub fn check_envelope_version(path: &Path) -> Result<()> {
+    let mut version = [0; size_of::<u32>()];
+    let result = File::open(path).and_then(|mut file| file.read_exact(&mut version));
+    ignore_data_loss(result).context("read", path)?;
+    if version != FORMAT_VERSION.to_le_bytes() {
+        read_envelope::<()>(path)?;
+    }
+    Ok(())
 }

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use hinterland_ledger::SnapshotError;
 use hinterland_types::{ChainId, Height, NodeId, ProofError};
 
 use crate::files::is_data_loss;
@@ -14,8 +15,8 @@ pub enum StorageError {
     CorruptBlock { height: Height },
     #[error("{path} is damaged: {reason}")]
     DamagedState { path: PathBuf, reason: String },
-    #[error("{directory} has an intact checkpoint whose manifest this program cannot decode")]
-    UnsupportedCheckpoint { directory: PathBuf },
+    #[error("{path} has a manifest of format version {version}: {cause}")]
+    UnsupportedCheckpoint { path: PathBuf, version: u32, cause: SnapshotError },
     #[error("{directory} has an intact checkpoint whose proof does not verify: {cause}")]
     UnverifiableCheckpoint { directory: PathBuf, cause: Box<ProofError> },
     #[error("stored results do not match their header: {0}")]

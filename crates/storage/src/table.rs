@@ -135,6 +135,15 @@ impl<K: BorshDeserialize> Table<K> {
     }
 }
 
+/// Fails if the table at `path` has an unknown format version. It may be absent or damaged.
+pub fn check_table_version(path: &Path) -> Result<()> {
+    // The version is checked before the keys are decoded, so their type does not matter.
+    match Table::<u8>::open(path) {
+        Ok(_) | Err(StorageError::DamagedState { .. }) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
 pub fn open_file(path: &Path) -> Result<File> {
     require_intact(files::ignore_data_loss(File::open(path)), path)
 }

@@ -169,3 +169,15 @@ fn other_chain_node_or_version_is_refused_without_a_change() {
     let error = get_open_error(get_chain_id(), NODE);
     assert!(matches!(error, StorageError::UnsupportedVersion { actual: 4, expected: 3, .. }));
 }
+
+#[test]
+fn summary_of_an_unknown_version_is_refused_without_a_change() {
+    let directory = create_directory();
+    drop(open_store(&directory));
+    let path = list_files(&directory, "log")[0].with_extension("summary");
+    fs::write(path, create_envelope(99, &())).unwrap();
+    let snapshot = Snapshot::capture(&directory);
+    let result = Store::open(directory.path(), get_chain_id(), NODE);
+    assert!(matches!(result, Err(StorageError::UnsupportedVersion { actual: 99, .. })));
+    assert_eq!(Snapshot::capture(&directory), snapshot);
+}

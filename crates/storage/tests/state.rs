@@ -375,3 +375,70 @@ fn snapshot_reader_serves_a_checkpoint_that_is_deleted_during_the_download() {
     assert!(read_chunk(&SnapshotReader::new(node.state.clone()), 0).is_err());
     assert_eq!(read_chunk(&reader, 0).unwrap(), Some(expected));
 }
+
+#[test]
+fn failed_write_of_the_trade_index_is_an_error_of_the_next_block() {
+    let chain = create_chain(&FIXTURE, 1);
+    let mut node = start_node(&FIXTURE, &chain, 1, false);
+    let mut snapshot = SnapshotWriter::create(&node.state, Height(1)).unwrap();
+    let index = snapshot.build_index().unwrap();
+    let view = node.ledger.get_view();
+    node.writer = snapshot.commit(view.clone(), &chain[0].proof).unwrap();
+    fs::remove_dir_all(list_paths(node.state.path.clone(), "")[1].join("index")).unwrap();
+    // Each block fills a memtable, and the last ones exceed the queue of the failed flush thread.
+    for height in 2..8 {
+        let entries =
+            Vec::from_iter((0..32_768).map(|leaf_index| create_index_entry(height, leaf_index)));
+        index.insert_entries(Height(height), &entries, QuarterHour(0));
+    }
+    for entry in (2..8).map(|height| create_index_entry(height, 0)) {
+        assert_eq!(index.find_entry(entry.identity), Some(entry));
+    }
+    drop(index);
+    let result = node.writer.append_block(&view, &chain[0].proof, &[]);
+    assert!(matches!(result, Err(StorageError::Io { operation: "create", .. })), "{result:?}");
+}
+
+#[test]
+fn abandoned_snapshot_is_deleted_before_a_start_writes() {
+    let chain = create_chain(&FIXTURE, 3);
+    let node = start_node(&FIXTURE, &chain, 1, false);
+    drop(node.download_snapshot(&node));
+    let Node { state, store, ledger, writer, directory: _directory, .. } = node;
+    drop((ledger, writer));
+    // The first write of the new index fails, as on a full disk.
+    let index_path = list_paths(state.path.clone(), "")[0].join("index");
+    fs::remove_dir_all(&index_path).unwrap();
+    fs::create_dir_all(index_path.join("new.tmp")).unwrap();
+    assert!(state.restore_ledger(&FIXTURE.chain, &store.create_reader()).is_err());
+    assert_eq!(list_paths(state.path.clone(), "").len(), 1);
+}
+
+#[test]
+fn inspection_names_the_file_and_the_unknown_version_of_a_manifest_journal_or_index() {
+    let chain = create_chain(&FIXTURE, 1);
+    let node = start_node(&FIXTURE, &chain, 1, false);
+    let append_length =
+        |footer: Vec<u8>| [&footer[..], &(footer.len() as u32).to_le_bytes()].concat();
+    let table = append_length(create_envelope(99, &()));
+    let manifest = create_envelope(3, &(&chain[0].proof, encode(&99u32)));
+    let keys = create_envelope(3, &vec![(0u8, 0u64, manifest.len() as u32)]);
+    for (name, content) in [
+        ("000000000009.checkpoint", [manifest, append_length(keys)].concat()),
+        ("000000000009-000000000009-000000.entries", table.clone()),
+        ("index/000000000001-000000000009.summary", table.clone()),
+        ("index/filter", table),
+        ("index/salt", create_envelope(99, &())),
+    ] {
+        let path = list_paths(node.state.path.clone(), "")[0].join(name);
+        fs::write(&path, content).unwrap();
+        let message = node.state.inspect_checkpoints(&FIXTURE.chain).expect_err(name).to_string();
+        assert!(
+            message.contains(name)
+                && message.contains("version 99")
+                && message.contains("version 3"),
+            "{message}"
+        );
+        fs::remove_file(path).unwrap();
+    }
+}

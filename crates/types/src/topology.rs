@@ -136,3 +136,20 @@ impl Topology {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{Fixture, FixtureConfig};
+
+    #[test]
+    fn every_validator_is_a_peer_of_every_archive() {
+        let config = FixtureConfig { validator_count: 100, archive_count: 2, ..Default::default() };
+        let chain = Fixture::new(&config).chain;
+        let topology = Topology::new(&chain, &Regions::default());
+        for validator in chain.iter_node_ids(Role::Validator) {
+            let mut archives = chain.iter_node_ids(Role::Archive);
+            assert!(archives.all(|archive| topology.are_peers(validator, archive)), "{validator}");
+        }
+    }
+}

@@ -110,6 +110,26 @@ async fn reads_are_the_same_from_blocks_memory_files_and_damaged_files() {
 }
 
 #[tokio::test]
+async fn file_with_the_content_of_another_range_hides_no_result() {
+    let mut server = start_server().await;
+    let directory = tempfile::tempdir().unwrap();
+    let mut indexer = server.api.open_indexer(directory.path()).unwrap();
+    (0..4).for_each(|_| drop(server.finalize_block(&[])));
+    assert_eq!(index_blocks(&mut indexer), 4);
+    indexer.flush_index().unwrap();
+    add_blocks(&mut server, "a");
+    let expected = read_all(&server).await;
+    assert_eq!(index_blocks(&mut indexer), 4);
+    indexer.flush_index().unwrap();
+    let mut paths = list_files(directory.path());
+    paths.sort();
+    fs::copy(&paths[0], &paths[1]).unwrap();
+    let path = "/v1/accounts/utility-000/statements/2030-01-02?time_zone=UTC";
+    assert!(expected.contains(&server.get(path, "utility-000").await.body.to_vec()));
+    assert_eq!(index_blocks(&mut indexer), 4);
+}
+
+#[tokio::test]
 async fn index_is_kept_only_for_the_blocks_that_it_was_built_from() {
     let directory = tempfile::tempdir().unwrap();
     for (prefix, expected_count) in [("a", 4), ("a", 0), ("b", 4)] {

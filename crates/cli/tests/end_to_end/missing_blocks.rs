@@ -3,8 +3,6 @@
 use std::fs;
 
 use hinterland_api_types::ProblemKind;
-use hinterland_devnet::Signal;
-use hinterland_node::NodeConfig;
 use hinterland_types::Role;
 use serde_json::Value;
 
@@ -99,22 +97,6 @@ fn nodes_fetch_their_pruned_blocks_when_only_one_archive_remains() {
     let (workspace, receipt) = start_pruned_devnet();
     workspace.run_command("devnet change --dir net --remove archive-1", 0);
     workspace.wait_until_status_passes();
-    workspace.assert_serves_old_trade("validator-3", &receipt);
-}
-
-#[test]
-fn any_validator_that_keeps_every_block_fetches_the_pruned_ones_from_an_archive() {
-    let (workspace, receipt) = start_pruned_devnet();
-    workspace.wait_for_deletions(1);
-    workspace.signal_node("archive-1", Signal::SIGKILL);
-    let config_file = workspace.get_node("validator-3").config_file;
-    let mut config = NodeConfig::load(&config_file).unwrap();
-    config.history.archives.clear();
-    config.save(&config_file).unwrap();
-    drop(workspace.restart_node("validator-3", &|_| {}));
-    wait_for_value("block 1", || {
-        workspace.send_read("validator-3", "/v1/blocks/1").filter(|(status, _)| *status == 200)
-    });
     workspace.assert_serves_old_trade("validator-3", &receipt);
 }
 

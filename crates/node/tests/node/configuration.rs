@@ -75,6 +75,18 @@ fn init_refuses_to_overwrite_data() {
 }
 
 #[test]
+fn init_accepts_lost_and_found_unless_it_holds_files() {
+    let network = TestNetwork::new();
+    let config = network.create_config(VALIDATOR);
+    let recovered_directory = config.data_directory.join("lost+found/#12");
+    fs::create_dir_all(&recovered_directory).unwrap();
+    let message = init_node(&config).unwrap_err().to_string();
+    assert!(message.contains("it holds lost+found"), "{message}");
+    fs::remove_dir(recovered_directory).unwrap();
+    init_node(&config).unwrap();
+}
+
+#[test]
 fn init_refuses_an_inconsistent_configuration_and_writes_nothing() {
     let network = TestNetwork::new();
     let valid = || network.create_config(VALIDATOR);

@@ -4,25 +4,27 @@
 //! memory. An entry is therefore written twice, however many there are.
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{Seek, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
-use std::{mem, thread};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::{iter, mem, thread};
 
 use hinterland_types::{Height, IndexEntry};
 
-use super::DiskTradeIndex;
 use super::page::{ENTRY_LENGTH, EncodedEntry, HashedEntry, IndexSalt};
 use super::recovery::{load_runs, load_salt};
 use super::run::{Run, RunHeights};
 use super::sort::{COPY_ENTRY_COUNT, copy_entries, skip_older_entries, sort_keys};
+use super::{DiskTradeIndex, IndexFailure};
 use crate::error::{IoContext, Result};
 use crate::files::{self, DirectoryLock};
 use crate::parallel::map_in_parallel;
 
 /// With 260 million entries, a partition takes 14 MB while it is sorted.
 const PARTITION_COUNT: usize = 1_024;
+/// Consecutive partitions share a file, so that the loader needs 16 file descriptors.
+const PARTITIONS_PER_FILE: usize = PARTITION_COUNT / 16;
 /// The number of entries that a partition writes at a time. All buffers take 24 MiB.
 const BUFFER_ENTRY_COUNT: usize = 512;
 
@@ -32,29 +34,31 @@ pub struct IndexLoader {
     salt: IndexSalt,
     runs: Vec<Arc<Run>>,
     partitions: Vec<Partition>,
+    failure: Option<IndexFailure>,
 }
 
 #[derive(Default)]
 struct Partition {
     buffer: Vec<EncodedEntry>,
-    /// Has no name, so it disappears once it is sorted, or with the process.
-    spill_file: Option<File>,
-    spill_count: usize,
+    /// Has no name, so it disappears once all its partitions are sorted, or with the process.
+    spill_file: Arc<OnceLock<File>>,
+    /// Where each full buffer is in `spill_file`.
+    spill_offsets: Vec<u64>,
 }
 
 impl Partition {
     fn spill_buffer(&mut self, directory: &Path) -> Result<()> {
-        let file = match &mut self.spill_file {
+        let mut file = match self.spill_file.get() {
             Some(file) => file,
             None => {
                 let path = directory.join("spill.tmp");
                 let file = File::create_new(&path).context("create", &path)?;
                 files::remove_file(&path)?;
-                self.spill_file.insert(file)
+                self.spill_file.get_or_init(|| file)
             }
         };
+        self.spill_offsets.push(file.stream_position().context("seek in", directory)?);
         file.write_all(self.buffer.as_flattened()).context("write in", directory)?;
-        self.spill_count += 1;
         self.buffer.clear();
         Ok(())
     }
@@ -65,11 +69,12 @@ impl Partition {
         salt: IndexSalt,
         directory: &Path,
     ) -> Result<impl Iterator<Item = HashedEntry> + use<>> {
-        let spilled_count = self.spill_count * BUFFER_ENTRY_COUNT;
+        let spilled_count = self.spill_offsets.len() * BUFFER_ENTRY_COUNT;
         let mut entries = vec![[0; ENTRY_LENGTH]; spilled_count + self.buffer.len()];
         let (spilled, buffered) = entries.split_at_mut(spilled_count);
-        if let Some(file) = self.spill_file {
-            file.read_exact_at(spilled.as_flattened_mut(), 0).context("read in", directory)?;
+        for (buffer, &offset) in spilled.chunks_mut(BUFFER_ENTRY_COUNT).zip(&self.spill_offsets) {
+            let file = self.spill_file.get().expect("a buffer has been spilled");
+            file.read_exact_at(buffer.as_flattened_mut(), offset).context("read in", directory)?;
         }
         buffered.copy_from_slice(&self.buffer);
         let mut keys = Vec::new();
@@ -81,13 +86,21 @@ impl Partition {
 }
 
 impl IndexLoader {
-    /// Discards the runs that are damaged or above `finalized_height`.
-    pub fn open(directory: &Path, finalized_height: Height) -> Result<Self> {
+    /// Discards the runs that are damaged or above `finalized_height`. Without `failure`, a failed
+    /// flush or merge panics.
+    pub fn open(
+        directory: &Path,
+        finalized_height: Height,
+        failure: Option<IndexFailure>,
+    ) -> Result<Self> {
         let directory_lock = files::lock_directory(directory)?;
         let salt = load_salt(directory)?;
         let runs = load_runs(directory, salt, finalized_height)?;
-        let partitions = (0..PARTITION_COUNT).map(|_| Partition::default()).collect();
-        Ok(Self { directory: directory.into(), directory_lock, salt, runs, partitions })
+        let spill_files = iter::repeat_with(Arc::default)
+            .flat_map(|file| iter::repeat_n(file, PARTITIONS_PER_FILE));
+        let create_partition = |spill_file| Partition { spill_file, ..Partition::default() };
+        let partitions = spill_files.take(PARTITION_COUNT).map(create_partition).collect();
+        Ok(Self { directory: directory.into(), directory_lock, salt, runs, partitions, failure })
     }
 
     pub fn get_indexed_height(&self) -> Height {
@@ -117,7 +130,13 @@ impl IndexLoader {
             run.publish()?;
             self.runs.push(Arc::new(run));
         }
-        DiskTradeIndex::start(&self.directory, self.directory_lock, self.salt, self.runs)
+        DiskTradeIndex::start(
+            &self.directory,
+            self.directory_lock,
+            self.salt,
+            self.runs,
+            self.failure,
+        )
     }
 
     fn create_run(&mut self, heights: RunHeights) -> Result<Run> {

@@ -7,11 +7,11 @@ use std::{hint, iter};
 
 use hinterland_types::QuarterHour;
 
+use super::Shared;
 use super::page::{HashedEntry, decode_delivery_start};
 use super::run::{Run, RunHeights, count_entries};
 use super::sort::skip_older_entries;
 use super::stored_filter::store_filter;
-use super::{Shared, panic_on_error};
 use crate::error::Result;
 use crate::files;
 
@@ -64,12 +64,15 @@ fn merge_newest_runs(shared: &Shared, min_index: usize) -> Result<()> {
     ) else {
         return Ok(());
     };
+    let mut nested_result = Ok(());
     let entries = iter_merged_entries(inputs).zip(1..).map_while(|(entry, entry_count)| {
         if entry_count % POLL_INTERVAL == 0 {
             if is_closing() {
                 return None;
             }
-            panic_on_error(merge_newest_runs(shared, runs.len()));
+            merge_newest_runs(shared, runs.len())
+                .map_err(|error| nested_result = Err(error))
+                .ok()?;
         }
         Some(entry)
     });
@@ -79,8 +82,8 @@ fn merge_newest_runs(shared: &Shared, min_index: usize) -> Result<()> {
     let heights = RunHeights { first, last };
     let is_synced = count_entries(inputs) >= shared.read_state().min_synced_entry_count;
     let mut output = Run::create(&shared.directory, shared.salt, heights, is_synced, entries)?;
-    if is_closing() {
-        return output.remove_file();
+    if is_closing() || nested_result.is_err() {
+        return nested_result.and(output.remove_file());
     }
     if is_synced {
         persist_run(shared, &output)?;

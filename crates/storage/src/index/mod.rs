@@ -18,7 +18,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, SyncSender};
-use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::thread::{self, JoinHandle};
 
 use hinterland_types::{Height, IdentityDigest, IndexEntry, QuarterHour, TradeIndex};
@@ -29,9 +29,10 @@ pub(crate) use self::loader::IndexLoader;
 use self::memtable::Memtable;
 use self::merge::{MIN_SYNCED_ENTRY_COUNT, merge_runs};
 use self::page::IndexSalt;
+pub(crate) use self::recovery::check_index_versions;
 use self::run::{Run, RunHeights};
 use self::stored_filter::load_filter;
-use crate::error::{IoContext, Result};
+use crate::error::{IoContext, Result, StorageError};
 use crate::files::DirectoryLock;
 
 /// Each index draws a value from these three ranges, so that a quorum of nodes does not flush or merge
@@ -47,6 +48,21 @@ const FLUSH_QUEUE_LENGTH: usize = 2;
 /// and the caller inserts the missing heights again by applying the stored blocks.
 pub fn open_trade_index(directory: &Path, finalized_height: Height) -> Result<Arc<dyn TradeIndex>> {
     Ok(Arc::new(DiskTradeIndex::open(directory, finalized_height)?))
+}
+
+/// The first error of an index's flush or merge thread. The index still answers correctly, but keeps
+/// new entries in memory, so its owner must stop.
+#[derive(Clone, Default)]
+pub(crate) struct IndexFailure(Arc<Mutex<Option<StorageError>>>);
+
+impl IndexFailure {
+    fn record_error(&self, error: StorageError) {
+        self.0.lock().expect("no thread panics with the error locked").get_or_insert(error);
+    }
+
+    pub fn take_error(&self) -> Option<StorageError> {
+        self.0.lock().expect("no thread panics with the error locked").take()
+    }
 }
 
 pub struct DiskTradeIndex {
@@ -65,6 +81,7 @@ struct Shared {
     max_expired_percent: usize,
     state: RwLock<State>,
     is_closing: AtomicBool,
+    failure: Option<IndexFailure>,
 }
 
 /// The lock on the state is never held during I/O. Its sequences are ordered oldest first.
@@ -108,7 +125,7 @@ impl State {
 impl DiskTradeIndex {
     /// See [`open_trade_index`].
     pub fn open(directory: &Path, finalized_height: Height) -> Result<Self> {
-        IndexLoader::open(directory, finalized_height)?.finish(Height(0))
+        IndexLoader::open(directory, finalized_height, None)?.finish(Height(0))
     }
 
     fn start(
@@ -116,6 +133,7 @@ impl DiskTradeIndex {
         directory_lock: DirectoryLock,
         salt: IndexSalt,
         runs: Vec<Arc<Run>>,
+        failure: Option<IndexFailure>,
     ) -> Result<Self> {
         let last = runs.last().map_or(Height(0), |run| run.heights.last);
         let (filter, stored_filter_height) = load_filter(directory, salt, &runs)?;
@@ -139,6 +157,7 @@ impl DiskTradeIndex {
             max_expired_percent,
             state,
             is_closing,
+            failure,
         });
 
         let (flush_queue, requests) = mpsc::sync_channel(FLUSH_QUEUE_LENGTH);
@@ -240,7 +259,8 @@ impl TradeIndex for DiskTradeIndex {
         let flush_queue = self.flush_queue.as_ref().expect("the index is open");
         let oldest_retained = if self.keeps_expired { QuarterHour(0) } else { oldest_retained };
         let request = FlushRequest { memtable, heights, oldest_retained };
-        flush_queue.send(request).expect("the flush thread is running");
+        // If the flush thread has failed, the memtable stays frozen.
+        flush_queue.send(request).ok();
     }
 
     fn visit_entries(&self, visit: &mut dyn FnMut(IndexEntry)) {
@@ -287,7 +307,10 @@ fn spawn_thread(
         .name(name.into())
         .spawn(move || {
             crate::lower_thread_priority();
-            panic_on_error(run(&thread_shared))
+            match (run(&thread_shared), &thread_shared.failure) {
+                (Err(error), Some(failure)) => failure.record_error(error),
+                (result, _) => panic_on_error(result),
+            }
         })
         .context("start a thread for", &shared.directory)
 }

@@ -9,15 +9,28 @@ use hinterland_types::Height;
 
 use super::page::IndexSalt;
 use super::run::{Run, RunHeights};
-use super::stored_filter::remove_unusable_filter;
+use super::stored_filter::{get_filter_path, remove_unusable_filter};
 use super::summary::SUMMARY_EXTENSION;
-use crate::envelope::{encode_envelope, read_envelope};
+use crate::envelope::{check_envelope_version, encode_envelope, read_envelope};
 use crate::error::Result;
 use crate::files;
+use crate::table::check_table_version;
+
+const SALT_FILE_NAME: &str = "salt";
+
+/// Fails if a file of the index has an unknown format version. It modifies nothing.
+pub fn check_index_versions(directory: &Path) -> Result<()> {
+    let names = if directory.is_dir() { files::list_file_names(directory)? } else { Vec::new() };
+    let summaries = names.iter().filter(|name| name.ends_with(SUMMARY_EXTENSION));
+    for path in summaries.map(|name| directory.join(name)).chain([get_filter_path(directory)]) {
+        check_table_version(&path)?;
+    }
+    check_envelope_version(&directory.join(SALT_FILE_NAME))
+}
 
 /// Replaces a lost salt with a new one, under which no existing run verifies.
 pub fn load_salt(directory: &Path) -> Result<IndexSalt> {
-    let path = directory.join("salt");
+    let path = directory.join(SALT_FILE_NAME);
     if let Some(salt) = read_envelope(&path)? {
         return Ok(salt);
     }

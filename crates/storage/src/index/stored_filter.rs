@@ -32,7 +32,7 @@ enum FilterKey {
     },
 }
 
-fn get_filter_path(directory: &Path) -> PathBuf {
+pub fn get_filter_path(directory: &Path) -> PathBuf {
     directory.join("filter")
 }
 

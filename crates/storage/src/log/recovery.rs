@@ -11,6 +11,7 @@ use super::StoreReader;
 use super::catalog::Catalog;
 use super::record::{Entry, Position, RecordKey};
 use super::segment::{LogLocation, SEGMENT_HEADER_LENGTH, Segment, Summary};
+use crate::envelope::check_envelope_version;
 use crate::error::{IoContext, Result};
 use crate::files::{self, SalvagedBytes};
 
@@ -41,10 +42,11 @@ pub struct RecoveredLog {
 
 pub fn recover_log(location: &LogLocation) -> Result<RecoveredLog> {
     let mut sealed_segments = location.list_segments()?;
-    // Nothing is modified until every header has been checked.
+    // Nothing is modified until every header and version has been checked.
     let mut is_last_header_intact = false;
     for segment in &sealed_segments {
         is_last_header_intact = segment.check_header()?;
+        check_envelope_version(&segment.get_summary_path())?;
     }
     let create_segment = |sequence| location.create_segment(sequence).map(|new| (new, None));
     let (segment, bytes) = match sealed_segments.last() {

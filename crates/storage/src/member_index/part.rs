@@ -157,6 +157,18 @@ pub fn find_value<V: BorshDeserialize>(
         .map(Some)
 }
 
+/// Opens the file of `range`. A missing key means that a participant has no results, so two short
+/// values must show that the table's directory belongs to this range.
+pub fn open_table(directory: &Path, range: PartRange) -> Result<Table<PartKey>> {
+    let table = Table::open(&range.get_path(directory))?;
+    table.require_value(find_value::<BlockId>(&table, range, PartKey::LastBlock)?)?;
+    let members = table.directory.iter().filter(|(key, _)| matches!(key, PartKey::Member { .. }));
+    if let Some(&(key, _)) = members.min_by_key(|(_, extent)| extent.length) {
+        find_value::<Vec<u8>>(&table, range, key)?;
+    }
+    Ok(table)
+}
+
 pub fn read_last_block_id(directory: &Path, range: PartRange) -> Result<BlockId> {
     let table = Table::open(&range.get_path(directory))?;
     table.require_value(find_value(&table, range, PartKey::LastBlock)?)

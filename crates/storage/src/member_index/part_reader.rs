@@ -9,9 +9,9 @@ use hinterland_types::{
     ProvenResults,
 };
 
-use super::part::{IndexedBlock, OpenPart, PartKey, PartRange, find_value};
+use super::part::{IndexedBlock, OpenPart, PartKey, PartRange, find_value, open_table};
 use crate::error::{Result, StorageError};
-use crate::table::{self, Extent, Table};
+use crate::table::{self, Extent};
 
 /// It is read in ascending order of height. A slow reader holds neither a file descriptor nor
 /// another participant's data.
@@ -42,7 +42,7 @@ impl MemberPart {
         participant_index: usize,
     ) -> Result<Self> {
         let path = range.get_path(directory);
-        let table = Table::open(&path)?;
+        let table = open_table(directory, range)?;
         let key = PartKey::Member { participant_index: participant_index as u32 };
         let decompress = |bytes: Vec<u8>| {
             table.require_value(lz4_flex::block::decompress_size_prepended(&bytes).ok())

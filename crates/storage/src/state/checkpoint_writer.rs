@@ -54,13 +54,14 @@ impl CheckpointWriter {
     }
 
     /// Adds the next final block, which is durable in the log. A height that the journal already
-    /// holds is ignored.
+    /// holds is ignored. It also fails if a write of the trade index has.
     pub fn append_block(
         &mut self,
         view: &LedgerView,
         proof: &FinalityProof,
         entries: &[IndexEntry],
     ) -> Result<()> {
+        self.generation.index_failure.take_error().map_or(Ok(()), Err)?;
         let height = view.block().height;
         if height <= self.view.block().height {
             return Ok(());

@@ -9,7 +9,7 @@ use hinterland_types::{FinalityProof, Height};
 use super::journal::Journal;
 use crate::error::Result;
 use crate::files;
-use crate::index::IndexLoader;
+use crate::index::{IndexFailure, IndexLoader};
 use crate::table::{Table, TableWriter};
 
 #[derive(PartialEq, BorshSerialize, BorshDeserialize)]
@@ -24,6 +24,8 @@ enum CheckpointKey {
 pub struct Generation {
     pub number: u64,
     pub directory: PathBuf,
+    /// Shared with the index that [`Self::open_index`] opens.
+    pub index_failure: IndexFailure,
 }
 
 impl Generation {
@@ -37,10 +39,14 @@ impl Generation {
 
     /// Creates the directory if it is missing.
     pub fn open_index(&self, finalized_height: Height) -> Result<IndexLoader> {
-        IndexLoader::open(&self.get_index_directory(), finalized_height)
+        IndexLoader::open(
+            &self.get_index_directory(),
+            finalized_height,
+            Some(self.index_failure.clone()),
+        )
     }
 
-    fn get_checkpoint_path(&self, Height(height): Height) -> PathBuf {
+    pub fn get_checkpoint_path(&self, Height(height): Height) -> PathBuf {
         self.directory.join(format!("{height:012}.checkpoint"))
     }
 

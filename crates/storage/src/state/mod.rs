@@ -28,7 +28,11 @@ pub use self::snapshot_writer::SnapshotWriter;
 use crate::StoreReader;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files;
-use crate::index::IndexLoader;
+use crate::index::{IndexLoader, check_index_versions};
+use crate::table::check_table_version;
+
+/// An archive's journal grows with the chain and is never rewritten, so a start inspects only its end.
+const MAX_INSPECTED_ARCHIVE_FILES: usize = 1_024;
 
 /// The directory of a node's generations.
 #[derive(Clone)]
@@ -50,12 +54,13 @@ pub struct RestoredState {
 
 impl StateDirectory {
     /// Returns the latest epoch that has signed an intact checkpoint, and fails if another version
-    /// of the program has written one. It modifies nothing, so a node calls it before it opens its
-    /// log.
+    /// of the program has written a checkpoint, the journal or the index. It modifies nothing, so a
+    /// node calls it before it opens its log.
     pub fn inspect_checkpoints(&self, chain: &Arc<Chain>) -> Result<Epoch> {
         let generations = if self.path.is_dir() { self.list_generations()? } else { Vec::new() };
         let mut epoch = Epoch(0);
         for generation in generations {
+            self.check_entry_versions(&generation)?;
             for height in generation.list_checkpoints()? {
                 let (proof, manifest) = match generation.read_manifest(height) {
                     Err(StorageError::DamagedState { .. }) => continue,
@@ -64,14 +69,25 @@ impl StateDirectory {
                 let importer =
                     SnapshotImporter::new(chain.clone(), proof.header(), height, &manifest);
                 // The checksum is correct, so the manifest is not damaged.
-                if matches!(importer, Err(SnapshotError::MalformedManifest)) {
-                    let directory = generation.directory;
-                    return Err(StorageError::UnsupportedCheckpoint { directory });
+                if let Err(cause @ SnapshotError::MalformedManifest) = importer {
+                    let path = generation.get_checkpoint_path(height);
+                    let version = manifest.first_chunk().copied().map_or(0, u32::from_le_bytes);
+                    return Err(StorageError::UnsupportedCheckpoint { path, version, cause });
                 }
                 epoch = epoch.max(proof.get_epoch());
             }
         }
         Ok(epoch)
+    }
+
+    /// Checks the format versions of the journal and the index.
+    fn check_entry_versions(&self, generation: &Generation) -> Result<()> {
+        let journal = generation.get_journal();
+        let max_count = if self.keeps_expired { MAX_INSPECTED_ARCHIVE_FILES } else { usize::MAX };
+        for file in journal.list_files()?.into_iter().rev().take(max_count) {
+            check_table_version(&journal.get_path(file))?;
+        }
+        check_index_versions(&generation.get_index_directory())
     }
 
     /// Loads the latest intact checkpoint, or else genesis, and deletes whatever is newer. If
@@ -93,6 +109,7 @@ impl StateDirectory {
     ) -> Result<RestoredState> {
         let _directory_lock = files::lock_directory(&self.path)?;
         self.inspect_checkpoints(chain)?;
+        self.remove_unfinished_files()?;
         for generation in self.list_generations()?.into_iter().rev() {
             for height in generation.list_checkpoints()?.into_iter().rev() {
                 match self.load_checkpoint(chain, &generation, height, get_index_limit(height)) {
@@ -109,6 +126,22 @@ impl StateDirectory {
         let generation = self.locate_next_generation()?;
         let index = self.start_index(generation.open_index(Height(0))?, Height(0))?;
         self.adopt_state(generation, Ledger::new(chain.clone(), index), None)
+    }
+
+    /// Deletes the temporary files and the generations without a checkpoint. They may have filled
+    /// the disk, so this precedes every write.
+    fn remove_unfinished_files(&self) -> Result<()> {
+        for generation in self.list_generations()? {
+            for name in files::list_file_names(&generation.directory)? {
+                if name.ends_with(".tmp") {
+                    files::remove_file(&generation.directory.join(name))?;
+                }
+            }
+            if generation.list_checkpoints()?.is_empty() {
+                self.remove_generations(|number| number == generation.number)?;
+            }
+        }
+        Ok(())
     }
 
     fn load_checkpoint(
@@ -169,18 +202,17 @@ impl StateDirectory {
         self.remove_generations(|number| number != generation.number)?;
         generation.remove_checkpoints(|&other| other > height)?;
         generation.get_journal().remove_files_above(height)?;
-        for name in files::list_file_names(&generation.directory)? {
-            if name.ends_with(".tmp") {
-                files::remove_file(&generation.directory.join(name))?;
-            }
-        }
         files::sync_directory(&generation.directory)?;
         let writer = CheckpointWriter::new(self.clone(), generation, ledger.get_view());
         Ok(RestoredState { ledger, proof, writer })
     }
 
     fn locate_generation(&self, number: u64) -> Generation {
-        Generation { number, directory: self.path.join(format!("{number:06}")) }
+        Generation {
+            number,
+            directory: self.path.join(format!("{number:06}")),
+            index_failure: Default::default(),
+        }
     }
 
     fn locate_next_generation(&self) -> Result<Generation> {

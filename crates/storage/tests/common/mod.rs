@@ -105,3 +105,18 @@ impl Snapshot {
         self.0.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
     }
 }
+
+pub fn create_envelope(version: u32, value: &impl borsh::BorshSerialize) -> Vec<u8> {
+    let mut bytes = encode(&(version, value));
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    bytes
+}
+
+pub fn create_index_entry(height: u64, leaf_index: u32) -> IndexEntry {
+    IndexEntry {
+        identity: IdentityDigest(u128::from(height) << 32 | u128::from(leaf_index)),
+        terms_digest: 0,
+        delivery_start: QuarterHour(0),
+        location: ResultLocation { height: Height(height), leaf_index },
+    }
+}
