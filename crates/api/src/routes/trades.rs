@@ -7,7 +7,7 @@ use axum::response::{IntoResponse, Response};
 use hinterland_api_types::{
     ErrorCode, MAX_LEAF_INDEXES, ResultsRequest, ResultsResponse, TradeResponse, TradeState,
 };
-use hinterland_ledger::TradeStatus;
+use hinterland_ledger::{LedgerView, TradeStatus};
 use hinterland_types::{
     Confirmation, Height, Name, Outcome, Receipt, ResultRef, TradeIdentity, encode,
 };
@@ -17,6 +17,7 @@ use crate::error::{ApiError, ApiResult};
 use crate::extract::{
     Caller, PathParameters, QueryParameters, RequestBody, create_body_error, has_binary_media_type,
 };
+use crate::state::ServerState;
 
 /// Returns a trade's status, and its receipt once it is final.
 #[utoipa::path(
@@ -35,23 +36,47 @@ pub async fn get_trade(
     let seller = path.parse("seller")?;
     let identity = TradeIdentity { buyer, seller, trade_id: path.parse("trade_id")? };
     caller.authorise_parties(buyer, seller)?;
-    let view = state.get_readable_view(query.min_height).await?;
+    let (view, status) = find_trade_status(&state, &identity, query.min_height).await?;
     let height = view.block().height;
-    let find_trade = move || Ok((view.find_trade(&identity), identity));
-    let response = match state.blocks.lookups.run_task(find_trade).await? {
-        (TradeStatus::Unknown, identity) => {
+    let response = match status {
+        TradeStatus::Unknown => {
             let message =
                 format!("trade {identity} has no confirmation or result at height {height}");
             return Err(ApiError::new(ErrorCode::UnknownTrade, message).with_height(height));
         }
-        (TradeStatus::Pending(Confirmation { submitter, trade }), _) => {
+        TradeStatus::Pending(Confirmation { submitter, trade }) => {
             TradeResponse { height, status: TradeState::Pending, trade, submitter, receipt: None }
         }
-        (TradeStatus::Final(location), identity) => {
+        TradeStatus::Final(location) => {
             create_final_response(height, &identity, state.blocks.load_receipt(location).await?)?
         }
     };
     Ok(Json(state.apply_fault(response)))
+}
+
+/// Returns the status of `identity`, and the view in which it holds. The index is ahead of the
+/// published view and has only an identity's latest result, so this may wait for that result's block.
+async fn find_trade_status(
+    state: &ServerState,
+    identity: &TradeIdentity,
+    mut min_height: Height,
+) -> ApiResult<(LedgerView, TradeStatus)> {
+    loop {
+        let view = state.get_readable_view(min_height).await?;
+        let identity = identity.clone();
+        let find_trade = move || {
+            let status = view.find_trade(&identity);
+            let later_height = match status {
+                TradeStatus::Unknown => view.find_later_result_height(&identity),
+                _ => None,
+            };
+            Ok((view, status, later_height))
+        };
+        match state.blocks.lookups.run_task(find_trade).await? {
+            (view, status, None) => return Ok((view, status)),
+            (.., Some(later_height)) => min_height = later_height,
+        }
+    }
 }
 
 fn create_final_response(

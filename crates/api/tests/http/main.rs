@@ -12,4 +12,5 @@ mod monitoring;
 mod openapi;
 mod privacy;
 mod reads;
+mod reused_identity;
 mod transactions;
