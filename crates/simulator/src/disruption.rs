@@ -70,6 +70,14 @@ impl Cluster {
         }
     }
 
+    /// Lets no sync of a running process finish for `duration`.
+    pub fn block_disk(&mut self, host: impl Into<HostId>, duration: Duration) {
+        let index = self.begin_disruption("block disk of", host);
+        let released_at = self.now() + duration;
+        self.hosts[index].get_process().disk_busy_until = released_at;
+        self.hosts[index].undisturbed_since = released_at;
+    }
+
     /// Sets the wall clock to `offset_ms` ahead of the true time.
     pub fn set_clock_offset(&mut self, host: impl Into<HostId>, offset_ms: i64) {
         let index = self.begin_disruption(&format!("set clock offset {offset_ms} ms on"), host);

@@ -31,10 +31,15 @@ impl TaskTracker {
 
     /// Uncertified blocks replay one at a time, which bounds the work that faulty nodes can cause.
     /// Empty ones have their own queue, so a fallback block waits for no batch.
+    ///
+    /// A replay at a lower height is obsolete, since the parent of `block` is executed. A block of
+    /// under half its size passes it, so all replays together have at most twice the largest size.
     pub fn admits_uncertified(&self, block: &Block) -> bool {
-        self.replays
-            .iter()
-            .all(|(other, _)| other.batches().is_empty() != block.batches().is_empty())
+        self.replays.iter().all(|(other, _)| {
+            other.batches().is_empty() != block.batches().is_empty()
+                || (other.header().height < block.header().height
+                    && other.count_payload_bytes() > 2 * block.count_payload_bytes())
+        })
     }
 
     pub fn start_replay(&mut self, context: &Context, block: Arc<Block>) {

@@ -106,8 +106,15 @@ impl Pacemaker {
         let joined = self.joined_terms.iter().map(|&term| (term, TimeoutReason::Joined));
         let state = poll_state(context, replica, fallback, monitor);
         let own = state.list_targets(term, Term::for_first_attempt(height));
-        let targets = BTreeMap::from_iter(joined.chain(own));
+        let mut targets = BTreeMap::from_iter(joined.chain(own));
         self.timeouts.retain(|target, _| targets.contains_key(target));
+        // Attempts that lack this validator's vote would grow for as long as it cannot vote. It stays
+        // in an odd one, so that a short one follows its return.
+        let is_odd_attempt = fallback.attempt().is_some()
+            && term.find_attempt_number().is_some_and(|number| number % 2 == 1);
+        if is_odd_attempt && !voter.can_vote(replica) && !self.timeouts.contains_key(&term.next()) {
+            targets.remove(&term.next());
+        }
         for (target, reason) in targets {
             let (share, resend) = self.timeouts.entry(target).or_insert_with(|| {
                 let detail = format_args!("from term {term} to term {target}");

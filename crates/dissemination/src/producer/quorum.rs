@@ -93,15 +93,17 @@ impl QuorumTracker {
         acknowledgement: &Acknowledgement,
     ) {
         self.latest_reports.insert(validator, (now, acknowledgement.replay_capacity));
-        for &(id, position) in acknowledgement.positions.iter().take(2 * store.streams.len()) {
-            if let Some(stream) = store.streams.get(&id) {
-                let progress = self.streams.entry(id).or_default();
-                let report = progress.reports.entry(validator).or_default();
-                report.match_position(stream);
-                report.unmatched =
-                    Some(position).filter(|_| position.chunk_count > report.matched_count);
-                progress.has_news |= report.unmatched.is_some();
-            }
+        // A validator also lists the streams of producers that have sent this node nothing.
+        let positions = acknowledgement.positions.iter();
+        let known =
+            positions.filter_map(|&(id, position)| Some((id, position, store.streams.get(&id)?)));
+        for (id, position, stream) in known.take(store.streams.len()) {
+            let progress = self.streams.entry(id).or_default();
+            let report = progress.reports.entry(validator).or_default();
+            report.match_position(stream);
+            report.unmatched =
+                Some(position).filter(|_| position.chunk_count > report.matched_count);
+            progress.has_news |= report.unmatched.is_some();
         }
         self.has_changed = true;
     }

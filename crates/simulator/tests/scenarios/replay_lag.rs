@@ -106,3 +106,19 @@ fn empty_blocks_stay_final_while_a_quorum_needs_3_s_for_the_waiting_trades() -> 
     (0..2).for_each(|index| cluster.remove_fault(validator(index)));
     cluster.run_until_converged()
 }
+
+#[test]
+fn replay_of_a_large_final_block_delays_no_later_trade() -> TestResult {
+    let config = ClusterConfig { load: FULL_LOAD, ..Default::default() };
+    let mut cluster = start_cluster(config.with_fault([validator(0)], SLOW_REPLAY))?;
+    cluster.set_load(Load { interval: SECOND / 80, trade_count: 1_000 });
+    cluster.run_for(5 * SECOND)?;
+    cluster.set_load(Load { trade_count: 0, ..FULL_LOAD });
+    cluster.run_for(3 * SECOND)?;
+    cluster.kill_process(validator(1));
+    let start = cluster.final_blocks().len();
+    cluster.set_load(ClusterConfig::default().load);
+    let has_trade = |entry: &FinalBlock| entry.block.header().trade_count > 0;
+    assert!(cluster.run_until(5 * SECOND, |c| c.final_blocks()[start..].iter().any(has_trade))?);
+    Ok(())
+}

@@ -110,3 +110,23 @@ fn stall_ends_although_every_standby_is_slow() -> TestResult {
     }
     Ok(())
 }
+
+/// The validators acknowledge six streams that the honest producer does not know, before its own.
+#[test]
+fn trades_settle_through_the_only_honest_producer_although_no_other_talks_to_it() -> TestResult {
+    let config = ClusterConfig { load: FULL_LOAD, ..create_config(4) };
+    let mut cluster = Cluster::new(config.with_fault((0..6).map(producer), Fault::Censor));
+    cluster.set_interceptor(|Envelope { sender, recipient, .. }| {
+        let is_between_producers = [sender.role, recipient.role] == [Role::Producer; 2];
+        (!is_between_producers || sender == recipient).then_some(Duration::ZERO)
+    });
+    cluster.run_for(10 * SECOND)?;
+    cluster.set_load(NO_LOAD);
+    let count_unsettled = |cluster: &Cluster| {
+        let statistics = cluster.client_statistics();
+        statistics.trade_count - statistics.latencies.len()
+    };
+    cluster.run_until(30 * SECOND, |cluster| count_unsettled(cluster) == 0)?;
+    assert_eq!(count_unsettled(&cluster), 0);
+    Ok(())
+}

@@ -62,3 +62,18 @@ fn lying_and_stalling_peers_neither_set_the_sync_target_nor_block_catch_up() -> 
     assert!(get_lag(&cluster, validator(2)) <= 1);
     cluster.run_until_converged()
 }
+
+#[test]
+fn finality_resumes_within_5_s_after_a_needed_disk_was_blocked() -> TestResult {
+    for duration_s in [5, 20, 120, 135, 150, 300] {
+        let mut cluster = start_cluster(ClusterConfig { load: NO_LOAD, ..create_config(4) })?;
+        cluster.kill_process(validator(0));
+        cluster.block_disk(validator(1), duration_s * SECOND);
+        cluster.run_for(duration_s * SECOND - SECOND / 1_000)?;
+        let height = cluster.get_final_height();
+        let has_resumed =
+            cluster.run_until(5 * SECOND, |c| c.get_final_height().0 > height.0 + 2)?;
+        assert!(has_resumed, "duration_s is {duration_s}");
+    }
+    Ok(())
+}
