@@ -151,3 +151,29 @@ fn malformed_trade_is_refused_with_the_name_of_its_field() {
         assert!(error.to_string().starts_with(expected), "{error}");
     }
 }
+
+#[test]
+fn every_time_that_a_block_can_hold_survives_json() {
+    for (index, expected) in [
+        (0, "1970-01-01T00:00:00Z"),
+        (281_558_016, "9999-12-31T00:00:00Z"),
+        (281_558_111, "9999-12-31T23:45:00Z"),
+        (281_558_112, "quarter-hour 281558112"),
+        (u32::MAX, "quarter-hour 4294967295"),
+    ] {
+        assert_eq!(QuarterHour(index).to_string(), expected);
+        assert_eq!(expected.parse(), Ok(QuarterHour(index)));
+    }
+    for (time_ms, expected) in [
+        (1_500, "1970-01-01T00:00:01.5Z"),
+        (253_402_300_799_999, "9999-12-31T23:59:59.999Z"),
+        (253_402_300_800_000, "253402300800000 ms"),
+        (u64::MAX, "18446744073709551615 ms"),
+    ] {
+        assert_eq!(DateTime(Timestamp(time_ms)).to_string(), expected);
+        assert_eq!(expected.parse(), Ok(DateTime(Timestamp(time_ms))));
+    }
+    assert_eq!("9999-12-31T01:00:00+01:00".parse(), Ok(QuarterHour(281_558_016)));
+    assert!("quarter-hour 57".parse::<QuarterHour>().is_err());
+    assert!("500 ms".parse::<DateTime>().is_err());
+}
