@@ -1,0 +1,9 @@
+# Python 3.13 refused the certificates of a test deployment
+
+Found by a tester (a model). Every call failed with `Missing Authority Key Identifier`.
+
+**Cause.** The certificates lacked that extension and the root its key usage, and Python 3.13 verifies strictly.
+
+**Fix.** `deploy` writes both. Existing certificates stay as they are.
+
+**Test.** `certificates_have_the_extensions_that_rfc_5280_requires`.
