@@ -142,7 +142,8 @@ pub struct BatchResponse {
 pub struct TradeOutcome {
     pub trade_id: TradeId,
     pub outcome: Outcome,
-    /// Present for a final outcome. For a duplicate it is the receipt of the original result.
+    /// Present for a final outcome. For a duplicate it is the receipt of the original result,
+    /// unless the node cannot load that block.
     pub receipt: Option<Receipt>,
 }
 

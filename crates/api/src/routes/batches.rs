@@ -177,8 +177,18 @@ async fn collect_results(
     }
     // In order of height, each earlier block is rebuilt once.
     originals.sort_unstable();
-    for (location, index) in originals {
-        results[index].receipt = Some(state.blocks.load_receipt(location).await?);
+    // The batch has executed, so an original that this node cannot load costs only its receipt.
+    for group in originals.chunk_by(|left, right| left.0.height() == right.0.height()) {
+        match state.blocks.load_block(group[0].0.height).await {
+            Ok(original) => {
+                for &(location, index) in group {
+                    results[index].receipt =
+                        original.create_receipt(&state.epochs.get_chain(), location.leaf_index);
+                }
+            }
+            Err(error) if error.code() == ErrorCode::Overloaded => break,
+            Err(_) => {}
+        }
     }
     Ok(results)
 }

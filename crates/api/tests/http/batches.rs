@@ -207,3 +207,22 @@ fn documented_test_vector_matches_the_batch_encoding() {
     );
     assert!(document.contains(&expected), "{expected}");
 }
+
+#[tokio::test]
+async fn a_missing_original_of_a_duplicate_leaves_the_other_results() {
+    let mut server = TestServer::start().await;
+    let [old, new] = ["old", "new"].map(|trade_id| server.fixture.create_trade(trade_id, 0, 1));
+    server.execute_block(&[server.sign_batch("exchange", vec![old.clone()])]);
+    server.finalize_block(&[]);
+    let answer =
+        server.post(WAIT_PATH, "exchange", to_json(&server.sign_batch("exchange", vec![old, new])));
+    let batch = server.accepted_batches.recv().await.unwrap();
+    server.finalize_block(&[batch]);
+    let BatchResponse { results, .. } = answer.await.parse();
+    let [duplicate, settled] = &results[..] else { panic!("{results:?}") };
+    assert!(
+        matches!(duplicate.outcome, Outcome::Duplicate(location) if location.height() == Height(1))
+    );
+    assert_eq!(duplicate.receipt, None);
+    assert_eq!(settled.receipt.as_ref().unwrap().result, Outcome::Settled);
+}
