@@ -55,7 +55,7 @@ impl SnapshotImporter {
                 && !manifest.accounts.is_empty()
                 // A root of rules version 1 does not cover these fields.
                 && (manifest.rules_version >= RulesVersion::V2
-                    || (manifest.setting_overrides.is_empty() && manifest.expiry_hold.is_none()))
+                    || (manifest.setting_overrides.is_empty() && manifest.expiry_hold.is_none() && manifest.mismatches.0.is_empty()))
         });
         let manifest = manifest.ok_or(SnapshotError::MalformedManifest)?;
         let mut hasher = LeafHasher::default();

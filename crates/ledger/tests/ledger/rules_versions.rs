@@ -1,6 +1,8 @@
 //! The activation of a rules version.
 
-use hinterland_ledger::{ExecutionError, Finalization, InvalidBlock, SnapshotError};
+use hinterland_ledger::{
+    ExecutionError, Finalization, InvalidBlock, SnapshotError, SnapshotImporter,
+};
 use hinterland_types::*;
 
 use crate::harness::{AGENT, Harness};
@@ -95,4 +97,17 @@ fn version_1_has_no_expiry_hold() {
     let slot = crate::harness::GATE_SLOT;
     let extension = harness.wrap_actions(slot, &[harness.create_extension(slot + 9)]);
     assert_eq!(harness.append_block(slot, &extension).tree.results().expired.len(), 1);
+}
+
+#[test]
+fn a_manifest_of_version_1_with_mismatches_is_malformed() {
+    let (harness, Finalization { block, view, .. }) = start_version_1_chain();
+    let mut manifest = export_snapshot(&harness, (&view, block.header()), Height(0)).remove(0);
+    let encode_tail =
+        |mismatches: &[Option<Hash>]| encode(&(mismatches, Vec::<u8>::new(), None::<u8>));
+    manifest.truncate(manifest.len() - encode_tail(&[]).len());
+    manifest.extend(encode_tail(&[Some(Hash([1; 32]))]));
+    let importer =
+        SnapshotImporter::new(harness.fixture.chain, block.header(), Height(0), &manifest);
+    assert_eq!(importer.err(), Some(SnapshotError::MalformedManifest));
 }
