@@ -28,8 +28,6 @@ pub enum ErrorCode {
     InvalidBatch,
     /// The transaction breaks a rule, or has expired.
     InvalidTransaction,
-    /// The payment's reference is equivalent to one that was recorded under rules version 1.
-    DuplicateReference,
     /// A signature of the batch or the transaction does not verify.
     InvalidSignature,
     /// No later block may execute the batch. Its trades may be signed again in a new batch.
@@ -78,7 +76,6 @@ impl ErrorCode {
             | Self::InvalidBody
             | Self::InvalidBatch
             | Self::InvalidTransaction
-            | Self::DuplicateReference
             | Self::InvalidSignature
             | Self::BatchExpired
             | Self::ExpiryTooLate

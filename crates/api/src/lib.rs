@@ -10,7 +10,6 @@ mod config;
 mod error;
 mod extract;
 mod fault;
-mod legacy_payments;
 mod panics;
 mod recent_blocks;
 mod routes;
@@ -28,8 +27,8 @@ use hinterland_api_types::{BlockTiming, Diagnosis};
 use hinterland_ledger::LedgerView;
 use hinterland_storage::{StorageError, StoreReader};
 use hinterland_types::{
-    Batch, Directory, EpochRegistry, FinalizedBlock, NodeStatus, ResultTree, SubmissionError,
-    Timestamp,
+    Batch, Chain, Directory, EpochRegistry, FinalizedBlock, Height, NodeSet, NodeStatus,
+    ResultTree, SubmissionError, Timestamp,
 };
 use tokio::net::TcpListener;
 
@@ -42,6 +41,8 @@ use crate::tls::TlsServer;
 
 pub type SubmissionFuture<'a> =
     Pin<Box<dyn Future<Output = Result<(), SubmissionError>> + Send + 'a>>;
+
+pub type ReadinessFuture = Pin<Box<dyn Future<Output = Result<(), String>> + Send>>;
 
 /// What the server needs from its node. No method may block.
 pub trait NodeHandle: Send + Sync {
@@ -58,6 +59,11 @@ pub trait NodeHandle: Send + Sync {
 
     fn get_diagnosis(&self) -> Arc<Diagnosis> {
         Arc::default()
+    }
+
+    /// Checks that enough of `nodes` run with their keys to finalize blocks of `chain`, or says why not.
+    fn check_readiness(&self, _chain: Chain, _nodes: NodeSet) -> ReadinessFuture {
+        Box::pin(async { Ok(()) })
     }
 
     /// Returns the time that the node's slots follow.
@@ -97,6 +103,11 @@ impl Api {
     /// Returns when the certificate that new connections get expires, or `None` without TLS.
     pub fn get_certificate_expiry(&self) -> Option<Timestamp> {
         self.tls.as_ref().map(|tls| tls.get_expiry())
+    }
+
+    /// Waits until `height` is published, and returns the latest state.
+    pub async fn wait_for_height(&self, height: Height) -> LedgerView {
+        self.state.wait_for_height(height).await
     }
 
     /// Returns the start of the latest published block's slot.

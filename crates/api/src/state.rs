@@ -19,7 +19,6 @@ use crate::blocks::{BlockSource, ProvableBlock};
 use crate::budget::Budgets;
 use crate::error::{ApiError, ApiResult};
 use crate::fault::Falsify;
-use crate::legacy_payments::LegacyPayments;
 use crate::recent_blocks::RecentBlocks;
 use crate::{ApiConfig, Limits, NodeHandle};
 
@@ -39,7 +38,6 @@ pub struct ServerState {
     pub budgets: Arc<Budgets>,
     /// Bounds the scans that read a block at a time.
     pub scan_permits: Arc<Semaphore>,
-    pub legacy_payments: LegacyPayments,
     pub recent_blocks: RecentBlocks,
     /// The only source of reported heights, which therefore never decrease.
     view: watch::Sender<Option<LedgerView>>,
@@ -59,7 +57,6 @@ impl ServerState {
             feed_permits: Mutex::default(),
             budgets: Arc::new(Budgets::new(limits.clone())),
             scan_permits: Arc::new(Semaphore::new(limits.max_scans)),
-            legacy_payments: LegacyPayments::default(),
             recent_blocks: RecentBlocks::default(),
             view: watch::Sender::new(None),
             timings: Mutex::default(),
@@ -142,17 +139,17 @@ impl ServerState {
     /// Returns the time against which tokens expire. The latest final block bounds it from below,
     /// so a slow system clock does not extend a token's lifetime.
     pub fn get_token_time(&self) -> Timestamp {
-        Timestamp::now().max(self.get_block_timestamp())
+        self.node.read_time().max(self.get_block_timestamp())
     }
 
     /// Refuses to call a token expired at `expiry` if only a system clock that is far ahead of the
     /// running chain says so, or only a future genesis time. The client then asks again.
     pub fn check_clock(&self, expiry: Timestamp) -> ApiResult<()> {
-        if get_height(&self.view.borrow()) == Some(Height(0)) && Timestamp::now() < expiry {
+        if get_height(&self.view.borrow()) == Some(Height(0)) && self.node.read_time() < expiry {
             return Err(self.explain_refusal(ErrorCode::Syncing, "the chain has no block yet"));
         }
         let block_timestamp = self.get_block_timestamp();
-        let skew = Timestamp::now().duration_since(block_timestamp);
+        let skew = self.node.read_time().duration_since(block_timestamp);
         let max_skew = MAX_CLOCK_SKEW + self.chain.parameters().block_interval();
         let NodeStatus { name, state, .. } = self.get_status();
         if state == NodeState::Active && block_timestamp < expiry && skew > max_skew {

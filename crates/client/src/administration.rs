@@ -3,21 +3,26 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hinterland_api_types::{DirectoryResponse, ErrorCode, ErrorResponse, TransactionResponse};
+use hinterland_api_types::{DirectoryResponse, ErrorCode, TransactionResponse};
 use hinterland_types::{
-    AdminAction, BatchError, Chain, Directory, Height, NodeId, ProofError, RECEIPT_FORMAT_VERSION,
-    Role, SignedTransaction, Timestamp, Transaction, TransactionReceipt,
+    BatchError, Chain, Directory, Height, NodeId, ProofError, RECEIPT_FORMAT_VERSION, Role,
+    SignedTransaction, Timestamp, Transaction, TransactionError, TransactionReceipt,
 };
 
 use crate::failover::Answer;
 use crate::limits::MAX_PROOF_BYTES;
 use crate::reader::{check_min_height, convert_answer};
 use crate::transport::{NodeError, Payload, read_body};
-use crate::{ChainReader, ClientOptions, ConfigError, Credentials, ReadError, TransactionFailure};
+use crate::{
+    ChainReader, ClientOptions, ConfigError, Credentials, ReadError, ReadErrorKind,
+    TransactionFailure,
+};
 
 const DIRECTORY_PATH: &str = "/v1/directory";
 const TRANSACTIONS_PATH: &str = "/v1/transactions";
 const READ_ROLES: [Role; 3] = [Role::Validator, Role::Archive, Role::Producer];
+
+type SubmissionResult = Result<TransactionReceipt, TransactionFailure>;
 
 impl ChainReader {
     /// Like [`ChainReader::new`], but checks a key against the current directory, so it also
@@ -134,51 +139,87 @@ impl ChainReader {
         signed: &SignedTransaction,
     ) -> Result<TransactionReceipt, TransactionFailure> {
         let transaction = &signed.transaction;
-        if let Err(error) = transaction.check_expiry(Timestamp::now()) {
-            // It may have executed before it expired.
-            let receipt = self.find_transaction(transaction).await?;
-            return receipt.ok_or(BatchError::from(error).into());
+        if transaction.check_expiry(Timestamp::now()).is_err()
+            && let Some(result) = self.find_final_result(transaction).await?
+        {
+            return result;
         }
-        if self.find_refusal(signed, self.get_verified_height()).await?.is_some() {
+        let mut result = self.check_transaction(signed).await?;
+        if let Some(Err(_)) = result {
             // The validators may lack a change that is already final.
             self.synchronize_height().await?;
-            if let Some(refusal) = self.find_refusal(signed, self.get_verified_height()).await? {
-                return Err(TransactionFailure::Refused(refusal));
-            }
+            result = self.check_transaction(signed).await?;
         }
-        let submit = |node| self.post_transaction(node, signed, self.get_verified_height());
+        match result {
+            Some(Ok(receipt)) => return Ok(receipt),
+            Some(refusal) => return self.find_final_result(transaction).await?.unwrap_or(refusal),
+            None => {}
+        }
+        let submit = async |node| match self.post_transaction(node, signed).await {
+            // The producer may lack the block of the result, or the transaction may have expired.
+            Err(NodeError::Refused(error))
+                if matches!(
+                    error.code,
+                    ErrorCode::Pruned
+                        | ErrorCode::StorageUnavailable
+                        | ErrorCode::InvalidTransaction
+                ) =>
+            {
+                let result = self.find_final_result(transaction).await;
+                result.ok().flatten().ok_or(NodeError::Refused(error))
+            }
+            result => result.map(Ok),
+        };
         let first_index = rand::random::<u8>().into();
         let answer =
             self.query_roles(&[Role::Producer], first_index, self.read_timeout(), submit).await;
-        Ok(convert_answer(TRANSACTIONS_PATH, answer)?)
+        convert_answer(TRANSACTIONS_PATH, answer)?
     }
 
-    /// Returns the error with which f + 1 validators refuse `signed`, because a producer's refusal
-    /// proves nothing. Every node checks a transaction, and then answers `not_producer`.
-    async fn find_refusal(
+    /// Returns `None` if a block that is not final yet may execute `transaction`. No clock proves
+    /// the contrary, because a block with an earlier timestamp can become final at any time.
+    async fn find_final_result(
+        &self,
+        transaction: &Transaction,
+    ) -> Result<Option<SubmissionResult>, ReadError> {
+        self.synchronize_height().await?;
+        let next_timestamp = self.read_next_timestamp().await?;
+        if let Some(receipt) = self.find_transaction(transaction).await? {
+            return Ok(Some(Ok(receipt)));
+        }
+        let error = transaction.check_expiry(next_timestamp).err().filter(|error| {
+            // `expires_at` may be too far ahead only of a block that is old.
+            next_timestamp >= transaction.expires_at.0
+                || transaction.check_expiry(Timestamp::now()).as_ref() == Err(error)
+        });
+        Ok(error.map(|error| Err(BatchError::from(error).into())))
+    }
+
+    /// Returns the earliest timestamp of a block above the verified height.
+    async fn read_next_timestamp(&self) -> Result<Timestamp, ReadError> {
+        let header = self.get_block(self.get_verified_height()).await?;
+        Ok(self.chain().get_slot_start(header.slot.next()))
+    }
+
+    /// Returns the receipt that any node has, or the error with which f + 1 validators refuse
+    /// `signed`, because a producer's refusal proves nothing. Every node checks a transaction, and
+    /// then answers `not_producer`.
+    async fn check_transaction(
         &self,
         signed: &SignedTransaction,
-        min_height: Height,
-    ) -> Result<Option<ErrorResponse>, ReadError> {
-        let check = async |node| match self.post_transaction(node, signed, min_height).await {
-            Err(NodeError::Refused(error)) if error.code == ErrorCode::NotProducer => Ok(None),
-            // The validators may have deleted the earlier payment's block.
-            Err(NodeError::Refused(error))
-                if error.code == ErrorCode::DuplicateReference && node.role == Role::Archive =>
-            {
-                Ok(Some(error))
+    ) -> Result<Option<SubmissionResult>, ReadError> {
+        let check = async |node| match self.post_transaction(node, signed).await {
+            Err(NodeError::Refused(error)) if error.code == ErrorCode::NotProducer => {
+                // The producers may have changed. Without these proofs, a failed round reveals that.
+                let _ = self.fetch_epochs(node).await;
+                Ok(None)
             }
-            result => result.map(|_| None),
-        };
-        // A producer would execute a payment that it cannot check against such a block.
-        let roles = match signed.transaction.action {
-            AdminAction::RecordPayment { .. } => &[Role::Validator, Role::Archive][..],
-            _ => &READ_ROLES,
+            result => result.map(|receipt| Some(Ok(receipt))),
         };
         let first_index = rand::random::<u16>().into();
-        match self.query_roles(roles, first_index, self.read_timeout(), check).await {
+        match self.query_roles(&READ_ROLES, first_index, self.read_timeout(), check).await {
             (_, Err(NodeError::Refused(error))) if error.code.get_http_status() == 400 => {
-                Ok(Some(error))
+                Ok(Some(Err(TransactionFailure::Refused(error))))
             }
             answer => convert_answer(TRANSACTIONS_PATH, answer),
         }
@@ -188,8 +229,8 @@ impl ChainReader {
         &self,
         node: NodeId,
         signed: &SignedTransaction,
-        min_height: Height,
     ) -> Result<TransactionReceipt, NodeError> {
+        let min_height = self.get_verified_height();
         let path = format!("{TRANSACTIONS_PATH}?min_height={min_height}");
         let json = Bytes::from(serde_json::to_vec(signed).expect("the request is JSON"));
         let body = self.transport().send_request(node, &path, None, Payload::Json(json)).await?;
@@ -197,7 +238,8 @@ impl ChainReader {
         Ok(self.create_receipt(&signed.transaction, response.map_err(NodeError::from_malformed)?)?)
     }
 
-    /// Returns `None` if f + 1 validators know no result of `transaction`.
+    /// Returns `None` if f + 1 validators know no result of `transaction`. Fails for a participant's
+    /// transaction once the ledger has dropped its record, 1 h after `expires_at`.
     pub async fn find_transaction(
         &self,
         transaction: &Transaction,
@@ -205,8 +247,21 @@ impl ChainReader {
         let path = format!("/v1/transactions/{}", transaction.compute_id());
         let verify = |response, _| Ok(Some(self.create_receipt(transaction, response)?));
         match self.query_json_from(self.select_min_height().await?, &path, verify).await {
-            (_, Err(NodeError::Refused(error))) if error.code == ErrorCode::UnknownTransaction => {
-                Ok(None)
+            (node, Err(NodeError::Refused(error)))
+                if error.code == ErrorCode::UnknownTransaction =>
+            {
+                if self.read_next_timestamp().await? < transaction.expires_at.0 {
+                    return Ok(None);
+                }
+                // The validators may have answered at a later height, which dropped the record.
+                self.synchronize_height().await?;
+                match transaction.check_expiry(self.read_next_timestamp().await?) {
+                    Err(cause @ TransactionError::ResultNotRetained { .. }) => {
+                        let kind = ReadErrorKind::Refused(error.code);
+                        Err(ReadError { path, node, kind, reason: cause.to_string() })
+                    }
+                    _ => Ok(None),
+                }
             }
             answer => convert_answer(&path, answer),
         }

@@ -48,9 +48,20 @@ impl Task {
 
 #[derive(Debug, Clone)]
 pub enum ExecutionReport {
-    Replayed { block: Arc<Block>, result: Result<(), ExecutionError> },
-    Applied { block: Arc<Block>, result: Result<(), ExecutionError> },
-    Built { template: BlockTemplate, result: Result<Arc<Block>, ExecutionError> },
+    /// `has_old_rules` is set if the block is valid under a rules version before the latest.
+    Replayed {
+        block: Arc<Block>,
+        result: Result<(), ExecutionError>,
+        has_old_rules: bool,
+    },
+    Applied {
+        block: Arc<Block>,
+        result: Result<(), ExecutionError>,
+    },
+    Built {
+        template: BlockTemplate,
+        result: Result<Arc<Block>, ExecutionError>,
+    },
 }
 
 impl ExecutionReport {
@@ -126,7 +137,7 @@ impl Executor {
     /// Returns the results of the block that `report` says is ready for votes.
     pub fn find_result_tree(&self, report: &ExecutionReport) -> Option<&Arc<ResultTree>> {
         match report {
-            ExecutionReport::Replayed { block, result: Ok(()) }
+            ExecutionReport::Replayed { block, result: Ok(()), .. }
             | ExecutionReport::Built { result: Ok(block), .. } => {
                 self.ledger.find_result_tree(block.id())
             }
@@ -143,7 +154,9 @@ impl Executor {
     pub fn run_task(&mut self, task: Task) -> Option<TaskOutput> {
         let report = match task {
             Task::Replay(block) => {
-                ExecutionReport::Replayed { result: self.ledger.replay_block(&block), block }
+                let result = self.ledger.replay_block(&block);
+                let has_old_rules = self.ledger.has_old_rules(block.id());
+                ExecutionReport::Replayed { block, result, has_old_rules }
             }
             Task::Apply { block, results } => {
                 ExecutionReport::Applied { result: self.ledger.apply_block(&block, results), block }

@@ -13,8 +13,8 @@ use hinterland_types::{
 
 use crate::{EndorsedItem, SnapshotPart, SnapshotRequest, SyncItem, SyncProgress, SyncStatus};
 
-/// Changes whenever nodes of the previous version could not decode a [`Message`].
-pub const PROTOCOL_VERSION: u32 = 7;
+/// Changes whenever nodes of the previous version could not decode a [`Message`] or execute a block.
+pub const PROTOCOL_VERSION: u32 = 8;
 /// The size at which a [`Message::FinalizedBlocks`] takes no further block.
 pub const SYNC_RESPONSE_BYTES: usize = 4 * 1024 * 1024;
 pub const MAX_CONTROL_MESSAGE_BYTES: usize = 256 * 1024;

@@ -10,7 +10,8 @@ use hinterland_types::{
 
 use crate::cutoffs::is_in_retention;
 use crate::governance::ReaderRole;
-use crate::records::{Record, list_duplicate_keys};
+use crate::markers::create_credit_limit_marker;
+use crate::records::{Record, get_retirement_key, list_duplicate_keys};
 use crate::transition::Transition;
 
 /// The total of all participants' `revoked_agents` from which they count toward `MAX_AGENT_COUNT`.
@@ -44,21 +45,26 @@ impl Transition<'_> {
                 self.edit_participant(participant)?.is_suspended = false;
             }
             AdminAction::SetCreditLimit { participant, credit_limit } => {
-                self.edit_account(self.find_participant_index(participant)?).credit_limit =
-                    credit_limit;
+                let index = self.find_participant_index(participant)?;
+                self.edit_account(index).credit_limit = credit_limit;
+                self.removed_marker_keys.push(create_credit_limit_marker(index).key);
             }
             AdminAction::RotateKey { participant, public_key } => {
                 self.find_participant_index(participant)?;
                 self.require_unused_key(participant, public_key)?;
-                self.edit_participant(participant)?.public_key = public_key;
+                let entry = self.edit_participant(participant)?;
+                let old_key = std::mem::replace(&mut entry.public_key, public_key);
+                self.retire_key(old_key);
             }
             AdminAction::ExtendGate(extension) => self.extend_gate(extension)?,
             AdminAction::RecordPayment { participant, direction, amount, ref reference } => {
                 self.record_payment(participant, direction, amount, reference)?;
             }
             AdminAction::ChangeNodes(ref change) => {
-                let is_valid =
-                    self.node_change.is_none() && self.chain.apply_node_change(change).is_ok();
+                let is_valid = self.node_change.is_none()
+                    && self.chain.apply_node_change(change).is_ok()
+                    && (self.rules_version < RulesVersion::V3
+                        || self.chain.check_retired_keys(change).is_ok());
                 require(is_valid, Outcome::InvalidNodeChange)?;
                 self.node_change = Some(change.compute_digest());
             }
@@ -87,6 +93,9 @@ impl Transition<'_> {
             }
             AdminAction::SetNetworkDelay { network_delay_ms } => {
                 self.set_settings(|settings| settings.network_delay_ms = network_delay_ms)?;
+            }
+            AdminAction::RevealReferences { ref references } => {
+                references.iter().for_each(|reference| self.reveal_reference(reference));
             }
             AdminAction::AddAuditor { auditor, public_key } => {
                 self.add_reader(ReaderRole::Auditor, auditor, public_key)?;
@@ -153,11 +162,8 @@ impl Transition<'_> {
         reference: &PaymentReference,
     ) -> ActionResult {
         let index = self.find_participant_index(participant)?;
-        let is_recorded =
-            list_duplicate_keys(reference, self.rules_version).into_iter().any(|key| {
-                self.parent.records.find_entry(key).is_some()
-                    || self.records.iter().any(|record| record.key == key)
-            });
+        let keys = list_duplicate_keys(reference, self.rules_version);
+        let is_recorded = keys.into_iter().any(|key| self.has_record(key));
         require(!is_recorded, Outcome::DuplicateReference)?;
         let balance_change = match direction {
             PaymentDirection::FromParticipant => amount.0,
@@ -173,8 +179,30 @@ impl Transition<'_> {
         Ok(())
     }
 
-    /// Also finds the participants that this block has admitted.
+    fn has_record(&self, key: u128) -> bool {
+        self.parent.records.find_entry(key).is_some()
+            || self.records.iter().any(|record| record.key == key)
+    }
+
+    /// Keeps `public_key` from being used again, which would revive its tokens and signatures.
+    pub fn retire_key(&mut self, public_key: PublicKey) {
+        if self.rules_version >= RulesVersion::V3 {
+            let location = self.get_transaction_location();
+            self.records.push(Record::create_permanent(get_retirement_key(public_key), location));
+        }
+    }
+
+    /// From version 3 it omits the participants that this block has admitted. They have no summary
+    /// in it, so their feeds could not show a transaction.
     fn find_participant_index(&self, name: Name) -> ActionResult<usize> {
+        let index = self.find_entry_index(name)?;
+        let has_summary = index < self.parent.directory.participants().len();
+        require(has_summary || self.rules_version < RulesVersion::V3, Outcome::UnknownParticipant)?;
+        Ok(index)
+    }
+
+    /// Also finds the participants that this block has admitted.
+    fn find_entry_index(&self, name: Name) -> ActionResult<usize> {
         let inherited = &self.parent.directory;
         let entries = &self.directory.participants;
         let mut admitted = inherited.participants().len()..entries.len();
@@ -193,12 +221,20 @@ impl Transition<'_> {
         let is_reserved =
             !is_genesis_role && self.chain.genesis_directory().find_member_key(name).is_some();
         let is_reader = self.get_settings().iter_readers().any(|reader| reader.name == name);
-        let is_participant = self.find_participant_index(name).is_ok();
+        let is_participant = self.find_entry_index(name).is_ok();
         require(!(is_reserved || is_reader || is_participant), Outcome::NameInUse)
     }
 
-    /// The key of an auditor or an operator of the genesis file stays reserved for its name.
+    /// The key of an auditor or an operator of the genesis file stays reserved for its name. From
+    /// version 3 no retired key returns, which includes each key of that file that is not in use.
     pub fn require_unused_key(&self, name: Name, public_key: PublicKey) -> ActionResult {
+        if self.rules_version >= RulesVersion::V3 {
+            let genesis = self.chain.genesis();
+            let was_used = self.has_record(get_retirement_key(public_key))
+                || genesis.iter_readers().any(|reader| reader.public_key == public_key)
+                || genesis.participants.iter().any(|entry| entry.public_key == public_key);
+            require(!was_used, Outcome::KeyInUse)?;
+        }
         let settings = self.get_settings();
         let reserved = self.chain.genesis().iter_readers().filter(|reader| reader.name != name);
         let reader_keys = settings.iter_readers().chain(reserved).map(|reader| reader.public_key);

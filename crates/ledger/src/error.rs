@@ -1,8 +1,8 @@
 //! Why a block does not execute.
 
 use hinterland_types::{
-    Authority, BatchError, BatchId, BlockId, Epoch, MAX_BLOCK_BYTES, ProducerIndex, RulesVersion,
-    Slot, TransactionId,
+    Authority, BatchError, BatchId, BlockId, Epoch, Height, MAX_BLOCK_BYTES, ProducerIndex,
+    RulesVersion, Slot, TransactionId,
 };
 
 /// Why a block fails replay.
@@ -32,6 +32,12 @@ pub enum InvalidBlock {
         "a transaction changes a setting, which rules version {rules_version} does not support"
     )]
     UnsupportedAction { rules_version: RulesVersion },
+    #[error(
+        "no payment executes until the reference of the payment at height {height} is revealed"
+    )]
+    UnrevealedReference { height: Height },
+    #[error("references has no exact reference of a payment that is still to be revealed")]
+    NoUnrevealedReference,
     #[error("the header has {field} {actual}; expected {expected}")]
     WrongHeaderField { field: &'static str, actual: String, expected: String },
     /// The values are omitted because they are private.

@@ -97,6 +97,9 @@ pub(crate) fn execute_block(
     {
         return Err(InvalidBlock::UnsupportedAction { rules_version });
     }
+    for transaction in iter_transactions(batches) {
+        parent.check_references(chain, rules_version, &transaction.action)?;
+    }
     let chain = &find_child_epoch(chain, parent)?;
     let mut transition = Transition::begin(chain, parent, template.slot, rules_version, batches);
     let expired = &transition.entries().added;

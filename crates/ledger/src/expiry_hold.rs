@@ -2,11 +2,11 @@
 //! outage executes before the pending confirmations expire and the results are dropped.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_types::{Chain, RulesVersion, Slot};
+use hinterland_types::{Chain, MAX_GATE_EXTENSION, RulesVersion, Slot, Timestamp};
 
 use crate::state::State;
 
-/// The number of further outages that restart a hold. Without a limit, expiry could stop for ever.
+/// The number of further outages that restart a hold under rules version 2.
 const MAX_RENEWAL_COUNT: u8 = 4;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -15,6 +15,7 @@ pub(crate) struct ExpiryHold {
     pub slot: Slot,
     /// The number of further blocks that the hold covers.
     remaining_block_count: u64,
+    /// It limits the renewals only under rules version 2.
     renewal_count: u8,
 }
 
@@ -27,12 +28,18 @@ impl ExpiryHold {
         rules_version: RulesVersion,
     ) -> Option<Self> {
         let parent_slot = parent.fixed_state.slot;
-        let is_outage = chain.is_outage(parent_slot, slot);
+        let is_outage = match rules_version >= RulesVersion::V3 {
+            true => chain.is_outage(parent_slot, slot),
+            false => chain.is_long_outage(parent_slot, slot),
+        };
         let can_extend_gates = !parent.directory.settings().operators.is_empty();
         let block_count = chain.count_expiry_hold_blocks();
         let new_hold =
             Self { slot: parent_slot, remaining_block_count: block_count - 1, renewal_count: 0 };
         match parent.expiry_hold.filter(|hold| hold.remaining_block_count > 0) {
+            Some(hold) if is_outage && rules_version >= RulesVersion::V3 => {
+                Some(Self { slot: hold.slot.max(get_earliest_hold_slot(chain, slot)), ..new_hold })
+            }
             Some(hold) if is_outage && hold.renewal_count < MAX_RENEWAL_COUNT => {
                 Some(Self { slot: hold.slot, renewal_count: hold.renewal_count + 1, ..new_hold })
             }
@@ -43,4 +50,12 @@ impl ExpiryHold {
                 .then_some(new_hold),
         }
     }
+}
+
+/// Returns the latest slot at which every gate was open that a block in `slot` can still extend. A
+/// renewed hold advances to it, so that endless outages do not stop expiry for ever.
+fn get_earliest_hold_slot(chain: &Chain, slot: Slot) -> Slot {
+    let gate_closure_ms = u64::from(chain.parameters().gate_closure_min) * 60_000;
+    let max_delay_ms = MAX_GATE_EXTENSION.as_millis() as u64 + gate_closure_ms;
+    chain.get_slot_at(Timestamp(chain.get_slot_start(slot).0.saturating_sub(max_delay_ms)))
 }

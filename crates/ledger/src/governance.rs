@@ -94,11 +94,13 @@ impl Transition<'_> {
     }
 
     pub fn remove_reader(&mut self, role: ReaderRole, name: Name) -> ActionResult {
-        self.edit_settings(|settings| {
-            let members = role.select_members(settings);
-            let index = members.iter().position(|member| member.name == name);
-            members.remove(index.ok_or(Outcome::UnknownMember)?);
-            Ok(())
-        })
+        let mut settings = self.get_settings();
+        let member = role.select_members(&mut settings).iter().find(|member| member.name == name);
+        let public_key = member.ok_or(Outcome::UnknownMember)?.public_key;
+        self.set_settings(|settings| {
+            role.select_members(settings).retain(|member| member.name != name)
+        })?;
+        self.retire_key(public_key);
+        Ok(())
     }
 }

@@ -109,15 +109,18 @@ impl Ledger {
         let mut validator = PayloadValidator::new(chain, parent, template.slot, template.producer)?;
         let are_all_valid =
             Batch::verify_all(chain, &parent.directory, candidates.iter().map(Arc::as_ref)).is_ok();
+        let rules_version = self.build_version.max(parent.rules_version);
         let is_admitted = |batch: &&Arc<Batch>| {
             let size = validator.confirmation_count();
             (size == 0 || size + batch.trade_count() <= template.size_limit as usize)
                 && (are_all_valid || batch.verify(chain, &parent.directory).is_ok())
+                && batch.transaction().is_none_or(|transaction| {
+                    parent.check_references(chain, rules_version, &transaction.action).is_ok()
+                })
                 && validator.admit_batch(batch).is_ok()
         };
         let batches: Vec<_> = candidates.iter().filter(is_admitted).cloned().collect();
         let source = OutcomeSource::Rules(self.get_history(template.parent.id));
-        let rules_version = self.build_version.max(parent.rules_version);
         let execution = execute_block(chain, parent, template, rules_version, &batches, &source)?;
         let header = execution.header.clone();
         let signed_header = SignedHeader { signature: chain.sign(producer_key, &header), header };
@@ -172,6 +175,12 @@ impl Ledger {
     /// Returns `None` unless the block is executed and not yet finalized.
     pub fn find_result_tree(&self, block_id: BlockId) -> Option<&Arc<ResultTree>> {
         self.executed.get(&block_id).map(|(_, execution)| &execution.tree)
+    }
+
+    /// Returns whether an executed, unfinalized block has a rules version before the latest.
+    pub fn has_old_rules(&self, block_id: BlockId) -> bool {
+        let entry = self.executed.get(&block_id);
+        entry.is_some_and(|(_, execution)| execution.state.rules_version < RulesVersion::LATEST)
     }
 
     fn is_executed(&self, block_id: BlockId) -> bool {

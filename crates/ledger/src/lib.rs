@@ -14,6 +14,8 @@ mod governance;
 mod hash_chain;
 mod identity_table;
 mod ledger;
+mod legacy_payments;
+mod markers;
 mod memory_index;
 mod mismatches;
 mod open_items;

@@ -10,13 +10,22 @@ use unicode_normalization::UnicodeNormalization;
 const BLANK_CHARACTERS: [char; 3] = ['\u{115f}', '\u{1160}', '\u{2800}'];
 
 /// Returns a form that is equal for references that differ only in whitespace, invisible
-/// characters, letter case, accents, the kind of dash, or confusable characters (UTS #39).
+/// characters, letter case, accents, the kind of dash, or characters whose upper cases are
+/// confusable (UTS #39).
 pub fn canonicalize_reference(reference: &str) -> String {
     let simplified: String = reference.nfkd().filter_map(simplify_character).collect();
     let uppercase = convert_to_uppercase(&simplified);
     let skeleton: String =
         unicode_security::skeleton(&uppercase).filter_map(simplify_character).collect();
     convert_to_uppercase(&skeleton)
+}
+
+/// Like [`canonicalize_reference`], but for characters that are confusable as they are written. One
+/// form for both would equate `N` and `V`, through the two cases of the Greek nu.
+pub(crate) fn canonicalize_appearance(reference: &str) -> String {
+    // The skeleton of `m` is `rn`, and `M` must equal `m`.
+    canonicalize_reference(&String::from_iter(unicode_security::skeleton(reference)))
+        .replace('M', "RN")
 }
 
 fn simplify_character(character: char) -> Option<char> {

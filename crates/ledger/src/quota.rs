@@ -10,8 +10,10 @@ use hinterland_types::RulesVersion;
 use crate::state::State;
 
 const RESERVED_UNITS: u64 = 250_000;
-/// A greater `pending_quota` replaces it, so that one participant can always reach its quota.
-const MIN_POOL_UNITS: u64 = 750_000;
+/// A greater `pending_quota` replaces it, so that one participant can always reach its quota. It leaves
+/// 250,000 of 1,000,000 units for the shares of participants that are admitted while all else is held.
+const MIN_POOL_UNITS: u64 = 500_000;
+const VERSION_2_MIN_POOL_UNITS: u64 = 750_000;
 
 /// The quota during one block. Released units return to the pool only in the next block, so that
 /// after a refusal only a final result of the same participant lets it store another confirmation.
@@ -32,11 +34,16 @@ impl<'a> PendingQuota<'a> {
             RulesVersion::V1 => participant_limit,
             _ => RESERVED_UNITS / parent.directory.participants().len() as u64,
         };
+        let min_pool_units = if rules_version >= RulesVersion::V3 {
+            MIN_POOL_UNITS
+        } else {
+            VERSION_2_MIN_POOL_UNITS
+        };
         Self {
             parent,
             participant_limit,
             fair_share,
-            pool_limit: MIN_POOL_UNITS.max(participant_limit),
+            pool_limit: min_pool_units.max(participant_limit),
             inherited_pool_units: OnceLock::new(),
             added_pool_units: 0,
         }

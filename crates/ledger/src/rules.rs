@@ -91,6 +91,9 @@ fn check_credit(transition: &Transition, request: &Request) -> Outcome {
     let payer = if amount < 0 { request.indexes.seller } else { request.indexes.buyer };
     if amount.abs() <= transition.get_available_credit(payer).0 {
         Outcome::Settled
+    } else if transition.is_credit_limit_unset(payer) {
+        // The trade may be within the limit that the operators are about to set.
+        Outcome::Suspended
     } else {
         Outcome::CreditRejected
     }

@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::error::ConnectionError;
+use crate::key_query::KeyQueryServer;
 use crate::tls::{Identity, PinnedKeys};
 use crate::{Lane, Lanes, NetworkConfig, epoch_query, socket};
 
@@ -132,13 +133,16 @@ impl Endpoint {
         Ok(self.adopt_stream(stream, peer, lane)?)
     }
 
-    /// Returns `None` if the connection was a request for an epoch proof.
+    /// Returns `None` if the connection was a request for an epoch proof, or about keys.
     pub async fn accept_lane(
         &self,
         mut socket: TcpStream,
+        key_server: &KeyQueryServer,
     ) -> Result<Option<Connection>, ConnectionError> {
         self.limit_duration(async {
-            if epoch_query::answer_query(&mut socket, &self.config.chain).await? {
+            if epoch_query::answer_query(&mut socket, &self.config.chain).await?
+                || key_server.answer_query(&mut socket, &self.config).await?
+            {
                 return Ok(None);
             }
             let stream = self.acceptor.accept(prepare_socket(socket)?).await?;

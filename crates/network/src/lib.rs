@@ -9,6 +9,7 @@ mod epoch_query;
 mod error;
 mod frame;
 mod handshake;
+mod key_query;
 mod listener;
 mod outbox;
 mod session;
@@ -23,7 +24,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use bytes::Bytes;
-use hinterland_types::{Chain, NodeId, Regions, SigningKey};
+use hinterland_types::{Chain, NodeId, NodePublicKeys, Regions, SigningKey};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -31,6 +32,8 @@ use tokio::task::JoinSet;
 pub use crate::epoch_query::fetch_epoch_proof;
 pub use crate::frame::Credit;
 use crate::handshake::{Connection, Endpoint};
+use crate::key_query::KeyQueryServer;
+pub use crate::key_query::check_node_keys;
 use crate::outbox::Outbox;
 use crate::session::Peer;
 pub use crate::socket::register_listener;
@@ -110,6 +113,11 @@ pub trait Handler: Send + Sync + 'static {
     fn handle_frame(&self, peer: NodeId, lane: Lane, frame: Vec<u8>, credit: Credit);
 
     fn handle_disconnection(&self, peer: NodeId);
+
+    /// Returns whether the node holds the secrets of `keys`. It may block.
+    fn has_keys(&self, _keys: &NodePublicKeys) -> bool {
+        false
+    }
 }
 
 /// A node's sessions with its peers. Dropping it closes them and the listener.
@@ -150,7 +158,8 @@ impl Network {
             Peers { endpoint: watch::Sender::new(endpoint.clone()), handles: RwLock::default() };
         let network = Self { peers: Arc::new(peers), handler, tasks: Mutex::default() };
         network.spawn_peers(&endpoint);
-        let accept = listener::accept_connections(listener, network.peers.clone());
+        let key_server = KeyQueryServer::new(network.handler.clone());
+        let accept = listener::accept_connections(listener, network.peers.clone(), key_server);
         network.lock_tasks().spawn_on(accept, &runtime);
         Ok(network)
     }

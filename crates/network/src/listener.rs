@@ -8,6 +8,7 @@ use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::task::{AbortHandle, JoinSet};
 
+use crate::key_query::KeyQueryServer;
 use crate::{Lane, Peers};
 
 /// The number of concurrent handshakes beyond those that all peers need when they dial at once.
@@ -15,7 +16,11 @@ const SPARE_HANDSHAKE_COUNT: usize = 64;
 /// `accept` fails repeatedly while the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-pub(crate) async fn accept_connections(listener: TcpListener, peers: Arc<Peers>) {
+pub(crate) async fn accept_connections(
+    listener: TcpListener,
+    peers: Arc<Peers>,
+    key_server: KeyQueryServer,
+) {
     let mut handshakes = JoinSet::new();
     let mut handshakes_by_age = VecDeque::<(IpAddr, AbortHandle)>::new();
     loop {
@@ -40,8 +45,9 @@ pub(crate) async fn accept_connections(listener: TcpListener, peers: Arc<Peers>)
             handshakes.join_next().await;
         }
         let peers = peers.clone();
+        let key_server = key_server.clone();
         let handshake = handshakes.spawn(async move {
-            match endpoint.accept_lane(socket).await {
+            match endpoint.accept_lane(socket, &key_server).await {
                 Ok(None) => {}
                 Ok(Some(connection)) => {
                     let acceptor = peers.read_handles()[&connection.peer].connections.clone();

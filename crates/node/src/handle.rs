@@ -2,11 +2,11 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
-use hinterland_api::{NodeHandle, SubmissionFuture};
+use hinterland_api::{NodeHandle, ReadinessFuture, SubmissionFuture};
 use hinterland_api_types::{Diagnosis, Problem};
 use hinterland_network::Network;
 use hinterland_types::{
-    Batch, Chain, Height, NodeId, NodeState, NodeStatus, SubmissionError, Term, Timestamp,
+    Batch, Chain, Height, NodeId, NodeSet, NodeState, NodeStatus, SubmissionError, Term, Timestamp,
 };
 use tokio::sync::{mpsc, oneshot};
 
@@ -119,6 +119,10 @@ impl NodeHandle for SharedHandle {
 
     fn get_diagnosis(&self) -> Arc<Diagnosis> {
         self.lock_diagnosis().clone()
+    }
+
+    fn check_readiness(&self, chain: Chain, nodes: NodeSet) -> ReadinessFuture {
+        Box::pin(crate::readiness::check_readiness(chain, nodes))
     }
 
     fn read_time(&self) -> Timestamp {

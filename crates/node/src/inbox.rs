@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use hinterland_consensus::{Event, Message};
 use hinterland_network::{Credit, Handler, Lane};
-use hinterland_types::NodeId;
+use hinterland_types::{NodeId, NodeKeys, NodePublicKeys};
 use tokio::sync::mpsc;
 
 use crate::NodeError;
 use crate::health::{Heartbeat, PeerEvent};
+use crate::key_rotation::KeyFiles;
 use crate::metrics::Metrics;
 use crate::outbound::get_route;
+use crate::reference_relay::ReceivedReferences;
 
 pub(crate) enum Input {
     /// The credit is returned to the sending peer once the event is handled.
@@ -67,6 +69,10 @@ pub(crate) struct PeerHandler {
     /// The queue of the health monitor. An event is discarded if the node is stopping.
     pub monitor: mpsc::UnboundedSender<(NodeId, PeerEvent)>,
     pub metrics: Arc<Metrics>,
+    pub references: ReceivedReferences,
+    /// The keys with which the node started.
+    pub keys: NodeKeys,
+    pub key_files: KeyFiles,
 }
 
 impl Handler for PeerHandler {
@@ -80,6 +86,9 @@ impl Handler for PeerHandler {
         self.metrics.received_bytes[lane].inc_by(frame.len() as u64);
         if let Some(heartbeat) = Heartbeat::decode_frame(lane, &frame) {
             let _ = self.monitor.send((sender, PeerEvent::Heartbeat(heartbeat, credit)));
+            return;
+        }
+        if self.references.accept_frame(sender, lane, &frame) {
             return;
         }
         match decode_message(lane, &frame) {
@@ -96,6 +105,10 @@ impl Handler for PeerHandler {
                 tracing::debug!(%sender, %error, "dropped a message");
             }
         }
+    }
+
+    fn has_keys(&self, keys: &NodePublicKeys) -> bool {
+        self.keys.matches(keys) || self.key_files.has_keys(keys)
     }
 
     fn handle_disconnection(&self, peer: NodeId) {

@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use hinterland_types::{Chain, NodeId, NodeKeys};
+use hinterland_types::{Chain, NodeId, NodeKeys, NodePublicKeys};
 
 use crate::config::read_json;
 
@@ -19,6 +19,14 @@ pub(crate) struct KeyFiles {
 impl KeyFiles {
     fn get_staged_path(&self) -> PathBuf {
         self.key_file.with_added_extension("next")
+    }
+
+    /// Returns whether `key_file` or the staged file holds the secrets of `expected`.
+    pub fn has_keys(&self, expected: &NodePublicKeys) -> bool {
+        let paths = [&self.key_file, &self.get_staged_path()];
+        paths
+            .iter()
+            .any(|path| read_json::<NodeKeys>(path).is_ok_and(|keys| keys.matches(expected)))
     }
 
     pub fn are_listed(&self, chain: &Chain, keys: &NodeKeys) -> bool {

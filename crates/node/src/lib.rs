@@ -34,6 +34,8 @@ mod logging;
 mod metrics;
 mod outbound;
 mod pruning;
+mod readiness;
+mod reference_relay;
 mod restore;
 mod run;
 mod runtimes;

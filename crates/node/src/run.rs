@@ -31,6 +31,7 @@ use crate::logging::schedule_exit;
 use crate::metrics::Metrics;
 use crate::outbound::{LANE_LIMITS, MessageSender};
 use crate::pruning::Pruner;
+use crate::reference_relay::{ReceivedReferences, ReferenceRelay};
 use crate::restore::{Restored, restore_ledger};
 use crate::runtimes::Runtimes;
 use crate::scrubbing::ScrubThread;
@@ -129,7 +130,15 @@ impl<'a> Startup<'a> {
         (self.chain, self.keys) = (chain, keys);
         let (inbox, inputs) = Inbox::new();
         let (monitor, peer_events) = tokio::sync::mpsc::unbounded_channel();
-        let handler = PeerHandler { inbox: inbox.clone(), monitor, metrics: self.metrics.clone() };
+        let references = ReceivedReferences::default();
+        let handler = PeerHandler {
+            inbox: inbox.clone(),
+            monitor,
+            metrics: self.metrics.clone(),
+            references: references.clone(),
+            keys: self.keys.clone(),
+            key_files: self.config.get_key_files(),
+        };
         let network = self.start_network(peer_listener, handler)?;
         let Self { config, chain, registry, keys, runtimes, metrics, handle, api } = self;
         api.restore(store.create_reader(), executor.get_view());
@@ -169,6 +178,16 @@ impl<'a> Startup<'a> {
             inbox.clone(),
         );
         poller.spawn_on(poll, runtimes.bulk.handle());
+
+        let relay = ReferenceRelay {
+            api: api.clone(),
+            store: store.create_reader(),
+            handle: handle.clone(),
+            sender: sender.clone(),
+            received: references,
+        };
+        let mut relaying = JoinSet::new();
+        relaying.spawn_on(relay.run_rounds(), runtimes.bulk.handle());
 
         let (checkpoint_jobs, checkpoint_receiver) = mpsc::sync_channel(CHECKPOINT_QUEUE_LENGTH);
         let covered_height = Arc::new(AtomicU64::new(0));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hinterland_types::{
-    AdminAction, Amount, Chain, DateTime, Nonce, SignedTransaction, Timestamp, Transaction,
+    AdminAction, Chain, DateTime, Nonce, SignedTransaction, Timestamp, Transaction,
 };
 
 use crate::files::{SECRET_MODE, create_json, create_private_directory};
@@ -26,7 +26,8 @@ impl Manifest {
     pub fn take_credit_limits(&mut self) -> Result<InitialCreditLimits> {
         let mut actions = Vec::new();
         if !self.development && !self.operators.is_empty() {
-            for entry in self.participants.iter_mut().filter(|e| e.credit_limit != Amount(0)) {
+            // A limit of 0 needs its action too, because the ledger cannot tell it from an omitted one.
+            for entry in &mut self.participants {
                 let participant = entry.name;
                 let credit_limit = std::mem::take(&mut entry.credit_limit);
                 let action = AdminAction::SetCreditLimit { participant, credit_limit };
@@ -58,7 +59,7 @@ impl InitialCreditLimits {
             )?;
         }
         Ok(Some(format!(
-            "Every credit limit is 0 until the operators sign and submit {}/*.json with \
+            "Trades on credit get `suspended` until the operators sign and submit {}/*.json with \
              `hinterland transaction`, before {expires_at}.",
             output_directory.display()
         )))

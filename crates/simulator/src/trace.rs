@@ -144,7 +144,7 @@ fn describe_event(event: &Event) -> Option<String> {
         }
         Event::BatchSubmitted { batch, .. } => format!("BatchSubmitted {:?}", batch.id()),
         Event::Executed(
-            ExecutionReport::Replayed { block, result }
+            ExecutionReport::Replayed { block, result, .. }
             | ExecutionReport::Applied { block, result },
         ) => format!("Executed {} {result:?}", describe_ref(block.to_ref())),
         Event::Executed(ExecutionReport::Built { result, .. }) => {

@@ -241,6 +241,31 @@ fn proposal_that_misstates_its_justify_is_not_certified() -> TestResult {
 }
 
 #[test]
+fn new_block_under_old_rules_is_not_certified() -> TestResult {
+    let (mut adversary, x, _, genesis_qc) = Adversary::start(None)?;
+    let block = build_old_block(&adversary.cluster);
+    assert_eq!(adversary.propose_block(1, &block, &genesis_qc, &[0, 1, 2, 3])?, None);
+    assert!(adversary.propose_block(3, &x, &genesis_qc, &[0, 1, 2, 3])?.is_some());
+    Ok(())
+}
+
+#[test]
+fn block_that_was_certified_before_an_upgrade_becomes_final() -> TestResult {
+    let (mut adversary, _, _, genesis_qc) = Adversary::start(None)?;
+    let block = build_old_block(&adversary.cluster);
+    let qc = adversary.cluster.fixture().certify(create_vote_data(1, &block, &genesis_qc));
+    assert!(adversary.finalize_block(&block, Some(qc), &[0, 1, 2, 3])?);
+    assert_eq!(adversary.cluster.get_final_height(), Height(1));
+    Ok(())
+}
+
+fn build_old_block(cluster: &Cluster) -> Arc<Block> {
+    let mut ledger = Ledger::new(cluster.fixture().chain.clone(), Arc::new(MemoryIndex::default()));
+    ledger.set_build_version(RulesVersion::V2);
+    build_child(cluster, &mut ledger, (cluster.chain().genesis_block(), Slot(2), 0), &[])
+}
+
+#[test]
 fn proposal_below_the_lock_is_not_certified() -> TestResult {
     let (mut adversary, y, _) = start_with_final_x()?;
     let genesis_qc = QuorumCertificate::for_genesis(adversary.cluster.chain());

@@ -17,8 +17,8 @@ use tempfile::TempDir;
 
 const SLOTS_PER_QUARTER_HOUR: u64 = 1_800;
 const TRADES_PER_BLOCK: usize = 200;
-/// Every block here follows an outage, so on `FIXTURE` results expire only once in this many blocks.
-const HOLD_PERIOD: u64 = 24;
+/// Every block here follows an outage, so on `FIXTURE` results expire this many blocks late.
+const HOLD_PERIOD: usize = 96;
 
 /// This chain has no expiry hold, so results expire in every block.
 static WITHOUT_OPERATORS: LazyLock<Fixture> =
@@ -250,13 +250,14 @@ fn snapshot_reader_serves_a_journal_that_was_rewritten_since_its_last_read() {
 
 #[test]
 fn journal_stays_flat_except_on_an_archive_which_finds_expired_trades() {
-    for (fixture, block_count) in [(&*FIXTURE, 30 + 2 * HOLD_PERIOD), (&*WITHOUT_OPERATORS, 60)] {
+    for (fixture, initial_count) in [(&*FIXTURE, 30 + HOLD_PERIOD), (&*WITHOUT_OPERATORS, 30)] {
+        let block_count = initial_count as u64 + 48;
         let chain = create_chain(fixture, block_count);
         let oldest = create_trades(1)[0].to_identity();
         for keeps_expired in [false, true] {
-            let mut node = start_node(fixture, &chain[..30], 1, keeps_expired);
+            let mut node = start_node(fixture, &chain[..initial_count], 1, keeps_expired);
             let earlier_bytes = node.count_journal_bytes();
-            chain[30..].iter().for_each(|finalized| node.append_block(finalized));
+            chain[initial_count..].iter().for_each(|finalized| node.append_block(finalized));
             assert_eq!(node.count_journal_bytes() > earlier_bytes, keeps_expired);
             let node =
                 node.restart(|generation| fs::remove_dir_all(generation.join("index")).unwrap());

@@ -173,9 +173,19 @@ impl Batch {
     ) -> Result<Self, TransactionError> {
         transaction.signatures.sort_by_key(|entry| entry.signer);
         let signer = transaction.signatures.first().ok_or(TransactionError::Unsigned)?.signer;
+        Ok(Self::wrap_transaction(&transaction, signer, expiry_slot))
+    }
+
+    /// Like [`Batch::from_transaction`], but also for a transaction that needs no signature. Flow
+    /// control charges the batch to `signer`.
+    pub fn wrap_transaction(
+        transaction: &SignedTransaction,
+        signer: Name,
+        expiry_slot: Slot,
+    ) -> Self {
         let content = BatchContent { signer, nonce: Nonce::ZERO, expiry_slot, trades: Vec::new() };
-        let encoded_content = [content.encode(), encode(&transaction)].concat();
-        Ok(Self::from_encoded(encoded_content, Signature::ZERO).expect("a transaction decodes"))
+        let encoded_content = [content.encode(), encode(transaction)].concat();
+        Self::from_encoded(encoded_content, Signature::ZERO).expect("a transaction decodes")
     }
 
     fn from_encoded(encoded_content: Vec<u8>, signature: Signature) -> io::Result<Self> {
@@ -369,7 +379,8 @@ impl Batch {
         if let Some(transaction) = &self.transaction {
             let claims = transaction.list_claims(chain, directory)?;
             let actual = (signer, count, self.nonce, self.signature);
-            if actual != (claims[0].0, 0, Nonce::ZERO, Signature::ZERO) {
+            let first_signer = claims.first().map_or(signer, |claim| claim.0);
+            if actual != (first_signer, 0, Nonce::ZERO, Signature::ZERO) {
                 return Err(TransactionError::MalformedBatch.into());
             }
             return Ok(claims);

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AdminAction, Block, BlockRef, Chain, Epoch, FinalityProof, GenesisError, NodeChange,
-    NodeChangeError, NodeSet, ProofError, QuorumCertificate, SignatureScheme, iter_transactions,
+    NodeChangeError, NodePublicKeys, NodeSet, NodeUpdate, ProofError, QuorumCertificate,
+    SignatureScheme, iter_transactions,
 };
 
 /// Proves, to whoever knows the nodes of `change.epoch`, the nodes of the next epoch.
@@ -103,6 +104,29 @@ impl Chain {
             return Err(NodeChangeError::WrongEpoch { epoch, expected });
         }
         self.nodes().apply_change(self.genesis(), self.scheme(), change)
+    }
+
+    /// Checks that `change` sets no key that only earlier epochs list. Its node may have erased it.
+    pub fn check_retired_keys(&self, change: &NodeChange) -> Result<(), NodeChangeError> {
+        let find_last_epoch = |has_key: &dyn Fn(&NodePublicKeys) -> bool| {
+            let lists_key =
+                |state: &&Arc<EpochState>| state.nodes.iter().any(|(_, node)| has_key(&node.keys));
+            self.list_states().iter().rfind(lists_key).map(|state| state.epoch)
+        };
+        for &NodeUpdate { node, ref keys, .. } in &change.updates {
+            let voting_epoch = keys
+                .voting_key
+                .and_then(|key| find_last_epoch(&|other| other.voting_key == Some(key)));
+            let signing_epochs = keys.iter_signing_keys().filter_map(|key| {
+                find_last_epoch(&|other| other.iter_signing_keys().any(|other| other == key))
+            });
+            if let Some(epoch) =
+                signing_epochs.chain(voting_epoch).find(|&epoch| epoch < self.epoch())
+            {
+                return Err(NodeChangeError::RetiredKey { node, epoch });
+            }
+        }
+        Ok(())
     }
 
     /// Verifies `proof` under the epoch that it ends. Returns the chain in the next epoch, or `self`

@@ -67,6 +67,8 @@ pub enum NodeChangeError {
     IndexTooLarge { node: NodeId },
     #[error("address or api_url of {node} has more than {MAX_ADDRESS_LENGTH} bytes")]
     AddressTooLong { node: NodeId },
+    #[error("a key of {node} was retired after epoch {epoch}; generate new keys")]
+    RetiredKey { node: NodeId, epoch: Epoch },
     #[error(transparent)]
     InvalidNodes(#[from] GenesisError),
 }

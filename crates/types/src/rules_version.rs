@@ -15,17 +15,20 @@ pub enum RulesVersion {
     V1 = 1,
     #[display("2")]
     V2 = 2,
+    #[display("3")]
+    V3 = 3,
 }
 
 impl RulesVersion {
     /// The version of every block that a producer builds.
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
 
     /// Returns the version after this one, unless this is the latest.
     pub fn get_next(self) -> Option<Self> {
         match self {
             Self::V1 => Some(Self::V2),
-            Self::V2 => None,
+            Self::V2 => Some(Self::V3),
+            Self::V3 => None,
         }
     }
 }

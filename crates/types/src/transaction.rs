@@ -12,14 +12,18 @@ use crate::genesis_validation::{
 };
 use crate::{
     Amount, Chain, ChainId, DateTime, Directory, GateExtension, GenesisError, Hash,
-    MAX_CREDIT_LIMIT, Name, NodeChange, Nonce, Price, PublicKey, Quantity, Signable, Signature,
-    SignatureClaim, SigningKey, Timestamp, TradeId,
+    MAX_CREDIT_LIMIT, MAX_OPERATOR_COUNT, Name, NodeChange, Nonce, Price, PublicKey, Quantity,
+    Signable, Signature, SignatureClaim, SigningKey, Timestamp, TradeId,
 };
 
 /// How far `expires_at` of a participant's transaction may be after the block that executes it.
 pub const MAX_PARTICIPANT_TRANSACTION_LIFETIME: Duration = Duration::from_hours(1);
+/// How long after `expires_at` the result of a participant's transaction can be looked up.
+const PARTICIPANT_RECORD_RETENTION: Duration = Duration::from_hours(1);
 /// How far `closes_at` of a gate extension may be after its `first_delivery`.
 pub const MAX_GATE_EXTENSION: Duration = Duration::from_hours(24);
+/// The longest references then fit in `MAX_BATCH_BYTES`.
+pub const MAX_REVEALED_REFERENCE_COUNT: usize = 250;
 pub const MAX_PAYMENT_AMOUNT: Amount = Amount(10i128.pow(20));
 
 define_byte_string!(
@@ -125,6 +129,11 @@ pub enum AdminAction {
     SetNetworkDelay {
         network_delay_ms: u64,
     },
+    /// Supplies the references of payments from before rules version 3, so that the ledger can record
+    /// their canonical forms. It needs no signature, because each must match its stored hash.
+    RevealReferences {
+        references: Vec<PaymentReference>,
+    },
 }
 
 /// Who signs an action.
@@ -165,7 +174,10 @@ impl AdminAction {
     /// Returns whether the action changes the [`crate::Settings`], which rules version 1 lacks.
     pub fn changes_settings(&self) -> bool {
         self.get_participant().is_none()
-            && !matches!(self, Self::ExtendGate(_) | Self::ChangeNodes(_))
+            && !matches!(
+                self,
+                Self::ExtendGate(_) | Self::ChangeNodes(_) | Self::RevealReferences { .. }
+            )
     }
 
     /// Checks the values whose validity depends on no state.
@@ -200,6 +212,11 @@ impl AdminAction {
             Self::AuthoriseAgent { participant, agent } if participant == agent => {
                 Err(Error::OwnAgent { agent })
             }
+            Self::RevealReferences { ref references }
+                if references.len() > MAX_REVEALED_REFERENCE_COUNT =>
+            {
+                Err(Error::TooManyReferences { count: references.len() })
+            }
             Self::SetPriceLimit { price_limit } => Ok(check_price_limit(price_limit)?),
             Self::SetQuantityLimit { quantity_limit } => Ok(check_quantity_limit(quantity_limit)?),
             Self::SetPendingQuota { pending_quota } => Ok(check_pending_quota(pending_quota)?),
@@ -229,9 +246,20 @@ impl Transaction {
         TransactionId(Hash::of_value("hinterland/transaction-id", self).0)
     }
 
+    /// Returns the latest timestamp of a block whose state still records the result.
+    pub fn get_retention_end(&self) -> Timestamp {
+        match self.action.get_authority() {
+            Authority::Operators => Timestamp(u64::MAX),
+            Authority::Participant(_) => self.expires_at.0 + PARTICIPANT_RECORD_RETENTION,
+        }
+    }
+
     /// Checks that a block with `timestamp` may execute the transaction.
     pub fn check_expiry(&self, timestamp: Timestamp) -> Result<(), TransactionError> {
         let expires_at = self.expires_at;
+        if timestamp > self.get_retention_end() {
+            return Err(TransactionError::ResultNotRetained { expires_at });
+        }
         if timestamp >= expires_at.0 {
             return Err(TransactionError::Expired { expires_at });
         }
@@ -275,6 +303,10 @@ pub enum TransactionError {
     ForeignSigner { signer: Name, authority: Authority },
     #[error("the transaction expired at {expires_at}")]
     Expired { expires_at: DateTime },
+    #[error(
+        "expires_at {expires_at} is more than {PARTICIPANT_RECORD_RETENTION:?} ago, so the transaction cannot execute, and the ledger no longer records whether it has"
+    )]
+    ResultNotRetained { expires_at: DateTime },
     #[error("expires_at {expires_at} is more than {MAX_PARTICIPANT_TRANSACTION_LIFETIME:?} ahead")]
     ExpiryTooLate { expires_at: DateTime },
     #[error("public_key {public_key} has small order, so anyone can sign under it")]
@@ -289,6 +321,8 @@ pub enum TransactionError {
     OwnAgent { agent: Name },
     #[error("operator_threshold is 0; it must be at least 1")]
     ZeroThreshold,
+    #[error("references has {count} entries; the limit is {MAX_REVEALED_REFERENCE_COUNT}")]
+    TooManyReferences { count: usize },
     #[error(transparent)]
     InvalidSetting(Box<GenesisError>),
     #[error("the batch of a transaction has trades, a nonce, a signature or another signer")]
@@ -313,16 +347,23 @@ impl SignedTransaction {
         self.signatures.push(TransactionSignature { signer, signature });
     }
 
-    /// Removes the signatures of those who may not sign under `directory`, such as a removed
-    /// operator, if the others reach the threshold.
-    pub fn remove_foreign_signatures(&mut self, directory: &Directory) {
+    /// Removes the signatures that do not count under `directory`, such as those of a removed
+    /// operator or of a replaced key, if the others reach the threshold.
+    pub fn remove_foreign_signatures(&mut self, chain: &Chain, directory: &Directory) {
+        // An old and a new key of every operator. It bounds the work of a request.
+        const MAX_EXAMINED_COUNT: usize = 2 * MAX_OPERATOR_COUNT;
         let authority = self.transaction.action.get_authority();
-        let may_sign = |entry: &TransactionSignature| {
-            directory.find_signing_key(authority, entry.signer).is_some()
+        let transaction_id = self.transaction.compute_id();
+        let is_valid = |entry: &&TransactionSignature| {
+            let key = directory.find_signing_key(authority, entry.signer);
+            key.is_some_and(|key| chain.verify(key, &transaction_id, entry.signature))
         };
-        let signer_count = self.signatures.iter().filter(|entry| may_sign(entry)).count();
-        if signer_count >= directory.get_threshold(authority) {
-            self.signatures.retain(may_sign);
+        let examined = self.signatures.iter().take(MAX_EXAMINED_COUNT);
+        let mut signatures = Vec::from_iter(examined.filter(is_valid).cloned());
+        signatures.sort_by_key(|entry| entry.signer);
+        signatures.dedup_by_key(|entry| entry.signer);
+        if signatures.len() >= directory.get_threshold(authority) {
+            self.signatures = signatures;
         }
     }
 
@@ -346,7 +387,9 @@ impl SignedTransaction {
         let authority = transaction.action.get_authority();
         let count = signatures.len();
         let threshold = directory.get_threshold(authority);
-        if count < threshold {
+        let is_exempt =
+            count == 0 && matches!(transaction.action, AdminAction::RevealReferences { .. });
+        if count < threshold && !is_exempt {
             return Err(TransactionError::TooFewSignatures { count, threshold });
         }
         let digest = chain.compute_digest(&transaction.compute_id());

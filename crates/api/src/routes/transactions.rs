@@ -5,9 +5,10 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use hinterland_api_types::{ClearingResponse, DirectoryResponse, ErrorCode, TransactionResponse};
+use hinterland_ledger::{InvalidBlock, LedgerView};
 use hinterland_types::{
-    AdminAction, Batch, BatchError, Chain, Height, MAX_BATCH_LIFETIME, ResultLocation, Role,
-    SignedTransaction, Slot, Timestamp, TransactionId,
+    AdminAction, Batch, BatchError, Height, MAX_BATCH_LIFETIME, NodeChangeError, ResultLocation,
+    Role, SignedTransaction, Slot, Timestamp, Transaction, TransactionId,
 };
 
 use super::SharedState;
@@ -32,31 +33,27 @@ pub async fn submit_transaction(
 ) -> ApiResult<Json<TransactionResponse>> {
     let mut signed: SignedTransaction = body.parse_json()?;
     let transaction_id = signed.transaction.compute_id();
+    let transaction = &signed.transaction.clone();
     let mut view = state.get_readable_view(query.min_height).await?;
-    if view.find_transaction(transaction_id).is_none() {
-        signed.remove_foreign_signatures(view.directory());
-        let batch = Batch::from_transaction(signed, get_expiry_slot(&state.chain));
+    if find_location(&view, transaction)?.is_none() {
+        signed.remove_foreign_signatures(&state.chain, view.directory());
+        let batch = Batch::from_transaction(signed, get_expiry_slot(&state));
         let batch = batch.map_err(BatchError::from)?;
         batch.verify(&state.chain, view.directory())?;
-        if let Some(transaction) = batch.transaction()
-            && transaction.expires_at.0 > state.get_block_timestamp()
-        {
-            admit_transaction(transaction).await?;
+        admit_transaction(transaction).await?;
+        check_action(&state, &view, &transaction.action).await?;
+        match state.submit_batch(Arc::new(batch)).await {
+            // An earlier submission may be in a block that has yet to become final.
+            Err(error)
+                if error.code() == ErrorCode::InvalidTransaction
+                    && state.node.read_time() + state.chain.parameters().block_interval()
+                        >= transaction.expires_at.0 => {}
+            result => result?,
         }
-        if let Some(AdminAction::RecordPayment { reference, .. }) =
-            batch.transaction().map(|transaction| &transaction.action)
-        {
-            match state.legacy_payments.check_reference(&state.blocks, &view, reference).await {
-                // An archive makes this check, which clients ask first.
-                Err(error) if error.code() == ErrorCode::Pruned && is_producer(&state) => {}
-                result => result?,
-            }
-        }
-        state.submit_batch(Arc::new(batch)).await?;
     }
     let wait_for_location = async {
         loop {
-            match view.find_transaction(transaction_id) {
+            match find_location(&view, transaction).transpose() {
                 Some(location) => return location,
                 None => view = state.wait_for_height(view.block().height.next()).await,
             }
@@ -68,16 +65,57 @@ pub async fn submit_transaction(
             "transaction {transaction_id} was not final within {timeout:?}; submit it again"
         );
         ApiError::new(ErrorCode::WaitTimeout, message)
-    })?;
+    })??;
     prove_result(&state, transaction_id, location, view.block().height).await
 }
 
-fn is_producer(state: &ServerState) -> bool {
-    state.get_status().name.role == Role::Producer
+/// Fails if `transaction` has no result in `view`, and no later block may execute it.
+fn find_location(
+    view: &LedgerView,
+    transaction: &Transaction,
+) -> Result<Option<ResultLocation>, BatchError> {
+    let location = view.find_transaction(transaction.compute_id());
+    let next_timestamp = view.chain().get_slot_start(view.block().slot.next());
+    if location.is_none() && next_timestamp >= transaction.expires_at.0 {
+        transaction.check_expiry(next_timestamp)?;
+    }
+    Ok(location)
 }
 
-fn get_expiry_slot(chain: &Chain) -> Slot {
-    let Timestamp(now_ms) = Timestamp::now();
+/// Refuses an action that the next block may not hold, or that would stall the chain.
+async fn check_action(
+    state: &ServerState,
+    view: &LedgerView,
+    action: &AdminAction,
+) -> ApiResult<()> {
+    view.check_references(action).map_err(|error| match error {
+        InvalidBlock::UnrevealedReference { .. } => {
+            let message = format_args!("{error}, which any running node with that block does");
+            ApiError::new(ErrorCode::StorageUnavailable, message)
+        }
+        error => ApiError::new(ErrorCode::InvalidTransaction, error),
+    })?;
+    let AdminAction::ChangeNodes(change) = action else { return Ok(()) };
+    let chain = state.epochs.get_chain();
+    // The change could become valid before it executes, and its nodes would be unchecked.
+    if change.epoch > chain.epoch() {
+        let error = NodeChangeError::WrongEpoch { epoch: change.epoch, expected: chain.epoch() };
+        return Err(ApiError::new(ErrorCode::InvalidTransaction, error));
+    }
+    // The ledger gives an invalid change its outcome.
+    if state.get_status().name.role == Role::Producer
+        && let Ok(nodes) = chain.apply_node_change(change)
+    {
+        let chain =
+            chain.adopt_network_delay(view.directory().settings()).unwrap_or((*chain).clone());
+        let readiness = state.node.check_readiness(chain, nodes).await;
+        readiness.map_err(|cause| ApiError::new(ErrorCode::Stalled, cause))?;
+    }
+    Ok(())
+}
+
+fn get_expiry_slot(ServerState { chain, node, .. }: &ServerState) -> Slot {
+    let Timestamp(now_ms) = node.read_time();
     let first_slot = chain.get_slot_at(Timestamp(now_ms - now_ms % EXPIRY_GRANULARITY_MS));
     chain.get_slot_at(chain.get_slot_start(first_slot) + MAX_BATCH_LIFETIME)
 }

@@ -37,6 +37,7 @@ pub const TIMING: BlockTiming = BlockTiming {
 pub struct MockNode {
     pub status: Mutex<NodeStatus>,
     pub refusal: Mutex<Option<SubmissionError>>,
+    pub corrected_time: Mutex<Option<Timestamp>>,
     /// Makes `encode_metrics` panic.
     pub has_defect: AtomicBool,
     accepted_batches: mpsc::UnboundedSender<Arc<Batch>>,
@@ -58,6 +59,10 @@ impl NodeHandle for MockNode {
     fn encode_metrics(&self) -> String {
         assert!(!self.has_defect.load(Ordering::Relaxed), "has_defect is set");
         METRICS.to_owned()
+    }
+
+    fn read_time(&self) -> Timestamp {
+        self.corrected_time.lock().unwrap().unwrap_or_else(Timestamp::now)
     }
 }
 
@@ -116,6 +121,7 @@ impl TestServer {
         let node = Arc::new(MockNode {
             status,
             refusal: Mutex::default(),
+            corrected_time: Mutex::default(),
             has_defect: false.into(),
             accepted_batches: sender,
         });

@@ -12,9 +12,13 @@ use crate::harness::*;
 const PATH: &str = "/v1/transactions";
 
 impl TestServer {
-    fn apply_action(&mut self, action: AdminAction) {
+    fn wrap_action(&self, action: AdminAction) -> Arc<Batch> {
         let signed = self.fixture.sign_transaction(action, Slot(0));
-        self.finalize_block(&[Arc::new(Batch::from_transaction(signed, EXPIRY_SLOT).unwrap())]);
+        Arc::new(Batch::from_transaction(signed, EXPIRY_SLOT).unwrap())
+    }
+
+    fn apply_action(&mut self, action: AdminAction) {
+        self.finalize_block(&[self.wrap_action(action)]);
     }
 }
 
@@ -193,10 +197,89 @@ async fn any_equivalent_of_a_reference_from_rules_version_1_is_refused() {
     let [duplicate, distinct] = ["BANK-2", "BANK-3"].map(|reference| {
         to_value(server.fixture.sign_transaction(create_payment(reference), Slot(0))).unwrap()
     });
-    server.post(PATH, "", duplicate).await.assert_error(400, "duplicate_reference", "height 1");
+    for payment in [&duplicate, &distinct] {
+        server.post(PATH, "", payment.clone()).await.assert_error(
+            503,
+            "storage_unavailable",
+            "height 1",
+        );
+    }
     assert!(server.accepted_batches.is_empty());
-    let _answer = server.post(PATH, "", distinct);
-    server.accepted_batches.recv().await.unwrap();
+    server.apply_action(RevealReferences {
+        references: vec!["b\u{410}nK \u{2013} 2".parse().unwrap()],
+    });
+    for (payment, expected) in [
+        (duplicate, TransactionOutcome::DuplicateReference),
+        (distinct, TransactionOutcome::Applied),
+    ] {
+        let answer = server.post(PATH, "", payment);
+        let batch = server.accepted_batches.recv().await.unwrap();
+        server.finalize_block(&[batch]);
+        assert_eq!(answer.await.parse::<TransactionResponse>().result.outcome, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_signature_under_a_replaced_key_does_not_void_the_valid_ones() {
+    let mut server = TestServer::start().await;
+    let operator = parse_name("operator-1");
+    let key = SigningKey::generate();
+    let replacement =
+        [RemoveOperator { operator }, AddOperator { operator, public_key: key.public_key() }];
+    let replacement = replacement.map(|action| server.wrap_action(action));
+    server.finalize_block(&replacement);
+    let other = parse_name("operator-2");
+    let other_key = server.fixture.member_keys[&other].clone();
+    for (zone, signer, key) in [("north", other, other_key), ("south", operator, key)] {
+        let mut signed =
+            server.fixture.sign_transaction(AddZone { zone: parse_name(zone) }, Slot(0));
+        let signature = server.fixture.chain.sign(&key, &signed.transaction.compute_id());
+        signed.signatures.push(TransactionSignature { signer, signature });
+        let mut answer = Box::pin(server.post(PATH, "", to_value(&signed).unwrap()));
+        let batch = tokio::select! {
+            batch = server.accepted_batches.recv() => batch.unwrap(),
+            answer = &mut answer => panic!("{answer:?}"),
+        };
+        server.finalize_block(&[batch]);
+        let response: TransactionResponse = answer.await.parse();
+        assert_eq!(response.result.outcome, TransactionOutcome::Applied);
+    }
+}
+
+#[tokio::test]
+async fn the_batch_of_a_transaction_expires_by_the_corrected_clock() {
+    let mut server = TestServer::start().await;
+    let slot = Slot(1_000);
+    *server.node.corrected_time.lock().unwrap() = Some(server.fixture.chain.get_slot_start(slot));
+    let signed = server.fixture.sign_transaction(create_payment(), slot);
+    let _answer = server.post(PATH, "", to_value(&signed).unwrap());
+    let batch = server.accepted_batches.recv().await.unwrap();
+    assert_eq!(batch.check_expiry(&server.fixture.chain, slot), Ok(()));
+}
+
+#[tokio::test]
+async fn only_a_final_block_makes_a_transaction_expire() {
+    let config = create_config(|limits| limits.batch_timeout = SHORT_TIMEOUT);
+    let mut server = TestServer::start_with(config).await;
+    let signed = server.fixture.sign_transaction(create_payment(), Slot(0));
+    let expires_at = signed.transaction.expires_at;
+    let refusal = BatchError::from(TransactionError::Expired { expires_at });
+    *server.node.refusal.lock().unwrap() = Some(refusal.into());
+    *server.node.corrected_time.lock().unwrap() = Some(expires_at.0);
+    let body = to_value(&signed).unwrap();
+    server.post(PATH, "", body.clone()).await.assert_error(503, "wait_timeout", "");
+    server.min_slot = server.fixture.chain.get_slot_at(expires_at.0);
+    server.finalize_block(&[]);
+    server.post(PATH, "", body).await.assert_error(400, "invalid_transaction", "expired at");
+}
+
+#[test]
+fn documented_tags_match_the_transaction_outcomes() {
+    let document = include_str!("../../../../docs/api.md");
+    let (_, list) = document.split_once("The outcomes, with tags from 0, are").unwrap();
+    let names = list.split_once('.').unwrap().0.split('`').skip(1).step_by(2);
+    let outcomes = (0..).map_while(|tag| borsh::from_slice::<TransactionOutcome>(&[tag]).ok());
+    assert_eq!(Vec::from_iter(names), Vec::from_iter(outcomes.map(|outcome| outcome.to_string())));
 }
 
 #[test]

@@ -338,7 +338,9 @@ fn explain_outcome(outcome: Option<Outcome>) -> &'static str {
         Some(Outcome::Unauthorised) => {
             ": a party has revoked the signer as its agent, which therefore gets no earlier result either"
         }
-        Some(Outcome::Suspended) => ": the signer, a party or the zone is suspended",
+        Some(Outcome::Suspended) => {
+            ": the signer, a party or the zone is suspended, or the payer has no credit limit yet"
+        }
         Some(Outcome::OutsideLimits) => {
             ": the price or the quantity exceeds the current limit; see `hinterland directory`"
         }

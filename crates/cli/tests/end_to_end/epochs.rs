@@ -108,7 +108,16 @@ fn nodes_answer_reads_in_a_stall_that_starts_with_an_epoch() {
     workspace.submit_as_agent("out", &[("a", "50")], 0);
     let receipt_height = &workspace.read_json(&workspace.list_files("out")[0])["height"];
     let balance = workspace.read_buyer_balance("validator-0", receipt_height);
-    workspace.signal_node("validator-3", Signal::SIGKILL);
+    // A mute validator confirms its keys before the change, and never votes.
+    let restart_validator = |options: &str| {
+        workspace.signal_node("validator-3", Signal::SIGKILL);
+        let node = workspace.get_node("validator-3").name;
+        wait_for_value("the node to exit", || {
+            (!workspace.list_running_nodes().contains(&node)).then_some(())
+        });
+        workspace.run_command(&format!("devnet start --dir net {options} validator-3"), 0);
+    };
+    restart_validator("--fault validator-3=mute");
     let removal = "transaction apply --dir net change-nodes --epoch 0 --remove validator-2";
     workspace.run_command(removal, 0);
     for node in ["validator-0", "validator-1", "producer-0"] {
@@ -117,7 +126,7 @@ fn nodes_answer_reads_in_a_stall_that_starts_with_an_epoch() {
         });
         assert_eq!(workspace.read_buyer_balance(node, &json!(status.finalized_height)), balance);
     }
-    workspace.run_command("devnet start --dir net validator-3", 0);
+    restart_validator("");
     workspace.submit_as_agent("resumed", &[("b", "1")], 0);
 }
 

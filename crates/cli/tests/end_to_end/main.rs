@@ -16,6 +16,7 @@ mod history;
 mod interruptions;
 mod member_commands;
 mod missing_blocks;
+mod node_changes;
 mod node_health;
 mod node_startup;
 mod operation;

@@ -80,8 +80,11 @@ fn chain_and_files_of_release_0_1_0_continue_to_work() {
     // The payment is not credited again, whichever file names it.
     let submission = "transaction submit --dir net --receipts new-receipts payment.json";
     assert!(workspace.run_command(submission, 0).stdout.contains("applied at height 34"));
-    let payment = "transaction apply --dir net payment-from utility-000 100 --reference BANK-1";
-    workspace.run_command(payment, 1);
+    let payment = "transaction apply --dir net payment-from utility-000 100 --reference";
+    for reference in ["BANK-1", "B\u{410}nk-l"] {
+        let output = workspace.run_command(&format!("{payment} {reference}"), 1);
+        assert!(output.stdout.contains("duplicate_reference at height"), "{output:?}");
+    }
 
     let old_events = parse_lines(&read_text(&workspace, "feed.jsonl"));
     let cursor = old_events[1]["cursor"].as_str().unwrap();

@@ -6,4 +6,5 @@ mod faults;
 mod harness;
 mod resubmissions;
 mod slot_wait;
+mod transactions;
 mod usage;

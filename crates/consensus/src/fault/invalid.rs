@@ -95,7 +95,7 @@ impl Invalid {
 
 impl Behaviour for Invalid {
     fn filter_event(&mut self, _context: &mut Context, event: Event) -> Option<Event> {
-        if let Event::Executed(ExecutionReport::Replayed { block, result }) = &event
+        if let Event::Executed(ExecutionReport::Replayed { block, result, .. }) = &event
             && let Err(hinterland_ledger::ExecutionError::Invalid(_)) = result
         {
             self.rejected_block = Some(block.clone());

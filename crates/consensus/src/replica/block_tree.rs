@@ -27,6 +27,8 @@ pub(crate) struct Entry {
     pub state: BlockState,
     /// The last view in which this node voted for the block or a descendant, and so stored it.
     pub voted_view: Option<View>,
+    /// Whether replay has shown a rules version before the latest.
+    has_old_rules: bool,
 }
 
 /// Proof that a block has been executed on verified state. Only [`BlockTree`] constructs it.
@@ -170,7 +172,12 @@ impl BlockTree {
 
     pub fn insert_block(&mut self, block: Arc<Block>) {
         if self.is_new(&block) {
-            let entry = Entry { block, state: BlockState::Received, voted_view: None };
+            let entry = Entry {
+                block,
+                state: BlockState::Received,
+                voted_view: None,
+                has_old_rules: false,
+            };
             self.entries.insert(get_key(entry.block.to_ref()), entry);
         }
     }
@@ -181,6 +188,16 @@ impl BlockTree {
         let is_live = matches!(self.get_branch(block.to_ref()), Branch::Complete(_));
         let entry = self.entries.get_mut(&get_key(block.to_ref())).filter(|_| is_live);
         entry.map(|entry| entry.state = state).is_some()
+    }
+
+    pub fn set_old_rules(&mut self, block: &Block, has_old_rules: bool) {
+        self.entries
+            .entry(get_key(block.to_ref()))
+            .and_modify(|entry| entry.has_old_rules = has_old_rules);
+    }
+
+    pub fn has_old_rules(&self, block: BlockRef) -> bool {
+        self.get_entry(get_key(block)).is_some_and(|entry| entry.has_old_rules)
     }
 
     /// Returns the blocks of the branch of `tip` that no vote has stored, lowest first.

@@ -84,14 +84,15 @@ impl Replica {
         if let ExecutionReport::Built { template, .. } = report {
             self.tasks.build_parents.extract_if(.., |parent| *parent == template.parent).next();
         }
-        if let ExecutionReport::Replayed { block, result } = report
+        if let ExecutionReport::Replayed { block, result, .. } = report
             && let (Some(duration), Ok(())) = (self.tasks.finish_replay(context, block), result)
         {
             context.data.record_replay(block, duration);
             self.catch_up.record_replay(context, duration);
         }
         match report {
-            ExecutionReport::Replayed { block, result: Ok(()) } => {
+            ExecutionReport::Replayed { block, result: Ok(()), has_old_rules } => {
+                self.tree.set_old_rules(block, *has_old_rules);
                 self.tree.set_state(block, BlockState::Executed);
             }
             ExecutionReport::Built { result: Ok(block), .. } if !block.header().is_fallback() => {
@@ -100,7 +101,7 @@ impl Replica {
                 self.tree.set_state(block, BlockState::Executed);
                 self.evict_blocks(context, Some(block));
             }
-            ExecutionReport::Replayed { block, result: Err(error) } => {
+            ExecutionReport::Replayed { block, result: Err(error), .. } => {
                 let is_live = self.tree.set_state(block, BlockState::Invalid);
                 if let (true, ExecutionError::Invalid(reason)) = (is_live, error) {
                     let evidence =

@@ -106,7 +106,8 @@ impl Rounds {
     }
 
     /// The conditions on an uncertified block that safety does not depend on: its slot is current,
-    /// so that block timestamps follow real time, and few certified blocks can await replay.
+    /// so that block timestamps follow real time, it has the latest rules, and few certified blocks
+    /// can await replay. A fallback block is empty, and may predate an upgrade.
     fn admits_new_block(&self, context: &mut Context, replica: &Replica, data: &VoteData) -> bool {
         let timing = context.timing;
         let block = data.block;
@@ -116,6 +117,7 @@ impl Rounds {
         let max_height = replica.tree().finalized().height.0 + timing.max_unfinalized_heights;
         context.poll_deadline(context.get_slot_deadline(block.slot, timing.clock_skew_allowance))
             && (is_fallback || context.get_slot_age(block.slot) <= timing.max_block_age)
+            && (is_fallback || !replica.tree().has_old_rules(block))
             && block.height.0 <= max_height
             && self.count_votes(data) < MAX_VOTES_PER_JUSTIFY
     }

@@ -1,6 +1,7 @@
 //! Writes the changes of a block to the tries, once and sorted by key.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 
@@ -123,10 +124,14 @@ impl Transition<'_> {
 
     fn commit_records(&self) -> Trie<Record> {
         let hasher = &mut LeafHasher::default();
-        let changes = sort_changes(self.records.iter().map(|record| (record.key, *record)));
+        let mut changes = BTreeMap::new();
+        changes.extend(
+            self.new_markers.iter().chain(&self.records).map(|&record| (record.key, Some(record))),
+        );
+        changes.extend(self.removed_marker_keys.iter().map(|&key| (key, None)));
         let timestamp = self.chain.get_slot_start(self.slot);
         let retained = self.parent.records.remove_expired(hasher, timestamp.0);
-        retained.update(hasher, &changes, &|_, record| Some(*record))
+        retained.update(hasher, &Vec::from_iter(changes), &|_, record| *record)
     }
 
     fn commit_accumulators(&self) -> Trie<Accumulator> {

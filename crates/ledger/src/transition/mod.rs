@@ -17,6 +17,7 @@ use hinterland_types::{
 use crate::cutoffs::Cutoffs;
 use crate::entries::BlockEntries;
 use crate::expiry_hold::ExpiryHold;
+use crate::markers::create_credit_limit_marker;
 use crate::mismatches::MismatchDraft;
 use crate::pending::{PendingDraft, PendingRecord, count_quota_units};
 use crate::quota::PendingQuota;
@@ -63,6 +64,9 @@ pub(crate) struct Transition<'a> {
     /// The digest of the change with which the block ends its epoch.
     pub node_change: Option<Hash>,
     pub records: Vec<Record>,
+    /// Ordered by key. Only the first block of rules version 3 has any.
+    new_markers: Vec<Record>,
+    pub removed_marker_keys: Vec<u128>,
     pub transaction_outcomes: Vec<TransactionOutcome>,
 }
 
@@ -115,6 +119,8 @@ impl<'a> Transition<'a> {
             clearing_balance: parent.fixed_state.clearing_balance,
             node_change: None,
             records: Vec::new(),
+            new_markers: parent.list_new_markers(chain, rules_version),
+            removed_marker_keys: Vec::new(),
             transaction_outcomes: Vec::new(),
         };
         let identities: Vec<_> = expired.iter().map(|(record, _)| record.identity).collect();
@@ -169,6 +175,15 @@ impl<'a> Transition<'a> {
         }
         let account = &self.parent.get_account(participant_index).account;
         Amount(account.cash_balance.0 + account.credit_limit.0)
+    }
+
+    /// Returns whether the genesis file omits the participant's credit limit, and no earlier block
+    /// has set it.
+    #[cold]
+    pub fn is_credit_limit_unset(&self, participant_index: usize) -> bool {
+        let key = create_credit_limit_marker(participant_index).key;
+        self.parent.records.find_entry(key).is_some()
+            || self.new_markers.binary_search_by_key(&key, |marker| marker.key).is_ok()
     }
 
     /// Applies the outcome of the block's next confirmation. A false outcome, such as a peer may

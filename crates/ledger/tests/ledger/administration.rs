@@ -116,7 +116,17 @@ fn a_refused_action_changes_neither_the_directory_nor_an_account() {
 
 #[test]
 fn an_admitted_participant_trades_from_the_next_block_and_old_trees_keep_their_roots() {
+    check_admission(RulesVersion::V2, Applied, 7);
+    check_admission(RulesVersion::LATEST, UnknownParticipant, 0);
+}
+
+fn check_admission(
+    rules_version: RulesVersion,
+    payment_outcome: TransactionOutcome,
+    deposit: i128,
+) {
     let mut harness = Harness::default();
+    harness.producer.set_build_version(rules_version);
     let participant = get_utility_name(9);
     let trade = harness.fixture.create_trade("t", 9, 1);
     harness.fixture.member_keys.insert(participant, create_key(1));
@@ -130,7 +140,10 @@ fn an_admitted_participant_trades_from_the_next_block_and_old_trees_keep_their_r
     let settled = harness.sign_batches(AGENT, 1, &harness.create_trades("s", 1));
     let old =
         harness.append_block(1, &[harness.wrap_actions(1, &actions), early, settled].concat());
-    assert_eq!(old.tree.results().transaction_outcomes, [Applied, NameInUse, KeyInUse, Applied]);
+    assert_eq!(
+        old.tree.results().transaction_outcomes,
+        [Applied, NameInUse, KeyInUse, payment_outcome]
+    );
     assert_eq!(old.tree.results().outcomes, [Outcome::Settled]);
     let hinterland_ledger::TradeStatus::Final(location) =
         old.view.find_trade(&harness.create_trades("s", 1)[0].to_identity())
@@ -144,7 +157,7 @@ fn an_admitted_participant_trades_from_the_next_block_and_old_trees_keep_their_r
 
     let outcomes = harness.submit_confirmations(2, &[(9, &trade), (1, &trade)]);
     assert_eq!(outcomes, [Outcome::Pending, Outcome::Settled]);
-    assert_eq!(harness.get_balance(9), 7 - TRADE_AMOUNT);
+    assert_eq!(harness.get_balance(9), deposit - TRADE_AMOUNT);
     let latest = harness.append_block(3, &[]);
     let (account, proof) = latest.view.prove_account(participant).unwrap();
     proof.verify_account(latest.block.header(), &account).unwrap();
@@ -401,5 +414,26 @@ fn a_gate_reopens_only_while_its_results_are_retained_so_no_trade_settles_twice(
         harness.run_until(slot + 8 * QUARTER_HOUR + 1);
         harness.submit_confirmations(slot + 8 * QUARTER_HOUR + 1, &[(AGENT, &old), (AGENT, &new)]);
         assert_eq!(harness.get_balance(1), settled_count * TRADE_AMOUNT);
+    }
+}
+
+#[test]
+fn no_action_finds_a_participant_in_the_block_of_its_admission_from_version_3() {
+    let participant = get_utility_name(9);
+    let payment = create_payment(9, FromParticipant, 1, "P-1");
+    let actions = [
+        create_admission(9, 1),
+        payment.clone(),
+        SetCreditLimit { participant, credit_limit: Amount(1) },
+        create_admission(9, 2),
+    ];
+    for (version, expected, expected_later) in [
+        (RulesVersion::V2, Applied, DuplicateReference),
+        (RulesVersion::LATEST, UnknownParticipant, Applied),
+    ] {
+        let mut harness = Harness::default();
+        harness.producer.set_build_version(version);
+        assert_eq!(harness.submit_actions(1, &actions), [Applied, expected, expected, NameInUse]);
+        assert_eq!(harness.submit_actions(2, std::slice::from_ref(&payment)), [expected_later]);
     }
 }

@@ -6,6 +6,8 @@ use hinterland_ledger::{BlockTemplate, ExecutionError, InvalidBlock, Ledger, Mem
 use hinterland_types::testing::Fixture;
 use hinterland_types::*;
 
+use crate::harness::Harness;
+
 fn create_removal(fixture: &Fixture, node: &str) -> Arc<Batch> {
     let removals = vec![node.parse().unwrap()];
     let change = NodeChange { epoch: Epoch(0), removals, updates: Vec::new() };
@@ -44,4 +46,27 @@ fn block_applies_one_change_and_has_no_child_until_its_epoch_proof_is_known() {
         Err(ExecutionError::Invalid(expected))
     );
     assert_eq!(build_block(&mut ledger, last.to_ref(), 2, &[]).unwrap().header().epoch, Epoch(1));
+}
+
+#[test]
+fn a_removed_node_returns_only_with_new_keys() {
+    let mut harness = Harness::default();
+    let node: NodeId = "validator-3".parse().unwrap();
+    let last = harness.append_block(1, &[create_removal(&harness.fixture, "validator-3")]).block;
+    let proof = EpochProof::for_block(&last, &harness.fixture.prove_finality(&last).certificate);
+    let chain = Arc::new(harness.fixture.chain.with_epoch(&Arc::new(proof.unwrap())).unwrap());
+    for ledger in [&mut harness.producer, &mut harness.validator, &mut harness.follower] {
+        ledger.set_chain(chain.clone());
+    }
+    let old_keys = harness.fixture.node_keys[&node].clone();
+    let new_keys = NodeKeys::generate(node.role);
+    let mixed_keys = NodeKeys { voting_key: old_keys.voting_key.clone(), ..new_keys.clone() };
+    let additions = [old_keys, mixed_keys, new_keys].map(|keys| {
+        let (address, api_url) = Default::default();
+        let updates = vec![NodeUpdate { node, address, api_url, keys: keys.public_keys() }];
+        AdminAction::ChangeNodes(NodeChange { epoch: Epoch(1), removals: Vec::new(), updates })
+    });
+    let tree = harness.append_block(2, &harness.wrap_actions(2, &additions)).tree;
+    let [refused, applied] = [TransactionOutcome::InvalidNodeChange, TransactionOutcome::Applied];
+    assert_eq!(tree.results().transaction_outcomes, [refused, refused, applied]);
 }

@@ -28,18 +28,18 @@ struct ExpiryClock {
     time: u64,
     parent_time: u64,
     held_block_count: u64,
-    outage_count: u32,
 }
 
 impl ExpiryClock {
     fn advance(&mut self, now: u64) {
+        let is_outage = self.has_operators && now >= self.parent_time + OUTAGE_MS;
         if self.held_block_count == 0 {
             self.time = self.parent_time;
-            self.outage_count = 0;
+        } else if is_outage {
+            self.time = self.time.max(now - 24 * HOUR_MS - GATE_CLOSURE_MS);
         }
-        if self.has_operators && now >= self.parent_time + OUTAGE_MS && self.outage_count < 5 {
+        if is_outage {
             self.held_block_count = HOLD_BLOCK_COUNT;
-            self.outage_count += 1;
         }
         match self.held_block_count {
             0 => self.time = now,

@@ -1,6 +1,8 @@
 //! Equivalent payment references.
 
-use hinterland_ledger::canonicalize_reference;
+use std::sync::Arc;
+
+use hinterland_ledger::{InvalidBlock, canonicalize_reference};
 use hinterland_types::PaymentDirection::FromParticipant;
 use hinterland_types::TransactionOutcome::*;
 use hinterland_types::*;
@@ -63,8 +65,89 @@ fn version_1_keeps_its_outcomes_and_its_references_count_afterwards() {
     let outcomes = submit_payments(&mut harness, 1, &["BANK-2", "BANK-2 ", "bank-3 ", "Ünusual"]);
     assert_eq!(outcomes, [Applied; 4]);
     assert_eq!(submit_payments(&mut harness, 2, &["BANK-2"]), [DuplicateReference]);
-    harness.producer.set_build_version(RulesVersion::LATEST);
+    harness.producer.set_build_version(RulesVersion::V2);
     let outcomes = submit_payments(&mut harness, 3, &[" bank-2", "BANK-3", "Ünusual", "BANK-4"]);
     assert_eq!(outcomes, [DuplicateReference, DuplicateReference, DuplicateReference, Applied]);
-    assert_eq!(harness.get_view().list_legacy_payment_heights(), [Height(1)].into());
+    harness.producer.set_build_version(RulesVersion::LATEST);
+    let view = harness.append_block(4, &[]).view;
+    assert_eq!(Vec::from_iter(view.iter_unrevealed_heights()), [1, 1, 1, 1, 3].map(Height));
+}
+
+#[test]
+fn a_lower_case_look_alike_is_a_duplicate_from_version_3() {
+    let pairs = [
+        ["inv-1", "in\u{3bd}-1"],
+        ["eur-2", "e\u{3c5}r-2"],
+        ["ref-3", "\u{433}ef-3"],
+        ["pa\u{3b3}-4", "PAY-4"],
+        ["grid-5", "\u{261}rid-5"],
+        ["Bern-6", "Bem-6"],
+        ["PMT-INV-7", "pmt-in\u{3bd}-7"],
+    ];
+    for (version, expected) in
+        [(RulesVersion::V2, Applied), (RulesVersion::LATEST, DuplicateReference)]
+    {
+        let mut harness = Harness::default();
+        harness.producer.set_build_version(version);
+        let outcomes = submit_payments(&mut harness, 1, pairs.as_flattened());
+        assert_eq!(outcomes, [Applied, expected].repeat(pairs.len()));
+    }
+}
+
+#[test]
+fn no_block_has_a_payment_while_a_reference_of_version_1_is_unknown() {
+    let mut harness = Harness::default();
+    harness.producer.set_build_version(RulesVersion::V1);
+    submit_payments(&mut harness, 1, &["Bank-7"]);
+    harness.producer.set_build_version(RulesVersion::LATEST);
+    for slot in [2, 3] {
+        assert_eq!(submit_payments(&mut harness, slot, &["BANK-7"]), []);
+    }
+    let payment = harness.wrap_actions(4, &[create_payment(0, FromParticipant, 1, "BANK-7")]);
+    let expected = InvalidBlock::UnrevealedReference { height: Height(1) };
+    assert_eq!(harness.reject_last_batch(4, &payment), expected);
+    let guess = [wrap_unsigned_reference(&harness, 4, "bank-7")];
+    assert_eq!(harness.reject_last_batch(4, &guess), InvalidBlock::NoUnrevealedReference);
+
+    harness.append_block(4, &[wrap_unsigned_reference(&harness, 4, "Bank-7")]);
+    assert_eq!(
+        submit_payments(&mut harness, 5, &["BANK-7", "BANK-8"]),
+        [DuplicateReference, Applied]
+    );
+    let repetition = [wrap_unsigned_reference(&harness, 6, "Bank-7")];
+    assert_eq!(harness.reject_last_batch(6, &repetition), InvalidBlock::NoUnrevealedReference);
+}
+
+#[test]
+fn a_reference_of_version_2_blocks_no_payment_and_gains_its_appearance_when_revealed() {
+    let mut harness = Harness::default();
+    harness.producer.set_build_version(RulesVersion::V2);
+    submit_payments(&mut harness, 1, &["in\u{3bd}-1"]);
+    harness.producer.set_build_version(RulesVersion::LATEST);
+    assert_eq!(
+        submit_payments(&mut harness, 2, &["inv-2", "INN-1"]),
+        [Applied, DuplicateReference]
+    );
+    harness.append_block(3, &[wrap_unsigned_reference(&harness, 3, "in\u{3bd}-1")]);
+    assert_eq!(submit_payments(&mut harness, 4, &["inv-1"]), [DuplicateReference]);
+    assert_eq!(harness.get_view().iter_unrevealed_heights().next(), None);
+}
+
+#[test]
+fn no_other_action_executes_without_signatures() {
+    let mut harness = Harness::default();
+    let batch = wrap_unsigned_action(&harness, 1, create_payment(0, FromParticipant, 1, "P-1"));
+    let expected = BatchError::from(TransactionError::TooFewSignatures { count: 0, threshold: 2 });
+    assert_eq!(harness.reject_last_batch(1, &[batch]), expected.into());
+}
+
+fn wrap_unsigned_reference(harness: &Harness, slot: u64, reference: &str) -> Arc<Batch> {
+    let references = vec![reference.parse().unwrap()];
+    wrap_unsigned_action(harness, slot, AdminAction::RevealReferences { references })
+}
+
+fn wrap_unsigned_action(harness: &Harness, slot: u64, action: AdminAction) -> Arc<Batch> {
+    let signed = harness.fixture.sign_transaction(action, Slot(slot));
+    let unsigned = SignedTransaction::new(signed.transaction);
+    Arc::new(Batch::wrap_transaction(&unsigned, signed.signatures[0].signer, Slot(slot)))
 }

@@ -86,7 +86,12 @@ fn the_quota_applies_from_the_next_block() {
 
 /// Returns a chain with a pending and a settled trade, whose last block is just before their gate.
 fn approach_gate() -> (Harness, [Trade; 2]) {
+    approach_gate_under(RulesVersion::LATEST)
+}
+
+fn approach_gate_under(rules_version: RulesVersion) -> (Harness, [Trade; 2]) {
     let mut harness = Harness::default();
+    harness.producer.set_build_version(rules_version);
     let [open, settled] = ["a", "b"].map(|id| harness.fixture.create_trade(id, 0, 1));
     harness.submit_confirmations(1, &[(0, &open), (AGENT, &settled)]);
     harness.run_until(GATE_SLOT);
@@ -136,10 +141,33 @@ fn a_hold_survives_a_snapshot_and_ends_after_its_blocks() {
 }
 
 #[test]
-fn repeated_outages_renew_a_hold_but_do_not_prevent_expiry() {
-    let (mut harness, _) = approach_gate();
+fn repeated_outages_renew_a_hold_four_times_under_version_2() {
+    let (mut harness, _) = approach_gate_under(RulesVersion::V2);
     let mut slots = (1..100).map(|index| GATE_SLOT + 20 * index);
     let block_count =
         slots.position(|slot| !harness.append_block(slot, &[]).tree.results().expired.is_empty());
     assert_eq!(block_count, Some(HOLD_BLOCK_COUNT as usize + 4));
+}
+
+#[test]
+fn an_extension_keeps_pending_confirmations_after_many_outages_and_after_a_short_one() {
+    let repeated = Vec::from_iter((1..100).map(|index| GATE_SLOT + 20 * index));
+    for slots in [repeated, vec![GATE_SLOT + 1]] {
+        let (mut harness, [open, _]) = approach_gate();
+        for &slot in &slots {
+            assert_eq!(harness.append_block(slot, &[]).tree.results().expired, [], "slot {slot}");
+        }
+        let slot = slots.last().unwrap() + 1;
+        assert_eq!(harness.submit_actions(slot, &[harness.create_extension(slot + 9)]), [Applied]);
+        assert_eq!(harness.submit_confirmations(slot + 1, &[(1, &open)]), [Settled]);
+    }
+}
+
+#[test]
+fn endless_outages_postpone_expiry_only_while_the_gate_can_be_extended() {
+    let (mut harness, _) = approach_gate();
+    let mut slots = (1..200).map(|index| GATE_SLOT + QUARTER_HOUR * index);
+    let slot =
+        slots.find(|&slot| !harness.append_block(slot, &[]).tree.results().expired.is_empty());
+    assert_eq!(slot, Some(GATE_SLOT + 96 * QUARTER_HOUR));
 }

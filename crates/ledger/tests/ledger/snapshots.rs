@@ -242,7 +242,7 @@ fn a_correct_but_small_index_chunk_is_refused() {
 #[test]
 fn a_snapshot_restores_the_effects_and_the_records_of_transactions() {
     let mut harness = Harness::default();
-    let payment = create_payment(9, PaymentDirection::FromParticipant, 5, "a");
+    let payment = create_payment(0, PaymentDirection::FromParticipant, 5, "a");
     let actions =
         [create_admission(9, 1), payment.clone(), harness.create_extension(GATE_SLOT + 9)];
     let Finalization { block, view, .. } =

@@ -13,7 +13,7 @@ use crate::harness::{AGENT, Harness};
 impl Harness {
     /// Asserts that a producer omits the last of `batches`, and returns why replay rejects it.
     #[track_caller]
-    fn reject_last_batch(&mut self, slot: u64, batches: &[Arc<Batch>]) -> InvalidBlock {
+    pub fn reject_last_batch(&mut self, slot: u64, batches: &[Arc<Batch>]) -> InvalidBlock {
         let honest = self.build_block(self.get_view().block(), slot, batches);
         assert_eq!(honest.batches(), &batches[..batches.len() - 1]);
         let header =

@@ -125,7 +125,7 @@ impl Checker {
 
     pub fn record_execution(&mut self, now: Duration, node: NodeId, report: &ExecutionReport) {
         match report {
-            ExecutionReport::Replayed { block, result: Ok(()) } => {
+            ExecutionReport::Replayed { block, result: Ok(()), .. } => {
                 self.get_history(node).replayed.insert(block.id());
                 if block.header().node_change.is_some() {
                     self.epoch_ends.insert((block.id(), block.header().epoch));

@@ -10,8 +10,8 @@ use super::layout::iter_batch_outcomes;
 use crate::results::flag_recipients;
 use crate::varint::{append_varint, decode_zigzag, encode_zigzag, read_varint};
 use crate::{
-    Confirmation, Directory, Name, Outcome, ParticipantSummary, Price, Quantity, QuarterHour,
-    ResolvedTrades, ResultRef, Trade, TradeIndexes, TradeRef, append_encoding,
+    AdminAction, Confirmation, Directory, Name, Outcome, ParticipantSummary, Price, Quantity,
+    QuarterHour, ResolvedTrades, ResultRef, Trade, TradeIndexes, TradeRef, append_encoding,
 };
 
 const TYPICAL_ENTRY_BYTES: usize = 72;
@@ -211,13 +211,21 @@ impl ResultTree {
                 }
             }
         }
+        // A rotation cancels the participant's confirmations at the end of its block.
+        let applied = self.summaries.iter().flat_map(|summary| &summary.transactions);
+        let rotated = Vec::from_iter(applied.filter_map(|transaction| match transaction.action {
+            AdminAction::RotateKey { participant, .. } => Some(participant),
+            _ => None,
+        }));
         let indexes = self.index_participants();
         let mut lists = vec![Vec::new(); self.summaries.len()];
         for sides in pending.into_values() {
             for (side_index, index) in sides.into_iter().enumerate() {
                 let Some(index) = index else { continue };
-                let (_, trade) = self.get_confirmation(index);
-                if let Some(&party_index) = indexes.get([trade.buyer, trade.seller][side_index]) {
+                let (signer, trade) = self.get_confirmation(index);
+                if let Some(&party_index) = indexes.get([trade.buyer, trade.seller][side_index])
+                    && !rotated.contains(&signer)
+                {
                     lists[party_index].push(index);
                 }
             }

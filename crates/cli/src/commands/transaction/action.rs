@@ -79,6 +79,11 @@ pub enum ActionArgs {
     SetPendingQuota { pending_quota: u32 },
     /// Sets the one-way delay that the nodes' timeouts allow for
     SetNetworkDelay { network_delay_ms: u64 },
+    /// Supplies the exact references of earlier payments whose blocks no node holds
+    RevealReferences {
+        #[arg(value_name = "TEXT", required = true)]
+        references: Vec<PaymentReference>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -151,6 +156,7 @@ impl ActionArgs {
             Self::SetNetworkDelay { network_delay_ms } => {
                 AdminAction::SetNetworkDelay { network_delay_ms }
             }
+            Self::RevealReferences { references } => AdminAction::RevealReferences { references },
             Self::PaymentFrom(payment) => payment.into_action(PaymentDirection::FromParticipant),
             Self::PaymentTo(payment) => payment.into_action(PaymentDirection::ToParticipant),
             Self::AuthoriseAgent { participant, agent } => {

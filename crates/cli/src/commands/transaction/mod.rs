@@ -183,7 +183,7 @@ fn merge_files(paths: &[PathBuf]) -> Result<Vec<SignedTransaction>> {
         let mut copy: SignedTransaction = read_json(path)?;
         match merged.iter_mut().find(|earlier| earlier.transaction == copy.transaction) {
             Some(SignedTransaction { signatures, .. }) => {
-                copy.signatures.retain(|new| signatures.iter().all(|old| old.signer != new.signer));
+                copy.signatures.retain(|new| !signatures.contains(new));
                 signatures.append(&mut copy.signatures);
             }
             None => merged.push(copy),
@@ -221,7 +221,8 @@ async fn submit_transactions(
             (outcome, &signed.transaction.action)
             && let Some(chain) =
                 reader.chain().find_epoch(receipt.result.finality_proof.get_epoch())
-            && let Err(error) = chain.apply_node_change(change)
+            && let Err(error) =
+                chain.apply_node_change(change).and_then(|_| chain.check_retired_keys(change))
         {
             bail!("transaction {transaction_id} changed nothing: {error}");
         }

@@ -1,0 +1,86 @@
+//! The payments from before rules version 3.
+//!
+//! The state has hashes of their references, from which the canonical forms of version 3 do not
+//! follow. A `RevealReferences` transaction supplies the texts. A payment of version 1 has no canonical
+//! form at all, so no new payment executes until each of those is revealed.
+
+use hinterland_types::{
+    AdminAction, Chain, Height, PaymentReference, ResultLocation, RulesVersion,
+};
+
+use crate::markers::MarkerKind;
+use crate::records::{Record, get_exact_key};
+use crate::state::State;
+use crate::transition::Transition;
+use crate::{InvalidBlock, LedgerView};
+
+impl State {
+    fn find_payment_marker(&self, reference: &PaymentReference) -> Option<&Record> {
+        let location = self.records.find_entry(get_exact_key(reference.as_str()))?.location;
+        MarkerKind::PAYMENTS
+            .into_iter()
+            .find_map(|kind| self.records.find_entry(kind.get_key(location)))
+    }
+
+    /// Checks that the unrevealed references allow `action` in a child under `rules_version`.
+    pub fn check_references(
+        &self,
+        chain: &Chain,
+        rules_version: RulesVersion,
+        action: &AdminAction,
+    ) -> Result<(), InvalidBlock> {
+        match action {
+            AdminAction::RecordPayment { .. } => {
+                let kind = MarkerKind::Version1Payment;
+                let new_markers = self.list_new_markers(chain, rules_version);
+                let new_marker =
+                    new_markers.iter().find(|marker| marker.key == kind.get_key(marker.location));
+                let location =
+                    self.iter_markers(kind).next().or(new_marker.map(|marker| marker.location));
+                location.map_or(Ok(()), |location| {
+                    Err(InvalidBlock::UnrevealedReference { height: location.height })
+                })
+            }
+            AdminAction::RevealReferences { references }
+                if references
+                    .iter()
+                    .all(|reference| self.find_payment_marker(reference).is_none()) =>
+            {
+                Err(InvalidBlock::NoUnrevealedReference)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Transition<'_> {
+    /// Ignores a reference that is not that of an unrevealed payment.
+    pub fn reveal_reference(&mut self, reference: &PaymentReference) {
+        if let Some(marker) = self.parent.find_payment_marker(reference) {
+            self.removed_marker_keys.push(marker.key);
+            self.records.extend(Record::list_for_payment(
+                reference,
+                marker.location,
+                self.rules_version,
+            ));
+        }
+    }
+}
+
+impl LedgerView {
+    /// Iterates over the heights of the payments whose references are not revealed, in order.
+    pub fn iter_unrevealed_heights(&self) -> impl Iterator<Item = Height> {
+        let markers =
+            MarkerKind::PAYMENTS.into_iter().flat_map(|kind| self.state.iter_markers(kind));
+        markers.map(ResultLocation::height)
+    }
+
+    pub fn is_reference_unrevealed(&self, reference: &PaymentReference) -> bool {
+        self.state.find_payment_marker(reference).is_some()
+    }
+
+    /// Checks that the unrevealed references allow `action` in the next block.
+    pub fn check_references(&self, action: &AdminAction) -> Result<(), InvalidBlock> {
+        self.state.check_references(&self.chain, RulesVersion::LATEST, action)
+    }
+}

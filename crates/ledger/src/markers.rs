@@ -1,0 +1,73 @@
+//! Records of what the first block of rules version 3 finds outstanding. A later transaction removes
+//! each. Their keys are not hashes, so those of one kind are adjacent.
+
+use hinterland_types::{Amount, Chain, Height, ResultLocation, RulesVersion};
+
+use crate::records::Record;
+use crate::state::State;
+
+const KIND_SHIFT: u32 = 88;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum MarkerKind {
+    /// A payment of that rules version whose reference has not been revealed.
+    Version1Payment,
+    Version2Payment,
+    /// A participant of the genesis file whose credit limit has never been set.
+    UnsetCreditLimit,
+}
+
+impl MarkerKind {
+    pub const PAYMENTS: [Self; 2] = [Self::Version1Payment, Self::Version2Payment];
+
+    pub fn get_key(self, location: ResultLocation) -> u128 {
+        (self as u128) << KIND_SHIFT
+            | u128::from(location.height().0) << 32
+            | u128::from(location.leaf_index)
+    }
+
+    fn create_marker(self, location: ResultLocation) -> Record {
+        Record::create_permanent(self.get_key(location), location)
+    }
+}
+
+pub(crate) fn create_credit_limit_marker(participant_index: usize) -> Record {
+    let location = ResultLocation { height: Height(0), leaf_index: participant_index as u32 };
+    MarkerKind::UnsetCreditLimit.create_marker(location)
+}
+
+impl State {
+    /// Iterates over the locations of the markers of `kind`, in order.
+    pub fn iter_markers(&self, kind: MarkerKind) -> impl Iterator<Item = ResultLocation> {
+        let records = self.records.iter_from((kind as u128) << KIND_SHIFT);
+        records
+            .take_while(move |record| record.key >> KIND_SHIFT == kind as u128)
+            // A hash can fall in the range too.
+            .filter(move |record| record.key == kind.get_key(record.location))
+            .map(|record| record.location)
+    }
+
+    /// Returns the markers that a child under `rules_version` adds, ordered by key.
+    pub fn list_new_markers(&self, chain: &Chain, rules_version: RulesVersion) -> Vec<Record> {
+        if self.rules_version >= RulesVersion::V3 || rules_version < RulesVersion::V3 {
+            return Vec::new();
+        }
+        let genesis = chain.genesis();
+        if self.records.entry_count() == 0 {
+            let omits_limits = !genesis.development
+                && !genesis.operators.is_empty()
+                && genesis.participants.iter().all(|entry| entry.credit_limit == Amount(0));
+            let indexes = (0..genesis.participants.len()).filter(|_| omits_limits);
+            return indexes.map(create_credit_limit_marker).collect();
+        }
+        // Beside the record of its transaction, a payment has one under version 1 and two under version 2.
+        let mut locations = Vec::from_iter(self.records.iter_from(0).map(|record| record.location));
+        locations.sort_unstable();
+        let create_marker = |group: &[ResultLocation]| match group.len() {
+            2 => Some(MarkerKind::Version1Payment.create_marker(group[0])),
+            3 => Some(MarkerKind::Version2Payment.create_marker(group[0])),
+            _ => None,
+        };
+        locations.chunk_by(PartialEq::eq).filter_map(create_marker).collect()
+    }
+}
