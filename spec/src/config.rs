@@ -76,6 +76,8 @@ pub enum Mutation {
     ExceedFaultThreshold,
     /// Fault bound: a returns to zero on recovery, before a new block is final.
     ResetFaultsOnRecovery,
+    /// Fault bound: a validator is active after one finalizing certificate, not two.
+    ActivateOnFirstCertificate,
 }
 
 impl Config {

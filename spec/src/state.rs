@@ -135,6 +135,8 @@ pub struct Validator {
     /// Whether the validator counts toward a.
     pub has_lost_data: bool,
     pub recovery: Option<Recovery>,
+    /// The highest view that its finished recovery found, while it counts toward a.
+    pub recovered_view: Option<View>,
     /// The nonces of the recoveries in progress that hold this validator's status.
     pub answered_nonces: u8,
     /// Its votes that are not yet part of a certificate, sorted. They outlive its data.
@@ -156,8 +158,11 @@ pub struct State {
     pub certificates: Vec<Certificate>,
     /// The highest block for which a finalizing certificate exists.
     pub final_block: Block,
+    /// The `justify` views of the two highest finalizing certificates, in ascending order. They are
+    /// kept only while a further loss is possible.
+    pub finalized_views: [View; 2],
     pub loss_count: u8,
-    /// The blocks that had a vote when the last recovery finished. It is empty while a is zero.
+    /// The blocks that had a vote when the last recovery finished.
     pub blocks_before_recovery: BlockSet,
     pub violation: Option<Violation>,
 }
@@ -169,6 +174,7 @@ impl State {
             validators: vec![Validator::default(); honest_count.into()],
             certificates: vec![Certificate::default()],
             final_block: Block::GENESIS,
+            finalized_views: Default::default(),
             loss_count: 0,
             blocks_before_recovery: BlockSet::default(),
             violation: None,

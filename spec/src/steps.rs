@@ -124,9 +124,13 @@ impl Model for State {
                 self.end_recovery(index);
                 let nonce = 1 << self.loss_count;
                 self.loss_count += 1;
+                if self.loss_count == config.max_losses {
+                    self.finalized_views = Default::default();
+                }
                 let validator = &mut self.validators[index];
                 validator.record = SafetyRecord::default();
                 validator.has_lost_data = true;
+                validator.recovered_view = None;
                 validator.recovery =
                     Some(Recovery { nonce, highest_reported_view: View::default() });
                 self.try_finish_recovery(config, index);
@@ -210,6 +214,27 @@ impl State {
             if !self.blocks_before_recovery.contains(block) {
                 self.try_reset_losses();
             }
+            let view = proposal.justify.view;
+            if self.loss_count < config.max_losses && !self.finalized_views.contains(&view) {
+                self.finalized_views[0] = self.finalized_views[0].max(view);
+                self.finalized_views.sort_unstable();
+                self.activate_validators(config);
+            }
+        }
+    }
+
+    /// A validator reports `active`, and stops counting toward a, once two finalizing certificates
+    /// are justified above the view that its recovery found.
+    fn activate_validators(&mut self, config: &Config) {
+        let index = usize::from(config.has_mutation(Mutation::ActivateOnFirstCertificate));
+        for validator in &mut self.validators {
+            if validator
+                .recovered_view
+                .take_if(|view| *view < self.finalized_views[index])
+                .is_some()
+            {
+                validator.has_lost_data = false;
+            }
         }
     }
 
@@ -222,6 +247,9 @@ impl State {
             return;
         }
         self.validators[index].record.locked_view = recovery.highest_reported_view;
+        self.validators[index].recovered_view =
+            (self.loss_count < config.max_losses).then_some(recovery.highest_reported_view);
+        self.activate_validators(config);
         self.end_recovery(index);
         self.blocks_before_recovery = self.collect_voted_blocks();
         if config.has_mutation(Mutation::ResetFaultsOnRecovery) {
@@ -238,7 +266,9 @@ impl State {
     /// Returns a to zero, unless a validator is still recovering.
     fn try_reset_losses(&mut self) {
         if self.validators.iter().all(|validator| validator.recovery.is_none()) {
-            self.validators.iter_mut().for_each(|validator| validator.has_lost_data = false);
+            for validator in &mut self.validators {
+                (validator.has_lost_data, validator.recovered_view) = (false, None);
+            }
             self.blocks_before_recovery = BlockSet::default();
         }
     }

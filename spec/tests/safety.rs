@@ -97,7 +97,8 @@ fn forks_with_a_weaker_recovery() {
 fn forks_beyond_the_fault_threshold() {
     assert_fork("--byzantine 2");
     assert_fork("--byzantine 1 --max-losses 1 --max-height 1 --mutation exceed-fault-threshold");
-    assert_fork_for_each(RECOVERY_BOUNDS, &["reset-faults-on-recovery"]);
+    let mutations = ["reset-faults-on-recovery", "activate-on-first-certificate"];
+    assert_fork_for_each(RECOVERY_BOUNDS, &mutations);
 }
 
 const EPOCH_BOUNDS: &str = "--epochs --byzantine 1 --rounds 3 --max-height 3";

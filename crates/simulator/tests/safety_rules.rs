@@ -445,3 +445,31 @@ fn wiped_validator_does_not_recover_from_the_one_validator_that_missed_a_block()
     assert_eq!(status.state, NodeState::Recovering);
     Ok(())
 }
+
+/// The operator replaces the second disk once the first validator is active.
+#[test]
+fn wiped_validator_is_not_active_while_its_lost_vote_can_finalize_a_block() -> TestResult {
+    let (mut adversary, x, y, genesis_qc) = Adversary::start(None)?;
+    let replace_disk = |adversary: &mut Adversary, index, muted_index| {
+        adversary.network.borrow_mut().muted_validators = vec![validator(muted_index)];
+        adversary.cluster.wipe_disk(validator(index));
+        adversary.cluster.restore_process(validator(index));
+        adversary.cluster.run_for_ms(1_000)
+    };
+    let x_qc = adversary.propose_block(1, &x, &genesis_qc, &[0, 1, 2])?.unwrap();
+    let commit_data = create_vote_data(2, &x, &x_qc);
+    adversary.send_proposal(commit_data, &x, &x_qc, &[0, 1]);
+    adversary.cluster.run_for_ms(30)?;
+    replace_disk(&mut adversary, 0, 1)?;
+    let commit_qc = adversary.propose_data(commit_data, &x, &x_qc, &[2])?;
+    assert!(adversary.reveal_certificate(commit_qc, 2)?);
+
+    let state = adversary.cluster.get_status(validator(0)).unwrap().state;
+    if state == NodeState::Active {
+        replace_disk(&mut adversary, 1, 2)?;
+    }
+    let y_qc = adversary.propose_block(3, &y, &genesis_qc, &[0, 1, 3])?;
+    assert!(!adversary.finalize_block(&y, y_qc, &[0, 1, 3])?);
+    assert_eq!(state, NodeState::Stalled);
+    Ok(())
+}

@@ -15,7 +15,8 @@ pub enum NodeState {
     /// The node knows of final blocks well beyond its own.
     Syncing,
     Active,
-    /// No block has been finalized for 5 s. The node answers reads and refuses writes.
+    /// No block has been finalized for 5 s. The node answers reads and refuses writes. A validator is
+    /// also in this state from its recovery until two further blocks are final.
     Stalled,
 }
 

@@ -35,7 +35,7 @@ pub(crate) use recovery::{check_status_quorum, hash_nonce};
 use self::catch_up::CatchUp;
 use self::evidence::EvidenceLog;
 use self::penalties::Penalties;
-use self::recovery::Recovery;
+use self::recovery::{EarlierVotes, Recovery};
 use self::tasks::TaskTracker;
 use crate::context::{Context, PeerError, Ticker};
 use crate::{Instant, NodeSetup, RecoveryCertificate, Time, Timing};
@@ -52,6 +52,7 @@ pub(crate) struct Replica {
     directory: Arc<Directory>,
     proposal: Option<VerifiedProposal>,
     recovery: Recovery,
+    earlier_votes: EarlierVotes,
     /// The node answers reads once it has published this height, which covers any height that it has
     /// reported before its start. `None` until its first recovery. A new epoch does not reset it.
     read_height: Option<Height>,
@@ -110,6 +111,10 @@ impl Replica {
                 nonce: setup.recovery_nonce,
                 resend: Ticker::default(),
             },
+            earlier_votes: match setup.node.as_validator() {
+                Some(_) => EarlierVotes::AwaitingRecovery,
+                None => EarlierVotes::Obsolete,
+            },
             missing_blocks: Vec::new(),
             catch_up: CatchUp::new(setup.snapshot_threshold),
             progress_poll: Ticker::default(),
@@ -132,6 +137,7 @@ impl Replica {
         self.certificates = Certificates::new(chain);
         self.proposal = None;
         self.recovery = Recovery::Collecting { nonce, resend: Ticker::default() };
+        self.earlier_votes.enter_epoch();
         self.progress = (chain.start_block().height, now.monotonic);
     }
 
@@ -201,9 +207,14 @@ impl Replica {
 
     pub fn get_state(&self, chain: &Chain, timing: &Timing, now: Time) -> NodeState {
         let Some(read_height) = self.read_height else { return NodeState::Recovering };
+        // Operators replace the next disk once a validator is active.
+        let awaits_blocks = self.earlier_votes != EarlierVotes::Obsolete
+            && now.wall >= chain.genesis().genesis_time_ms;
         if self.published_height < read_height || self.is_lagging(chain, timing) {
             NodeState::Syncing
-        } else if now.monotonic >= self.progress_at() + timing.write_refusal_timeout {
+        } else if awaits_blocks
+            || now.monotonic >= self.progress_at() + timing.write_refusal_timeout
+        {
             NodeState::Stalled
         } else {
             NodeState::Active
@@ -213,6 +224,9 @@ impl Replica {
     /// Continues recovery, and notes the time if a new final block has become known.
     pub fn track_progress(&mut self, context: &mut Context) {
         self.recovery.advance(context);
+        if self.has_statuses() {
+            self.earlier_votes.advance(&self.certificates, self.published_height);
+        }
         let final_height = self.certificates.final_block().height;
         let has_chain_started = context.now.wall >= context.chain.genesis().genesis_time_ms;
         if final_height > self.progress.0 || !has_chain_started {

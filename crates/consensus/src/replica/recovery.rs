@@ -8,7 +8,9 @@
 use std::collections::BTreeSet;
 
 use hinterland_types::merkle::{LeafKind, compute_root_from_path, hash_leaf};
-use hinterland_types::{CertificateError, Chain, Hash, Height, NodeId, Nonce, ValidatorIndex};
+use hinterland_types::{
+    CertificateError, Chain, Hash, Height, NodeId, Nonce, ValidatorIndex, View,
+};
 
 use super::Certificates;
 use crate::context::{Context, PeerError, Ticker};
@@ -85,5 +87,43 @@ impl Recovery {
         check_status_quorum(chain, context.node, &signers)?;
         *self = Self::Complete { final_height: certificates.final_block().height };
         Ok(())
+    }
+}
+
+/// Whether a vote that the node sent before its start, and may have forgotten, can still complete a
+/// certificate. Until it cannot, a validator that has lost data counts as faulty.
+///
+/// Recovery finds the justification of every certificate that existed at the start. So no such
+/// certificate is above a finalizing one that is justified by a later view, and the next finalizing
+/// certificate locks a quorum above all of them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum EarlierVotes {
+    AwaitingRecovery,
+    AwaitingCertificate { recovered_view: View },
+    AwaitingBlock { height: Height },
+    Obsolete,
+}
+
+impl EarlierVotes {
+    /// The earlier votes may be of any epoch up to the current one.
+    pub fn enter_epoch(&mut self) {
+        if *self != Self::Obsolete {
+            *self = Self::AwaitingRecovery;
+        }
+    }
+
+    /// Requires a complete recovery.
+    pub fn advance(&mut self, certificates: &Certificates, published_height: Height) {
+        let justify_view = certificates.finalizing_qc().map(|qc| qc.data.justify_view);
+        *self = match *self {
+            Self::AwaitingRecovery => {
+                Self::AwaitingCertificate { recovered_view: certificates.high_qc().view() }
+            }
+            Self::AwaitingCertificate { recovered_view } if justify_view > Some(recovered_view) => {
+                Self::AwaitingBlock { height: certificates.final_block().height.next() }
+            }
+            Self::AwaitingBlock { height } if published_height >= height => Self::Obsolete,
+            unchanged => unchanged,
+        };
     }
 }

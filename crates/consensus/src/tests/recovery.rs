@@ -108,6 +108,6 @@ fn member_without_its_keys_is_syncing_and_refuses_batches() {
             assert_eq!(node.submit_batch(batch.unwrap().into()), Err(SubmissionError::Syncing));
         }
         node.deliver_event(Event::KeysLoaded(FIXTURE.node_keys[&id].clone().into()));
-        assert_eq!(node.get_status().state, NodeState::Active, "{id}");
+        assert!(node.get_status().state.may_answer_reads(), "{id}");
     }
 }
