@@ -102,6 +102,15 @@ def test_mismatch_of_a_later_batch_does_not_resolve_a_pending_trade():
     assert apply_block(submission, reader, create_leaves(["mismatch"]), ["own", "foreign"]) == ["pending"]
 
 
+def test_refusals_are_reported_although_the_open_items_are_too_long_to_read():
+    trades = [dataclasses.replace(TRADE, trade_id=str(index)) for index in range(30)]
+    submission, reader, _ = start_submission(trades)
+    reader.list_open_items.side_effect = UnavailableError("timed out")
+    leaves = [ResultLeaf(index, b"", TRADE.buyer, "suspended", trade) for index, trade in enumerate(trades)]
+    with patch("hinterland.read_queue._RUN_DURATION_S", 60):
+        assert apply_block(submission, reader, leaves, ["own"]) == ["suspended"] * len(trades)
+
+
 def test_refused_trade_that_settles_before_its_lookup_is_settled():
     submission, reader, _ = start_submission([TRADE])
     reader.synchronize_height.return_value = 12

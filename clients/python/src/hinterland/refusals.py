@@ -53,7 +53,13 @@ class RefusalChecker:
         if len(leaves) == 1:
             pending = {self.reader.find_pending(leaves[0].trade.identity, deadline)}
         else:
-            items = self.reader.list_open_items(self.signer_name, deadline)
+            try:
+                items = self.reader.list_open_items(self.signer_name, deadline)
+            except UnavailableError:
+                # Any counterparty can make the list too long to read.
+                for leaf in leaves:
+                    self.reads.add_read(partial(self._check_pending, [leaf]))
+                return
             pending = {Confirmation(item.submitter, item.trade) for item in items}
         refusals = []
         for leaf in leaves:
