@@ -11,6 +11,7 @@ from functools import partial
 
 from hinterland.chain import Chain
 from hinterland.encoding import Json
+from hinterland.errors import UnavailableError
 from hinterland.read_queue import ReadQueue
 from hinterland.reader import Reader, is_retained
 from hinterland.results import Confirmation, FinalResult, ResultLeaf
