@@ -1,11 +1,13 @@
 //! The terms that got `mismatch` against a pending confirmation, kept so that both parties can read
-//! them. No rule reads them.
+//! them. No rule reads them. The same trie holds what the rules need to know of corrections.
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::{LeafHasher, LeafKind};
-use hinterland_types::{Directory, Hash, IdentityDigest, Price, Quantity, QuarterHour, Trade};
+use hinterland_types::{
+    Directory, Hash, IdentityDigest, Price, Quantity, QuarterHour, Slot, Trade,
+};
 
 use crate::request::Request;
 use crate::trie::{Entry, Trie};
@@ -30,6 +32,20 @@ impl MismatchEntry {
         let zone = directory.zones()[usize::from(self.zone_index)];
         Trade { zone, delivery_start, duration_min, quantity_mwh, price_per_mwh, ..pending.clone() }
     }
+}
+
+/// What has happened under an identity while it had a pending confirmation. It is stored as a
+/// [`MismatchEntry`] under the complement of the identity's key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct CorrectionHistory {
+    /// The latest `delivery_start` of the terms that were replaced or got `mismatch`.
+    pub latest_delivery: QuarterHour,
+    /// The greatest `expiry_slot` of the batches that stored a confirmation with the intent `replace`.
+    pub replacement_expiry: Slot,
+}
+
+impl CorrectionHistory {
+    const EMPTY: Self = Self { latest_delivery: QuarterHour(0), replacement_expiry: Slot(0) };
 }
 
 impl Entry for MismatchEntry {
@@ -75,9 +91,41 @@ impl<'a> MismatchDraft<'a> {
     }
 
     #[inline]
+    pub fn get_history(&self, IdentityDigest(key): IdentityDigest) -> CorrectionHistory {
+        let entry =
+            self.changes.get(&!key).map_or_else(|| self.parent.find_entry(!key), Option::as_ref);
+        entry.map_or(CorrectionHistory::EMPTY, |entry| CorrectionHistory {
+            latest_delivery: entry.delivery_start,
+            replacement_expiry: Slot(entry.price_per_mwh.0.cast_unsigned()),
+        })
+    }
+
+    /// `submitter` is the participant index of the signer of the pending confirmation.
+    pub fn set_history(
+        &mut self,
+        identity: IdentityDigest,
+        submitter: usize,
+        history: CorrectionHistory,
+    ) {
+        let entry = MismatchEntry {
+            identity: !identity.0,
+            submitter: submitter as u32,
+            zone_index: 0,
+            delivery_start: history.latest_delivery,
+            duration_min: 0,
+            quantity_mwh: Quantity(0),
+            price_per_mwh: Price(history.replacement_expiry.0.cast_signed()),
+        };
+        self.changes.insert(entry.identity, Some(entry));
+    }
+
+    /// Removes the refused terms and the history.
+    #[inline]
     pub fn remove_entry(&mut self, IdentityDigest(key): IdentityDigest) {
-        if self.parent.find_entry(key).is_some() || self.changes.contains_key(&key) {
-            self.changes.insert(key, None);
+        for key in [key, !key] {
+            if self.parent.find_entry(key).is_some() || self.changes.contains_key(&key) {
+                self.changes.insert(key, None);
+            }
         }
     }
 

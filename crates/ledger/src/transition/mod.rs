@@ -3,6 +3,7 @@
 //! Changes collect over the parent's state, and `commit` writes them to the tries.
 
 mod commit;
+mod corrections;
 mod rotation;
 
 use std::borrow::Cow;
@@ -197,6 +198,9 @@ impl<'a> Transition<'a> {
             Outcome::Settled => self.outcomes.push(Outcome::Settled),
             _ => self.outcomes.push(outcome),
         }
+        if matches!(outcome, Outcome::Pending | Outcome::Mismatch) {
+            self.record_correction(request, outcome);
+        }
         if outcome == Outcome::Pending {
             self.remove_pending(identity_index);
             let draft = self.edit_account(submitter);
@@ -292,6 +296,7 @@ impl<'a> Transition<'a> {
         terms_digest: u128,
         delivery_start: QuarterHour,
     ) {
+        let delivery_start = delivery_start.max(self.get_latest_delivery(identity_index, identity));
         self.remove_pending(identity_index);
         self.mismatches.remove_entry(identity);
         let location = self.next_location;

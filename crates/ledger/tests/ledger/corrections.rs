@@ -9,7 +9,7 @@ use hinterland_types::testing::get_utility_name;
 use hinterland_types::*;
 
 use crate::administration::create_key;
-use crate::harness::{AGENT, GATE_SLOT, Harness};
+use crate::harness::{AGENT, GATE_SLOT, Harness, QUARTER_HOUR};
 use crate::snapshots::{export_snapshot, import_snapshot};
 
 impl Harness {
@@ -250,4 +250,58 @@ fn pages_of_open_items_are_bounded_and_hold_only_the_trades_of_the_participant()
             expected
         );
     }
+}
+
+/// Returns a trade with a delivery that is two days too late, and the corrected trade.
+fn create_late_and_corrected(harness: &Harness) -> (Trade, Trade) {
+    let trade = harness.fixture.create_trade("a", 0, 1);
+    (Trade { delivery_start: QuarterHour(trade.delivery_start.0 + 192), ..trade.clone() }, trade)
+}
+
+/// Returns the outcome of the agent's confirmation of `trade` two hours after the corrected gate.
+fn submit_after_retention(harness: &mut Harness, trade: &Trade) -> Outcome {
+    let slot = GATE_SLOT + 8 * QUARTER_HOUR;
+    harness.run_until(slot);
+    harness.submit_confirmations(slot, &[(AGENT, trade)])[0]
+}
+
+#[test]
+fn superseded_terms_with_a_later_delivery_never_settle_as_a_new_trade() {
+    let (old, new) = &create_late_and_corrected(&Harness::default());
+    for entries in [
+        &[(0, Confirm, old), (0, Replace, new), (1, Confirm, new)][..],
+        &[(0, Confirm, old), (0, Replace, new), (0, Withdraw, new)],
+        &[(0, Confirm, old), (0, Replace, new), (0, Confirm, new)],
+        &[(0, Confirm, new), (1, Confirm, old), (1, Confirm, new)],
+        &[(0, Confirm, old), (AGENT, Confirm, new)],
+    ] {
+        for block_size in [1, 3] {
+            let mut harness = Harness::default();
+            for (slot, block_entries) in (1..).zip(entries.chunks(block_size)) {
+                harness.submit_intents(slot, block_entries);
+            }
+            assert_eq!(submit_after_retention(&mut harness, old), Conflict, "{entries:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the refused terms have settled as a new trade")]
+fn terms_that_first_arrive_after_the_result_never_settle_as_a_new_trade() {
+    let mut harness = Harness::default();
+    let (old, new) = &create_late_and_corrected(&harness);
+    assert_eq!(harness.submit_confirmations(1, &[(AGENT, new), (AGENT, old)]), [Settled, Conflict]);
+    let outcome = submit_after_retention(&mut harness, old);
+    assert_eq!(outcome, Conflict, "the refused terms have settled as a new trade");
+}
+
+#[test]
+fn a_delayed_replacement_does_not_revert_a_later_one() {
+    let mut harness = Harness::default();
+    let (old, new) = &create_variants(&harness);
+    for (slot, expiry_slot, trade, expected) in [(1, 61, new, Pending), (2, 60, old, Mismatch)] {
+        let batch = harness.sign_intent(expiry_slot, (0, Replace, trade));
+        assert_eq!(harness.append_block(slot, &[batch]).tree.results().outcomes, [expected]);
+    }
+    assert_eq!(harness.submit_confirmations(3, &[(1, new)]), [Settled]);
 }

@@ -60,6 +60,10 @@ struct Model {
     /// The party that withdrew the trade of the latest result.
     withdrawers: BTreeMap<ResultLocation, Name>,
     refused: BTreeMap<TradeIdentity, Trade>,
+    /// Since an identity became pending: its latest gate closure, and a replacement's latest expiry.
+    corrections: BTreeMap<TradeIdentity, (u64, Slot)>,
+    /// The gate closure by which a result is retained.
+    last_gates: BTreeMap<ResultLocation, u64>,
 }
 
 fn get_gate_closure(trade: &Trade) -> u64 {
@@ -70,13 +74,13 @@ impl Model {
     fn execute(
         &mut self,
         now: u64,
-        (submitter, intent): (Name, Intent),
+        (submitter, intent, expiry_slot): (Name, Intent, Slot),
         trade: &Trade,
         location: ResultLocation,
     ) -> Outcome {
         let identity = trade.to_identity();
         if let Some((earlier, location)) = self.results.get(&identity)
-            && self.expiry_clock.time < get_gate_closure(earlier) + HOUR_MS
+            && self.expiry_clock.time < self.last_gates[location] + HOUR_MS
         {
             let withdrawer = self.withdrawers.get(location);
             return if earlier == trade && withdrawer.is_none_or(|&name| name == submitter) {
@@ -103,7 +107,8 @@ impl Model {
         }
         let pending = self.pending.get(&identity);
         let is_held = pending.is_some_and(|pending| now >= get_gate_closure(&pending.trade));
-        if is_held || (intent == Intent::Confirm && differs_from_own) {
+        let is_overtaken = self.corrections.get(&identity).is_some_and(|c| expiry_slot < c.1);
+        if is_held || ((intent == Intent::Confirm || is_overtaken) && differs_from_own) {
             if own.is_none() && trade.has_party(submitter) {
                 self.refused.insert(identity, trade.clone());
             }
@@ -131,6 +136,8 @@ impl Model {
         let identity = trade.to_identity();
         self.pending.remove(&identity);
         self.refused.remove(&identity);
+        let last_gate = self.corrections.remove(&identity).map_or(0, |(gate, _)| gate);
+        self.last_gates.insert(location, last_gate.max(get_gate_closure(trade)));
         self.results.insert(identity, (trade.clone(), location));
     }
 
@@ -171,13 +178,22 @@ impl Model {
             self.pending.values().all(|pending| expiry_time < get_gate_closure(&pending.trade))
         );
         for (batch, &outcome) in block.batches().iter().zip(&results.outcomes) {
-            let submitter = (batch.signer(), batch.intent());
+            let submitter = (batch.signer(), batch.intent(), batch.expiry_slot());
             let trade = batch.get_trade(0);
             assert_eq!(
                 outcome,
                 self.execute(now, submitter, &trade.to_trade(), location),
                 "{trade:?}"
             );
+            if matches!(outcome, Outcome::Pending | Outcome::Mismatch) {
+                let trade = trade.to_trade();
+                let (gate, expiry) =
+                    self.corrections.entry(trade.to_identity()).or_insert((0, Slot(0)));
+                *gate = get_gate_closure(&trade).max(*gate);
+                if (outcome, batch.intent()) == (Outcome::Pending, Intent::Replace) {
+                    *expiry = batch.expiry_slot().max(*expiry);
+                }
+            }
             location.leaf_index += u32::from(outcome != Outcome::Pending);
         }
         self.positions.retain(|key, net| *net != 0 && now < key.1.start().0 + 7 * 24 * HOUR_MS);

@@ -244,19 +244,3 @@ fn a_suspension_ends_the_repetition_after_an_ambiguous_mismatch() {
     harness.execute_sent_batches(3, &[]);
     assert_eq!(harness.list_outcomes(), [(0, Suspended)]);
 }
-
-#[test]
-#[should_panic(expected = "the delayed batch has reverted the correction")]
-fn a_delayed_replacement_of_an_interrupted_process_does_not_revert_a_correction() {
-    let mut harness = Harness::new();
-    let delayed = sign_as_other_process(&harness, harness.create_trade("0", 200), Intent::Replace);
-    harness.submit_with_intent(harness.create_trade("0", 100), Intent::Replace, 0);
-    harness.execute_sent_batches(2, &[]);
-    harness.execute_sent_batches(3, &[delayed]);
-    harness.execute_sent_batches(4, &[confirm_as_seller(&harness, "0")]);
-    assert_eq!(
-        harness.list_outcomes(),
-        [(0, Settled)],
-        "the delayed batch has reverted the correction"
-    );
-}
