@@ -12,7 +12,7 @@ use hinterland_types::{NodeId, Role};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::transfers::Transfers;
-pub(crate) use self::transfers::{record_received_bytes, run_until_silent};
+pub(crate) use self::transfers::{TIME_PER_BYTE, record_received_bytes, run_until_silent};
 use crate::ReadErrorKind;
 use crate::transport::NodeError;
 

@@ -253,7 +253,10 @@ impl Feed {
         let round_trip = probed.iter().map(|&(_, time)| time).max().unwrap_or_default();
         let voting_time = 2 * round_trip.min(2 * network_delay);
         sleep(time_until_slot.min(block_interval) + voting_time).await;
-        probed.retain(|&(node, _)| node != current_node);
+        let keeps_connections = self.reader.transport().keeps_all_connections();
+        probed.retain(|&(node, _)| {
+            node != current_node && (keeps_connections || node.role == Role::Producer)
+        });
         let mut check_count = 0;
         loop {
             let factor = 1 + check_count / PROBED_CHECK_COUNT;

@@ -191,6 +191,11 @@ impl Transport {
         self.send_to_url(&url, node.role == Role::Producer, token, payload).await
     }
 
+    /// Returns false if only the connections to producers stay open.
+    pub fn keeps_all_connections(&self) -> bool {
+        self.descriptors.covers_nodes(self.epochs.get_chain().count_nodes(Role::Validator))
+    }
+
     pub fn get_base_url(&self, node: NodeId) -> Result<String, NodeError> {
         self.find_base_url(node)
             .ok_or_else(|| NodeError::Transport(format!("{node} has no api_url")))
@@ -204,8 +209,7 @@ impl Transport {
         payload: Payload,
     ) -> Result<Incoming, NodeError> {
         let mut request = hyper::Request::builder().uri(url);
-        let validator_count = self.epochs.get_chain().count_nodes(Role::Validator);
-        if !is_producer && !self.descriptors.covers_nodes(validator_count) {
+        if !is_producer && !self.keeps_all_connections() {
             request = request.header(CONNECTION, "close");
         }
         if let Some(token) = token {

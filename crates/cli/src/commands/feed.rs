@@ -166,7 +166,7 @@ fn fetch_pages(
         };
         match blocks.last() {
             Some(last) => cursor = last.cursor(),
-            None => thread::sleep(session.chain.parameters().block_interval() / 2),
+            None => session.runtime.block_on(session.reader.wait_for_height(cursor.height.next())),
         }
         if pages.send(blocks).is_err() {
             break;

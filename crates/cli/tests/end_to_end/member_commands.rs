@@ -2,15 +2,17 @@
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::process::Stdio;
-use std::sync::{Arc, Mutex, Once};
+use std::process::{Command, Stdio};
+use std::sync::{Arc, Mutex, Once, OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use hinterland_devnet::Signal;
+use hinterland_types::{QuarterHour, Timestamp};
 use serde_json::Value;
 
-use crate::harness::{Workspace, wait_for_value};
+use crate::failed_fsync::compile_library;
+use crate::harness::{SMALL_CLUSTER, Workspace, wait_for_value};
 
 const PARTIES: &str = "--buyer utility-000 --seller utility-001";
 const SUBMIT: &str = "submit --dir net --receipts out --as";
@@ -158,4 +160,69 @@ fn an_export_asks_the_nodes_again_after_all_were_unavailable() {
     });
     let auditor = "--genesis proxied.json --as auditor --key net/keys/auditor.secret.json";
     workspace.run_command(&format!("audit export {auditor} --output chain.bin"), 0);
+}
+
+#[test]
+fn each_request_of_a_read_has_a_new_token() {
+    let workspace = Workspace::with_devnet("");
+    let first_token = OnceLock::new();
+    start_proxies(&workspace, move |request| {
+        let token = request.lines().find(|line| line.contains("Bearer")).map(str::to_owned);
+        !request.contains("/v1/accounts/") || *first_token.get_or_init(|| token.clone()) != token
+    });
+    workspace.run_command(&format!("account {PROXIED_BUYER} --timeout-s 20"), 0);
+}
+
+#[test]
+fn withdraw_waits_for_a_batch_that_reuses_the_id_of_an_old_result() {
+    let workspace = Workspace::new();
+    compile_library(&workspace, "faulty_host");
+    let run_three_hours_ago = |arguments: &str| {
+        let mut command = workspace.create_command(arguments);
+        command.env("LD_PRELOAD", workspace.resolve_path("faulty_host.so"));
+        let output = command.env("CLOCK_OFFSET_MS", "-10800000").output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    };
+    run_three_hours_ago(&format!("devnet up --dir net {SMALL_CLUSTER}"));
+    workspace.write_trades("new.csv", &[("a", "50")]);
+    let text = std::fs::read_to_string(workspace.resolve_path("new.csv")).unwrap();
+    let old_delivery = QuarterHour(QuarterHour::containing(Timestamp::now()).0 - 8).to_string();
+    workspace.write_file("old.csv", &text.replace(text.rsplit(',').nth(3).unwrap(), &old_delivery));
+    run_three_hours_ago(&format!("{SUBMIT} exchange old.csv"));
+    let nodes =
+        String::from_iter(workspace.list_running_nodes().iter().map(|node| format!(" {node}")));
+    workspace.run_command("devnet down --dir net", 0);
+    workspace.run_command(&format!("devnet start --dir net{nodes}"), 0);
+    // The hold after the outage retains the old result for 20 blocks.
+    let get_height = || workspace.get_status("validator-0")?.find_readable_height();
+    let hold_end = wait_for_value("the restart", get_height).0 + 25;
+    wait_for_value("the end of the hold", || get_height().filter(|height| height.0 > hold_end));
+    workspace.run_command(&format!("{SUBMIT} utility-000 old.csv"), 0);
+
+    let (sender, lookups) = mpsc::channel();
+    start_proxies(&workspace, move |request| {
+        !request.contains("/v1/trades/") || sender.send(()).is_ok()
+    });
+    thread::scope(|scope| {
+        scope.spawn(|| workspace.run_command(&format!("withdraw {PROXIED_BUYER} {PARTIES} a"), 0));
+        lookups.recv_timeout(Duration::from_secs(60)).unwrap();
+        let output = workspace.run_command(&format!("{SUBMIT} utility-000 new.csv"), 1);
+        assert_eq!(output.list_results(), ["withdrawn"]);
+    });
+}
+
+#[test]
+fn many_clients_settle_within_a_low_descriptor_limit() {
+    let workspace = Workspace::new();
+    let cluster = "--validators 7 --producers 1 --leaders 1 --participants 60";
+    workspace.run_command(&format!("devnet up --dir net {cluster}"), 0);
+    // After a change of the directory, each client and each reader asks every validator.
+    workspace.apply_action("set-pending-quota 1000");
+    let mut command = Command::new("prlimit");
+    command.args(["--nofile=600", env!("CARGO_BIN_EXE_hinterland")]);
+    command
+        .args("bench --rate 20 --duration-s 1 --dir".split(' '))
+        .arg(workspace.resolve_path("net"));
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
 }

@@ -23,7 +23,7 @@ const MIN_PROGRESS_BYTES: usize = 1_024;
 const MIN_COMPETING_BYTES: usize = 16 * 1_024;
 const MAX_TRIAL_INTERVAL: Duration = Duration::from_secs(4);
 /// The greatest extension of a read's timeout per byte of a response, which requires 8 kB/s.
-const TIME_PER_BYTE: Duration = Duration::from_micros(125);
+pub(crate) const TIME_PER_BYTE: Duration = Duration::from_micros(125);
 
 tokio::task_local! {
     /// The bytes that the request that is being polled has received.

@@ -202,3 +202,21 @@ async fn refuses_a_directory_with_too_many_values_before_decoding_it() {
     let error = reader.fetch_node_directory(NODE, Height(0)).await.err().unwrap().to_string();
     assert!(error.contains("more than 2000000 values"), "{error}");
 }
+
+#[tokio::test]
+async fn a_node_whose_pages_are_short_does_not_stay_preferred() {
+    let fixture = Fixture::default();
+    let page = encode(&create_page(&fixture, 0));
+    let (sender, asked_nodes) = std::sync::mpsc::channel();
+    let respond = move |node, _: &str| {
+        let _ = sender.send(node);
+        (200, page.clone())
+    };
+    let options = ClientOptions::default();
+    let reader = connect_to_nodes(fixture.chain, Duration::ZERO, options, respond).await;
+    reader.raise_verified_height(Height(1_000));
+    for _ in 0..100 {
+        reader.read_feed_page(get_utility_name(0), Height(0).into()).await.unwrap();
+    }
+    assert!(std::collections::BTreeSet::from_iter(asked_nodes.try_iter()).len() >= 4);
+}

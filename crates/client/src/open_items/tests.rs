@@ -3,7 +3,9 @@ use hinterland_types::{Price, Trade};
 
 use super::*;
 use crate::ClientOptions;
+use crate::dispatcher::tests::harness::{create_ledger, finalize_results};
 use crate::mock_node::{connect_to_mock, connect_to_nodes};
+use crate::session::Session;
 
 fn create_item(refused_price: Option<i64>) -> OpenItem {
     let trade = Fixture::default().create_trade("a", 0, 1);
@@ -80,4 +82,33 @@ async fn a_slow_poll_does_not_postpone_the_next_one() {
     let mut watcher = reader.watch_open_items(item.submitter);
     watcher.wait_for_changes().await.unwrap();
     assert!(watcher.next_poll_at <= Instant::now() + MIN_POLL_INTERVAL);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the list does not end")]
+async fn the_list_ends_while_a_counterparty_keeps_replacing() {
+    let (fixture, participant) = (Fixture::default(), create_item(None).submitter);
+    let (chain, ledger) = (fixture.chain.clone(), Mutex::new(create_ledger(&fixture)));
+    let trades =
+        Vec::from_iter((0..1_001).map(|index| fixture.create_trade(&index.to_string(), 0, 1)));
+    let create_body = move |path: &str| {
+        let Some((_, query)) = path.split_once("cursor=") else { return Vec::new() };
+        let mut ledger = ledger.lock().unwrap();
+        let slot = ledger.get_view().block().slot.next();
+        let sign_batch =
+            |trades: &[Trade]| fixture.sign_batch(trades[0].seller, slot, trades.into());
+        let batches = Vec::from_iter(trades.chunks(1_000).map(sign_batch));
+        finalize_results(
+            &fixture,
+            &mut ledger,
+            (slot, 0, 0),
+            &batches,
+            (participant, Session::new().id, false),
+        );
+        let cursor = query.split('&').next().unwrap().parse().unwrap();
+        serde_json::to_vec(&ledger.get_view().list_open_items(participant, cursor)).unwrap()
+    };
+    let reader = connect_to_mock(chain, Duration::ZERO, create_body).await;
+    let items = timeout(Duration::from_secs(2), reader.list_open_items(participant)).await;
+    assert_eq!(items.ok().and_then(Result::ok).expect("the list does not end").len(), 1_001);
 }

@@ -8,11 +8,11 @@ use futures_util::stream::FuturesUnordered;
 use hinterland_types::{NodeId, Role};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{ChainReader, convert_answer};
 use crate::ReadError;
-use crate::failover::{HEDGE_DELAY, REQUEST_TIMEOUT};
+use crate::failover::{HEDGE_DELAY, REQUEST_TIMEOUT, TIME_PER_BYTE};
 use crate::transport::{NodeError, Payload};
 
 /// The silence after which a node's status is requested.
@@ -27,6 +27,8 @@ pub struct Download {
     path: String,
     body: Incoming,
     silence_timeout: Duration,
+    /// The remaining wait. Each byte restores `TIME_PER_BYTE` of it, up to `silence_timeout`.
+    time_left: Duration,
 }
 
 impl Download {
@@ -34,9 +36,14 @@ impl Download {
     pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, ReadError> {
         let frame =
             async { self.body.frame().await.transpose().map_err(NodeError::from_transport) };
-        let frame = self.reader.wait_while_responsive(self.node, self.silence_timeout, frame).await;
+        let started_at = Instant::now();
+        let frame = self.reader.wait_while_responsive(self.node, self.time_left, frame).await;
         let frame = convert_answer(&self.path, (self.node, frame))?;
-        Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
+        let chunk = frame.map(|frame| frame.into_data().unwrap_or_default());
+        let restored = TIME_PER_BYTE * chunk.as_ref().map_or(0, Bytes::len) as u32;
+        let time_left = (self.time_left + restored).saturating_sub(started_at.elapsed());
+        self.time_left = time_left.min(self.silence_timeout);
+        Ok(chunk)
     }
 }
 
@@ -63,6 +70,7 @@ impl ChainReader {
 
     /// Requests `path` from one of [`ChainReader::list_history_nodes`]. A silent download fails
     /// after `silence_timeout`, or as soon as the node does not answer a status request either.
+    /// So does one that falls `silence_timeout` behind a rate of 8 kB/s.
     pub async fn start_download(
         &self,
         node: NodeId,
@@ -73,7 +81,14 @@ impl ChainReader {
         let request = self.transport().send_request(node, path, token.as_ref(), Payload::None);
         let body = self.wait_while_responsive(node, silence_timeout, request).await;
         let body = convert_answer(path, (node, body))?;
-        Ok(Download { reader: self.clone(), node, path: path.to_owned(), body, silence_timeout })
+        Ok(Download {
+            reader: self.clone(),
+            node,
+            path: path.to_owned(),
+            body,
+            silence_timeout,
+            time_left: silence_timeout,
+        })
     }
 
     async fn wait_while_responsive<T>(
@@ -95,6 +110,41 @@ impl ChainReader {
             biased;
             result = operation => result,
             _ = timeout(silence_timeout, wait_until_unresponsive) => Err(NodeError::Timeout),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hinterland_types::testing::Fixture;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::{ClientOptions, Credentials};
+
+    #[tokio::test]
+    async fn a_download_that_trickles_times_out() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (chain, node) = (Fixture::default().chain, NodeId::new(Role::Producer, 0));
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let endpoints = chain.iter_node_ids(node.role).map(|node| (node, url.clone())).collect();
+        tokio::spawn(async move {
+            let (mut socket, _) = listener.accept().await?;
+            socket.read_buf(&mut Vec::with_capacity(4_096)).await?;
+            socket.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
+            for _ in 0..500 {
+                socket.write_all(b"x").await?;
+                sleep(Duration::from_millis(20)).await;
+            }
+            socket.shutdown().await
+        });
+        let options = ClientOptions { endpoints, ..Default::default() };
+        let reader = ChainReader::new(chain, Credentials::Anonymous, &options);
+        let mut download =
+            reader.unwrap().start_download(node, "/", Duration::from_secs(3)).await.unwrap();
+        while let Ok(chunk) = download.read_chunk().await {
+            assert!(chunk.is_some(), "the node has held the download until its end");
         }
     }
 }

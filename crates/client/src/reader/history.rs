@@ -5,11 +5,13 @@ use std::sync::atomic::Ordering;
 use borsh::BorshDeserialize;
 use hinterland_api_types::{FeedCursor, FeedPage, FeedPageBlock, MAX_PAGE_BLOCKS};
 use hinterland_types::{
-    BlockId, Confirmation, Height, Name, NodeId, ProofError, ProvenResult, Transaction,
+    BlockId, Confirmation, Height, Name, NodeId, ProofError, ProvenResult, Role, Transaction,
 };
 use hyper::body::Incoming;
+use tokio::time::{sleep, timeout};
 
 use super::{ChainReader, convert_answer};
+use crate::failover::HEDGE_DELAY;
 use crate::limits::{BASE_PAGE_BYTES, get_max_page_bytes};
 use crate::transport::{NodeError, Payload, append_body};
 use crate::{FeedError, ReadError};
@@ -48,7 +50,7 @@ impl ChainReader {
     }
 
     /// Returns the blocks at consecutive heights after `cursor`, or none if the node that answers
-    /// has no such block yet. The next call then asks another node.
+    /// has no such block yet. The next call then asks a random node.
     pub async fn read_feed_page(
         &self,
         participant: Name,
@@ -74,9 +76,27 @@ impl ChainReader {
             None if cursor.block_id.is_some() && cursor.height > self.get_verified_height() => {
                 self.verify_cursor(cursor).await?;
             }
-            None => _ = self.0.preferred_index.fetch_add(1, Ordering::Relaxed),
+            None => {}
+        }
+        // A node that stayed preferred could limit the rate with short pages.
+        if blocks.last().is_none_or(|last| last.height < min_height) {
+            self.0.preferred_index.store(rand::random::<u16>().into(), Ordering::Relaxed);
         }
         Ok(blocks)
+    }
+
+    /// Waits until the validator that the next read asks has `height`, for at most two block intervals.
+    pub async fn wait_for_height(&self, height: Height) {
+        let nodes = self.transport().list_nodes(&[Role::Validator], self.get_preferred_index());
+        let path = format!("/v1/blocks/{height}?min_height={height}");
+        let block_interval = self.chain().parameters().block_interval();
+        let wait = async {
+            let response = self.transport().get_json(*nodes.first()?, &path, None).await.ok()?;
+            self.verify_block(&response, height).ok()
+        };
+        if let Ok(None) = timeout(2 * block_interval, wait).await {
+            sleep(HEDGE_DELAY).await;
+        }
     }
 
     async fn read_unless_restored<T>(
