@@ -33,6 +33,14 @@ pub fn start_devnet(extra_arguments: &str) -> (Workspace, Value) {
     workspace.run_command(&format!("devnet start --dir net {}", names.join(" ")), 0);
     workspace.submit_as_agent("old", &[("old", "50")], 0);
     let receipt = workspace.read_json(&workspace.list_files("old")[0]);
+    // A node that got the block only after a restart would keep it in its cache of blocks.
+    for name in &names {
+        wait_for_value("the block of the trade", || {
+            workspace
+                .get_status(name)
+                .filter(|status| Some(status.finalized_height.0) >= receipt["height"].as_u64())
+        });
+    }
     (workspace, receipt)
 }
 
