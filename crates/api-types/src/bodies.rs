@@ -2,8 +2,8 @@
 
 use hinterland_types::{
     Account, AccountProof, Amount, Batch, BatchContent, BatchId, BlockHeader, BlockId, ChainId,
-    Directory, DirectoryProof, DirectoryState, FinalityProof, Genesis, Hash, Height, Intent, Name,
-    NodeId, NodeStatus, Outcome, Position, ProofError, Receipt, SettingsProof, Signature,
+    Directory, DirectoryProof, DirectoryState, Epoch, FinalityProof, Genesis, Hash, Height, Intent,
+    Name, NodeId, NodeStatus, Outcome, Position, ProofError, Receipt, SettingsProof, Signature,
     SignedHeader, SignedProposal, Slot, Timestamp, Trade, TradeId, TransactionId,
     TransactionResult, Vote,
 };
@@ -28,6 +28,8 @@ pub struct StatusResponse {
     /// The setting at `height`. It tells a client when to read the directory again. It is 0 for an older node.
     #[serde(default)]
     pub network_delay_ms: u64,
+    /// The latest epoch that the node knows. It is absent for an older node.
+    pub epoch: Option<Epoch>,
     #[serde(flatten)]
     pub status: NodeStatus,
 }

@@ -36,6 +36,7 @@ pub async fn get_status(State(state): SharedState, query: QueryParameters) -> Js
         chain_id,
         time_ms: state.node.read_time(),
         missing_block_count,
+        epoch: Some(state.epochs.get_chain().epoch()),
         network_delay_ms: state.blocks.get_directory().settings().network_delay_ms,
         status,
     })

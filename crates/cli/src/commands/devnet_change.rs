@@ -1,14 +1,12 @@
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::Result;
 use hinterland_client::{ChainReader, ClientOptions, Credentials};
 use hinterland_devnet::Devnet;
 use hinterland_types::{AdminAction, NodeChange, NodeId};
 
+use super::status::fetch_latest_epoch;
 use super::transaction::apply_on_devnet;
-
-const EPOCH_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -41,7 +39,7 @@ pub fn run(Args { dir, additions, removals, rekeyings }: Args) -> Result<()> {
     let chain = devnet.chain();
     let reader =
         ChainReader::new(chain.clone(), Credentials::Anonymous, &ClientOptions::default())?;
-    tokio::runtime::Runtime::new()?.block_on(reader.refresh_epochs(EPOCH_QUERY_TIMEOUT));
+    tokio::runtime::Runtime::new()?.block_on(fetch_latest_epoch(&reader));
     let change = NodeChange { epoch: reader.chain().epoch(), removals, updates };
     apply_on_devnet(&devnet, AdminAction::ChangeNodes(change))
 }

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
 use hinterland_api_types::{Problem, ProblemKind};
 use hinterland_client::{ChainReader, Credentials};
-use hinterland_types::{Chain, NodeId, NodeState, NodeStatus, Role};
+use hinterland_types::{Chain, Epoch, NodeId, NodeState, NodeStatus, Role};
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
@@ -50,6 +50,8 @@ struct Row {
     lag: Option<u64>,
     /// The number of older final blocks that the node has yet to fetch or repair.
     missing_block_count: Option<u64>,
+    /// The latest epoch that the node knows.
+    epoch: Option<Epoch>,
     /// Why there is no `status`.
     error: Option<String>,
 }
@@ -57,6 +59,12 @@ struct Row {
 impl Row {
     /// Returns what is wrong with the node, as the predicate of a sentence about several nodes.
     fn find_failure(&self, chain: &Chain, max_lag: u64) -> Option<String> {
+        if self.epoch > Some(chain.epoch()) {
+            return Some(format!(
+                "know an epoch after {}, whose proof has not arrived",
+                chain.epoch()
+            ));
+        }
         let is_current = self.lag.is_some_and(|lag| lag <= max_lag);
         let active = self.status.as_ref().filter(|status| status.state == NodeState::Active);
         let Some(status) = active.filter(|_| is_current) else {
@@ -101,8 +109,7 @@ pub fn run(args: Args) -> Result<()> {
 /// Returns the first report that has no failure or ends after `deadline`.
 async fn poll_nodes(reader: &ChainReader, max_lag: u64, deadline: Instant) -> Report {
     loop {
-        reader.refresh_epochs(REQUEST_TIMEOUT).await;
-        let chain = reader.chain();
+        let chain = fetch_latest_epoch(reader).await;
         let rows = fetch_rows(reader, &chain).await;
         let mut failures = describe_failures(&chain, &rows, max_lag);
         let is_last_poll = Instant::now() >= deadline;
@@ -125,6 +132,17 @@ async fn poll_nodes(reader: &ChainReader, max_lag: u64, deadline: Instant) -> Re
     }
 }
 
+/// Refreshes the epochs for as long as proofs arrive, and returns the chain in the latest one.
+pub(super) async fn fetch_latest_epoch(reader: &ChainReader) -> Arc<Chain> {
+    loop {
+        let (epoch, start) = (reader.chain().epoch(), Instant::now());
+        reader.refresh_epochs(REQUEST_TIMEOUT).await;
+        if reader.chain().epoch() == epoch || start.elapsed() < REQUEST_TIMEOUT {
+            return reader.chain();
+        }
+    }
+}
+
 fn describe_failures(chain: &Chain, rows: &[Row], max_lag: u64) -> Vec<String> {
     let mut node_counts = BTreeMap::<String, usize>::new();
     for failure in rows.iter().filter_map(|row| row.find_failure(chain, max_lag)) {
@@ -142,9 +160,10 @@ async fn fetch_statuses(reader: &ChainReader, nodes: impl Iterator<Item = NodeId
             Err(_) => Err(format!("no answer within {REQUEST_TIMEOUT:?}")),
         };
         let error = result.as_ref().err().cloned();
+        let epoch = result.as_ref().ok().and_then(|response| response.epoch);
         let (status, missing_block_count) =
             result.ok().map(|response| (response.status, response.missing_block_count)).unzip();
-        Row { node, status, lag: None, missing_block_count, error }
+        Row { node, status, lag: None, missing_block_count, epoch, error }
     };
     stream::iter(nodes).map(fetch_row).buffer_unordered(MAX_CONCURRENT_REQUESTS).collect().await
 }

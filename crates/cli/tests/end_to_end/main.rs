@@ -25,6 +25,7 @@ mod receipt_bundle;
 mod security;
 mod separate_hosts;
 mod settings;
+mod status;
 mod submit;
 mod transactions;
 mod upgrade;
