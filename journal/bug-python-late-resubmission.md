@@ -2,8 +2,8 @@
 
 A tester (a model) resubmitted settled trades over 1 h after their gate. The ledger had dropped the results, and the client passed its refusal on.
 
-The client now looks such a trade up, and reports `outside_window` only if every archive denies it. Without archives, or if the identity was reused, it searches its own proven feed backward over the delivery horizon. A delivery over a day before the genesis needs no search. `find_trade` too now needs every archive for `unknown`.
+The client now looks such a trade up, and reports `outside_window` only if every archive denies it. Without archives, or if the identity was reused, it searches its own proven feed backward over the delivery horizon. A delivery over a day before the genesis needs no search. `find_trade` too now needs every archive, for `unknown` and for an old receipt, which may not be the latest.
 
-The trade stays `unknown` until the search ends. On an old chain without archives that is up to 1.2 million blocks, and so many calls of `wait_until_resolved`.
+With two archives, on one core with all nodes, 506 such trades took 8 to 16 s. The trade stays `unknown` until the search ends. On an old chain without archives that is up to 1.2 million blocks, and so many calls of `wait_until_resolved`.
 
 Tests: `test_resubmission_after_the_retention_gets_the_result_of_the_archives`, `test_resubmission_after_the_retention_finds_the_results_in_the_feed` and `test_trade_is_not_unknown_while_an_archive_does_not_answer`.

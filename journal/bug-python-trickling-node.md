@@ -6,6 +6,10 @@ Only the body counts as progress now, 4 KiB at a time, and framing has its own l
 
 Extending the deadline for any progress would have let one node hold a call. It is extended only by such a cancellation, which takes two nodes at similar rates. Two colluding nodes can therefore delay the error of a read that no honest node can answer, by the response's limit at 16 KiB/s.
 
+The first version still doubled the requests whenever all downloads paused for 250 ms, which on a lossy link kept up to ten of them competing. It no longer does during a long body.
+
 Uploads had a fixed timeout of 1 s. Their timeout and concurrency now follow an estimate of the uplink.
+
+With `tc` on loopback and 30,000 trades, one run each: the feed took 25 s at 4 Mbit/s, a resubmission 24 s at 10 Mbit/s, and a submission 53 s over an uplink of 0.5 Mbit/s.
 
 Tests: `test_endless_response_of_the_preferred_validator_does_not_hold_a_read`, `test_response_that_takes_longer_than_the_read_timeout_arrives_over_a_slow_link` and `test_full_batches_leave_over_a_slow_uplink`.

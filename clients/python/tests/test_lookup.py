@@ -73,7 +73,6 @@ def test_one_faulty_validator_does_not_change_a_lookup(honest, archive):
         (["older", "old"], "old"),
         (["old", "older"], "old"),
         (["unknown", "old"], "old"),
-        (["syncing", "old"], "old"),
         (["unknown", "unknown"], "unknown"),
         ([], "unknown"),
     ],
@@ -82,7 +81,7 @@ def test_lookup_returns_the_latest_result_of_all_archives(archives, expected):
     assert find_trade(["unknown"] * 4, archives) == REPLIES[expected]
 
 
-@pytest.mark.parametrize("archives", [["syncing"], ["syncing", "unknown"]])
+@pytest.mark.parametrize("archives", [["syncing"], ["syncing", "unknown"], ["syncing", "older"]])
 def test_trade_is_not_unknown_while_an_archive_does_not_answer(archives):
     with pytest.raises(UnavailableError, match="archive-0"):
         find_trade(["unknown"] * 4, archives, read_timeout_s=1)

@@ -111,6 +111,18 @@ def test_refusals_are_reported_although_the_open_items_are_too_long_to_read():
         assert apply_block(submission, reader, leaves, ["own"]) == ["suspended"] * len(trades)
 
 
+def test_slow_releases_of_quota_do_not_resend_the_backlog():
+    trades = [dataclasses.replace(TRADE, trade_id=str(index)) for index in range(1000)]
+    chain = Chain(GENESIS | {"parameters": GENESIS["parameters"] | {"block_interval_ms": 500}})
+    submission, reader, router = start_submission(trades, chain=chain)
+    leaves = [ResultLeaf(index, b"", TRADE.buyer, "quota_exceeded", trade) for index, trade in enumerate(trades[100:])]
+    apply_block(submission, reader, leaves, ["own"])
+    for trade in trades[:21]:
+        outcomes = apply_block(submission, reader, results=[Mock(trade=trade, outcome="settled")])
+    assert outcomes == ["settled"] * 21 + ["pending"] * 79 + ["quota_exceeded"] * 900
+    assert router.send_batches.call_count == 1
+
+
 def test_refused_trade_that_settles_before_its_lookup_is_settled():
     submission, reader, _ = start_submission([TRADE])
     reader.synchronize_height.return_value = 12

@@ -50,6 +50,16 @@ def test_correction_does_not_execute_the_earlier_terms(create_client, proxy, mon
     assert (first.outcome, second.outcome) == ("superseded", "settled")
 
 
+def test_only_a_correction_supersedes_an_unsent_trade(create_client):
+    client = create_client("utility-000")
+    unchanged, kept = create_trade(), create_trade()
+    earlier = client.submit([unchanged, kept], timeout_s=0)
+    assert list_outcomes(client.submit([unchanged], replace=True)) == ["pending"]
+    assert list_outcomes(client.submit([replace(kept, duration_min=30)])) == ["mismatch"]
+    create_client("utility-001").submit([unchanged, kept])
+    assert [item.outcome for item in earlier.wait_until_resolved()] == ["settled", "settled"]
+
+
 def test_unavailable_original_result_leaves_only_its_own_trade_unknown(create_client, proxy):
     old, new = create_trade(), create_trade()
     create_client("exchange").submit([old])

@@ -109,7 +109,8 @@ class Client:
 
         # A submission needs no current state, and keeps retrying in a stall.
         deadline = self._create_deadline()
-        self._reader.refresh_height(deadline)
+        # The ledger orders replacements by `expiry_slot`, which must therefore count from the latest block.
+        self._reader.refresh_height(deadline, is_forced=intent is Intent.REPLACE)
         header, distinct_trades = self._reader.check_directory(self._signer.name, check_trades, deadline)
         self._wait_for_earlier_terms(distinct_trades, intent, header["slot"], timeout_s)
         submission = Submission(self._chain, self._signer, self._reader, self._router, header, trade_list, intent)
@@ -250,9 +251,14 @@ class Client:
         corrections = []
         for submission in self._unexecuted_submissions:
             earlier = (old for old in submission.list_unexecuted_trades() if old.identity in trades)
-            identities = {old.identity for old in earlier if (old, submission.intent) != (trades[old.identity], intent)}
-            # A plain confirmation undoes neither a replacement nor a withdrawal, so those are completed.
-            if intent is not Intent.CONFIRM or submission.intent is Intent.CONFIRM:
+            # A replacement with the same terms commutes with their confirmation.
+            has_same_effect = submission.intent is intent or (submission.intent, intent) == (
+                Intent.CONFIRM,
+                Intent.REPLACE,
+            )
+            identities = {old.identity for old in earlier if old != trades[old.identity] or not has_same_effect}
+            # A plain confirmation undoes no earlier call, so that one is completed.
+            if intent is not Intent.CONFIRM:
                 submission.supersede_trades(identities)
             corrections.append((submission, identities))
         for submission, identities in corrections:

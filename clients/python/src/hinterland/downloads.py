@@ -14,7 +14,7 @@ _MAX_PROBE_INTERVAL_S = 8.0
 _MIN_SAMPLE_S = 0.5
 # By which factor a download must be faster than one that is ahead of it, to continue.
 _MIN_SPEEDUP = 2
-_MAX_EXTENSION_S = 20
+_MAX_EXTENSION_S = 30
 # The average rate of the leading download below which the deadline is not extended.
 _MIN_LINK_BYTES_PER_S = 16 << 10
 

@@ -25,6 +25,7 @@ _SINGLE_ATTEMPT_TIMEOUT_S = 60
 _VERIFICATION_TIMEOUT_S = 60
 _HEDGE_DELAY_S = 0.25
 _RETRY_DELAY_S = 0.1
+_LONG_BODY_BYTES = 16 << 10
 # The number of failures that each start one further request. Later ones start two.
 _SEQUENTIAL_FAILURE_COUNT = 2
 
@@ -136,7 +137,9 @@ def query_nodes(
         while running and (now := time.monotonic()) < deadline:
             hedge_at = max(exchange.blocked_since or now for exchange in running.values()) + hedge_delay_s
             if hedge_at <= now:
-                start_requests(len(running))
+                # On a saturated link a download often pauses, and each further one would slow it down.
+                if not any(item.is_downloading and item.byte_count > _LONG_BODY_BYTES for item in running.values()):
+                    start_requests(len(running))
                 hedge_delay_s = _HEDGE_DELAY_S
                 hedge_at = now + _HEDGE_DELAY_S
             if hedging.initial_count == 1:

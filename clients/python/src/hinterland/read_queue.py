@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from hinterland.errors import UnavailableError
 
-_MIN_TIMEOUT_S = 2.0
+_MIN_TIMEOUT_S = 4.0
 _MAX_TIMEOUT_S = 32.0
 # After how long the feed is read again.
 _RUN_DURATION_S = 2

@@ -102,10 +102,10 @@ class Reader:
         self._has_unproven_answer = False
         return height
 
-    def refresh_height(self, deadline: float) -> None:
+    def refresh_height(self, deadline: float, *, is_forced: bool = False) -> None:
         """Synchronizes the height if that is possible in half of the remaining time, unless it is recent."""
         is_recent = abs(self._transport.get_time_s() - self._header_time_s) <= _MAX_BLOCK_AGE_S
-        if self._has_unproven_answer or not is_recent:
+        if is_forced or self._has_unproven_answer or not is_recent:
             with suppress(UnavailableError):
                 self.synchronize_height((time.monotonic() + deadline) / 2, is_repeated=False)
 
@@ -132,8 +132,8 @@ class Reader:
         """Waits for `height`, and returns its block."""
         return self._call_nodes(lambda node: self._fetch_block(node, height), deadline)
 
-    def find_trade(self, identity: Identity, deadline: float) -> TradeStatus:
-        """Returns the latest trade with `identity`.
+    def find_trade(self, identity: Identity, deadline: float, terms: Trade | None = None) -> TradeStatus:
+        """Returns the latest trade with `identity`. An archive's result of `terms` needs no other archive's answer.
 
         A receipt proves a result, but not that it is the latest: an identity can be reused once the ledger no longer
         retains its result. Any answer but a retained result needs f + 1 validators.
@@ -146,22 +146,14 @@ class Reader:
         def request_archive(node: str) -> None:
             if result := self._read_trade(node, identity).result:
                 old_results[node] = result
+                if result.trade == terms:
+                    return
             answered_archives.add(node)
             if missing_archives := set(self._chain.node_sets[-1].list_names("archive")) - answered_archives:
                 raise UnconfirmedError(f"{sorted(missing_archives)} may have a later result")
 
-        needs_archives = not self._includes_honest_validator(old_results.copy())
-        while needs_archives and (archives := self._archives.list_nodes()):
-            hedging = Hedging(initial_count=len(archives), is_repeated=False)
-            try:
-                self._call_nodes(request_archive, deadline, hedging, self._archives)
-                break
-            except UnavailableError:
-                # An archive's receipt suffices while the others are down, but its denial does not.
-                if answered_archives.intersection(old_results.copy()):
-                    break
-                if time.monotonic() >= deadline:
-                    raise
+        if not self._includes_honest_validator(old_results.copy()) and (archives := self._archives.list_nodes()):
+            self._call_nodes(request_archive, deadline, Hedging(initial_count=len(archives)), self._archives)
         latest = max(old_results.copy().values(), key=lambda result: result.height, default=None)
         return TradeStatus(latest.outcome, result=latest) if latest else TradeStatus("unknown")
 

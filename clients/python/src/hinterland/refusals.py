@@ -97,7 +97,7 @@ class RefusalChecker:
 
     def _find_original(self, trade: Trade, scan: "_FeedScan", deadline: float) -> None:
         has_archives = self._has_archives()
-        status = self.reader.find_trade(trade.identity, deadline)
+        status = self.reader.find_trade(trade.identity, deadline, trade)
         if status.result and status.result.trade == trade:
             if status.result.outcome == "withdrawn" and status.result.submitter != self.signer_name:
                 self.resolve_outcome(trade, "conflict")

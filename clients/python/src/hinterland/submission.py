@@ -31,8 +31,10 @@ _OPEN_ITEMS_TIMEOUT_S = 5
 _MIN_FEED_TIMEOUT_S = 5.0
 _MAX_FEED_TIMEOUT_S = 60.0
 _RESTORE_CHECK_TIMEOUT_S = 0.5
-# For how long after its start or a final result a submission expects the counterparties to release quota.
+# How long trades that got `quota_exceeded` wait for the counterparties to release quota.
 _QUOTA_TIMEOUT_S = 10
+# This exceeds 1, because a trade that matches a counterparty's confirmation needs no quota.
+_RETRIES_PER_RELEASE = 20
 # The refusals that a pending or final trade can get too.
 _INCONCLUSIVE_REFUSALS = ("suspended", "outside_limits", "outside_window")
 
@@ -106,11 +108,11 @@ class Submission:
         )
         # The trades that were confirmed again after a `mismatch` that may have been for another submission.
         self._repeated_mismatches: set[Identity] = set()
-        # The trades that got `quota_exceeded`, and whether others have become final since those were queued.
+        # The trades that got `quota_exceeded`, and how many others have become final since the last retry.
         self._over_quota: list[Trade] = []
-        self._has_released_quota = False
-        # The Unix time until which they wait for a further release.
-        self._quota_deadline_s = chain.get_slot_time_s(header["slot"]) + _QUOTA_TIMEOUT_S
+        self._release_count = 0
+        # The Unix time until which they wait for further releases.
+        self._quota_deadline_s: float | None = None
         self._feed_timeout_s = _MIN_FEED_TIMEOUT_S
         self._queue_trades(list(self._unresolved.values()))
 
@@ -270,8 +272,7 @@ class Submission:
             was_pending = identity in self._resolutions
             has_executed = identity in executed_trades and result.outcome != "expired"
             if was_pending or has_executed or self._unresolved.get(identity) == result.trade:
-                self._has_released_quota = True
-                self._quota_deadline_s = self._chain.get_slot_time_s(self._header["slot"]) + _QUOTA_TIMEOUT_S
+                self._release_count += identity in self._unresolved
                 self._resolve_final(result)
         leaves = [leaf for leaf in block.leaves if not self._is_for_other_intent(leaf)]
         ambiguous = self._find_ambiguous(leaves, executed_trades, is_foreign != sorted(is_foreign))
@@ -360,17 +361,21 @@ class Submission:
             self._retry_over_quota()
 
     def _retry_over_quota(self) -> None:
-        """Confirms the trades that got `quota_exceeded` again, for as long as the other trades keep becoming final."""
-        has_pending = len(self._unresolved) > len(self._over_quota)
-        if self._has_released_quota:
-            self._queue_trades(self._over_quota)
-        elif has_pending and self._chain.get_slot_time_s(self._header["slot"]) < self._quota_deadline_s:
-            return
-        else:
-            for trade in self._over_quota:
-                self._resolve_outcome(trade, "quota_exceeded")
-        self._over_quota = []
-        self._has_released_quota = False
+        """Confirms trades that got `quota_exceeded` again, in proportion to the other trades that have become final."""
+        time_s = self._chain.get_slot_time_s(self._header["slot"])
+        self._quota_deadline_s = self._quota_deadline_s or time_s + _QUOTA_TIMEOUT_S
+        pending_count = len(self._unresolved) - len(self._over_quota)
+        retry_count = _RETRIES_PER_RELEASE * self._release_count
+        if retry_count >= len(self._over_quota) or self._release_count > pending_count:
+            identities = {trade.identity for trade in self._over_quota}
+            trades = [trade for identity, trade in self._unresolved.items() if identity in identities]
+            self._queue_trades(trades[:retry_count])
+            self._over_quota = trades[retry_count:]
+            self._release_count = 0
+            self._quota_deadline_s = None
+        elif not pending_count or time_s >= self._quota_deadline_s:
+            while self._over_quota:
+                self._resolve_outcome(self._over_quota.pop(), "quota_exceeded")
 
     def _resolve_duplicates(self, height: int, trades: dict[int, Trade], deadline: float) -> None:
         """`trades` maps the `leaf_index` of each original result to its trade."""
