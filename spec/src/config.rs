@@ -28,7 +28,7 @@ pub struct Config {
     /// How many honest votes may exist at one time that are not yet part of a certificate.
     #[arg(long, default_value_t = 1)]
     pub max_open_votes: u8,
-    /// Models changes of the validator set, in place of data loss, open votes and invalid blocks.
+    /// Models changes of the validator set, in place of recovery, open votes and invalid blocks.
     #[arg(long = "epochs")]
     pub has_epochs: bool,
     /// A defect to inject, for which the check should find a counterexample.
@@ -66,6 +66,8 @@ pub enum Mutation {
     SkipEpochEndCheck,
     /// Epochs: a set is active once its block is certified, before that is final.
     ActivateOnCertificate,
+    /// Epochs: a validator that loses its data forgets that its epoch has ended.
+    SkipEpochFloor,
     /// Recovery: a validator votes without collecting statuses.
     SkipRecovery,
     /// Recovery: n − f − 2 statuses suffice.

@@ -15,6 +15,8 @@ struct Epoch {
     start_block: Block,
     /// One per honest validator.
     records: Vec<SafetyRecord>,
+    /// Whether the validators have been restored since the epoch ended.
+    is_restored: bool,
     /// Sorted. The first is the synthetic certificate of `start_block`.
     certificates: Vec<Certificate>,
 }
@@ -33,6 +35,14 @@ pub struct Certification {
     start_block: Block,
     voters: ValidatorSet,
     proposal: Proposal,
+}
+
+#[derive(Debug, Display, Clone, Copy)]
+pub enum EpochStep {
+    Certify(Certification),
+    /// They are within the fault bound of a later, larger set that they also belong to.
+    #[display("the validators of the set of {_0}, whose epoch has ended, lose their data")]
+    Restore(Block),
 }
 
 fn ends_epoch(block: Block) -> bool {
@@ -63,13 +73,14 @@ impl EpochState {
             let honest_count = config.validator_count - config.byzantine_count;
             let records = vec![SafetyRecord::default(); honest_count.into()];
             let certificates = vec![Certificate { view: View::default(), block: start_block }];
-            self.epochs.insert(index, Epoch { start_block, records, certificates });
+            self.epochs
+                .insert(index, Epoch { start_block, records, is_restored: false, certificates });
         }
     }
 }
 
 impl Model for EpochState {
-    type Step = Certification;
+    type Step = EpochStep;
 
     fn new(config: &Config) -> Self {
         let mut state = Self { epochs: Vec::new(), final_block: Block::GENESIS, violation: None };
@@ -77,25 +88,42 @@ impl Model for EpochState {
         state
     }
 
-    fn list_steps(&self, config: &Config) -> Vec<Certification> {
+    fn list_steps(&self, config: &Config) -> Vec<EpochStep> {
         let voter_count = config.quorum_threshold().saturating_sub(config.byzantine_count);
         let mut steps = Vec::new();
         for epoch @ &Epoch { start_block, .. } in &self.epochs {
+            // The epoch floor keeps a restored validator out of an epoch whose end it has seen.
+            if epoch.is_restored && !config.has_mutation(Mutation::SkipEpochFloor) {
+                continue;
+            }
+            let is_later = |other: &Epoch| {
+                other.start_block != start_block && other.start_block.extends(start_block)
+            };
+            if config.max_losses > 0 && !epoch.is_restored && self.epochs.iter().any(is_later) {
+                steps.push(EpochStep::Restore(start_block));
+            }
             for proposal in epoch.list_proposals(config) {
                 let may_vote =
                     epoch.records.iter().map(|&record| config.may_vote(record, proposal));
                 let subsets = ValidatorSet::from_flags(may_vote).iter_subsets();
                 let quorums = subsets.filter(|voters| voters.count_members() == voter_count);
-                steps.extend(quorums.map(|voters| Certification { start_block, voters, proposal }));
+                steps.extend(quorums.map(|voters| {
+                    EpochStep::Certify(Certification { start_block, voters, proposal })
+                }));
             }
         }
         steps
     }
 
-    fn apply_step(&mut self, config: &Config, step: Certification) {
-        let Certification { start_block, voters, proposal } = step;
+    fn apply_step(&mut self, config: &Config, step: EpochStep) {
+        let (EpochStep::Certify(Certification { start_block, .. })
+        | EpochStep::Restore(start_block)) = step;
         let epoch = self.epochs.iter_mut().find(|epoch| epoch.start_block == start_block);
-        let Epoch { records, certificates, .. } = epoch.expect("the set is active");
+        let Epoch { records, is_restored, certificates, .. } = epoch.expect("the set is active");
+        let EpochStep::Certify(Certification { voters, proposal, .. }) = step else {
+            *is_restored = true;
+            return records.fill(SafetyRecord::default());
+        };
         voters.iter_indexes().for_each(|index| config.record_vote(&mut records[index], proposal));
         let certificate = Certificate { view: proposal.view, block: proposal.block };
         if let Err(index) = certificates.binary_search(&certificate) {

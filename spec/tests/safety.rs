@@ -112,3 +112,10 @@ fn consecutive_changes_to_disjoint_sets_are_safe() {
 fn forks_without_rule_6_or_if_a_set_is_active_before_its_block_is_final() {
     assert_fork_for_each(EPOCH_BOUNDS, &["skip-epoch-end-check", "activate-on-certificate"]);
 }
+
+#[test]
+fn restoring_the_validators_of_an_ended_epoch_forks_only_without_the_epoch_floor() {
+    let bounds = "--epochs --byzantine 1 --rounds 3 --max-height 2 --max-losses 1";
+    assert_safe(bounds);
+    assert_fork_for_each(bounds, &["skip-epoch-floor"]);
+}

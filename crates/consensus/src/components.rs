@@ -27,7 +27,7 @@ impl Components {
     pub fn handle_event(&mut self, context: &mut Context, event: Event) {
         let replica = &mut self.replica;
         match event {
-            Event::Tick | Event::KeysLoaded(_) => {}
+            Event::Tick | Event::KeysLoaded(_) | Event::KeysWithheld(_) => {}
             Event::PeerDisconnected(peer) => context.data.handle_disconnection(peer),
             Event::BatchesVerified(report) => context.data.handle_verification(&report),
             Event::EpochProofFetched(proof) => {

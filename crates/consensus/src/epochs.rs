@@ -6,7 +6,8 @@
 
 use std::sync::Arc;
 
-use hinterland_types::{Chain, Epoch, EpochProof, Height, NodeId, NodeKeys};
+use hinterland_dissemination::{DataMessage, Item};
+use hinterland_types::{Chain, Epoch, EpochProof, NodeId, NodeKeys};
 
 use crate::Message;
 use crate::context::{Context, PeerError};
@@ -15,7 +16,7 @@ use crate::context::{Context, PeerError};
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Membership {
     Member,
-    /// The epoch lists the node with keys that it does not hold.
+    /// The epoch lists the node with keys that it does not hold, or may not use.
     Keyless,
     /// Only an earlier epoch lists the node.
     Removed,
@@ -24,21 +25,14 @@ pub(crate) enum Membership {
 }
 
 impl Membership {
-    pub fn new(chain: &Chain, node: NodeId, keys: &NodeKeys) -> Self {
+    pub fn new(chain: &Chain, node: NodeId, keys: Option<&NodeKeys>) -> Self {
         match chain.get_node(node) {
-            Some(member) if keys.matches(&member.keys) => Self::Member,
+            Some(member) if keys.is_some_and(|keys| keys.matches(&member.keys)) => Self::Member,
             Some(_) => Self::Keyless,
-            None if find_removal_height(chain, node).is_some() => Self::Removed,
+            None if chain.find_removal_height(node).is_some() => Self::Removed,
             None => Self::Joining,
         }
     }
-}
-
-/// Returns the height of the latest block that removed `node`.
-fn find_removal_height(chain: &Chain, node: NodeId) -> Option<Height> {
-    let proofs = chain.list_epoch_proofs(chain.epoch());
-    let removal = proofs.iter().rfind(|proof| proof.change.removals.contains(&node))?;
-    Some(removal.finality_proof.header().height)
 }
 
 /// Returns the epoch of the signatures in `message`.
@@ -109,15 +103,41 @@ pub(crate) fn filter_message(
     if epoch > chain.epoch() {
         context.send(sender, Message::EpochRequest(chain.epoch()));
     }
-    // A departing node has no role, but it may hold the only copy of some data.
+    // A former node has no role, but it may hold the only copy of some data.
     let is_data = matches!(
         message,
-        Message::Data(_)
-            | Message::FinalizedBlocks(_)
+        Message::Data(
+            DataMessage::Request(_)
+                | DataMessage::Unavailable(_)
+                | DataMessage::PayloadIndex(_)
+                | DataMessage::Batches(..)
+        ) | Message::FinalizedBlocks(_)
             | Message::Snapshot { .. }
             | Message::SyncProgress(..)
     );
     Ok(epoch == chain.epoch() && (is_data || chain.get_node(sender).is_some()))
+}
+
+/// Returns whether `recipient` may get `message`. A node outside the epoch gets requests, epoch proofs,
+/// and the blocks up to its removal, which it may need before it can serve the last one.
+pub(crate) fn may_receive(chain: &Chain, recipient: NodeId, message: &Message) -> bool {
+    let precedes_removal = |height| Some(height) <= chain.find_removal_height(recipient);
+    match message {
+        _ if chain.get_node(recipient).is_some() => true,
+        Message::EpochProof(_)
+        | Message::EpochRequest(_)
+        | Message::ProgressRequest { .. }
+        | Message::SyncRequest { .. }
+        | Message::SnapshotRequest(_)
+        | Message::Data(DataMessage::Request(_) | DataMessage::Unavailable(_)) => true,
+        Message::Data(DataMessage::PayloadIndex(index)) => {
+            precedes_removal(index.header.header.height)
+        }
+        Message::Data(DataMessage::Batches(Item::Batches((height, _), _), _)) => {
+            precedes_removal(*height)
+        }
+        _ => false,
+    }
 }
 
 /// Makes the node enter the next epoch after this event, if `proof` ends the current one.

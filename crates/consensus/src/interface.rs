@@ -87,6 +87,9 @@ pub enum Event {
     /// The node's keys in the epoch of the latest [`Action::EnterEpoch`], if they differ from those
     /// that it holds. Until then it neither votes nor leads.
     KeysLoaded(Box<NodeKeys>),
+    /// Whether the node must act as if it lacked its keys, because it could forget its epoch. It
+    /// precedes the [`Event::Persisted`] of every vote in that epoch.
+    KeysWithheld(bool),
 }
 
 #[derive(Debug, Clone)]
@@ -139,6 +142,12 @@ pub enum Action {
     /// Makes the epoch proofs of the chain durable before every later write, and connects to the
     /// nodes of its epoch.
     EnterEpoch(Arc<Chain>),
+    /// A verified proof contradicts the node's final block at `height`. The driver stores the epoch
+    /// proofs of `chain`, so that a restart resumes no ended epoch, and exits. No action follows.
+    ReportFork {
+        chain: Arc<Chain>,
+        height: Height,
+    },
     StoreEvidence(Evidence),
     /// Counts a decision that the node has logged.
     CountDecision(Decision),

@@ -10,7 +10,7 @@ use hinterland_types::{
 
 use crate::components::Components;
 use crate::context::Context;
-use crate::epochs::Membership;
+use crate::epochs::{Membership, may_receive};
 use crate::fallback::Fallback;
 use crate::leader::Leader;
 use crate::producer::Producer;
@@ -26,7 +26,10 @@ pub struct Node {
     topology: Arc<Topology>,
     id: NodeId,
     keys: NodeKeys,
+    are_keys_withheld: bool,
     membership: Membership,
+    /// Set by [`Action::ReportFork`].
+    is_halted: bool,
     recovery_nonce: Nonce,
     /// What the next validator starts from. A running validator has the current value.
     voting_state: VotingState,
@@ -66,7 +69,9 @@ impl Node {
             timing: Timing::new(&chain),
             data: Dissemination::new(data_setup, now),
             wake_at: None,
+            are_keys_withheld: false,
             membership: Membership::Joining,
+            is_halted: false,
             regions,
             topology,
             chain,
@@ -96,7 +101,8 @@ impl Node {
             self.voting_state = validator.voter.into_voting_state();
         }
         let member = self.chain.get_node(self.id);
-        self.membership = Membership::new(&self.chain, self.id, &self.keys);
+        let usable_keys = (!self.are_keys_withheld).then_some(&self.keys);
+        self.membership = Membership::new(&self.chain, self.id, usable_keys);
         let keys = (self.membership == Membership::Member).then_some(&self.keys);
         *validator = (keys.and_then(|keys| keys.voting_key.clone()))
             .and_then(|key| Voter::new(&self.chain, key, self.voting_state.clone()))
@@ -195,6 +201,7 @@ impl Protocol for Node {
     fn handle_event(&mut self, now: Time, mut event: Event) -> Output {
         let mut output = Output::default();
         match &event {
+            _ if self.is_halted => return output,
             Event::PeerConnected(peer) => drop(self.connected_peers.insert(*peer)),
             Event::PeerDisconnected(peer) => drop(self.connected_peers.remove(peer)),
             Event::KeysLoaded(keys) => {
@@ -203,6 +210,10 @@ impl Protocol for Node {
                 self.start_roles(now);
                 let task = keys.producer_key.clone().map(Task::SetProducerKey);
                 output.actions.extend(task.map(Action::Execute));
+            }
+            &Event::KeysWithheld(are_withheld) => {
+                self.are_keys_withheld = are_withheld;
+                self.start_roles(now);
             }
             &Event::BatchSubmitted { request_id, .. }
                 if self.membership == Membership::Keyless && self.components.producer.is_some() =>
@@ -213,10 +224,26 @@ impl Protocol for Node {
             }
             _ => {}
         }
-        while let Some(chain) = self.dispatch_event(now, event, &mut output) {
+        loop {
+            let next_chain = self.dispatch_event(now, event, &mut output);
+            let last_block = next_chain.as_ref().map(Chain::start_block);
+            if let Some(height) = self.components.replica.find_fork_height(last_block) {
+                self.is_halted = true;
+                let chain = next_chain.map_or(self.chain.clone(), Arc::new);
+                return Output {
+                    actions: vec![Action::ReportFork { chain, height }],
+                    wake_at: None,
+                };
+            }
+            let Some(chain) = next_chain else { break };
             self.enter_epoch(now, chain, &mut output.actions);
             event = Event::Tick;
         }
+        output.actions.retain_mut(|action| {
+            let Action::Send { recipients, message } = action else { return true };
+            recipients.retain(|&recipient| may_receive(&self.chain, recipient, message));
+            !recipients.is_empty()
+        });
         output
     }
 
@@ -227,6 +254,7 @@ impl Protocol for Node {
             name: self.id,
             role: self.id.role,
             state: match self.membership {
+                _ if self.is_halted => NodeState::Syncing,
                 Membership::Member => replica.get_state(&self.chain, &self.timing, now),
                 Membership::Joining => NodeState::Recovering,
                 // Clients ask a node in this state for the proofs of later epochs.

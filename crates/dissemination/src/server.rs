@@ -50,7 +50,8 @@ impl Server {
             return;
         }
         let find_block = |key: BlockKey| {
-            let recent = self.recent_blocks.iter().find(|block| block.id() == key.1);
+            let recent =
+                self.recent_blocks.iter().find(|block| (block.header().height, block.id()) == key);
             recent.cloned().or_else(|| find_block(key))
         };
         let answer = match &item {

@@ -1,4 +1,4 @@
-//! The one unauthenticated request of the peer listener: the proof that ends an epoch.
+//! An unauthenticated request of the peer listener: the proof that ends an epoch.
 //!
 //! A node that has missed a change may know none of its peers' current keys. A proof is public and
 //! verifies by itself, so the request needs no TLS.
@@ -16,34 +16,42 @@ use crate::socket;
 
 /// The first byte of a request. That of a TLS handshake is 0x16.
 const REQUEST_TAG: u8 = b'E';
-const MAX_RESPONSE_BYTES: u64 = 256 * 1024;
-const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const MAX_PROOF_BYTES: u64 = 256 * 1024;
+
+/// Returns the time for connecting and one exchange.
+pub(crate) fn get_query_timeout(chain: &Chain) -> Duration {
+    Duration::from_secs(3) + 4 * chain.parameters().network_delay()
+}
+
+/// Asks the node at `address` until it supplies no further valid proof. Returns the resulting chain.
+pub async fn fetch_later_epochs(address: &str, mut chain: Chain) -> Chain {
+    while let Ok(Some(proof)) = fetch_epoch_proof(address, &chain).await
+        && proof.change.epoch == chain.epoch()
+        && let Ok(next) = chain.with_epoch(&proof)
+    {
+        chain = next;
+    }
+    chain
+}
 
 /// Asks the node at `address` for the proof that ends the epoch of `chain`. It is not verified.
-pub async fn fetch_epoch_proof(
-    address: &str,
-    chain: &Chain,
-) -> io::Result<Option<Arc<EpochProof>>> {
+async fn fetch_epoch_proof(address: &str, chain: &Chain) -> io::Result<Option<Arc<EpochProof>>> {
     let exchange = async {
         let mut socket = socket::connect_host(address, chain.parameters().network_delay()).await?;
         socket.write_all(&encode(&(REQUEST_TAG, chain.epoch()))).await?;
         let mut response = Vec::new();
-        socket.take(MAX_RESPONSE_BYTES).read_to_end(&mut response).await?;
+        socket.take(MAX_PROOF_BYTES).read_to_end(&mut response).await?;
         borsh::from_slice(&response)
     };
-    timeout(QUERY_TIMEOUT, exchange).await?
+    timeout(get_query_timeout(chain), exchange).await?
 }
 
 /// Answers and returns `true` if `socket` carries a request. Otherwise it consumes nothing.
 pub(crate) async fn answer_query(socket: &mut TcpStream, chain: &Chain) -> io::Result<bool> {
-    let mut tag = [0];
-    if socket.peek(&mut tag).await? == 0 || tag != [REQUEST_TAG] {
+    if !socket::consume_tag(socket, REQUEST_TAG).await? {
         return Ok(false);
     }
-    let mut request = [0; 5];
-    socket.read_exact(&mut request).await?;
-    let (_, epoch): (u8, Epoch) = borsh::from_slice(&request)?;
-    let next = chain.find_epoch(epoch.next());
+    let next = chain.find_epoch(Epoch(socket.read_u32_le().await?).next());
     socket.write_all(&encode(&next.as_ref().and_then(Chain::start_proof))).await?;
     Ok(true)
 }

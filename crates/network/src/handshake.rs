@@ -6,17 +6,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_types::{ChainId, NodeId, PublicKey, Role, Topology, encode};
+use hinterland_types::{ChainId, Epoch, NodeId, PublicKey, Role, Topology, encode};
 use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use crate::epoch_push::PushReceiver;
 use crate::error::ConnectionError;
 use crate::key_query::KeyQueryServer;
 use crate::tls::{Identity, PinnedKeys};
-use crate::{Lane, Lanes, NetworkConfig, epoch_query, socket};
+use crate::{Lane, Lanes, NetworkConfig, PeerScope, epoch_query, socket};
 
 const MIN_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The handshake timeout in one-way network delays: 3.4 s by default. The delay includes the wait for
@@ -71,16 +72,24 @@ pub(crate) struct Endpoint {
 }
 
 impl Endpoint {
-    /// With `keeps_departing`, the nodes that left when the epoch started are peers too.
-    pub fn new(config: NetworkConfig, keeps_departing: bool) -> Self {
+    pub fn new(config: NetworkConfig) -> Self {
         let chain = &*config.chain;
         let own_key = config.network_key.public_key();
         let topology = Topology::new(chain, &config.regions);
-        let previous = chain.start_proof().and_then(|proof| chain.find_epoch(proof.change.epoch));
-        let previous = previous.filter(|_| keeps_departing);
-        let previous_nodes = previous.iter().flat_map(|previous| previous.nodes().iter());
-        let links: BTreeMap<_, _> = (previous_nodes.chain(chain.nodes().iter()))
-            .filter(|&(id, _)| topology.are_peers(config.node, id))
+        let first_epoch = match config.peer_scope {
+            PeerScope::Empty => chain.epoch().next(),
+            PeerScope::Members => chain.epoch(),
+            PeerScope::MembersAndFormerNodes => Epoch(0),
+        };
+        let epochs = Vec::from_iter(chain.iter_epochs().skip(first_epoch.0 as usize));
+        // Any member may need the blocks of a former node.
+        let is_former =
+            |node| chain.get_node(node).is_none() && chain.find_removal_height(node).is_some();
+        let links_to_all = is_former(config.node);
+        // The entry of a later epoch replaces that of an earlier one.
+        let links: BTreeMap<_, _> = (epochs.iter().flat_map(|epoch| epoch.nodes().iter()))
+            .filter(|&(id, _)| id != config.node)
+            .filter(|&(id, _)| links_to_all || is_former(id) || topology.are_peers(config.node, id))
             .map(|(id, node)| {
                 let peer_key = node.keys.network_key;
                 let address = node.address.clone();
@@ -133,14 +142,16 @@ impl Endpoint {
         Ok(self.adopt_stream(stream, peer, lane)?)
     }
 
-    /// Returns `None` if the connection was a request for an epoch proof, or about keys.
+    /// Returns `None` if the connection was about epoch proofs or keys.
     pub async fn accept_lane(
         &self,
         mut socket: TcpStream,
         key_server: &KeyQueryServer,
+        push_receiver: &PushReceiver,
     ) -> Result<Option<Connection>, ConnectionError> {
         self.limit_duration(async {
             if epoch_query::answer_query(&mut socket, &self.config.chain).await?
+                || push_receiver.receive_push(&mut socket, &self.config).await?
                 || key_server.answer_query(&mut socket, &self.config).await?
             {
                 return Ok(None);

@@ -29,7 +29,9 @@ enum Refusal {
     OtherChain,
     #[error("the node there is {0}")]
     OtherNode(NodeId),
-    #[error("neither key_file nor its .next file holds the keys")]
+    #[error(
+        "neither key_file nor its .next file holds the keys, or epoch_floor_file is not writable"
+    )]
     MissingKeys,
 }
 
@@ -61,11 +63,9 @@ impl KeyQueryServer {
         socket: &mut TcpStream,
         config: &NetworkConfig,
     ) -> io::Result<bool> {
-        let mut tag = [0];
-        if socket.peek(&mut tag).await? == 0 || tag != [REQUEST_TAG] {
+        if !socket::consume_tag(socket, REQUEST_TAG).await? {
             return Ok(false);
         }
-        socket.read_u8().await?;
         let mut request = vec![0; MAX_REQUEST_BYTES.min(socket.read_u32_le().await? as usize)];
         socket.read_exact(&mut request).await?;
         let (chain_id, node, keys): (ChainId, NodeId, NodePublicKeys) =

@@ -5,6 +5,7 @@
 //! loss while the session lasts. Any failure ends the whole session, so that the [`Handler`] learns
 //! of every loss there.
 
+mod epoch_push;
 mod epoch_query;
 mod error;
 mod frame;
@@ -24,12 +25,14 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use bytes::Bytes;
-use hinterland_types::{Chain, NodeId, NodePublicKeys, Regions, SigningKey};
+use hinterland_types::{Chain, EpochProof, NodeId, NodePublicKeys, Regions, SigningKey};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
-pub use crate::epoch_query::fetch_epoch_proof;
+pub use crate::epoch_push::EPOCH_PUSH_INTERVAL;
+use crate::epoch_push::{PushReceiver, push_to_disconnected_peers};
+pub use crate::epoch_query::fetch_later_epochs;
 pub use crate::frame::Credit;
 use crate::handshake::{Connection, Endpoint};
 use crate::key_query::KeyQueryServer;
@@ -91,12 +94,23 @@ pub struct LaneLimits {
     pub receive_window_bytes: u32,
 }
 
+/// The nodes with which a node keeps sessions.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PeerScope {
+    /// The listener only answers queries and receives epoch proofs.
+    Empty,
+    Members,
+    /// Also every node that an earlier epoch lists.
+    MembersAndFormerNodes,
+}
+
 #[derive(Clone)]
 pub struct NetworkConfig {
     pub chain: Arc<Chain>,
     pub regions: Arc<Regions>,
     pub node: NodeId,
     pub network_key: SigningKey,
+    pub peer_scope: PeerScope,
     /// Peers with another version are refused.
     pub protocol_version: u32,
     pub limits: Lanes<LaneLimits>,
@@ -113,6 +127,9 @@ pub trait Handler: Send + Sync + 'static {
     fn handle_frame(&self, peer: NodeId, lane: Lane, frame: Vec<u8>, credit: Credit);
 
     fn handle_disconnection(&self, peer: NodeId);
+
+    /// Receives the verified proofs that a member of a later epoch has pushed, in order.
+    fn handle_epoch_proofs(&self, proofs: &[Arc<EpochProof>]);
 
     /// Returns whether the node holds the secrets of `keys`. It may block.
     fn has_keys(&self, _keys: &NodePublicKeys) -> bool {
@@ -153,23 +170,29 @@ impl Network {
     ) -> io::Result<Self> {
         let runtime = config.runtimes.bulk.clone();
         let listener = register_listener(listener, &runtime)?;
-        let endpoint = Arc::new(Endpoint::new(config, false));
+        let endpoint = Arc::new(Endpoint::new(config));
         let peers =
             Peers { endpoint: watch::Sender::new(endpoint.clone()), handles: RwLock::default() };
         let network = Self { peers: Arc::new(peers), handler, tasks: Mutex::default() };
         network.spawn_peers(&endpoint);
         let key_server = KeyQueryServer::new(network.handler.clone());
-        let accept = listener::accept_connections(listener, network.peers.clone(), key_server);
+        let push_receiver = Arc::new(PushReceiver::new(network.handler.clone()));
+        let accept = listener::accept_connections(
+            listener,
+            network.peers.clone(),
+            key_server,
+            push_receiver,
+        );
+        network.lock_tasks().spawn_on(push_to_disconnected_peers(network.peers.clone()), &runtime);
         network.lock_tasks().spawn_on(accept, &runtime);
         Ok(network)
     }
 
-    /// Switches to the peers of the epoch of `chain`, and with `keeps_departing` also to the nodes
-    /// that left when it started. A session continues unless a key or an address of it changes.
-    pub fn set_epoch(&self, chain: Arc<Chain>, network_key: SigningKey, keeps_departing: bool) {
+    /// Switches to the peers of `peer_scope` in the epoch of `chain`. A session continues unless a key
+    /// or an address of it changes.
+    pub fn set_epoch(&self, chain: Arc<Chain>, network_key: SigningKey, peer_scope: PeerScope) {
         let config = self.peers.endpoint.borrow().config.clone();
-        let endpoint =
-            Endpoint::new(NetworkConfig { chain, network_key, ..config }, keeps_departing);
+        let endpoint = Endpoint::new(NetworkConfig { chain, network_key, peer_scope, ..config });
         self.spawn_peers(&endpoint);
         self.peers.endpoint.send_replace(Arc::new(endpoint));
     }

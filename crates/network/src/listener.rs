@@ -8,6 +8,7 @@ use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::task::{AbortHandle, JoinSet};
 
+use crate::epoch_push::PushReceiver;
 use crate::key_query::KeyQueryServer;
 use crate::{Lane, Peers};
 
@@ -20,6 +21,7 @@ pub(crate) async fn accept_connections(
     listener: TcpListener,
     peers: Arc<Peers>,
     key_server: KeyQueryServer,
+    push_receiver: Arc<PushReceiver>,
 ) {
     let mut handshakes = JoinSet::new();
     let mut handshakes_by_age = VecDeque::<(IpAddr, AbortHandle)>::new();
@@ -33,7 +35,9 @@ pub(crate) async fn accept_connections(
             }
         };
         let endpoint = peers.endpoint.borrow().clone();
-        let max_handshake_count = Lane::ALL.len() * endpoint.links.len() + SPARE_HANDSHAKE_COUNT;
+        let push_count = usize::from(endpoint.config.chain.start_proof().is_some());
+        let max_handshake_count =
+            (Lane::ALL.len() + push_count) * endpoint.links.len() + SPARE_HANDSHAKE_COUNT;
         while handshakes.try_join_next().is_some() {}
         handshakes_by_age.retain(|(_, handshake)| !handshake.is_finished());
         // Evicting, not refusing the newest, keeps idle sockets from locking peers out.
@@ -46,8 +50,9 @@ pub(crate) async fn accept_connections(
         }
         let peers = peers.clone();
         let key_server = key_server.clone();
+        let push_receiver = push_receiver.clone();
         let handshake = handshakes.spawn(async move {
-            match endpoint.accept_lane(socket, &key_server).await {
+            match endpoint.accept_lane(socket, &key_server, &push_receiver).await {
                 Ok(None) => {}
                 Ok(Some(connection)) => {
                     let acceptor = peers.read_handles()[&connection.peer].connections.clone();

@@ -94,6 +94,10 @@ impl Outbox {
         (queues, closed)
     }
 
+    pub fn has_session(&self) -> bool {
+        self.lock_state().session.is_some()
+    }
+
     pub fn close_queues(&self) {
         self.lock_state().session = None;
     }

@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -59,6 +60,15 @@ async fn connect_address(address: SocketAddr, network_delay: Duration) -> io::Re
     // again only if both sockets have SO_REUSEADDR.
     socket.set_reuseaddr(true)?;
     timeout(CONNECT_TIMEOUT + DELAY_ALLOWANCE * network_delay, socket.connect(address)).await?
+}
+
+/// Returns whether the first byte of `socket` is `expected`, and consumes it if so.
+pub(crate) async fn consume_tag(socket: &mut TcpStream, expected: u8) -> io::Result<bool> {
+    let mut tag = [0];
+    if socket.peek(&mut tag).await? == 0 || tag != [expected] {
+        return Ok(false);
+    }
+    socket.read_u8().await.and(Ok(true))
 }
 
 /// Returns a duplicate of `stream` that has the options of `lane` and is polled by `runtime`.

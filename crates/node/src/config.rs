@@ -24,6 +24,8 @@ pub struct NodeConfig {
     pub chain_id: ChainId,
     /// The node's [`NodeKeys`] as JSON.
     pub key_file: PathBuf,
+    /// Records the latest epoch outside `data_directory`. By default it is beside `key_file`.
+    pub epoch_floor_file: Option<PathBuf>,
     pub data_directory: PathBuf,
     pub peer_listen_address: SocketAddr,
     pub api_listen_address: SocketAddr,
@@ -90,6 +92,7 @@ impl NodeConfig {
         let directory = path.parent().unwrap_or(Path::new(""));
         let mut paths =
             vec![&mut config.genesis_file, &mut config.key_file, &mut config.data_directory];
+        paths.extend(&mut config.epoch_floor_file);
         if let Some(tls) = &mut config.api_tls {
             paths.extend([&mut tls.certificate_file, &mut tls.key_file]);
         }
@@ -112,6 +115,14 @@ impl NodeConfig {
 
     pub(crate) fn get_key_files(&self) -> KeyFiles {
         KeyFiles { node: self.node, key_file: self.key_file.clone() }
+    }
+
+    /// The default includes the start of `chain_id`, because another chain may use the same keys.
+    pub fn get_epoch_floor_path(&self) -> PathBuf {
+        let extension = format!("{:.16}.epochs", self.chain_id.to_string());
+        self.epoch_floor_file
+            .clone()
+            .unwrap_or_else(|| self.key_file.with_added_extension(extension))
     }
 
     pub(crate) fn is_archive(&self) -> bool {

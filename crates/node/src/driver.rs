@@ -121,8 +121,9 @@ impl Driver {
             self.dispatcher.start_action(action);
         }
         let status = self.protocol.get_status(now);
-        self.dispatcher.epochs.advance(status.known_height);
-        self.handle.health.set_lacks_keys(self.dispatcher.epochs.key_lookup.is_some());
+        let has_gap = self.dispatcher.metrics.missing_blocks.get() > 0;
+        self.dispatcher.epochs.advance(status.finalized_height, has_gap);
+        self.handle.health.set_lacks_keys(self.dispatcher.epochs.lacks_keys());
         self.handle.set_status(status);
         self.dispatcher.metrics.event_seconds.observe(start.elapsed().as_secs_f64());
         if has_sent && is_vote {
@@ -176,6 +177,7 @@ impl Dispatcher {
                 self.writes.push_write(Write::Archived(statement));
             }
             Action::EnterEpoch(chain) => self.epochs.enter_epoch(chain),
+            Action::ReportFork { chain, height } => self.epochs.stop_after_fork(chain, height),
             Action::StoreEvidence(evidence) => {
                 self.metrics.evidence.inc();
                 self.writes.push_write(Write::Evidence(evidence));

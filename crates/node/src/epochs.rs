@@ -1,60 +1,40 @@
 //! Follows the protocol from epoch to epoch: the stored proofs, the keys and the peers.
 
-use std::path::PathBuf;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hinterland_api::Api;
 use hinterland_api::NodeHandle;
 use hinterland_consensus::Event;
-use hinterland_network::{Network, fetch_epoch_proof};
-use hinterland_storage::{StorageError, store_epochs};
+use hinterland_network::{Network, PeerScope, fetch_later_epochs};
 use hinterland_types::{
     Chain, EpochRegistry, Height, NodeId, NodeKeys, Parameters, Settings, Timestamp,
 };
-use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
+use crate::epoch_files::EpochWrite;
 use crate::handle::SharedHandle;
 use crate::inbox::Inbox;
-use crate::key_rotation::KeyFiles;
 use crate::storage::{Write, WriteQueue};
 
-/// How often a node that lacks its keys looks for them.
+/// How often a node that lacks its keys looks for them, and a failed write of the epoch floor is repeated.
 const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval between polls, in units of the network delay δ: 100 ms by default.
 const POLL_INTERVAL_FACTOR: u32 = 2;
 /// For how many δ a block may be overdue before a member suspects that it has missed a change.
 const POLL_DELAY_FACTOR: u32 = 10;
 
-/// What the storage thread does when an epoch starts.
-#[derive(Clone)]
-pub(crate) struct EpochWrite {
-    pub chain: Arc<Chain>,
-    pub data_directory: PathBuf,
-    pub key_files: KeyFiles,
-}
-
-impl EpochWrite {
-    /// The old keys may be needed until the proof is durable.
-    pub fn store_epoch(&self) -> Result<(), StorageError> {
-        store_epochs(&self.data_directory, &self.chain)?;
-        self.key_files.erase_retired_keys(&self.chain);
-        Ok(())
-    }
-}
-
 pub(crate) struct EpochFollower {
     pub current: EpochWrite,
     /// Shows the epoch to the API, the repairer and the poller.
     pub registry: EpochRegistry,
-    pub keys: NodeKeys,
     pub network: Arc<Network>,
     pub writes: WriteQueue,
-    pub inbox: Inbox,
-    /// Whether the nodes that left when the epoch started are still peers.
-    pub keeps_departing: bool,
+    pub peer_scope: PeerScope,
+    pub floor_retry_at: Instant,
     /// Set while the node lacks its keys of the epoch.
     pub key_lookup: Option<KeyLookup>,
 }
@@ -73,20 +53,33 @@ impl EpochFollower {
         self.current.chain = chain;
         self.key_lookup = self.start_key_lookup();
         self.writes.push_write(Write::Epoch(self.current.clone()));
-        self.connect_peers(true);
+        self.connect_peers(PeerScope::MembersAndFormerNodes);
     }
 
-    /// Departing nodes serve data until the epoch has finalized a block, and may read none after.
-    pub fn advance(&mut self, known_height: Height) {
-        if self.keeps_departing && known_height > self.current.chain.start_block().height {
-            self.connect_peers(false);
+    pub fn stop_after_fork(&mut self, chain: Arc<Chain>, height: Height) {
+        (self.current.chain, self.current.fork_height) = (chain, Some(height));
+        self.writes.push_write(Write::Epoch(self.current.clone()));
+    }
+
+    pub fn advance(&mut self, published_height: Height, has_gap: bool) {
+        let peer_scope = select_peer_scope(&self.current.chain, published_height, has_gap);
+        if peer_scope != self.peer_scope {
+            self.connect_peers(peer_scope);
         }
         if let Some(keys) = self.poll_key_lookup() {
-            self.inbox.push_event(Event::KeysLoaded(Box::new(keys.clone())));
-            self.keys = keys;
+            self.current.inbox.push_event(Event::KeysLoaded(Box::new(keys.clone())));
+            self.current.keys = keys.into();
             self.writes.push_write(Write::Epoch(self.current.clone()));
-            self.connect_peers(self.keeps_departing);
+            self.connect_peers(peer_scope);
         }
+        if self.current.floor.has_failed() && self.floor_retry_at <= Instant::now() {
+            self.floor_retry_at = Instant::now() + KEY_CHECK_INTERVAL;
+            self.writes.push_write(Write::Epoch(self.current.clone()));
+        }
+    }
+
+    pub fn lacks_keys(&self) -> bool {
+        self.key_lookup.is_some() || self.current.floor.has_failed()
     }
 
     /// Applies `network_delay_ms` to the timeouts of later connections.
@@ -94,23 +87,22 @@ impl EpochFollower {
         if let Some(chain) = self.current.chain.adopt_network_delay(settings) {
             tracing::info!(settings.network_delay_ms, "adopted a network delay");
             self.current.chain = chain.into();
-            self.connect_peers(self.keeps_departing);
+            self.connect_peers(self.peer_scope);
         }
     }
 
-    pub fn connect_peers(&mut self, keeps_departing: bool) {
-        self.keeps_departing = keeps_departing;
-        let (chain, network_key) = (self.current.chain.clone(), self.keys.network_key.clone());
-        self.network.set_epoch(chain, network_key, keeps_departing);
+    pub fn connect_peers(&mut self, peer_scope: PeerScope) {
+        self.peer_scope = peer_scope;
+        let EpochWrite { chain, keys, .. } = &self.current;
+        self.network.set_epoch(chain.clone(), keys.network_key.clone(), peer_scope);
     }
 
     /// Returns `None` if the node needs no other keys.
     fn start_key_lookup(&self) -> Option<KeyLookup> {
-        let EpochWrite { chain, key_files, .. } = self.current.clone();
-        if chain.get_node(key_files.node).is_none() || key_files.are_listed(&chain, &self.keys) {
+        let EpochWrite { chain, keys, key_files, inbox, .. } = self.current.clone();
+        if chain.get_node(key_files.node).is_none() || key_files.are_listed(&chain, &keys) {
             return None;
         }
-        let inbox = self.inbox.clone();
         let (sender, receiver) = oneshot::channel();
         tokio::task::spawn_blocking(move || {
             if sender.send(key_files.find_keys(&chain)).is_ok() {
@@ -141,7 +133,17 @@ impl EpochFollower {
     }
 }
 
-/// Asks random nodes for the next epoch proof while this node is no member or sees no new block. It
+/// Former nodes are peers while they may hold a block that this node lacks.
+fn select_peer_scope(chain: &Chain, published_height: Height, has_gap: bool) -> PeerScope {
+    if chain.start_proof().is_some() && (has_gap || published_height <= chain.start_block().height)
+    {
+        PeerScope::MembersAndFormerNodes
+    } else {
+        PeerScope::Members
+    }
+}
+
+/// Asks every known address for later epoch proofs while this node is no member or sees no new block. It
 /// may have no authenticated peer then, because it or they have joined or changed keys.
 pub(crate) async fn poll_epoch_proofs(
     registry: EpochRegistry,
@@ -151,6 +153,7 @@ pub(crate) async fn poll_epoch_proofs(
     inbox: Inbox,
 ) {
     let mut queries = JoinSet::new();
+    let mut addresses = AddressRotation::default();
     let mut progress = (Height(0), Instant::now());
     loop {
         let network_delay = api
@@ -170,18 +173,32 @@ pub(crate) async fn poll_epoch_proofs(
         if !is_overdue && chain.get_node(node).is_some() {
             continue;
         }
-        let Some(address) = select_other_address(&chain, node) else { continue };
-        let inbox = inbox.clone();
+        let (address, inbox) = (addresses.select_address(&chain), inbox.clone());
         queries.spawn(async move {
-            if let Ok(Some(proof)) = fetch_epoch_proof(&address, &chain).await {
-                inbox.push_event(Event::EpochProofFetched(proof));
-            }
+            let latest = fetch_later_epochs(&address, Chain::clone(&chain)).await;
+            let proofs = latest.list_epoch_proofs(latest.epoch());
+            inbox.push_epoch_proofs(&proofs[chain.epoch().0 as usize..]);
         });
     }
 }
 
-/// Returns the address of a random node other than `node`.
-pub(crate) fn select_other_address(chain: &Chain, node: NodeId) -> Option<String> {
-    let others = chain.nodes().iter().filter(|&(id, _)| id != node);
-    others.choose(&mut rand::rng()).map(|(_, other)| other.address.clone())
+/// Cycles in random order through the addresses of the genesis file and of every known epoch. Those of
+/// any one epoch may all be gone.
+#[derive(Default)]
+pub(crate) struct AddressRotation {
+    remaining_addresses: Vec<String>,
+}
+
+impl AddressRotation {
+    pub fn select_address(&mut self, chain: &Chain) -> String {
+        if self.remaining_addresses.is_empty() {
+            let mut addresses = BTreeSet::new();
+            for epoch in chain.iter_epochs() {
+                addresses.extend(epoch.nodes().iter().map(|(_, node)| node.address.clone()));
+            }
+            self.remaining_addresses.extend(addresses);
+            self.remaining_addresses.shuffle(&mut rand::rng());
+        }
+        self.remaining_addresses.pop().expect("every epoch has a node")
+    }
 }

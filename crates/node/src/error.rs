@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use hinterland_api::TlsError;
 use hinterland_consensus::{FaultError, RestoreError};
 use hinterland_storage::StorageError;
-use hinterland_types::{ChainId, GenesisError, NodeId};
+use hinterland_types::{ChainId, GenesisError, Height, NodeId};
 
 /// Each message includes its cause.
 #[derive(Debug, thiserror::Error)]
@@ -45,6 +45,11 @@ pub enum NodeError {
         "data_directory {data_directory} is not empty: it holds {entry}; init never overwrites data"
     )]
     AlreadyInitialised { data_directory: PathBuf, entry: PathBuf },
+    #[error(
+        "a verified proof contradicts the final block at height {height}, so the chain has forked or \
+         was restored; the nodes of the abandoned branch need an empty data_directory"
+    )]
+    Fork { height: Height },
     #[error("cannot listen on {field} {address}: {cause}")]
     Listen { field: &'static str, address: SocketAddr, cause: io::Error },
     #[error("cannot {operation}: {cause}")]

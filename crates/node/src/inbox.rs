@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use hinterland_consensus::{Event, Message};
 use hinterland_network::{Credit, Handler, Lane};
-use hinterland_types::{NodeId, NodeKeys, NodePublicKeys};
+use hinterland_types::{EpochProof, NodeId, NodeKeys, NodePublicKeys};
 use tokio::sync::mpsc;
 
 use crate::NodeError;
+use crate::epoch_files::EpochFloor;
 use crate::health::{Heartbeat, PeerEvent};
 use crate::key_rotation::KeyFiles;
 use crate::metrics::Metrics;
@@ -46,6 +47,10 @@ impl Inbox {
         self.push_input(Input::Event(event, None));
     }
 
+    pub fn push_epoch_proofs(&self, proofs: &[Arc<EpochProof>]) {
+        proofs.iter().for_each(|proof| self.push_event(Event::EpochProofFetched(proof.clone())));
+    }
+
     pub fn push_failure(&self, error: impl Into<NodeError>) {
         self.push_input(Input::Failure(Box::new(error.into())));
     }
@@ -73,6 +78,7 @@ pub(crate) struct PeerHandler {
     /// The keys with which the node started.
     pub keys: NodeKeys,
     pub key_files: KeyFiles,
+    pub floor: EpochFloor,
 }
 
 impl Handler for PeerHandler {
@@ -107,8 +113,13 @@ impl Handler for PeerHandler {
         }
     }
 
+    fn handle_epoch_proofs(&self, proofs: &[Arc<EpochProof>]) {
+        self.inbox.push_epoch_proofs(proofs);
+    }
+
+    /// A node that cannot write its epoch floor would withhold its keys in the next epoch.
     fn has_keys(&self, keys: &NodePublicKeys) -> bool {
-        self.keys.matches(keys) || self.key_files.has_keys(keys)
+        (self.keys.matches(keys) || self.key_files.has_keys(keys)) && self.floor.is_writable()
     }
 
     fn handle_disconnection(&self, peer: NodeId) {

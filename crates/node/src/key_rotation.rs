@@ -43,26 +43,30 @@ impl KeyFiles {
         staged.or_else(|| self.read_listed_keys(chain, &self.key_file))
     }
 
-    /// Erases the keys that the epoch of `chain`, which must be durable, has retired. A departing
-    /// node keeps only `network_key`, with which it serves data.
-    pub fn erase_retired_keys(&self, chain: &Chain) {
-        if let Err(error) = self.replace_key_file(chain) {
+    /// Erases the signing keys that the epoch of `chain`, which must be durable, has retired. A former
+    /// node keeps `network_key`, with which it serves data. `loaded_keys` are those in memory.
+    pub fn update_key_file(&self, chain: &Chain, loaded_keys: &NodeKeys) {
+        if let Err(error) = self.replace_key_file(chain, loaded_keys) {
             tracing::error!(key_file = %self.key_file.display(), %error, "cannot erase retired keys");
         }
     }
 
-    fn replace_key_file(&self, chain: &Chain) -> io::Result<()> {
+    fn replace_key_file(&self, chain: &Chain, loaded_keys: &NodeKeys) -> io::Result<()> {
         if self.read_listed_keys(chain, &self.get_staged_path()).is_some() {
             return replace_and_erase(&self.key_file, &self.get_staged_path());
         }
-        let removal =
-            chain.start_proof().filter(|proof| proof.change.removals.contains(&self.node));
-        let previous = removal.and_then(|proof| chain.find_epoch(proof.change.epoch));
-        let Some(keys) = previous.and_then(|chain| self.read_listed_keys(&chain, &self.key_file))
-        else {
-            return Ok(());
+        let stored_keys: NodeKeys = read_json(&self.key_file).map_err(io::Error::other)?;
+        // A node that catches up erases its keys at its removal, before it learns of a later return.
+        let has_returned = self.are_listed(chain, loaded_keys)
+            && stored_keys.network_key.public_key() == loaded_keys.network_key.public_key();
+        let remaining = if has_returned {
+            loaded_keys.clone()
+        } else {
+            remove_retired_keys(chain, stored_keys.clone())
         };
-        let remaining = NodeKeys { voting_key: None, producer_key: None, leader_key: None, ..keys };
+        if remaining.matches(&stored_keys.public_keys()) {
+            return Ok(());
+        }
         let temporary_path = self.key_file.with_added_extension("tmp");
         // Permissions are checked on `open`, so a later `chmod` would not revoke another reader.
         let mut options = File::options();
@@ -72,6 +76,25 @@ impl KeyFiles {
         file.write_all(&serde_json::to_vec(&remaining)?)?;
         replace_and_erase(&self.key_file, &temporary_path)
     }
+}
+
+fn remove_retired_keys(chain: &Chain, mut keys: NodeKeys) -> NodeKeys {
+    keys.voting_key.take_if(|key| is_retired(chain, key.public_key(), |keys| keys.voting_key));
+    keys.producer_key.take_if(|key| is_retired(chain, key.public_key(), |keys| keys.producer_key));
+    keys.leader_key.take_if(|key| is_retired(chain, key.public_key(), |keys| keys.leader_key));
+    keys
+}
+
+/// Returns whether only epochs before that of `chain` list `key`, in the field that `get_key` reads.
+fn is_retired<K: PartialEq>(
+    chain: &Chain,
+    key: K,
+    get_key: impl Fn(&NodePublicKeys) -> Option<K>,
+) -> bool {
+    let lists_key = |chain: &Chain| {
+        chain.nodes().iter().any(|(_, node)| get_key(&node.keys).as_ref() == Some(&key))
+    };
+    !lists_key(chain) && chain.iter_epochs().any(|earlier| lists_key(&earlier))
 }
 
 /// Durably renames `source` to `path`, and then overwrites the previous content of `path`.

@@ -20,6 +20,7 @@
 mod checkpoints;
 mod config;
 mod driver;
+mod epoch_files;
 mod epochs;
 mod error;
 mod execution;

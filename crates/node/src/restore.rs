@@ -4,15 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_consensus::{Executor, RestoredExecutor, restore_executor};
-use hinterland_network::fetch_epoch_proof;
+use hinterland_network::fetch_later_epochs;
 use hinterland_storage::{
-    CheckpointWriter, StorageError, Store, StoreContents, StoreReader, read_last_epoch,
-    rebuild_epoch_proof, store_epochs,
+    CheckpointWriter, StorageError, Store, StoreContents, StoreReader, load_epoch_file,
+    read_last_epoch, rebuild_epoch_proof, store_epochs,
 };
-use hinterland_types::{Chain, Epoch, FinalityProof, NodeKeys, SafetyRecord};
+use hinterland_types::{Chain, Epoch, FinalityProof, NodeKeys, ProofError, Role, SafetyRecord};
 use tokio::runtime::Handle;
 
-use crate::epochs::select_other_address;
+use crate::epochs::AddressRotation;
 use crate::execution::StopSignal;
 use crate::history::DiskHistory;
 use crate::{NodeConfig, NodeError};
@@ -39,6 +39,8 @@ pub(crate) fn restore_ledger(
     runtime: &Handle,
     stop: &StopSignal,
 ) -> Result<Option<Restored>, NodeError> {
+    let stored_epoch = chain.epoch();
+    let chain = &Arc::new(load_epoch_file(&config.get_epoch_floor_path(), chain)?);
     let state = config.get_state_directory();
     let checkpoint_epoch = state.inspect_checkpoints(chain)?;
     let (mut store, mut contents) = Store::open(&config.data_directory, chain.id(), config.node)?;
@@ -47,7 +49,7 @@ pub(crate) fn restore_ledger(
     let voting_epoch = contents.safety_record.as_ref().map(SafetyRecord::get_epoch);
     let epoch =
         checkpoint_epoch.max(read_last_epoch(&reader)?).max(voting_epoch.unwrap_or(Epoch(0)));
-    let Some(chain) = recover_epochs(config, chain, epoch, &reader, runtime, stop)? else {
+    let Some(chain) = recover_epochs(chain, epoch, &reader, runtime, stop)? else {
         return Ok(None);
     };
     contents.unfinalized_blocks.retain(|block| block.header().epoch <= chain.epoch());
@@ -64,6 +66,18 @@ pub(crate) fn restore_ledger(
     else {
         return Ok(None);
     };
+    if let Some(proof) = finalized.as_ref().filter(|proof| proof.get_epoch() < chain.epoch())
+        && let Err(ProofError::AfterEpochEnd { .. }) = proof.verify(&chain)
+    {
+        return Err(NodeError::Fork { height: proof.header().height });
+    }
+    if chain.epoch() > stored_epoch {
+        tracing::warn!(%stored_epoch, epoch = %chain.epoch(), "data_directory lacked epoch proofs");
+        store_epochs(&config.data_directory, &chain)?;
+    }
+    if contents.safety_record.is_none() && chain.iter_node_ids(Role::Validator).eq([config.node]) {
+        tracing::warn!("the only validator has no safety record, and waits for a later epoch");
+    }
     // The node may have stopped between the checkpoint of a snapshot and its block.
     store.raise_greatest_height(checkpoint_height);
     tracing::info!(
@@ -80,7 +94,6 @@ pub(crate) fn restore_ledger(
 /// Returns `chain` in `epoch` or a later one. The proofs that the file `epochs` has lost come from
 /// the log, or else from other nodes. Returns `None` if `stop` interrupts it.
 fn recover_epochs(
-    config: &NodeConfig,
     chain: &Chain,
     epoch: Epoch,
     log: &StoreReader,
@@ -88,21 +101,18 @@ fn recover_epochs(
     stop: &StopSignal,
 ) -> Result<Option<Arc<Chain>>, StorageError> {
     let mut chain = chain.clone();
+    let mut addresses = AddressRotation::default();
     while chain.epoch() < epoch {
-        tracing::warn!(epoch = %chain.epoch(), "recovering the lost proof that ends an epoch");
-        let mut proof = rebuild_epoch_proof(log, chain.epoch())?.map(Arc::new);
-        chain = loop {
-            let current = proof.filter(|proof| proof.change.epoch == chain.epoch());
-            if let Some(next) = current.and_then(|proof| chain.with_epoch(&proof).ok()) {
-                break next;
-            }
+        let ended_epoch = chain.epoch();
+        tracing::warn!(epoch = %ended_epoch, "recovering the lost proof that ends an epoch");
+        let proof = rebuild_epoch_proof(log, ended_epoch)?.map(Arc::new);
+        chain = proof.and_then(|proof| chain.with_epoch(&proof).ok()).unwrap_or(chain);
+        while chain.epoch() == ended_epoch {
             if stop.wait_timeout(EPOCH_QUERY_INTERVAL) {
                 return Ok(None);
             }
-            proof = select_other_address(&chain, config.node)
-                .and_then(|address| runtime.block_on(fetch_epoch_proof(&address, &chain)).ok()?);
-        };
-        store_epochs(&config.data_directory, &chain)?;
+            chain = runtime.block_on(fetch_later_epochs(&addresses.select_address(&chain), chain));
+        }
     }
     Ok(Some(Arc::new(chain)))
 }

@@ -11,7 +11,7 @@ use hinterland_api::{Api, ApiConfig, Limits, TlsFiles};
 use hinterland_consensus::{
     Fault, FaultError, NodeSetup, PROTOCOL_VERSION, Protocol, Time, create_node,
 };
-use hinterland_network::{Network, NetworkConfig};
+use hinterland_network::{EPOCH_PUSH_INTERVAL, Network, NetworkConfig, PeerScope};
 use hinterland_storage::{Scrubber, load_epochs};
 use hinterland_types::{Chain, EpochRegistry, NodeKeys, Nonce, Role};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -21,7 +21,8 @@ use tokio::task::JoinSet;
 
 use crate::checkpoints::{CHECKPOINT_QUEUE_LENGTH, CheckpointThread, DiskSnapshotStore};
 use crate::driver::{Clock, Dispatcher, Driver};
-use crate::epochs::{EpochFollower, EpochWrite, KeyLookup, poll_epoch_proofs};
+use crate::epoch_files::{EpochFloor, EpochWrite};
+use crate::epochs::{EpochFollower, KeyLookup, poll_epoch_proofs};
 use crate::execution::{Execution, StopSignal, run_verifications};
 use crate::handle::SharedHandle;
 use crate::health::Monitor;
@@ -131,6 +132,8 @@ impl<'a> Startup<'a> {
         let (inbox, inputs) = Inbox::new();
         let (monitor, peer_events) = tokio::sync::mpsc::unbounded_channel();
         let references = ReceivedReferences::default();
+        let floor = EpochFloor::new(self.config.get_epoch_floor_path());
+        floor.store_epoch(&self.chain, &inbox);
         let handler = PeerHandler {
             inbox: inbox.clone(),
             monitor,
@@ -138,6 +141,7 @@ impl<'a> Startup<'a> {
             references: references.clone(),
             keys: self.keys.clone(),
             key_files: self.config.get_key_files(),
+            floor: floor.clone(),
         };
         let network = self.start_network(peer_listener, handler)?;
         let Self { config, chain, registry, keys, runtimes, metrics, handle, api } = self;
@@ -154,21 +158,25 @@ impl<'a> Startup<'a> {
         let sync_server =
             SyncServer::new(sender.clone(), reader, state.clone(), inbox.clone(), bulk_runtime);
 
-        let data_directory = config.data_directory.clone();
         let key_files = config.get_key_files();
-        key_files.erase_retired_keys(&chain);
-        let mut epochs = EpochFollower {
-            current: EpochWrite { chain: chain.clone(), data_directory, key_files },
+        key_files.update_key_file(&chain, &keys);
+        let epochs = EpochFollower {
+            current: EpochWrite {
+                chain: chain.clone(),
+                keys: Arc::new(keys.clone()),
+                data_directory: config.data_directory.clone(),
+                floor,
+                key_files,
+                inbox: inbox.clone(),
+                fork_height: None,
+            },
             registry: registry.clone(),
-            keys: keys.clone(),
             network,
             writes: writes.clone(),
-            inbox: inbox.clone(),
-            keeps_departing: false,
+            peer_scope: PeerScope::Empty,
+            floor_retry_at: Instant::now(),
             key_lookup: Some(KeyLookup::RetryAt(Instant::now())),
         };
-        let known_height = finalized.as_ref().map(|proof| proof.header().height);
-        epochs.connect_peers(known_height.unwrap_or_default() <= chain.start_block().height);
         let mut poller = JoinSet::new();
         let poll = poll_epoch_proofs(
             registry.clone(),
@@ -247,6 +255,10 @@ impl<'a> Startup<'a> {
         let snapshots = DiskSnapshotStore { state, writer: None };
         spawn_thread(scope, "executor", move || execution.run_jobs(job_receiver, snapshots, stop))?;
 
+        // A validator that has lost its epoch floor too learns of its epoch before it has any peer.
+        if config.node.role == Role::Validator {
+            tokio::time::sleep(2 * EPOCH_PUSH_INTERVAL).await;
+        }
         let setup = NodeSetup {
             chain: chain.clone(),
             node: config.node,
@@ -308,6 +320,8 @@ impl<'a> Startup<'a> {
             regions: Arc::new(self.config.regions.clone()),
             node: self.config.node,
             network_key: self.keys.network_key.clone(),
+            // The protocol connects to its peers at its first event.
+            peer_scope: PeerScope::Empty,
             protocol_version: PROTOCOL_VERSION,
             limits: LANE_LIMITS,
             runtimes: self.runtimes.get_lane_handles(),

@@ -15,7 +15,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::checkpoints::CheckpointJob;
 use crate::driver::Clock;
-use crate::epochs::EpochWrite;
+use crate::epoch_files::EpochWrite;
 use crate::health::LocalHealth;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;

@@ -242,6 +242,7 @@ impl Cluster {
                 *self.decision_counts.entry(decision).or_default() += 1;
             }
             Action::StoreEvidence(_)
+            | Action::ReportFork { .. }
             | Action::CountDecision(_)
             | Action::RecordArchivedHeight { .. } => {}
             Action::StoreBlock(block) => {

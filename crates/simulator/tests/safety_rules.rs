@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hinterland_consensus::{Message, Progress, Proposal};
 use hinterland_ledger::{BlockTemplate, Ledger, MemoryIndex};
-use hinterland_simulator::{Cluster, ClusterConfig, Violation};
+use hinterland_simulator::{Cluster, ClusterConfig, Partition, Violation};
 use hinterland_types::*;
 
 type TestResult<T = ()> = Result<T, Violation>;
@@ -472,4 +472,26 @@ fn wiped_validator_is_not_active_while_its_lost_vote_can_finalize_a_block() -> T
     assert!(!adversary.finalize_block(&y, y_qc, &[0, 1, 3])?);
     assert_eq!(state, NodeState::Stalled);
     Ok(())
+}
+
+/// A simulated host has no epoch floor, so the wiped nodes start in epoch 0.
+#[test]
+fn wiped_validator_does_not_resume_an_epoch_in_which_it_was_the_only_one() -> TestResult {
+    let mut cluster = Cluster::new(ClusterConfig {
+        validator_count: 1,
+        producer_count: 1,
+        leader_count: 1,
+        spare_count: 3,
+        ..Default::default()
+    });
+    cluster.change_nodes(&[], &[1, 2, 3].map(validator))?;
+    cluster.run_for_ms(2_000)?;
+    let original_nodes = [LEADER, PRODUCER, validator(0)];
+    let side = original_nodes.map(Into::into).into();
+    cluster.add_partition(&Partition { side, ..Default::default() });
+    original_nodes.into_iter().for_each(|node| cluster.wipe_disk(node));
+    original_nodes.into_iter().for_each(|node| cluster.restore_process(node));
+    cluster.run_for_ms(5_000)?;
+    cluster.heal_cluster();
+    cluster.run_until_converged()
 }

@@ -1,5 +1,6 @@
 //! The file of epoch proofs. It is replaced as a whole when an epoch starts.
 
+use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -7,23 +8,36 @@ use hinterland_types::{Chain, Epoch, EpochProof, Height};
 
 use crate::StoreReader;
 use crate::envelope::{encode_envelope, read_envelope};
-use crate::error::{Result, StorageError, ignore_corruption};
-use crate::files::create_file_atomically;
+use crate::error::{IoContext, Result, StorageError, ignore_corruption};
+use crate::files::{replace_file, sync_parent};
 
 const FILE_NAME: &str = "epochs";
 
 /// Verifies the proofs in `data_directory`, and returns `chain` in the latest epoch. A damaged file
 /// counts as a missing one, because the log or the other nodes have the same proofs.
 pub fn load_epochs(data_directory: &Path, chain: &Chain) -> Result<Chain> {
-    let path = data_directory.join(FILE_NAME);
-    let proofs: Vec<Arc<EpochProof>> = read_envelope(&path)?.unwrap_or_default();
-    chain.with_epochs(&proofs).map_err(|error| StorageError::damaged(&path, error))
+    load_epoch_file(&data_directory.join(FILE_NAME), chain)
+}
+
+/// Like [`load_epochs`], for the file at `path`.
+pub fn load_epoch_file(path: &Path, chain: &Chain) -> Result<Chain> {
+    let proofs: Vec<Arc<EpochProof>> = read_envelope(path)?.unwrap_or_default();
+    chain.with_epochs(&proofs).map_err(|error| StorageError::damaged(path, error))
 }
 
 /// Durably stores the proofs that lead to the epoch of `chain`.
 pub fn store_epochs(data_directory: &Path, chain: &Chain) -> Result<()> {
+    store_epoch_file(&data_directory.join(FILE_NAME), chain)
+}
+
+/// Like [`store_epochs`], for the file at `path`. Other nodes may use the same directory.
+pub fn store_epoch_file(path: &Path, chain: &Chain) -> Result<()> {
     let content = encode_envelope(&chain.list_epoch_proofs(chain.epoch()));
-    create_file_atomically(data_directory, &data_directory.join(FILE_NAME), &content)
+    // A restart must not depend on free space.
+    if fs::read(path).is_ok_and(|stored| stored == content) {
+        return sync_parent(path).context("sync", path);
+    }
+    replace_file(&path.with_added_extension("tmp"), path, &content)
 }
 
 /// Rebuilds the proof that ends `epoch` from the block that ends it, if `log` has that block. The

@@ -77,10 +77,14 @@ pub fn remove_file(path: &Path) -> Result<()> {
 
 /// Creates `path` in `directory` durably. After a crash the file is absent or complete.
 pub fn create_file_atomically(directory: &Path, path: &Path, content: &[u8]) -> Result<()> {
-    let temporary_path = directory.join("new.tmp");
-    File::create(&temporary_path)
+    replace_file(&directory.join("new.tmp"), path, content)
+}
+
+/// Writes `content` to `temporary_path`, and durably renames that to `path`.
+pub fn replace_file(temporary_path: &Path, path: &Path, content: &[u8]) -> Result<()> {
+    File::create(temporary_path)
         .and_then(|mut file| file.write_all(content).map(|()| file))
-        .and_then(|file| commit_file(&file, &temporary_path, path))
+        .and_then(|file| commit_file(&file, temporary_path, path))
         .context("create", path)
 }
 

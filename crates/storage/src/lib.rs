@@ -13,7 +13,10 @@ mod priority;
 mod state;
 mod table;
 
-pub use epochs::{load_epochs, read_last_epoch, rebuild_epoch_proof, store_epochs};
+pub use epochs::{
+    load_epoch_file, load_epochs, read_last_epoch, rebuild_epoch_proof, store_epoch_file,
+    store_epochs,
+};
 pub use error::{StorageError, ignore_corruption};
 pub use files::{commit_file, sync_parent};
 pub use index::{DiskTradeIndex, open_trade_index};

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdminAction, Block, BlockRef, Chain, Epoch, FinalityProof, GenesisError, NodeChange,
-    NodeChangeError, NodePublicKeys, NodeSet, NodeUpdate, ProofError, QuorumCertificate,
+    AdminAction, Block, BlockRef, Chain, Epoch, FinalityProof, GenesisError, Height, NodeChange,
+    NodeChangeError, NodeId, NodePublicKeys, NodeSet, NodeUpdate, ProofError, QuorumCertificate,
     SignatureScheme, iter_transactions,
 };
 
@@ -85,6 +85,19 @@ impl Chain {
     pub fn list_epoch_proofs(&self, epoch: Epoch) -> Vec<Arc<EpochProof>> {
         let states = self.list_states().iter().take_while(|state| state.epoch <= epoch);
         states.filter_map(|state| state.start_proof.clone()).collect()
+    }
+
+    /// Iterates over the chain in each epoch from 0 to that of `self`.
+    pub fn iter_epochs(&self) -> impl Iterator<Item = Self> {
+        (0..).map_while(|index| self.find_epoch(Epoch(index)))
+    }
+
+    /// Returns the height of the latest block that removed `node`.
+    pub fn find_removal_height(&self, node: NodeId) -> Option<Height> {
+        let removal = self.list_states().iter().rfind(|state| {
+            state.start_proof.as_ref().is_some_and(|proof| proof.change.removals.contains(&node))
+        });
+        removal.map(|state| state.start_block.height)
     }
 
     /// Returns the chain in epoch 0.

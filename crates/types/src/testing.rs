@@ -217,14 +217,43 @@ impl Fixture {
 
     /// Proves `block` final with the certificate of a commit round.
     pub fn prove_finality(&self, block: &Block) -> FinalityProof {
+        self.prove_header(block.header().clone())
+    }
+
+    fn prove_header(&self, header: BlockHeader) -> FinalityProof {
+        let block = BlockRef { height: header.height, slot: header.slot, id: header.compute_id() };
         let create_view = |round| View { term: Term(0), round: Round(round) };
         let certificate = self.certify(VoteData {
             epoch: self.chain.epoch(),
-            view: create_view(2 * block.header().height.0),
-            block: block.to_ref(),
-            justify_view: create_view(2 * block.header().height.0 - 1),
-            justify_block: block.to_ref(),
+            view: create_view(2 * block.height.0),
+            block,
+            justify_view: create_view(2 * block.height.0 - 1),
+            justify_block: block,
         });
-        FinalityProof { certificate, headers: vec![block.header().clone()] }
+        FinalityProof { certificate, headers: vec![header] }
+    }
+
+    /// Returns the fixture in the next epoch, which starts one block after this one. No ledger can
+    /// execute that block.
+    pub fn change_nodes(&self, removals: Vec<NodeId>, updates: Vec<NodeUpdate>) -> Self {
+        let (epoch, parent) = (self.chain.epoch(), self.chain.start_block());
+        let change = NodeChange { epoch, removals, updates };
+        let finality_proof = self.prove_header(BlockHeader {
+            epoch,
+            height: parent.height.next(),
+            slot: parent.slot.next(),
+            parent_id: parent.id,
+            producer: ProducerIndex(0),
+            attempt: 0,
+            confirmation_count: 0,
+            trade_count: 0,
+            leaf_count: 0,
+            payload_root: Hash::ZERO,
+            results_root: Hash::ZERO,
+            state_root: Hash::ZERO,
+            node_change: Some(change.compute_digest()),
+        });
+        let chain = self.chain.with_epoch(&Arc::new(EpochProof { change, finality_proof }));
+        Self { chain: Arc::new(chain.expect("the change is valid")), ..self.clone() }
     }
 }

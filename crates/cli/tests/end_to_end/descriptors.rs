@@ -8,7 +8,7 @@ use hinterland_node::NodeConfig;
 
 use crate::harness::*;
 
-struct KillOnDrop(Child);
+pub struct KillOnDrop(pub Child);
 
 impl Drop for KillOnDrop {
     fn drop(&mut self) {

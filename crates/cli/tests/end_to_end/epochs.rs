@@ -1,3 +1,5 @@
+mod recovery;
+
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;

@@ -272,9 +272,14 @@ fn node_without_its_epoch_proofs_recovers_them_and_keeps_its_checkpoints() {
         assert!(log.contains("recovering the lost proof"), "{log}");
         assert!(!log.contains("checkpoint_height=0") && !log.contains("skipping a check"), "{log}");
     };
+    let remove_floor = |name| {
+        let config = NodeConfig::load(&workspace.get_node(name).config_file).unwrap();
+        fs::remove_file(config.get_epoch_floor_path()).unwrap();
+    };
     // Without the log, the proofs come from other nodes.
     assert_recovery(&workspace.restart_node("validator-1", &|directory| {
         fs::remove_file(directory.join("epochs")).unwrap();
+        remove_floor("validator-1");
         find_files(directory, "log").iter().for_each(|path| fs::remove_file(path).unwrap());
     }));
     workspace.assert_serves_old_trade("validator-1", &receipt);
@@ -284,6 +289,7 @@ fn node_without_its_epoch_proofs_recovers_them_and_keeps_its_checkpoints() {
     workspace.run_command("devnet down --dir net", 0);
     let node = workspace.get_node("validator-0");
     corrupt_file(&node.data_directory.join("epochs"));
+    remove_floor("validator-0");
     fs::write(&node.log_file, "").unwrap();
     workspace.run_command("devnet start --dir net validator-0", 0);
     assert_recovery(&|| fs::read_to_string(&node.log_file).unwrap());

@@ -24,7 +24,7 @@ impl Workspace {
     }
 
     /// Waits until every node that is no archive has deleted its first `segment_count` segments.
-    fn wait_for_deletions(&self, segment_count: u32) {
+    pub fn wait_for_deletions(&self, segment_count: u32) {
         for node in self.open_devnet().nodes().iter().filter(|node| node.role != Role::Archive) {
             let first_retained = node.data_directory.join(format!("{:010}", segment_count + 1));
             wait_for_value("the deletion of segments", || {

@@ -17,7 +17,7 @@ fn stop_node(workspace: &Workspace, name: &str) {
 }
 
 /// Replaces `destination` with a copy of `source`, as the deployment guide does.
-fn copy_directory(workspace: &Workspace, source: &str, destination: &str) {
+pub fn copy_directory(workspace: &Workspace, source: &str, destination: &str) {
     let [source, destination] = [source, destination].map(|name| workspace.resolve_path(name));
     fs::remove_dir_all(&destination).ok();
     assert!(Command::new("cp").arg("-a").args([source, destination]).status().unwrap().success());

@@ -53,6 +53,10 @@ pub(crate) struct Replica {
     proposal: Option<VerifiedProposal>,
     recovery: Recovery,
     earlier_votes: EarlierVotes,
+    /// Whether the node started with a safety record, or has recovered one.
+    has_safety_record: bool,
+    /// Whether a proven final block at the next height has another parent than the finalized block.
+    has_conflicting_child: bool,
     /// The node answers reads once it has published this height, which covers any height that it has
     /// reported before its start. `None` until its first recovery. A new epoch does not reset it.
     read_height: Option<Height>,
@@ -115,6 +119,8 @@ impl Replica {
                 Some(_) => EarlierVotes::AwaitingRecovery,
                 None => EarlierVotes::Obsolete,
             },
+            has_safety_record: setup.safety_record.is_some(),
+            has_conflicting_child: false,
             missing_blocks: Vec::new(),
             catch_up: CatchUp::new(setup.snapshot_threshold),
             progress_poll: Ticker::default(),
@@ -139,6 +145,22 @@ impl Replica {
         self.recovery = Recovery::Collecting { nonce, resend: Ticker::default() };
         self.earlier_votes.enter_epoch();
         self.progress = (chain.start_block().height, now.monotonic);
+    }
+
+    /// Returns the height of a final block that a verified certificate contradicts. `last_block` ends
+    /// the epoch.
+    pub fn find_fork_height(&self, last_block: Option<BlockRef>) -> Option<Height> {
+        let (finalized, final_block) = (self.tree.finalized(), self.certificates.final_block());
+        let excludes = |tip: BlockRef, block: BlockRef| tip.height <= block.height && tip != block;
+        let is_after_end = |block| last_block.is_some_and(|last| excludes(last, block));
+        if self.has_conflicting_child
+            || (finalized.height == final_block.height && finalized != final_block)
+            || is_after_end(finalized)
+        {
+            return Some(finalized.height);
+        }
+        (is_after_end(final_block) || excludes(self.certificates.high_qc().block(), final_block))
+            .then_some(final_block.height)
     }
 
     pub fn certificates(&self) -> &Certificates {
@@ -273,9 +295,17 @@ impl Replica {
         context: &Context,
         certificate: &RecoveryCertificate,
     ) -> Result<(), PeerError> {
+        // The only validator of an epoch cannot tell, without its disk, whether that epoch has ended.
+        let own_index = context.node.as_validator();
+        let mut signers =
+            certificate.statuses.iter().flat_map(|(_, aggregate)| aggregate.signers.iter());
+        if !self.has_safety_record && signers.all(|signer| Some(signer) == own_index) {
+            return Ok(());
+        }
         let had_statuses = self.has_statuses();
         self.recovery.handle_certificate(context, &mut self.certificates, certificate)?;
         if self.has_statuses() != had_statuses {
+            self.has_safety_record = true;
             self.read_height.get_or_insert(self.certificates.high_qc().block().height);
             // The time that connecting and recovering took is part of the gap that clients see.
             let recovery_start = context.now.monotonic - context.timing.recovery_time;

@@ -127,7 +127,8 @@ impl Replica {
         finalized: &FinalizedBlock,
     ) -> Result<(), PeerError> {
         let FinalizedBlock { block, proof, .. } = finalized;
-        ProofError::check_field("parent_id", block.header().parent_id, self.tree.finalized().id)?;
+        let parent = self.tree.finalized();
+        ProofError::check_field("height", block.header().height, parent.height.next())?;
         if proof.headers.len() > MAX_PROOF_HEADERS {
             let header_count = proof.headers.len();
             let limit = MAX_PROOF_HEADERS;
@@ -142,7 +143,8 @@ impl Replica {
         if !block.signed_header().verify(context.chain) {
             return Err(PeerError::Unverifiable { message: "block" });
         }
-        Ok(())
+        self.has_conflicting_child |= block.header().parent_id != parent.id;
+        Ok(ProofError::check_field("parent_id", block.header().parent_id, parent.id)?)
     }
 
     /// Returns the fetched child of the finalized block, if there is one and it is proven final.

@@ -1,6 +1,7 @@
 //! Tests of one node whose peers, disk and clock the test controls.
 
 mod blocks;
+mod epochs;
 pub(crate) mod harness;
 mod limits;
 mod rates;

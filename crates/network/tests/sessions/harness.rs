@@ -5,9 +5,11 @@ use std::net::{SocketAddr, TcpListener};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use hinterland_network::{Credit, Handler, Lane, LaneLimits, Lanes, Network, NetworkConfig};
+use hinterland_network::{
+    Credit, Handler, Lane, LaneLimits, Lanes, Network, NetworkConfig, PeerScope,
+};
 use hinterland_types::testing::Fixture;
-use hinterland_types::{Chain, NodeId, Role};
+use hinterland_types::{Chain, EpochProof, NodeId, Role};
 use tokio::runtime::{Builder, Runtime};
 
 pub const ACCEPTOR: NodeId = NodeId::new(Role::Producer, 0);
@@ -41,6 +43,7 @@ pub enum Event {
     Connected(NodeId),
     Frame(NodeId, Lane, Vec<u8>),
     Disconnected(NodeId),
+    EpochProofs(Vec<Arc<EpochProof>>),
 }
 
 struct Recorder(mpsc::Sender<(Event, Option<Credit>)>);
@@ -54,6 +57,10 @@ impl Handler for Recorder {
         let _ = self.0.send((Event::Frame(peer, lane, frame), Some(credit)));
     }
 
+    fn handle_epoch_proofs(&self, proofs: &[Arc<EpochProof>]) {
+        let _ = self.0.send((Event::EpochProofs(proofs.to_vec()), None));
+    }
+
     fn handle_disconnection(&self, peer: NodeId) {
         let _ = self.0.send((Event::Disconnected(peer), None));
     }
@@ -61,7 +68,7 @@ impl Handler for Recorder {
 
 /// Keeps every node's port bound, so that no other process receives a test's connections.
 pub struct TestNetwork {
-    fixture: Fixture,
+    pub fixture: Fixture,
     listeners: BTreeMap<NodeId, TcpListener>,
 }
 
@@ -100,6 +107,7 @@ impl TestNetwork {
             regions: Arc::default(),
             node,
             network_key: self.fixture.node_keys[&node].network_key.clone(),
+            peer_scope: PeerScope::Members,
             protocol_version: 1,
             limits: LIMITS,
             runtimes: Lanes::from_fn(|lane| runtimes[lane].handle().clone()),

@@ -2,5 +2,6 @@
 
 mod authentication;
 mod delivery;
+mod epochs;
 mod harness;
 mod stream_lane;

@@ -1,15 +1,18 @@
-//! A node that has missed a change of the node set.
+//! The proofs and keys of a node across changes of the node set.
 
+use std::fs;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use hinterland_consensus::{Action, Event, ExecutionReport, Task};
 use hinterland_ledger::BlockTemplate;
 use hinterland_storage::store_epochs;
 use hinterland_types::{
-    AdminAction, Batch, Epoch, EpochProof, NodeChange, NodeId, ProducerIndex, Role, Slot,
+    AdminAction, Batch, Epoch, EpochProof, NodeChange, NodeId, NodeKeys, NodeUpdate, ProducerIndex,
+    Role, SafetyRecord, Slot,
 };
 
-use crate::harness::{PRODUCER, TestNetwork};
+use crate::harness::{PRODUCER, TestNetwork, VALIDATOR};
 use crate::scripted::{ScriptedNode, expect_event};
 
 #[test]
@@ -40,4 +43,85 @@ fn a_removed_node_without_new_blocks_fetches_the_epoch_proof_without_a_peer() {
     assert_eq!(expect_event!(removed, Event::EpochProofFetched(proof) => proof), expected);
     removed.running.stop_node();
     producer.running.stop_node();
+}
+
+const LAST_VALIDATOR: NodeId = NodeId::new(Role::Validator, 3);
+
+fn create_update(node: NodeId, keys: &NodeKeys) -> NodeUpdate {
+    NodeUpdate { node, address: String::new(), api_url: String::new(), keys: keys.public_keys() }
+}
+
+fn read_keys(network: &TestNetwork, node: NodeId) -> NodeKeys {
+    serde_json::from_slice(&fs::read(network.create_config(node).key_file).unwrap()).unwrap()
+}
+
+/// An earlier release, or a crash between the two writes, leaves the proofs only in the data directory.
+#[test]
+fn epoch_of_the_data_directory_outlives_it_after_one_start() {
+    let network = TestNetwork::new();
+    let config = network.create_config(PRODUCER);
+    let fixture = network.fixture.change_nodes(vec![NodeId::new(Role::Producer, 1)], vec![]);
+    let fixture = fixture.change_nodes(vec![LAST_VALIDATOR], vec![]);
+    fs::create_dir_all(&config.data_directory).unwrap();
+    store_epochs(&config.data_directory, &fixture.chain).unwrap();
+    let assert_starts_in_last_epoch = || {
+        let node = ScriptedNode::start(&network, config.clone());
+        assert_eq!(node.setup.chain.epoch(), Epoch(2));
+        node.running.stop_node();
+    };
+    assert_starts_in_last_epoch();
+    fs::remove_dir_all(&config.data_directory).unwrap();
+    assert_starts_in_last_epoch();
+    fs::remove_file(config.get_epoch_floor_path()).unwrap();
+    assert_starts_in_last_epoch();
+}
+
+#[test]
+fn validator_has_no_peer_until_proofs_have_had_time_to_arrive() {
+    let network = TestNetwork::new();
+    let producer = ScriptedNode::start(&network, network.create_config(PRODUCER));
+    let started_at = Instant::now();
+    let validator =
+        network.start_node(network.create_config(VALIDATOR), hinterland_consensus::create_node);
+    expect_event!(producer, Event::PeerConnected(VALIDATOR) => ());
+    assert!(started_at.elapsed() >= Duration::from_millis(500));
+    validator.stop_node();
+    producer.running.stop_node();
+}
+
+#[test]
+fn node_that_was_rekeyed_elsewhere_or_removed_in_any_epoch_erases_its_signing_keys() {
+    let network = TestNetwork::new();
+    let update = create_update(PRODUCER, &NodeKeys::generate(Role::Producer));
+    let fixture = network.fixture.change_nodes(vec![LAST_VALIDATOR], vec![]);
+    let fixture = fixture.change_nodes(vec![], vec![update]);
+    for node in [PRODUCER, LAST_VALIDATOR, VALIDATOR] {
+        let config = network.create_config(node);
+        fs::create_dir_all(&config.data_directory).unwrap();
+        store_epochs(&config.data_directory, &fixture.chain).unwrap();
+        ScriptedNode::start(&network, config).running.stop_node();
+        let mut expected = fixture.node_keys[&node].clone();
+        if node != VALIDATOR {
+            expected =
+                NodeKeys { voting_key: None, producer_key: None, leader_key: None, ..expected };
+        }
+        assert_eq!(read_keys(&network, node).public_keys(), expected.public_keys(), "{node}");
+    }
+}
+
+#[test]
+fn validator_that_catches_up_past_its_removal_and_return_keeps_its_keys() {
+    let network = TestNetwork::new();
+    let update = create_update(LAST_VALIDATOR, &network.fixture.node_keys[&LAST_VALIDATOR]);
+    let removed = network.fixture.change_nodes(vec![LAST_VALIDATOR], vec![]);
+    let returned = removed.change_nodes(vec![], vec![update]);
+    let node = ScriptedNode::start(&network, network.create_config(LAST_VALIDATOR));
+    for (chain, has_voting_key) in [(removed.chain, false), (returned.chain, true)] {
+        let record = SafetyRecord::for_genesis(&chain);
+        node.output_action(Action::EnterEpoch(chain));
+        node.output_action(Action::Persist { sequence: 1, blocks: Vec::new(), record });
+        expect_event!(node, Event::Persisted { .. } => ());
+        assert_eq!(read_keys(&network, LAST_VALIDATOR).voting_key.is_some(), has_voting_key);
+    }
+    node.running.stop_node();
 }

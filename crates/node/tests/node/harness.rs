@@ -71,6 +71,7 @@ impl TestNetwork {
             data_directory: self.get_path(&format!("data/{node}")),
             peer_listen_address: self.listeners[&node].peer.local_addr().unwrap(),
             api_listen_address: self.listeners[&node].api.local_addr().unwrap(),
+            epoch_floor_file: None,
             fault: None,
             api_tls: None,
             history: Default::default(),

@@ -192,6 +192,7 @@ fn write_host(
             genesis_file: relative.genesis_file(),
             chain_id: chain.id(),
             key_file: relative.get_key_files(node).secret_file,
+            epoch_floor_file: None,
             data_directory: Path::new(&installation.data_root).join(node.to_string()),
             peer_listen_address: (host.get_listen_ip(), peer_port).into(),
             api_listen_address: (host.get_listen_ip(), api_port).into(),

@@ -187,6 +187,9 @@ impl Checker {
                 self.has_complaint = true;
                 Ok(())
             }
+            &Action::ReportFork { height, .. } => {
+                Err(Violation::ForkReported { node: host.id.node, height })
+            }
             Action::StoreEvidence(evidence) => self.check_evidence(host.id.node, evidence),
             Action::RepairBlocks { blocks, directory } => {
                 let stored = select_verified_blocks(&self.chain, directory, blocks.clone());

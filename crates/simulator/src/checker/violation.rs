@@ -24,6 +24,8 @@ pub enum Violation {
     VoteNotDurable { node: NodeId, view: View },
     #[error("P2: {node} finalizes {actual} at height {height}; another node finalized {expected}")]
     Fork { node: NodeId, height: Height, actual: BlockId, expected: BlockId },
+    #[error("P2: {node} holds a proof that contradicts its final block at height {height}")]
+    ForkReported { node: NodeId, height: Height },
     #[error("P2: {node} signed two votes in view {view}")]
     ConflictingVotes { node: NodeId, view: View },
     #[error(

@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use hinterland_consensus::Message;
+use hinterland_dissemination::DataMessage;
 use hinterland_simulator::{Cluster, ClusterConfig, Violation};
 use hinterland_types::{Epoch, NodeId, NodeState, Role};
 
@@ -118,5 +120,28 @@ fn removed_nodes_are_syncing_before_and_after_a_restart() -> Result<(), Violatio
             }
         }
     }
+    cluster.run_until_converged()
+}
+
+#[test]
+fn removed_nodes_that_stay_connected_get_no_chunk_or_block() -> Result<(), Violation> {
+    let mut cluster = start_cluster(ClusterConfig::default())?;
+    cluster.change_nodes(&list_all_roles(0..1), &[])?;
+    cluster.run_for_ms(100)?;
+    cluster.set_interceptor(|envelope| {
+        let has_content = matches!(
+            envelope.message,
+            Message::Block(_)
+                | Message::Data(
+                    DataMessage::Chunk(..)
+                        | DataMessage::Manifest(_)
+                        | DataMessage::PayloadIndex(_)
+                        | DataMessage::Batches(..)
+                )
+        );
+        assert!(envelope.recipient.index > 0 || !has_content, "{:?}", envelope.message);
+        Some(Duration::ZERO)
+    });
+    cluster.run_for_ms(3_000)?;
     cluster.run_until_converged()
 }

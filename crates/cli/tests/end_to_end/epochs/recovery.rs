@@ -1,0 +1,216 @@
+//! Restored, emptied and new nodes after changes of the node set.
+
+use std::fs;
+
+use hinterland_devnet::Signal;
+use hinterland_node::NodeConfig;
+use hinterland_types::NodeState;
+
+use super::{change_nodes, wait_until_healthy};
+use crate::descriptors::KillOnDrop;
+use crate::harness::{Workspace, wait_for_value};
+use crate::history::start_devnet;
+use crate::operation::copy_directory;
+
+const COORDINATORS: &str = "leader-0 leader-1 producer-0 producer-1 producer-2";
+
+/// Returns the leader, the producer and the validator with `index`.
+fn list_roles(index: u16) -> String {
+    format!("leader-{index} producer-{index} validator-{index}")
+}
+
+fn start_minimal_devnet() -> Workspace {
+    let workspace = Workspace::new();
+    let counts = "--validators 1 --producers 1 --leaders 1 --participants 3";
+    workspace.run_command(&format!("devnet up --dir net {counts}"), 0);
+    workspace
+}
+
+fn start_nodes(workspace: &Workspace, names: &str) {
+    workspace.run_command(&format!("devnet start --dir net {names}"), 0);
+}
+
+fn kill_nodes(workspace: &Workspace, names: &str) {
+    names.split(' ').for_each(|name| workspace.signal_node(name, Signal::SIGKILL));
+    wait_for_value("the nodes to exit", || {
+        let running_nodes = workspace.list_running_nodes();
+        names.split(' ').all(|name| !running_nodes.contains(&name.parse().unwrap())).then_some(())
+    });
+}
+
+fn load_config(workspace: &Workspace, name: &str) -> NodeConfig {
+    NodeConfig::load(&workspace.get_node(name).config_file).unwrap()
+}
+
+fn back_up_network(workspace: &Workspace) {
+    let names = Vec::from_iter(workspace.list_running_nodes().iter().map(ToString::to_string));
+    kill_nodes(workspace, &names.join(" "));
+    copy_directory(workspace, "net/data", "backup");
+    start_nodes(workspace, &names.join(" "));
+}
+
+fn restore_backups(workspace: &Workspace, names: &str) {
+    for name in names.split(' ') {
+        let data_directory = workspace.get_node(name).data_directory;
+        fs::remove_dir_all(&data_directory).unwrap();
+        fs::rename(workspace.resolve_path("backup").join(name), data_directory).unwrap();
+    }
+}
+
+fn delete_data_and_floors(workspace: &Workspace, names: &str) {
+    for config in names.split(' ').map(|name| load_config(workspace, name)) {
+        fs::remove_dir_all(&config.data_directory).unwrap();
+        let floor_path = config.get_epoch_floor_path();
+        if floor_path.exists() {
+            fs::remove_file(floor_path).unwrap();
+        }
+    }
+}
+
+fn wait_for_epoch(workspace: &Workspace, name: &str, expected: u32) {
+    wait_for_value(&format!("{name} to enter epoch {expected}"), || {
+        workspace.send_read(name, "/v1/epochs").filter(|(_, body)| body["epoch"] == expected)
+    });
+}
+
+/// Two restored validators are f of seven. With one that missed the change they are a quorum of four.
+#[test]
+fn restored_validators_do_not_resume_a_smaller_epoch_while_the_others_are_unreachable() {
+    let workspace = Workspace::with_devnet("");
+    back_up_network(&workspace);
+    kill_nodes(&workspace, "validator-2");
+    change_nodes(&workspace, "--add validator-4 validator-5 validator-6");
+    workspace.submit_as_agent("first", &[("a", "50")], 0);
+    workspace.run_command("devnet down --dir net", 0);
+
+    let restored_nodes = format!("{COORDINATORS} validator-0 validator-1");
+    restore_backups(&workspace, &restored_nodes);
+    start_nodes(&workspace, &format!("{restored_nodes} validator-2"));
+    wait_for_epoch(&workspace, "validator-2", 1);
+    assert_eq!(workspace.get_status("validator-2").unwrap().find_readable_height(), None);
+    start_nodes(&workspace, "validator-3 validator-4 validator-5 validator-6");
+    wait_until_healthy(&workspace);
+    assert_eq!(workspace.submit_as_agent("second", &[("a", "70")], 1).list_results(), ["conflict"]);
+}
+
+#[test]
+fn nodes_without_data_and_floor_learn_their_epoch_from_nodes_that_they_do_not_know() {
+    let workspace = start_minimal_devnet();
+    change_nodes(&workspace, "--add validator-1 validator-2 validator-3");
+    workspace.submit_as_agent("first", &[("a", "50")], 0);
+    kill_nodes(&workspace, &list_roles(0));
+    delete_data_and_floors(&workspace, &list_roles(0));
+    start_nodes(&workspace, &list_roles(0));
+    wait_until_healthy(&workspace);
+    assert_eq!(workspace.submit_as_agent("second", &[("a", "70")], 1).list_results(), ["conflict"]);
+}
+
+#[test]
+fn validator_neither_votes_nor_answers_until_it_can_write_its_floor() {
+    let workspace = start_minimal_devnet();
+    change_nodes(&workspace, "--add leader-1");
+    wait_until_healthy(&workspace);
+    kill_nodes(&workspace, "validator-0");
+    let epoch_floor_file = Some(workspace.resolve_path("floors/validator-0"));
+    let config = NodeConfig { epoch_floor_file, ..load_config(&workspace, "validator-0") };
+    config.save(&workspace.get_node("validator-0").config_file).unwrap();
+    start_nodes(&workspace, "validator-0");
+    for (name, expected) in
+        [("validator-0", NodeState::Syncing), ("producer-0", NodeState::Stalled)]
+    {
+        wait_for_value(name, || {
+            workspace.get_status(name).filter(|status| status.state == expected)
+        });
+    }
+    let log = fs::read_to_string(workspace.get_node("validator-0").log_file).unwrap();
+    assert!(log.contains("until it can write epoch_floor_file"), "{log}");
+    fs::create_dir(workspace.resolve_path("floors")).unwrap();
+    wait_until_healthy(&workspace);
+}
+
+#[test]
+fn node_of_an_abandoned_branch_exits_at_every_start_and_keeps_its_keys() {
+    let workspace = Workspace::with_devnet("--block-interval-ms 100");
+    back_up_network(&workspace);
+    workspace.submit_as_agent("lost", &[("a", "50")], 0);
+    let height = &workspace.read_json(&workspace.list_files("lost")[0])["height"];
+    workspace.read_buyer_balance("validator-3", height);
+    workspace.run_command("devnet down --dir net", 0);
+    let restored_nodes = format!("{COORDINATORS} validator-0 validator-1 validator-2");
+    restore_backups(&workspace, &restored_nodes);
+    start_nodes(&workspace, &restored_nodes);
+    change_nodes(&workspace, "--add leader-2");
+    for _ in 0..2 {
+        let mut command = workspace.create_command("run --config");
+        command.arg(workspace.get_node("validator-3").config_file);
+        let log_path = workspace.resolve_path("forked.log");
+        let mut child =
+            KillOnDrop(command.stderr(fs::File::create(&log_path).unwrap()).spawn().unwrap());
+        assert_eq!(wait_for_value("an exit", || child.0.try_wait().unwrap()).code(), Some(1));
+        let log = fs::read_to_string(log_path).unwrap();
+        assert!(log.contains("a verified proof contradicts the final block"), "{log}");
+    }
+    assert!(workspace.read_json("net/keys/validator-3.secret.json")["voting_key"].is_string());
+    workspace.submit_as_agent("new", &[("a", "70")], 0);
+}
+
+/// No member pushes proofs to a removed node, so this one has to fetch them.
+#[test]
+fn one_current_address_in_the_genesis_file_leads_through_epochs_whose_nodes_are_gone() {
+    let workspace = start_minimal_devnet();
+    for index in 0..2 {
+        change_nodes(
+            &workspace,
+            &format!("--add {} --remove {}", list_roles(index + 1), list_roles(index)),
+        );
+        wait_until_healthy(&workspace);
+    }
+    (0..2).for_each(|index| kill_nodes(&workspace, &list_roles(index)));
+    delete_data_and_floors(&workspace, "leader-0");
+    let mut genesis = workspace.read_json("net/genesis.json");
+    let address = load_config(&workspace, "producer-2").peer_listen_address;
+    genesis["validators"][0]["address"] = address.to_string().into();
+    workspace.write_file("net/genesis.json", &genesis.to_string());
+    start_nodes(&workspace, "leader-0");
+    wait_for_epoch(&workspace, "leader-0", 2);
+}
+
+#[test]
+fn new_nodes_backfill_from_the_nodes_that_they_replace() {
+    let (workspace, receipt) = start_devnet("");
+    workspace.wait_for_blocks(40);
+    let removals = format!("{COORDINATORS} validator-0 validator-1 validator-2 validator-3");
+    change_nodes(&workspace, &format!("--add {} --remove {removals}", list_roles(4)));
+    wait_until_healthy(&workspace);
+    kill_nodes(&workspace, &removals);
+    workspace.assert_serves_old_trade("validator-4", &receipt);
+}
+
+#[test]
+fn new_archives_copy_the_pruned_blocks_from_former_ones_two_changes_later() {
+    let (workspace, receipt) = start_devnet("--archives 2");
+    workspace.wait_for_deletions(2);
+    kill_nodes(&workspace, "archive-0 archive-1");
+    change_nodes(&workspace, "--add archive-2 archive-3 --remove archive-0 archive-1");
+    change_nodes(&workspace, "--rekey archive-2");
+    kill_nodes(&workspace, "archive-2");
+    start_nodes(&workspace, "archive-0 archive-2");
+    wait_until_healthy(&workspace);
+    kill_nodes(&workspace, "archive-0");
+    workspace.assert_serves_old_trade("archive-2", &receipt);
+    workspace.run_command("audit export --dir net --as auditor --output chain.bin", 0);
+}
+
+#[test]
+fn nodes_fetch_their_pruned_blocks_from_the_archives_that_a_change_removes() {
+    let (workspace, receipt) = start_devnet("--archives 2");
+    workspace.wait_for_deletions(2);
+    kill_nodes(&workspace, "archive-0 archive-1");
+    change_nodes(&workspace, "--remove archive-0 archive-1");
+    workspace.wait_for_blocks(10);
+    workspace.run_command("status --genesis net/genesis.json", 1);
+    start_nodes(&workspace, "archive-1");
+    wait_until_healthy(&workspace);
+    kill_nodes(&workspace, "archive-1");
+    workspace.assert_serves_old_trade("validator-0", &receipt);
+}

@@ -1,0 +1,82 @@
+//! Proofs that contradict a node's final blocks, and what a former node may obtain.
+
+use std::sync::Arc;
+
+use hinterland_dissemination::Item;
+
+use super::harness::*;
+
+fn create_progress_message(qc: &QuorumCertificate) -> Message {
+    Message::Progress(create_progress(qc.clone()).into())
+}
+
+/// Returns a node that has finalized the blocks of `build_chain(length, 0)`.
+fn start_with_blocks(length: u64) -> TestNode {
+    let chain = build_chain(length, 0);
+    let mut node = TestNode::start_recovered(VALIDATOR);
+    node.deliver_message(LEADER, create_progress_message(&chain.last().unwrap().proof.certificate));
+    node.advance_time_ms(1_000);
+    node.serve_blocks(&chain);
+    assert_eq!(node.get_status().find_readable_height(), Some(Height(length)));
+    node
+}
+
+#[track_caller]
+fn assert_halts(mut node: TestNode, sender: NodeId, message: Message, expected: (Epoch, Height)) {
+    let actions = node.list_actions(Event::MessageReceived { sender, message });
+    let [Action::ReportFork { chain, height }] = &actions[..] else { panic!("{actions:?}") };
+    assert_eq!((chain.epoch(), *height), expected);
+    assert_eq!(node.get_status().find_readable_height(), None);
+    assert!(node.list_actions(Event::PeerConnected(PRODUCER)).is_empty());
+}
+
+#[test]
+fn node_halts_if_its_epoch_ended_before_or_beside_its_final_block() {
+    let next = FIXTURE.change_nodes(vec![LEADER], vec![]).chain;
+    for length in [1, 3] {
+        let message = Message::EpochProof(next.start_proof().unwrap().clone());
+        assert_halts(start_with_blocks(length), PRODUCER, message, (Epoch(1), Height(length)));
+    }
+}
+
+#[test]
+fn node_halts_if_a_later_certificate_excludes_its_final_block() {
+    let qc = FIXTURE.certify(create_vote_data(100, build_block(1).to_ref(), &create_genesis_qc()));
+    assert_halts(start_with_blocks(3), LEADER, create_progress_message(&qc), (Epoch(0), Height(3)));
+}
+
+#[test]
+fn node_halts_if_the_next_final_block_has_another_parent() {
+    let (mut node, other_chain) = (start_with_blocks(1), build_chain(6, 1));
+    node.deliver_message(LEADER, create_progress_message(&other_chain[5].proof.certificate));
+    let (peer, indexes) = node.take_sync_requests().remove(0);
+    let message = Message::FinalizedBlocks(other_chain[indexes.start..].to_vec());
+    assert_halts(node, peer, message, (Epoch(0), Height(1)));
+}
+
+#[test]
+fn former_node_obtains_no_later_block_or_snapshot() {
+    let (former, member) = (NodeId::new(Role::Producer, 1), NodeId::new(Role::Validator, 1));
+    let fixture = FIXTURE.change_nodes(vec![former], vec![]);
+    let block = build_chain(2, 0).remove(1).block;
+    let header = BlockHeader { epoch: Epoch(1), slot: Slot(3), ..block.header().clone() };
+    let block = fixture.sign_block(header, vec![]);
+    let key = (Height(2), block.id());
+    for request in [
+        Message::Data(DataMessage::Request(Item::PayloadIndex(key))),
+        Message::Data(DataMessage::Request(Item::Batches(key, vec![0]))),
+        Message::SyncRequest { first_height: Height(2), max_count: 1 },
+        Message::SnapshotRequest(SnapshotRequest::Manifest { min_height: Height(0) }),
+    ] {
+        for sender in [former, member] {
+            let mut node =
+                TestNode::start(VALIDATOR, |setup| setup.chain = Arc::clone(&fixture.chain));
+            node.deliver_message(PRODUCER, Message::Block(block.clone()));
+            node.sent_messages.clear();
+            node.deliver_message(sender, request.clone());
+            let is_answered =
+                node.sent_messages.iter().any(|(recipients, _)| recipients.contains(&sender));
+            assert_eq!(is_answered, sender == member, "{request:?}");
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! Pushes the epoch proofs to members that have no session with this node.
+//!
+//! A node that has lost its proofs may know no current address, and refuses the keys of later epochs.
+//! Together with others like it, it could resume an epoch that has ended.
+//!
+//! The receiver sends its epoch and a nonce. The sender replies with the later proofs, and signs the
+//! nonce. Proofs are public, so without that signature anyone could stop a network that has been
+//! restored to an earlier epoch.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_types::{
+    Chain, Epoch, EpochProof, NodeId, Nonce, ProofError, Signable, Signature, encode,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::epoch_query::{MAX_PROOF_BYTES, get_query_timeout};
+use crate::{Handler, NetworkConfig, Peers, socket};
+
+/// How often a member offers its proofs to each disconnected peer.
+pub const EPOCH_PUSH_INTERVAL: Duration = Duration::from_millis(250);
+/// The first byte of a push. That of a TLS handshake is 0x16.
+const PUSH_TAG: u8 = b'P';
+/// The pause after a false proof. It limits the verification of those to a tenth of a core.
+const FALSE_PROOF_DELAY: Duration = Duration::from_millis(10);
+
+#[derive(BorshSerialize)]
+struct Challenge {
+    receiver: NodeId,
+    nonce: Nonce,
+}
+
+impl Signable for Challenge {
+    const DOMAIN: &'static str = "hinterland/epoch-push";
+}
+
+/// Each is preceded by its length.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum PushFrame {
+    Proof(Arc<EpochProof>),
+    /// The last frame. `sender` is a member of the epoch to which the proofs lead.
+    Signature {
+        sender: NodeId,
+        signature: Signature,
+    },
+}
+
+pub(crate) async fn push_to_disconnected_peers(peers: Arc<Peers>) {
+    let mut pushes = JoinSet::new();
+    let mut busy_peers = BTreeSet::new();
+    loop {
+        sleep(EPOCH_PUSH_INTERVAL).await;
+        while let Some(Ok(peer)) = pushes.try_join_next() {
+            busy_peers.remove(&peer);
+        }
+        let endpoint = peers.endpoint.borrow().clone();
+        let NetworkConfig { chain, node, .. } = &endpoint.config;
+        if chain.start_proof().is_none() || chain.get_node(*node).is_none() {
+            continue;
+        }
+        for &peer in endpoint.links.keys() {
+            if let Some(member) = chain.get_node(peer)
+                && !peers.read_handles()[&peer].outbox.has_session()
+                && busy_peers.insert(peer)
+            {
+                let (config, address) = (endpoint.config.clone(), member.address.clone());
+                pushes.spawn(async move {
+                    let push = push_proofs(&config, peer, &address);
+                    let _ = timeout(get_query_timeout(&config.chain), push).await;
+                    peer
+                });
+            }
+        }
+    }
+}
+
+async fn push_proofs(config: &NetworkConfig, receiver: NodeId, address: &str) -> io::Result<()> {
+    let chain = &config.chain;
+    let mut socket = socket::connect_host(address, chain.parameters().network_delay()).await?;
+    socket.write_u8(PUSH_TAG).await?;
+    let mut reply = [0; size_of::<Epoch>() + size_of::<Nonce>()];
+    socket.read_exact(&mut reply).await?;
+    let (epoch, nonce): (Epoch, Nonce) = borsh::from_slice(&reply)?;
+    if epoch >= chain.epoch() {
+        return Ok(());
+    }
+    let signature = chain.sign(&config.network_key, &Challenge { receiver, nonce });
+    let proofs = chain.list_epoch_proofs(chain.epoch()).into_iter().skip(epoch.0 as usize);
+    let frames = proofs
+        .map(PushFrame::Proof)
+        .chain([PushFrame::Signature { sender: config.node, signature }]);
+    socket.write_all(&Vec::from_iter(frames.flat_map(|frame| encode(&encode(&frame))))).await
+}
+
+pub(crate) struct PushReceiver {
+    handler: Arc<dyn Handler>,
+    /// The chain after the latest verified proof of each epoch. Every peer pushes the same changes.
+    verified_chains: Mutex<BTreeMap<Epoch, Chain>>,
+}
+
+impl PushReceiver {
+    pub fn new(handler: Arc<dyn Handler>) -> Self {
+        Self { handler, verified_chains: Mutex::default() }
+    }
+
+    /// Returns `true` if `socket` has carried a push. Otherwise it consumes nothing.
+    pub async fn receive_push(
+        &self,
+        socket: &mut TcpStream,
+        config: &NetworkConfig,
+    ) -> io::Result<bool> {
+        if !socket::consume_tag(socket, PUSH_TAG).await? {
+            return Ok(false);
+        }
+        let challenge = Challenge { receiver: config.node, nonce: Nonce(rand::random()) };
+        let mut chain = Chain::clone(&config.chain);
+        socket.write_all(&encode(&(chain.epoch(), challenge.nonce))).await?;
+        if socket.peek(&mut [0]).await? == 0 {
+            return Ok(true);
+        }
+        let (sender, signature) = loop {
+            match read_frame(socket).await? {
+                PushFrame::Proof(proof) => {
+                    chain = self.verify_proof(&chain, &proof).await.map_err(io::Error::other)?;
+                }
+                PushFrame::Signature { sender, signature } => break (sender, signature),
+            }
+        };
+        let key = chain.get_node(sender).map(|member| member.keys.network_key);
+        if !key.is_some_and(|key| chain.verify(key, &challenge, signature)) {
+            return Err(io::Error::other(format!("the push is not signed by the member {sender}")));
+        }
+        let proofs = chain.list_epoch_proofs(chain.epoch());
+        self.handler.handle_epoch_proofs(&proofs[config.chain.epoch().0 as usize..]);
+        Ok(true)
+    }
+
+    /// Returns the chain in the epoch after that of `chain`.
+    async fn verify_proof(
+        &self,
+        chain: &Chain,
+        proof: &Arc<EpochProof>,
+    ) -> Result<Chain, ProofError> {
+        ProofError::check_field("the epoch of a change", proof.change.epoch, chain.epoch())?;
+        let mut verified_chains = self.verified_chains.lock().await;
+        if let Some(next) = verified_chains.get(&chain.epoch())
+            && proof.finality_proof.certificate.get_finalized_block() == Some(next.start_block())
+        {
+            return Ok(next.clone());
+        }
+        let result = chain.with_epoch(proof);
+        match &result {
+            Ok(next) => drop(verified_chains.insert(chain.epoch(), next.clone())),
+            Err(_) => sleep(FALSE_PROOF_DELAY).await,
+        }
+        result
+    }
+}
+
+async fn read_frame(socket: &mut TcpStream) -> io::Result<PushFrame> {
+    let length = MAX_PROOF_BYTES.min(socket.read_u32_le().await?.into());
+    let mut frame = Vec::new();
+    socket.take(length).read_to_end(&mut frame).await?;
+    borsh::from_slice(&frame)
+}

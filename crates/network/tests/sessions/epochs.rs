@@ -1,0 +1,50 @@
+//! Nodes in different epochs, and former nodes.
+
+use hinterland_network::PeerScope;
+use hinterland_types::testing::Fixture;
+use hinterland_types::{Epoch, Hash, NodeId, Role};
+
+use crate::harness::*;
+
+fn change_nodes_twice(network: &TestNetwork) -> Fixture {
+    let fixture = network.fixture.change_nodes(vec![NodeId::new(Role::Producer, 1)], vec![]);
+    fixture.change_nodes(vec![NodeId::new(Role::Producer, 2)], vec![])
+}
+
+#[test]
+fn both_diallers_and_acceptors_push_all_missing_proofs() {
+    for (sender, receiver) in [(ACCEPTOR, DIALLER), (DIALLER, ACCEPTOR)] {
+        let network = TestNetwork::new();
+        let chain = change_nodes_twice(&network).chain;
+        let receiver =
+            network.start_modified_node(receiver, |config| config.peer_scope = PeerScope::Empty);
+        let _sender = network.start_modified_node(sender, |config| config.chain = chain.clone());
+        receiver.expect_event(Event::EpochProofs(chain.list_epoch_proofs(Epoch(2))));
+    }
+}
+
+#[test]
+fn push_without_the_key_of_a_member_is_ignored() {
+    let network = TestNetwork::new();
+    let receiver =
+        network.start_modified_node(DIALLER, |config| config.peer_scope = PeerScope::Empty);
+    let _sender = network.start_modified_node(ACCEPTOR, |config| {
+        config.chain = change_nodes_twice(&network).chain;
+        config.network_key = Hash::ZERO.into();
+    });
+    receiver.expect_silence();
+}
+
+#[test]
+fn former_node_of_any_epoch_is_a_peer_only_within_the_scope() {
+    let network = TestNetwork::new();
+    let (chain, former_id) = (change_nodes_twice(&network).chain, NodeId::new(Role::Producer, 1));
+    let [member, _former] = [DIALLER, former_id]
+        .map(|id| network.start_modified_node(id, |config| config.chain = chain.clone()));
+    member.expect_silence();
+    let network_key = &network.fixture.node_keys[&DIALLER].network_key;
+    member.network.set_epoch(chain.clone(), network_key.clone(), PeerScope::MembersAndFormerNodes);
+    member.expect_event(Event::Connected(former_id));
+    member.network.set_epoch(chain, network_key.clone(), PeerScope::Members);
+    member.expect_event(Event::Disconnected(former_id));
+}
