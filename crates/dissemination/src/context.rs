@@ -84,7 +84,7 @@ impl Context {
 
     /// Returns the one-way delay δ that timeouts allow for, which is at least the default 50 ms.
     pub fn get_network_delay(&self) -> Duration {
-        self.directory.settings().network_delay().max(Duration::from_millis(50))
+        Duration::from_millis(self.chain.select_network_delay_ms(self.directory.settings()).max(50))
     }
 
     /// Returns the least time between two acknowledgements of a validator. It keeps a producer's

@@ -29,6 +29,8 @@ pub struct NodeConfig {
     pub data_directory: PathBuf,
     pub peer_listen_address: SocketAddr,
     pub api_listen_address: SocketAddr,
+    /// Overrides a lower `network_delay_ms`, under which no transaction may become final.
+    pub min_network_delay_ms: Option<u64>,
     /// Faulty behaviour for tests. It requires a development genesis.
     pub fault: Option<Fault>,
     /// Required unless `api_listen_address` is a loopback address.

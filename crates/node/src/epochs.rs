@@ -156,11 +156,9 @@ pub(crate) async fn poll_epoch_proofs(
     let mut addresses = AddressRotation::default();
     let mut progress = (Height(0), Instant::now());
     loop {
-        let network_delay = api
-            .get_directory()
-            .settings()
-            .network_delay()
-            .max(Parameters::default().network_delay());
+        let delay_ms = registry.get_chain().select_network_delay_ms(api.get_directory().settings());
+        let network_delay =
+            Duration::from_millis(delay_ms).max(Parameters::default().network_delay());
         tokio::time::sleep(network_delay * POLL_INTERVAL_FACTOR).await;
         while queries.try_join_next().is_some() {}
         let (chain, status) = (registry.get_chain(), handle.get_status());

@@ -22,6 +22,8 @@ pub enum NodeError {
     Genesis(#[from] GenesisError),
     #[error("genesis_file has chain_id {actual}; the configuration expects {expected}")]
     WrongChainId { actual: ChainId, expected: ChainId },
+    #[error("min_network_delay_ms is invalid: {0}")]
+    WrongMinNetworkDelay(GenesisError),
     #[error("node {node} is not in genesis_file")]
     UnknownNode { node: NodeId },
     #[error("key_file {key_file} does not hold the keys that genesis_file lists for {node}")]

@@ -84,6 +84,9 @@ pub fn run_node_until(
 ) -> Result<(), NodeError> {
     let chain = Chain::from_validated(config.read_genesis()?, config.chain_id)?;
     let keys = config.validate(&chain)?;
+    let chain = chain
+        .with_min_network_delay(config.min_network_delay_ms.unwrap_or(1))
+        .map_err(NodeError::WrongMinNetworkDelay)?;
     let chain = Arc::new(load_epochs(&config.data_directory, &chain)?);
     let runtimes =
         Runtimes::new(config.node.role, &chain).map_err(NodeError::during("start a runtime"))?;

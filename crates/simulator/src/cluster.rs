@@ -37,6 +37,8 @@ pub struct Cluster {
     pub(crate) config: ClusterConfig,
     pub(crate) fixture: &'static Fixture,
     pub(crate) regions: Arc<Regions>,
+    /// The lower bound on the network delay of each process that starts.
+    pub min_network_delay_ms: u64,
     /// That of the first epoch.
     pub(crate) topology: Topology,
     pub(crate) random: Random,
@@ -88,6 +90,7 @@ impl Cluster {
         let mut cluster = Self {
             topology: Topology::new(&fixture.chain, &regions),
             regions,
+            min_network_delay_ms: 1,
             random: Random::seed_from_u64(config.seed),
             queue: EventQueue::new(),
             network: Network::new(hosts.len(), config.link),

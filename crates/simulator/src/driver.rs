@@ -27,7 +27,9 @@ impl Cluster {
     /// Starts a process from whatever the disk of the host holds.
     pub(crate) fn start_process(&mut self, index: usize) {
         let chain = self.fixture.chain.with_epochs(&self.hosts[index].disk.epoch_proofs);
-        let chain = Arc::new(chain.expect("a stored epoch proof verifies"));
+        let chain = chain.expect("a stored epoch proof verifies");
+        let chain = chain.with_min_network_delay(self.min_network_delay_ms);
+        let chain = Arc::new(chain.expect("min_network_delay_ms is in range"));
         let keys = self.get_keys(&chain, self.hosts[index].id.node);
         let now = self.now();
         let host = &mut self.hosts[index];

@@ -8,6 +8,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use crate::epoch::EpochState;
+use crate::genesis_validation::check_network_delay;
 use crate::{
     BlockId, BlockRef, ChainId, Directory, Epoch, Genesis, GenesisError, GenesisNode, Hash, Height,
     NodeId, NodeSet, Parameters, PublicKey, Role, Settings, Signable, Signature, SignatureClaim,
@@ -19,6 +20,7 @@ pub struct Chain {
     pub(crate) id: ChainId,
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) parameters: Arc<Parameters>,
+    pub(crate) min_network_delay_ms: u64,
     pub(crate) directory: Arc<Directory>,
     pub(crate) current: Arc<EpochState>,
     /// Indexed by epoch. The entries after `current` belong to a later chain that shares the list.
@@ -68,7 +70,15 @@ impl Chain {
         });
         let epochs = Arc::from([current.clone()]);
         let parameters = Arc::new(genesis.parameters.clone());
-        Ok(Self { id, genesis: Arc::new(genesis), parameters, directory, current, epochs })
+        Ok(Self {
+            id,
+            genesis: Arc::new(genesis),
+            parameters,
+            min_network_delay_ms: 0,
+            directory,
+            current,
+            epochs,
+        })
     }
 
     pub fn id(&self) -> ChainId {
@@ -89,13 +99,28 @@ impl Chain {
         &self.parameters
     }
 
-    /// Returns this chain with the `network_delay_ms` of `settings`, unless it has that value.
+    /// Returns this chain with a lower bound on its own delay and on every one that it adopts.
+    pub fn with_min_network_delay(self, min_network_delay_ms: u64) -> Result<Self, GenesisError> {
+        check_network_delay(min_network_delay_ms)?;
+        let network_delay_ms = self.parameters.network_delay_ms.max(min_network_delay_ms);
+        Ok(Self { min_network_delay_ms, ..self.with_network_delay(network_delay_ms) })
+    }
+
+    /// Returns the `network_delay_ms` of `settings`, or the lower bound if that is greater.
+    pub fn select_network_delay_ms(&self, settings: &Settings) -> u64 {
+        settings.network_delay_ms.max(self.min_network_delay_ms)
+    }
+
+    /// Returns this chain with the delay for `settings`, unless it has that value.
     pub fn adopt_network_delay(&self, settings: &Settings) -> Option<Self> {
-        let network_delay_ms = settings.network_delay_ms;
-        (network_delay_ms != self.parameters.network_delay_ms).then(|| {
-            let parameters = Arc::new(Parameters { network_delay_ms, ..*self.parameters });
-            Self { parameters, ..self.clone() }
-        })
+        let network_delay_ms = self.select_network_delay_ms(settings);
+        (network_delay_ms != self.parameters.network_delay_ms)
+            .then(|| self.with_network_delay(network_delay_ms))
+    }
+
+    fn with_network_delay(&self, network_delay_ms: u64) -> Self {
+        let parameters = Arc::new(Parameters { network_delay_ms, ..*self.parameters });
+        Self { parameters, ..self.clone() }
     }
 
     /// The directory at height 0. The current members and settings are ledger state.

@@ -124,3 +124,19 @@ fn run_names_the_address_that_is_in_use() {
     let error = run_node(&network.create_config(VALIDATOR), None).unwrap_err();
     assert!(matches!(error, NodeError::Listen { field: "peer_listen_address", .. }), "{error}");
 }
+
+#[test]
+fn min_network_delay_is_checked_and_overrides_a_lower_setting() {
+    let network = TestNetwork::new();
+    let create_config = |delay_ms| NodeConfig {
+        min_network_delay_ms: Some(delay_ms),
+        ..network.create_config(PRODUCER)
+    };
+    let node = crate::scripted::ScriptedNode::start(&network, create_config(700));
+    let chain = node.setup.chain;
+    assert_eq!(chain.parameters().network_delay_ms, 700);
+    assert!(chain.adopt_network_delay(node.setup.directory.settings()).is_none());
+    node.running.stop_node();
+    let node = network.start_node(create_config(5_001), hinterland_consensus::create_node);
+    assert!(node.wait_for_failure().to_string().contains("min_network_delay_ms is invalid"));
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hinterland_simulator::{Cluster, ClusterConfig, Violation};
+use hinterland_simulator::{Cluster, ClusterConfig, LinkQuality, Violation};
 use hinterland_types::{
     AdminAction, MAX_BATCH_CONFIRMATIONS, NodeId, Parameters, Price, Quantity, Role,
     iter_transactions,
@@ -10,6 +10,11 @@ use hinterland_types::{
 
 fn list_nodes(role: Role, count: u16) -> Vec<NodeId> {
     (0..count).map(|index| NodeId::new(role, index)).collect()
+}
+
+fn restart_all_nodes(cluster: &mut Cluster) {
+    cluster.get_current_epoch().nodes().iter().for_each(|(node, _)| cluster.kill_process(node));
+    cluster.heal_cluster();
 }
 
 /// Returns whether a transaction that sets `network_delay_ms` is final within `timeout`.
@@ -37,10 +42,7 @@ fn set_network_delay(
 fn seven_producers_continue_and_restart_with_a_network_delay_of_100_ms() -> Result<(), Violation> {
     let mut cluster = Cluster::new(ClusterConfig { producer_count: 7, ..Default::default() });
     assert!(set_network_delay(&mut cluster, 100, Duration::from_secs(5))?);
-    for (role, count) in [(Role::Leader, 2), (Role::Producer, 7), (Role::Validator, 4)] {
-        list_nodes(role, count).into_iter().for_each(|node| cluster.kill_process(node));
-    }
-    cluster.heal_cluster();
+    restart_all_nodes(&mut cluster);
     cluster.run_until_converged()
 }
 
@@ -88,5 +90,26 @@ fn transactions_finalize_at_the_ends_of_every_parameter_range() -> Result<(), Vi
             }
         }
     }
+    Ok(())
+}
+
+#[test]
+fn min_network_delay_lets_a_transaction_repair_a_delay_that_is_far_too_low() -> Result<(), Violation>
+{
+    let mut cluster = Cluster::new(ClusterConfig {
+        parameters: Parameters { network_delay_ms: 1, ..Default::default() },
+        link: LinkQuality::with_delay_ms(1_800, 2_000),
+        ..Default::default()
+    });
+    cluster.stop_load();
+    let timeout = Duration::from_secs(90);
+    assert!(!set_network_delay(&mut cluster, 2_000, timeout)?);
+    cluster.min_network_delay_ms = 2_000;
+    restart_all_nodes(&mut cluster);
+    assert!(set_network_delay(&mut cluster, 2_000, timeout)?);
+    cluster.run_for_ms(10_000)?;
+    cluster.min_network_delay_ms = 1;
+    restart_all_nodes(&mut cluster);
+    assert!(set_network_delay(&mut cluster, 2_500, timeout)?);
     Ok(())
 }
