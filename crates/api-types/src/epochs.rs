@@ -10,7 +10,8 @@ pub const MAX_EPOCH_PROOFS_PER_RESPONSE: usize = 64;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct EpochsResponse {
-    pub height: Height,
+    /// Null while the node recovers or catches up.
+    pub height: Option<Height>,
     /// The latest epoch that the node knows.
     pub epoch: Epoch,
     /// The consecutive proofs from the one that ends `first_epoch`.

@@ -11,6 +11,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, header};
 use futures_util::StreamExt;
 use hinterland_api_types::{BINARY_MEDIA_TYPE, ErrorCode, FeedCursor};
+use hinterland_ledger::LedgerView;
 use hinterland_types::{
     Directory, Height, Name, OpenItemCursor, Reader, SessionId, Timestamp, Token,
 };
@@ -127,6 +128,7 @@ pub struct Caller {
     pub expiry: Timestamp,
     /// The directory under which the token was verified.
     pub directory: Arc<Directory>,
+    token: Token,
 }
 
 impl Caller {
@@ -137,6 +139,26 @@ impl Caller {
     ) -> ApiResult<Self> {
         let token = parse_token(headers)?;
         let view = state.get_readable_view(min_height).await?;
+        Self::verify_token(state, token, &view)
+    }
+
+    /// Returns the view at which a read is answered, if the token is still valid there. A route
+    /// that waits after authentication uses it, because authority can end meanwhile.
+    pub async fn get_readable_view(
+        &self,
+        state: &ServerState,
+        min_height: Height,
+    ) -> ApiResult<LedgerView> {
+        let view = state.get_readable_view(min_height).await?;
+        if view.directory().digest() != self.directory.digest()
+            || state.get_token_time() >= self.expiry
+        {
+            Self::verify_token(state, self.token.clone(), &view)?;
+        }
+        Ok(view)
+    }
+
+    fn verify_token(state: &ServerState, token: Token, view: &LedgerView) -> ApiResult<Self> {
         let directory = view.directory().clone();
         let now = state.get_token_time();
         if now >= token.expiry() {
@@ -149,7 +171,7 @@ impl Caller {
                 create_token_error(error)
             }
         })?;
-        Ok(Self { reader, expiry: token.expiry(), directory })
+        Ok(Self { reader, expiry: token.expiry(), directory, token })
     }
 
     pub fn subject(&self) -> Name {
@@ -236,10 +258,12 @@ impl FromRequest<Arc<ServerState>> for RequestBody {
     async fn from_request(request: Request, state: &Arc<ServerState>) -> ApiResult<Self> {
         let timeout = state.limits.body_timeout;
         let reading = read_body(request.into_body(), state.limits.max_body_bytes);
-        tokio::time::timeout(timeout, reading).await.map_err(|_| {
+        let body = tokio::time::timeout(timeout, reading).await.map_err(|_| {
             let message = format_args!("the body did not arrive within {timeout:?}");
             ApiError::new(ErrorCode::RequestTimeout, message)
-        })?
+        })??;
+        Connection::get_current().check_cpu_time().await?;
+        Ok(body)
     }
 }
 

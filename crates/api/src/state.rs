@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::blocks::{BlockSource, ProvableBlock};
-use crate::budget::Budgets;
+use crate::budget::{Budgets, Connection};
 use crate::error::{ApiError, ApiResult};
 use crate::fault::Falsify;
 use crate::recent_blocks::RecentBlocks;
@@ -196,13 +196,19 @@ impl ServerState {
             let summary = format_args!("the state of {name} is {state}");
             return Err(self.explain_refusal(ErrorCode::Syncing, summary));
         }
+        let has_to_wait = self.get_published_height() < Some(min_height);
         let waiting =
             tokio::time::timeout(self.limits.read_timeout, self.wait_for_height(min_height));
-        waiting.await.map_err(|_| {
+        let view = waiting.await.map_err(|_| {
             let height = self.get_status().finalized_height;
             let message = format_args!("min_height {min_height} exceeds finalized_height {height}");
             ApiError::new(ErrorCode::HeightNotReached, message)
-        })
+        })?;
+        // One block wakes all waiting requests, which were admitted before they had cost anything.
+        if has_to_wait {
+            Connection::get_current().check_cpu_time().await?;
+        }
+        Ok(view)
     }
 
     /// Returns an error whose message is `summary` and the causes that the node has diagnosed.

@@ -9,8 +9,8 @@ use std::str::FromStr;
 
 use hinterland_ledger::Cutoffs;
 use hinterland_types::{
-    Amount, BlockHeader, BlockId, Chain, ChainId, DateTime, Height, Name, Outcome, ParseError,
-    Position, Price, ProofError, Quantity, QuarterHour, ResultRef,
+    Amount, BlockHeader, BlockId, Chain, ChainId, DateTime, Height, MAX_GATE_EXTENSION, Name,
+    Outcome, ParseError, Position, Price, ProofError, Quantity, QuarterHour, ResultRef, Slot,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -49,6 +49,18 @@ pub struct StatementScope {
 }
 
 impl StatementScope {
+    /// Returns whether the day has entered the delivery horizon by `slot`.
+    pub fn has_trading_started(&self, chain: &Chain, slot: Slot) -> bool {
+        let last_open = Cutoffs::new(chain, chain.genesis_directory(), slot).last_open;
+        last_open.0 >= self.day.get_possible_starts().start
+    }
+
+    /// Returns whether no extension can keep a gate of the day open at `slot`.
+    pub fn has_trading_ended(&self, chain: &Chain, slot: Slot) -> bool {
+        let end = QuarterHour(self.day.get_possible_starts().end);
+        chain.get_slot_start(slot) >= end.start() + MAX_GATE_EXTENSION
+    }
+
     pub fn includes_result(&self, result: ResultRef) -> bool {
         result.outcome == Outcome::Settled
             && result.trade.has_party(self.participant)

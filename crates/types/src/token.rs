@@ -46,13 +46,16 @@ pub enum Reader {
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum TokenError {
-    #[error("the token's subject {subject} is not a participant, an auditor or an operator")]
+    /// Its message is that of a wrong signature, so that a forged token reveals no member.
+    #[error("{}", Self::InvalidSignature { subject: *subject })]
     UnknownSubject { subject: Name },
     #[error("the token expired at {expiry} ms; the time is {now} ms")]
     Expired { expiry: Timestamp, now: Timestamp },
     #[error("the token's expiry {expiry} ms is more than {max_lifetime:?} after the time {now} ms")]
     ExpiryTooLate { expiry: Timestamp, now: Timestamp, max_lifetime: Duration },
-    #[error("the token's signature does not verify under the key of {subject} on this chain")]
+    #[error(
+        "the token's subject {subject} is not a participant or another member, or the token's signature does not verify under the key of {subject} on this chain"
+    )]
     InvalidSignature { subject: Name },
 }
 
@@ -83,6 +86,9 @@ impl Token {
         let TokenClaims { subject, expiry } = self.claims;
         let key =
             directory.find_member_key(subject).ok_or(TokenError::UnknownSubject { subject })?;
+        if !chain.verify(key, &self.claims, self.signature) {
+            return Err(TokenError::InvalidSignature { subject });
+        }
         if now >= expiry {
             return Err(TokenError::Expired { expiry, now });
         }
@@ -93,9 +99,6 @@ impl Token {
         };
         if expiry > now + max_lifetime + MAX_CLOCK_SKEW {
             return Err(TokenError::ExpiryTooLate { expiry, now, max_lifetime });
-        }
-        if !chain.verify(key, &self.claims, self.signature) {
-            return Err(TokenError::InvalidSignature { subject });
         }
         Ok(match directory.find_participant(subject) {
             Some(_) => Reader::Participant(subject),

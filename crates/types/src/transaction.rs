@@ -335,6 +335,9 @@ impl From<GenesisError> for TransactionError {
     }
 }
 
+/// An old and a new key of every operator. It bounds the work of a request.
+pub const MAX_EXAMINED_SIGNATURES: usize = 2 * MAX_OPERATOR_COUNT;
+
 impl SignedTransaction {
     pub fn new(transaction: Transaction) -> Self {
         Self { transaction, signatures: Vec::new() }
@@ -350,15 +353,13 @@ impl SignedTransaction {
     /// Removes the signatures that do not count under `directory`, such as those of a removed
     /// operator or of a replaced key, if the others reach the threshold.
     pub fn remove_foreign_signatures(&mut self, chain: &Chain, directory: &Directory) {
-        // An old and a new key of every operator. It bounds the work of a request.
-        const MAX_EXAMINED_COUNT: usize = 2 * MAX_OPERATOR_COUNT;
         let authority = self.transaction.action.get_authority();
         let transaction_id = self.transaction.compute_id();
         let is_valid = |entry: &&TransactionSignature| {
             let key = directory.find_signing_key(authority, entry.signer);
             key.is_some_and(|key| chain.verify(key, &transaction_id, entry.signature))
         };
-        let examined = self.signatures.iter().take(MAX_EXAMINED_COUNT);
+        let examined = self.signatures.iter().take(MAX_EXAMINED_SIGNATURES);
         let mut signatures = Vec::from_iter(examined.filter(is_valid).cloned());
         signatures.sort_by_key(|entry| entry.signer);
         signatures.dedup_by_key(|entry| entry.signer);

@@ -57,6 +57,8 @@ pub struct Account {
     /// A client has one read in the blocking pools at a time, so clients alternate there.
     pub read_permit: Arc<Semaphore>,
     pub scan_permits: Arc<Semaphore>,
+    /// A client has one response with many receipts under construction at a time.
+    pub response_permit: Arc<Semaphore>,
     /// Until when this client's batches of each signer are refused without being decoded.
     refusals: Mutex<HashMap<Name, Instant>>,
 }
@@ -71,6 +73,7 @@ impl Account {
             reserved_bytes: watch::Sender::new(0),
             read_permit: Arc::new(Semaphore::new(1)),
             scan_permits: Arc::new(Semaphore::new(limits.max_scans_per_member)),
+            response_permit: Arc::new(Semaphore::new(1)),
             refusals: Mutex::default(),
         }
     }

@@ -11,6 +11,7 @@ use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use hinterland_api_types::ErrorCode;
 use hinterland_types::{Authority, Name, Reader, Timestamp, Transaction};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::{Account, ClientId, Connection};
 use crate::error::{ApiError, ApiResult};
@@ -64,7 +65,7 @@ impl Connection {
     }
 
     /// Waits until the current account has memory and CPU time left.
-    async fn wait_for_budget(&self) {
+    pub async fn wait_for_budget(&self) {
         let account = self.get_account();
         let mut reserved_bytes = account.reserved_bytes.subscribe();
         let _ = reserved_bytes.wait_for(|&bytes| self.has_memory(account.client, bytes)).await;
@@ -72,10 +73,28 @@ impl Connection {
     }
 
     async fn check_budget(&self) -> ApiResult<()> {
-        let waiting =
-            tokio::time::timeout(self.budgets.limits.read_timeout, self.wait_for_budget());
-        if waiting.await.is_ok() {
-            return Ok(());
+        self.limit_wait(self.wait_for_budget()).await
+    }
+
+    /// Precedes the work of a request that has waited since its admission.
+    pub async fn check_cpu_time(&self) -> ApiResult<()> {
+        self.limit_wait(self.get_account().cpu_time_us.yield_and_wait_for_balance()).await
+    }
+
+    /// Precedes the assembly of a large response, which is charged only once it is complete.
+    pub async fn acquire_response_permit(&self) -> ApiResult<OwnedSemaphorePermit> {
+        let acquisition = async {
+            let permit = self.get_account().response_permit.clone().acquire_owned().await;
+            self.wait_for_budget().await;
+            permit.expect("the semaphore is never closed")
+        };
+        self.limit_wait(acquisition).await
+    }
+
+    /// Refuses the request if `waiting` for a budget exceeds `read_timeout`.
+    async fn limit_wait<T>(&self, waiting: impl Future<Output = T>) -> ApiResult<T> {
+        if let Ok(output) = tokio::time::timeout(self.budgets.limits.read_timeout, waiting).await {
+            return Ok(output);
         }
         self.check_memory()?;
         let client = self.get_account().client;

@@ -47,6 +47,17 @@ impl TokenBucket {
     /// Waits until the bucket is not overdrawn.
     pub async fn wait_for_balance(&self) {
         let _position = self.queue.lock().await;
+        self.wait_for_refill().await;
+    }
+
+    /// Also lets the runtime's other tasks run, so that many waiting tasks do not run back to back.
+    pub async fn yield_and_wait_for_balance(&self) {
+        let _position = self.queue.lock().await;
+        tokio::task::yield_now().await;
+        self.wait_for_refill().await;
+    }
+
+    async fn wait_for_refill(&self) {
         while let Some(delay) = self.get_delay(0) {
             tokio::time::sleep(delay).await;
         }

@@ -54,7 +54,16 @@ pub async fn submit_batch(
     if batch.transaction().is_some() {
         return Err(BatchError::InvalidTradeCount { count: 0 }.into());
     }
-    batch.verify(&state.chain, &*state.get_directory(query.min_height).await?)?;
+    let directory = state.get_directory(query.min_height).await?;
+    batch.verify(&state.chain, &directory).map_err(|error| {
+        // The other errors describe the directory, which only members may read.
+        let signer = batch.signer();
+        let is_signed = |key| state.chain.verify(key, &batch.id(), batch.signature());
+        match directory.find_member_key(signer).is_some_and(is_signed) {
+            true => error,
+            false => BatchError::InvalidSignature { signer },
+        }
+    })?;
     let batch_id = batch.id();
     let signer = batch.signer();
     if batch.expiry_slot() >= state.chain.get_slot_at(state.get_block_timestamp()) {
@@ -80,6 +89,7 @@ pub async fn submit_batch(
         let message = format_args!("batch {batch_id} was not final within {timeout:?}; it may execute until its expiry_slot");
         ApiError::new(ErrorCode::WaitTimeout, message)
     })??;
+    let _permit = Connection::get_current().acquire_response_permit().await?;
     let results = collect_results(&state, &block, &batch).await?;
     Ok(Json(BatchResponse { batch_id, height: block.height(), results }).into_response())
 }

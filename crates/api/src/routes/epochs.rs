@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use hinterland_api_types::{EpochsResponse, MAX_EPOCH_PROOFS_PER_RESPONSE};
-use hinterland_types::Height;
+use hinterland_types::{Epoch, Height};
 use serde::Deserialize;
 
 use super::SharedState;
@@ -34,8 +34,15 @@ pub async fn list_epochs(
         // `height` in the response tells the client whether `min_height` was reached.
         let _ = state.get_readable_view(Height(query.min_height)).await;
     }
-    let height = state.get_status().finalized_height;
+    let status = state.get_status();
     let chain = state.epochs.get_chain();
+    // A removed node refuses reads, but has its last height once its last epoch has ended.
+    let is_member =
+        |epoch| chain.find_epoch(Epoch(epoch)).is_some_and(|c| c.get_node(status.name).is_some());
+    let last_epoch = (0..=chain.epoch().0).rfind(|&epoch| is_member(epoch));
+    let next_chain = last_epoch.and_then(|epoch| chain.find_epoch(Epoch(epoch + 1)));
+    let is_removed = next_chain.is_some_and(|c| c.start_block().height <= status.finalized_height);
+    let height = status.find_readable_height().or(is_removed.then_some(status.finalized_height));
     let epoch = chain.epoch();
     let proofs = chain.list_epoch_proofs(epoch).into_iter().skip(query.first_epoch as usize);
     Json(EpochsResponse {

@@ -128,6 +128,7 @@ impl Prover {
     /// Returns the encoded frame of the next block, or `None` if the node cannot read the block.
     async fn wait_for_results(mut self) -> Option<(Vec<u8>, Self)> {
         self.state.wait_for_height(self.next_height).await;
+        Connection::get_current().wait_for_budget().await;
         let blocks = self.state.blocks.clone();
         let height = self.next_height;
         self.next_height = height.next();

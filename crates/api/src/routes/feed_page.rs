@@ -39,7 +39,7 @@ pub async fn get_feed_page(
     let participant_index = find_feed_index(&caller)?;
     let admission_height = caller.directory.participants()[participant_index].admission_height;
     let from_height = resolve_from_height(&state, &query).await?;
-    let height = state.get_readable_view(query.min_height).await?.block().height;
+    let height = caller.get_readable_view(&state, query.min_height).await?.block().height;
     let first_height = from_height.unwrap_or(height).max(admission_height.next());
     let is_binary = has_binary_media_type(&headers, header::ACCEPT);
     let media_type = if is_binary { BINARY_MEDIA_TYPE } else { JSON_MEDIA_TYPE };

@@ -12,6 +12,7 @@ mod feed_page;
 mod monitoring;
 mod open_items;
 mod openapi;
+mod parameters;
 mod public;
 mod statement;
 mod trades;
@@ -62,7 +63,9 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
         .routes(routes!(monitoring::check_liveness))
         .routes(routes!(monitoring::check_readiness))
         .split_for_parts();
+    let parameters = Arc::new(parameters::RouteParameters::new(&description));
     router
+        .route_layer(middleware::from_fn_with_state(parameters, parameters::check_parameters))
         .merge(openapi::create_router(description))
         .merge(dashboard::create_router())
         .method_not_allowed_fallback(refuse_method)

@@ -6,11 +6,10 @@ use std::ops::Range;
 use axum::extract::State;
 use axum::response::Response;
 use hinterland_api_types::{BINARY_MEDIA_TYPE, ErrorCode, FeedFrame, MAX_UNPROVEN_FRAME_BYTES};
-use hinterland_ledger::Cutoffs;
 use hinterland_reports::{
     DeliveryDay, JsonStatement, StatementFormat, StatementScope, StatementWriter,
 };
-use hinterland_types::{Height, MAX_GATE_EXTENSION, Name, QuarterHour, ResultRef, Slot};
+use hinterland_types::{Height, Name, ResultRef, Slot};
 
 use super::{JSON_MEDIA_TYPE, SharedState};
 use crate::blocks::{MemberReader, create_missing_error};
@@ -46,6 +45,8 @@ enum ResponseFormat {
     Csv,
     /// The trades with their proofs, in the framing of the feed.
     Proven,
+    /// The number of trades, after one space per block that was read.
+    Count,
 }
 
 /// Returns the trades, positions and cash of a delivery day.
@@ -71,7 +72,7 @@ pub async fn get_statement(
         return Err(create_parameter_error("height is 0; the first block has height 1"));
     }
     let min_height = query.height.max(query.min_height).unwrap_or_default().max(Height(1));
-    let view = state.get_readable_view(min_height).await?;
+    let view = caller.get_readable_view(&state, min_height).await?;
     let Some(participant_index) = view.directory().find_participant_index(participant) else {
         let message = format_args!("participant {participant} does not exist");
         return Err(ApiError::new(ErrorCode::UnknownParticipant, message));
@@ -82,10 +83,14 @@ pub async fn get_statement(
         ResponseFormat::Json => (JSON_MEDIA_TYPE, Some(StatementFormat::Json)),
         ResponseFormat::Csv => ("text/csv; charset=utf-8", Some(StatementFormat::Csv)),
         ResponseFormat::Proven => (BINARY_MEDIA_TYPE, None),
+        ResponseFormat::Count => (JSON_MEDIA_TYPE, None),
     };
     let reader = MemberReader::new(participant_index);
     let scan = move |state: &ServerState, output: &mut ScanOutput| match format {
         Some(format) => write_statement(state, &scope, reader, format, output),
+        None if matches!(query.format, ResponseFormat::Count) => {
+            write_count(state, &scope, reader, output)
+        }
         None => write_proofs(state, &scope, reader, query.header_frames, output),
     };
     stream_scan(state, &caller, media_type, scan).await
@@ -105,6 +110,26 @@ fn write_statement(
         reader.visit_results(&state.blocks, height, |result| writer.add_result(height, result))
     })?;
     Ok(writer.finish().map(drop)?)
+}
+
+fn write_count(
+    state: &ServerState,
+    scope: &StatementScope,
+    reader: MemberReader,
+    output: &mut ScanOutput,
+) -> ApiResult<()> {
+    let heights = find_trading_heights(state, scope)?;
+    let sender = output.get_ref().clone();
+    let mut trade_count = 0;
+    visit_blocks(state, reader, heights, &sender, |reader, height| {
+        reader.visit_results(&state.blocks, height, |result| {
+            trade_count += u64::from(scope.includes_result(result));
+            Ok(())
+        })?;
+        output.write_all(b" ")?;
+        Ok(output.flush()?)
+    })?;
+    Ok(write!(output, "{trade_count}")?)
 }
 
 fn write_proofs(
@@ -156,12 +181,8 @@ fn visit_blocks(
 fn find_trading_heights(state: &ServerState, scope: &StatementScope) -> ApiResult<Range<u64>> {
     let chain = &state.chain;
     let end = scope.header.height.0 + 1;
-    let starts = scope.day.get_possible_starts();
-    let first = find_first_height(state, 1..end, |slot| {
-        Cutoffs::new(chain, chain.genesis_directory(), slot).last_open.0 >= starts.start
-    })?;
-    let closed_at = QuarterHour(starts.end).start() + MAX_GATE_EXTENSION;
-    Ok(first..find_first_height(state, first..end, |slot| chain.get_slot_start(slot) >= closed_at)?)
+    let first = find_first_height(state, 1..end, |slot| scope.has_trading_started(chain, slot))?;
+    Ok(first..find_first_height(state, first..end, |slot| scope.has_trading_ended(chain, slot))?)
 }
 
 /// Searches `heights` for the first block whose slot satisfies the monotonic `predicate`.

@@ -127,14 +127,14 @@ pub async fn prove_results(
     leaf_indexes.sort_unstable();
     leaf_indexes.dedup();
 
-    let view = state.get_readable_view(height.max(query.min_height)).await?;
+    let view = caller.get_readable_view(&state, height.max(query.min_height)).await?;
     let block = state.blocks.load_block(height).await?;
     for &leaf_index in &leaf_indexes {
         // A participant gets the same refusal for another's result as for a leaf without a result.
         let result = block.tree.get_result(leaf_index);
         let may_confirm = |subject| {
             result.is_some_and(|ResultRef { trade, .. }| {
-                caller.directory.may_confirm(subject, *trade.buyer, *trade.seller)
+                view.directory().may_confirm(subject, *trade.buyer, *trade.seller)
             })
         };
         caller

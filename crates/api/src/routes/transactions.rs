@@ -7,8 +7,9 @@ use axum::extract::State;
 use hinterland_api_types::{ClearingResponse, DirectoryResponse, ErrorCode, TransactionResponse};
 use hinterland_ledger::{InvalidBlock, LedgerView};
 use hinterland_types::{
-    AdminAction, Batch, BatchError, Height, MAX_BATCH_LIFETIME, NodeChangeError, ResultLocation,
-    Role, SignedTransaction, Slot, Timestamp, Transaction, TransactionId,
+    AdminAction, Batch, BatchError, Height, MAX_BATCH_LIFETIME, MAX_EXAMINED_SIGNATURES,
+    NodeChangeError, ResultLocation, Role, SignedTransaction, Slot, Timestamp, Transaction,
+    TransactionError, TransactionId,
 };
 
 use super::SharedState;
@@ -36,6 +37,7 @@ pub async fn submit_transaction(
     let transaction = &signed.transaction.clone();
     let mut view = state.get_readable_view(query.min_height).await?;
     if find_location(&view, transaction)?.is_none() {
+        check_member_signature(&signed, &view)?;
         signed.remove_foreign_signatures(&state.chain, view.directory());
         let batch = Batch::from_transaction(signed, get_expiry_slot(&state));
         let batch = batch.map_err(BatchError::from)?;
@@ -67,6 +69,23 @@ pub async fn submit_transaction(
         ApiError::new(ErrorCode::WaitTimeout, message)
     })??;
     prove_result(&state, transaction_id, location, view.block().height).await
+}
+
+/// Refuses a transaction that no member has signed. The other errors describe the directory, which
+/// only members may read.
+fn check_member_signature(signed: &SignedTransaction, view: &LedgerView) -> Result<(), BatchError> {
+    let SignedTransaction { transaction, signatures } = signed;
+    let (actual, expected) = (transaction.chain_id, view.chain().id());
+    if actual != expected {
+        return Err(TransactionError::WrongChain { actual, expected }.into());
+    }
+    let signer = signatures.first().ok_or(TransactionError::Unsigned)?.signer;
+    let transaction_id = transaction.compute_id();
+    let is_signed = signatures.iter().take(MAX_EXAMINED_SIGNATURES).any(|entry| {
+        let key = view.directory().find_member_key(entry.signer);
+        key.is_some_and(|key| view.chain().verify(key, &transaction_id, entry.signature))
+    });
+    is_signed.then_some(()).ok_or(BatchError::InvalidSignature { signer })
 }
 
 /// Fails if `transaction` has no result in `view`, and no later block may execute it.

@@ -7,6 +7,7 @@ mod feed;
 mod harness;
 mod history;
 mod input;
+mod late_checks;
 mod member_index;
 mod monitoring;
 mod openapi;

@@ -10,13 +10,15 @@ use rayon::prelude::*;
 use tempfile::NamedTempFile;
 
 use super::UsageError;
+use super::statement_completeness::{add_feed_results, confirm_trade_count};
 use super::statement_frames::FrameReader;
 use crate::session::SessionArgs;
 use crate::terminal::open_standard_output;
 
 /// Writes a member's settled trades, net positions and cash for one delivery day.
 ///
-/// Every trade is verified, and their sums are checked against the proven positions.
+/// Every trade is verified, their sums are checked against the proven positions, and other nodes
+/// confirm that none is missing.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -47,24 +49,42 @@ pub fn run(args: Args) -> Result<()> {
         session.runtime.block_on(session.reader.get_positions(participant))?;
     let header = session.runtime.block_on(session.reader.get_block(height))?;
     let path = format!(
-        "/v1/accounts/{participant}/statements/{}?format=proven&header_frames=true&height={height}&time_zone={}",
+        "/v1/accounts/{participant}/statements/{}?height={height}&time_zone={}",
         day.date(),
         day.time_zone_name().replace('+', "%2B")
     );
+    let proven_path = format!("{path}&format=proven&header_frames=true");
     let scope = StatementScope { participant, day, header };
 
     let directory = args.output.as_deref().and_then(Path::parent);
     let file = directory.map_or_else(NamedTempFile::new, NamedTempFile::new_in);
     let mut file = file.context("cannot create a file for the statement")?;
-    let (summary, are_sums_proven) = session.try_nodes(|node| {
+    let write_statement = |add_results: &dyn Fn(&mut StatementWriter<_>) -> Result<()>| {
         let output = BufWriter::new(File::create(file.path())?);
         let mut writer = StatementWriter::new(&session.chain, scope.clone(), args.format, output)?;
-        let chain = session.reader.chain();
-        let body = session.download(node, &path)?;
-        let frames = FrameReader::new(body, &chain, height, session.timeout);
-        add_proven_results(&chain, height, frames, &mut writer)?;
+        add_results(&mut writer)?;
         let are_sums_proven = writer.check_positions(&positions)?;
-        Ok((writer.finish()?, are_sums_proven))
+        anyhow::Ok((writer.finish()?, are_sums_proven))
+    };
+    let admission_height = session.find_admission_height();
+    let (summary, are_sums_proven) = session.try_nodes(|node| {
+        let (summary, are_sums_proven) = write_statement(&|writer| {
+            let chain = session.reader.chain();
+            let body = session.download(node, &proven_path)?;
+            let frames = FrameReader::new(body, &chain, height, session.timeout);
+            add_proven_results(&chain, height, frames, writer)
+        })?;
+        let trade_count = summary.trade_count;
+        if session.runtime.block_on(confirm_trade_count(&session, &path, height, trade_count)) {
+            return Ok((summary, are_sums_proven));
+        }
+        let message = format!(
+            "neither f + 1 validators nor all of at least two archives confirm that the statement \
+             has only {trade_count} trades"
+        );
+        let admission_height = admission_height.context(message.clone())?;
+        eprintln!("warning: {node}: {message}, so it is read from the feed");
+        write_statement(&|writer| add_feed_results(&session, &scope, admission_height, writer))
     })?;
     match &args.output {
         Some(output) => {

@@ -13,7 +13,7 @@ use hinterland_types::{Chain, Height, ProvenResults};
 const MAX_GROUP_LENGTH: usize = 64;
 const MAX_GROUP_BYTES: usize = 2 * 1024 * 1024;
 /// The time that each frame and each byte add to the timeout: 50 blocks/s and 100 kB/s.
-const TIME_PER_FRAME: Duration = Duration::from_millis(20);
+pub(super) const TIME_PER_FRAME: Duration = Duration::from_millis(20);
 const TIME_PER_BYTE: Duration = Duration::from_micros(10);
 
 struct DeadlineReader<R> {

@@ -25,6 +25,7 @@ mod receipt_bundle;
 mod security;
 mod separate_hosts;
 mod settings;
+mod statement_omission;
 mod status;
 mod submit;
 mod transactions;

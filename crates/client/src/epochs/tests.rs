@@ -9,7 +9,7 @@ use crate::mock_node::connect_to_nodes;
 /// Returns a reader in epoch 0 of a chain in epoch 1. Only `live_node` answers, and only with that.
 async fn connect_to_live_node(fixture: &Fixture, live_node: NodeId) -> ChainReader {
     let epoch_proofs = replace_producers(fixture).list_epoch_proofs(Epoch(1));
-    let epochs = EpochsResponse { height: Height(1), epoch: Epoch(1), epoch_proofs };
+    let epochs = EpochsResponse { height: Some(Height(1)), epoch: Epoch(1), epoch_proofs };
     let respond = move |node, path: &str| match node == live_node && path.starts_with("/v1/epochs")
     {
         true => (200, serde_json::to_vec(&epochs).unwrap()),

@@ -163,7 +163,7 @@ async fn create_feed_of_old_epoch(delay: Duration) -> Feed {
     let data = VoteData { epoch, block, justify_block: block, ..certificate.data };
     let proof = FinalityProof { certificate: fixture.certify(data), headers: vec![header] };
     let status = encode_status(&chain, height);
-    let epochs = EpochsResponse { height, epoch, epoch_proofs };
+    let epochs = EpochsResponse { height: Some(height), epoch, epoch_proofs };
     let create_body = move |path: &str| match path {
         "/v1/status" => status.clone(),
         "/v1/blocks/2" => encode_block(&proof),

@@ -140,7 +140,7 @@ async fn reads_a_trade_whose_length_only_a_later_epoch_justifies() {
     let epoch = Epoch(1);
     let submitter = get_utility_name(0);
     let epochs = EpochsResponse {
-        height,
+        height: Some(height),
         epoch,
         epoch_proofs: replace_producers(&fixture).list_epoch_proofs(epoch),
     };

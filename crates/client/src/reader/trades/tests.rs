@@ -66,8 +66,11 @@ async fn find_trade(
     let archives = archives.to_vec();
     let height = Height(3);
     let epoch = fixture.chain.epoch();
-    let epochs =
-        EpochsResponse { height, epoch, epoch_proofs: fixture.chain.list_epoch_proofs(epoch) };
+    let epochs = EpochsResponse {
+        height: Some(height),
+        epoch,
+        epoch_proofs: fixture.chain.list_epoch_proofs(epoch),
+    };
     let respond = move |node: NodeId, path: &str| {
         let reply = match node.role {
             _ if path.starts_with("/v1/epochs") => {

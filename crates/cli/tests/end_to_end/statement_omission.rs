@@ -1,0 +1,54 @@
+//! A node that omits trades from a statement.
+
+use std::fs;
+use std::io::{self, BufRead, BufReader, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::thread;
+
+use hinterland_devnet::Signal;
+
+use crate::harness::Workspace;
+
+/// Answers each request for a statement with no trades, and forwards all others to `target`.
+fn serve_connection(mut client: &TcpStream, target: SocketAddr) -> io::Result<()> {
+    let lines = BufReader::new(client).lines().map_while(Result::ok);
+    let head = String::from_iter(lines.take_while(|line| !line.is_empty()).map(|l| l + "\r\n"));
+    if head.contains("/statements/") {
+        let body = if head.contains("format=proven") { "" } else { "0" };
+        let headers = format!("connection: close\r\ncontent-length: {}", body.len());
+        return write!(client, "HTTP/1.1 200 OK\r\n{headers}\r\n\r\n{body}");
+    }
+    let mut server = TcpStream::connect(target)?;
+    write!(server, "{head}connection: close\r\n\r\n")?;
+    io::copy(&mut server, &mut client).map(drop)
+}
+
+#[test]
+fn statement_has_the_trades_that_its_first_source_omits() {
+    let workspace = Workspace::with_devnet("--archives 1");
+    // The energy of the two trades cancels, so the proven positions do not show their absence.
+    workspace.submit_as_agent("out", &[("a", "50")], 0);
+    let text = fs::read_to_string(workspace.resolve_path("trades.csv")).unwrap();
+    let text = text.replace("000,utility-001", "001,utility-000").replace(",50", ",80");
+    workspace.write_file("trades.csv", &text);
+    workspace.run_command("submit --dir net --as exchange --receipts out trades.csv", 0);
+    let day = &text.split_once("zone-0,").unwrap().1[.."2030-01-31".len()];
+
+    let get_address = |node| -> SocketAddr {
+        workspace.get_node(node).api_url.trim_start_matches("http://").parse().unwrap()
+    };
+    workspace.signal_node("archive-0", Signal::SIGKILL);
+    let bind = || TcpListener::bind(get_address("archive-0")).ok();
+    let listener = crate::harness::wait_for_value("the port of the archive", bind);
+    let target = get_address("validator-0");
+    thread::spawn(move || {
+        for client in listener.incoming().map_while(Result::ok) {
+            thread::spawn(move || serve_connection(&client, target));
+        }
+    });
+    for member in ["utility-000", "auditor --participant utility-000"] {
+        let arguments = format!("statement --dir net --as {member} --day {day} --time-zone UTC");
+        let output = workspace.run_command(&arguments, 0);
+        assert!(output.stderr.contains("net cash 60.00000"), "{output:?}");
+    }
+}

@@ -1,0 +1,17 @@
+# One node could omit trades from a verified statement
+
+**Found** by reading, by a model. The new test then showed it: an archive that returned no trades gave a net cash of 0 in place of 60, with exit
+status 0.
+
+**Cause.** Each trade has a proof, and the sums are checked against the positions. Trades whose energy cancels, and all trades of a day that is 7 days
+old, escape both.
+
+**Fix.** f + 1 validators confirm the number of trades through `format=count`, or all of at least two archives if the validators cannot tell. Without
+that, a member's statement is built from its feed, which proves completeness, and an auditor's is tried on the next node.
+
+**What failed or was rejected.** Downloading the statement from f + 1 validators would transfer it 34 times.
+
+**Cost.** f + 1 more nodes scan their member index after the download. The feed takes up to nine days of blocks. An auditor gets no statement of a
+pruned day while an archive is down. The command needs upgraded nodes. Archives that all lie alike about a pruned day stay undetected.
+
+**Test.** `statement_has_the_trades_that_its_first_source_omits` fails without the fix.
