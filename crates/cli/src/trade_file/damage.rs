@@ -47,13 +47,14 @@ pub fn may_be_truncated(
     earlier_rows: &[Row],
     names: &Names,
 ) -> bool {
-    let measure_length = match COLUMNS[column_index] {
-        "buyer" | "seller" | "zone" => return names.is_name_prefix(cell, cell.len() + 1),
-        "quantity_mwh" | "price_per_mwh" => {
-            |text: &str| text.rfind(['.', ',']).map_or(0, |index| text.len() - index)
+    let count_decimals = |text: &str| text.rfind(['.', ',']).map_or(0, |index| text.len() - index);
+    let mut earlier_cells = earlier_rows.iter().map(|row| &*row.cells[column_index]);
+    match COLUMNS[column_index] {
+        "buyer" | "seller" | "zone" => names.is_name_prefix(cell, cell.len() + 1),
+        "quantity_mwh" | "price_per_mwh" if count_decimals(cell) > 0 => {
+            cell.ends_with(['.', ','])
+                || earlier_cells.any(|other| count_decimals(cell) < count_decimals(other))
         }
-        _ => str::len,
-    };
-    let lengths = earlier_rows.iter().map(|row| measure_length(&row.cells[column_index]));
-    cell.ends_with(['.', ',']) || lengths.min().is_some_and(|length| measure_length(cell) < length)
+        _ => earlier_cells.any(|other| cell.len() < other.len()),
+    }
 }

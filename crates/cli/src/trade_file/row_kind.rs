@@ -28,7 +28,7 @@ pub fn is_certain_comment(text: &str, hash_rows: Option<HashRows>) -> bool {
 }
 
 fn trim_line_start(text: &str) -> &str {
-    text.trim_start_matches(|c: char| c.is_whitespace() || c == '\u{feff}')
+    text.trim_start_matches([' ', '\u{feff}'])
 }
 
 pub fn is_total_label(text: &str) -> bool {
@@ -46,6 +46,11 @@ pub fn is_decoration(record: &StringRecord, cells: &Cells, has_comment_mark: boo
         || cells.iter().zip(COLUMNS).all(|(cell, column)| normalize_name(cell) == column)
 }
 
+/// Returns whether a row names every column, in any order.
+pub fn is_header(record: &StringRecord) -> bool {
+    COLUMNS.iter().all(|&column| record.iter().any(|cell| normalize_name(cell) == column))
+}
+
 /// Returns whether a row above the header is a trade. A title or a control record may name its
 /// sender and its recipient.
 pub fn is_misplaced_trade(record: &StringRecord, cells: &Cells, names: &Names) -> bool {
@@ -57,7 +62,10 @@ pub fn is_misplaced_trade(record: &StringRecord, cells: &Cells, names: &Names) -
 pub fn is_trailer(record: &StringRecord, cells: &Cells, names: &Names) -> bool {
     let [_, buyer, seller, _, delivery_start, duration, ..] = cells;
     let has_delivery = || is_duration(duration) && !interpret_time(delivery_start).is_empty();
-    if has_terms(cells) || has_delivery() {
+    // UTF-16 that is read as UTF-8 has NUL characters, and the reverse has no ASCII character.
+    let is_text =
+        record.as_slice().contains(|c: char| c.is_ascii()) && !record.as_slice().contains('\0');
+    if has_terms(cells) || has_delivery() || !is_text {
         return false;
     }
     let words = record.iter().flat_map(|cell| cell.split([',', ';', '\t', '|', ' ', '"']));
@@ -65,11 +73,11 @@ pub fn is_trailer(record: &StringRecord, cells: &Cells, names: &Names) -> bool {
     let starts_with_value =
         find_first_text(record).is_some_and(|text| has_digit(text) && !text.contains([' ', '=']));
     let is_incomplete = names.is_name_prefix(buyer, 0)
-        && (starts_with_value || (!buyer.is_empty() && seller.is_empty()));
+        && (starts_with_value || (!buyer.is_empty() && names.is_name_prefix(seller, 0)));
     name_count <= 1 && !is_incomplete
 }
 
-fn has_terms([.., delivery_start, duration, quantity, price]: &Cells) -> bool {
+pub fn has_terms([.., delivery_start, duration, quantity, price]: &Cells) -> bool {
     is_duration(duration)
         && [delivery_start, quantity, price].into_iter().all(|cell| has_digit(cell))
 }

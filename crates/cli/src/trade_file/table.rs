@@ -7,7 +7,8 @@ use super::MAX_ROW_COUNT;
 use super::damage::{find_quote_defect, find_stray_quote, may_be_truncated};
 use super::names::Names;
 use super::row_kind::{
-    HashRows, has_comment_mark, is_certain_comment, is_decoration, is_misplaced_trade, is_trailer,
+    HashRows, has_comment_mark, has_terms, is_certain_comment, is_decoration, is_header,
+    is_misplaced_trade, is_trailer,
 };
 
 pub const COLUMNS: [&str; 8] = [
@@ -81,6 +82,7 @@ impl Table {
         let body = &text[header.byte_offset..];
         let mut rows = Vec::new();
         let mut skipped_row_numbers = Vec::new();
+        let mut first_commented_trade = None;
         let mut trailer_count = 0;
         let mut reader = create_reader(body, header.separator);
         let mut record = StringRecord::new();
@@ -100,6 +102,10 @@ impl Table {
                     continue;
                 }
                 if has_mark && is_certain_comment(text, hash_rows) {
+                    ensure!(!is_header(&record), "row {number} is a header with other columns");
+                    if hash_rows.is_none() && has_terms(&cells) {
+                        first_commented_trade.get_or_insert(number);
+                    }
                     skipped_row_numbers.push(number);
                     continue;
                 }
@@ -124,6 +130,10 @@ impl Table {
         }
         if trailer_count <= MAX_TRAILER_ROWS {
             skipped_row_numbers.extend(rows.drain(rows.len() - trailer_count..).map(|r| r.number));
+        }
+        // If every trade starts with the mark, it may be part of the first cell.
+        if let Some(number) = first_commented_trade.filter(|_| rows.is_empty()) {
+            bail!("row {number}: {AMBIGUOUS_COMMENT}");
         }
         Ok(Self { separator: header.separator, rows, skipped_row_numbers })
     }

@@ -285,8 +285,8 @@ fn skips_control_records_but_never_a_damaged_trade() {
 
 #[test]
 fn never_reads_a_commented_row_or_a_total_as_a_trade() {
-    let text = format!("{HEADER}\n# {ROW}\n\u{feff}# a, b, c, d\n");
-    assert_eq!(parse_file(text, &ReadOptions::default()), Ok(Vec::new()));
+    let text = format!("{HEADER}\n# {ROW}\n\u{feff}# a, b, c, d\n{ROW}\n");
+    assert_eq!(parse_file(text, &ReadOptions::default()).unwrap().len(), 1);
     for row in [format!("#{ROW}"), ROW.replace("T-1", "\"#T-1\""), format!(" ##{ROW}")] {
         assert_refused(&format!("{HEADER}\n{row}\n"), "row 2: it starts with #");
     }
@@ -301,4 +301,27 @@ fn refuses_an_invisible_character_or_a_stray_quote_in_a_trade_id() {
     }
     let trades = parse_file(create_file("T-1", &["5\"\" pipe"]), &ReadOptions::default());
     assert_eq!(trades.unwrap()[0].trade_id.as_str(), "5\" pipe");
+}
+
+#[test]
+fn skips_no_header_of_another_order_and_no_whole_file_as_comments() {
+    let swapped = HEADER.replace("buyer,seller", "seller,buyer");
+    assert_refused(&format!("# {HEADER}\n{ROW}\n# {swapped}\n{ROW}\n"), "row 3 is a header");
+    assert_refused(&format!("{HEADER}\n# {ROW}\n"), "row 2: it starts with #");
+    assert_refused(&format!("a,b,{HEADER}\n,,{ROW}\n,# 2,{ROW}\n").replace(',', "\t"), "row 3");
+}
+
+#[test]
+fn takes_no_row_in_another_encoding_and_no_truncated_row_for_a_note() {
+    let encode = |text: &str| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    let (file, row) = (format!("\u{feff}{HEADER}\n{ROW}\n"), format!("{ROW}\n"));
+    for parts in [[file.clone().into(), encode(&row)], [encode(&file), row.into()]] {
+        let error = parse_file(parts.concat(), &ReadOptions::default()).unwrap_err();
+        assert!(error.contains("row 3"), "{error}");
+    }
+    assert_refused(&format!("{file}Deal 2,utility-000,util"), "row 3");
+    for prices in [["84", "85", "8"], ["84.25", "90", "84.2"]] {
+        let text = create_file("-50.25", &prices).replace('"', "");
+        assert_refused(text.trim_end(), "row 4: the file may be cut off");
+    }
 }
