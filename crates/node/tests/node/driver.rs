@@ -19,7 +19,10 @@ fn create_batch(fixture: &Fixture, trade_id: &str) -> Arc<Batch> {
 }
 
 /// Starts `PRODUCER` and a validator, and returns them once they are connected.
-fn start_pair(network: &TestNetwork, validator_config: NodeConfig) -> (ScriptedNode, ScriptedNode) {
+pub fn start_pair(
+    network: &TestNetwork,
+    validator_config: NodeConfig,
+) -> (ScriptedNode, ScriptedNode) {
     let producer = ScriptedNode::start(network, network.create_config(PRODUCER));
     let validator = ScriptedNode::start(network, validator_config);
     expect_event!(producer, Event::PeerConnected(VALIDATOR) => ());
@@ -37,12 +40,12 @@ fn build_block(fixture: &Fixture, producer: &ScriptedNode, parent: BlockRef) -> 
         .unwrap()
 }
 
-fn replay_block(node: &ScriptedNode, block: Arc<Block>) {
+pub fn replay_block(node: &ScriptedNode, block: Arc<Block>) {
     node.output_action(Action::Execute(Task::Replay(block)));
     expect_event!(node, Event::Executed(ExecutionReport::Replayed { result: Ok(()), .. }) => ());
 }
 
-fn finalize_block(fixture: &Fixture, node: &ScriptedNode, block: &Block) {
+pub fn finalize_block(fixture: &Fixture, node: &ScriptedNode, block: &Block) {
     node.output_action(Action::Execute(Task::Finalize(fixture.prove_finality(block))));
     assert_eq!(
         expect_event!(node, Event::Published { height, .. } => height),

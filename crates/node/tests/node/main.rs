@@ -4,4 +4,5 @@ mod configuration;
 mod driver;
 mod epochs;
 mod harness;
+mod references;
 mod scripted;
