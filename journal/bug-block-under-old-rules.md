@@ -11,4 +11,4 @@ specification already allows at any time.
 
 **Cost.** Such a block is replaced only as a missing one is, by a fallback block.
 
-**Tests.** `new_block_under_old_rules_is_not_certified` and `block_that_was_certified_before_an_upgrade_becomes_final`.
+**Tests.** `new_block_under_old_rules_is_not_certified` and `block_that_was_certified_before_an_upgrade_becomes_final`. The first fails without the rule.

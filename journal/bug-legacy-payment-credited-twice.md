@@ -15,3 +15,4 @@ receipt, instead of status 400. If no node has a block, the operators supply its
 
 **Tests.** `no_block_has_a_payment_while_a_reference_of_version_1_is_unknown` failed before the fix.
 `chain_and_files_of_release_0_1_0_continue_to_work` covers the nodes.
+`a_producer_reveals_a_reference_that_only_a_peer_can_read` fails without the relay.

@@ -6,4 +6,4 @@ Found by a tester (a model). Every call failed with `Missing Authority Key Ident
 
 **Fix.** `deploy` writes both. Existing certificates stay as they are.
 
-**Test.** `certificates_have_the_extensions_that_rfc_5280_requires`.
+**Test.** `certificates_have_the_extensions_that_rfc_5280_requires`. It fails without the fix.

@@ -70,3 +70,17 @@ fn a_removed_node_returns_only_with_new_keys() {
     let [refused, applied] = [TransactionOutcome::InvalidNodeChange, TransactionOutcome::Applied];
     assert_eq!(tree.results().transaction_outcomes, [refused, refused, applied]);
 }
+
+/// A known defect: only an honest producer checks that the new nodes run.
+#[test]
+#[should_panic(expected = "the change is applied")]
+fn validators_refuse_a_change_whose_quorum_needs_nodes_that_do_not_exist() {
+    let updates = Vec::from_iter((4..7).map(|index| {
+        let (address, api_url) = Default::default();
+        let keys = NodeKeys::generate(Role::Validator).public_keys();
+        NodeUpdate { node: NodeId::new(Role::Validator, index), address, api_url, keys }
+    }));
+    let change = NodeChange { epoch: Epoch(0), removals: Vec::new(), updates };
+    let outcomes = Harness::default().submit_actions(1, &[AdminAction::ChangeNodes(change)]);
+    assert_ne!(outcomes, [TransactionOutcome::Applied], "the change is applied");
+}

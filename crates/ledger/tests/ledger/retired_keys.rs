@@ -82,3 +82,19 @@ fn a_rotation_under_version_1_has_revoked_the_agents_after_the_upgrade() {
         harness.submit_confirmations(3, &[(AGENT, &harness.fixture.create_trade("a", 0, 1))]);
     assert_eq!(outcomes, [Outcome::Unauthorised], "the agent of the retired key settles");
 }
+
+/// A known defect: a token has no time of issue.
+#[test]
+#[should_panic(expected = "the token works on its last day")]
+fn a_token_that_is_refused_for_its_lifetime_stays_refused() {
+    let fixture = Harness::default().fixture;
+    let chain = &fixture.chain;
+    let subject = get_utility_name(0);
+    let issued_at = chain.genesis().genesis_time_ms;
+    let last_day = issued_at + 364 * MAX_TOKEN_LIFETIME;
+    let token =
+        Token::sign(chain, &fixture.member_keys[&subject], subject, last_day + MAX_TOKEN_LIFETIME);
+    let is_refused = |now| token.verify(chain, chain.genesis_directory(), now).is_err();
+    assert!(is_refused(issued_at));
+    assert!(is_refused(last_day), "the token works on its last day");
+}
