@@ -156,7 +156,8 @@ impl NodeConfig {
         if self.is_archive() && !self.history.archives.is_empty() {
             return Err(NodeError::ArchivePrunes { node });
         }
-        let is_unknown = |id: &&NodeId| id.role != Role::Archive || chain.get_node(**id).is_none();
+        // An archive may be of a later epoch, of which the node learns from others.
+        let is_unknown = |id: &&NodeId| id.role != Role::Archive;
         if let Some(&archive) = self.history.archives.iter().find(is_unknown) {
             return Err(NodeError::UnknownArchive { archive });
         }

@@ -35,7 +35,7 @@ pub enum NodeError {
          history.retention_blocks {retention_blocks}"
     )]
     WrongSnapshotThreshold { threshold: u64, retention_blocks: u64 },
-    #[error("history.archives lists {archive}, which is not an archive in genesis_file")]
+    #[error("history.archives lists {archive}, which is not an archive")]
     UnknownArchive { archive: NodeId },
     #[error("history.archives must be empty for {node}, because an archive never prunes")]
     ArchivePrunes { node: NodeId },

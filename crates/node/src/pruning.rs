@@ -60,7 +60,7 @@ impl Pruner {
     }
 
     /// Returns the archives that must hold a block before it is pruned, unless they are too few.
-    /// Once a configured archive has been removed, they are all archives of the epoch.
+    /// While the epoch lacks a configured archive, they are all archives of the epoch.
     fn select_archives(&self) -> Option<BTreeSet<NodeId>> {
         let configured = &self.configured_archives;
         let current: BTreeSet<_> = self.epochs.get_chain().iter_node_ids(Role::Archive).collect();
