@@ -67,6 +67,19 @@ def test_submission_stops_if_the_chain_lacks_its_last_block(create_client, heigh
     assert submission.get_resolutions()[0].outcome == "unknown"
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a height alone does not identify its block")
+def test_height_alone_shows_a_restore_after_the_chain_has_regrown():
+    with start_devnet("--block-interval-ms", 200) as devnet:
+        restart_with_copy(devnet, "data", "backup")
+        with devnet.create_client("exchange") as client:
+            height = client.submit([create_trade()]).get_resolutions()[0].result.height
+        restart_with_copy(devnet, "backup", "data")
+        with devnet.create_client("exchange") as client:
+            next(block for block in client.read_feed(follow=True) if block.height > height)
+            with pytest.raises(CursorMismatchError):
+                list(client.read_feed(height))
+
+
 @pytest.mark.parametrize("cursor", ["", "12-0", "12:ab", "0:" + "0" * 64])
 def test_malformed_cursor_is_refused(create_client, cursor):
     with pytest.raises(ValueError, match="expected HEIGHT:BLOCK_ID"):

@@ -190,3 +190,19 @@ def test_new_validator_is_found_if_all_those_of_genesis_refuse_reads(monkeypatch
         monkeypatch.setattr(Transport, "request_json", refuse_reads)
         with devnet.create_client("exchange") as client:
             assert client.get_account().participant == "exchange"
+
+
+def test_node_that_sends_one_block_per_page_does_not_stay_preferred(create_client, proxy):
+    nodes = []
+
+    def shorten_pages(node, path, forward):
+        status, value = forward()
+        if status == 200 and path.startswith("/v1/feed"):
+            nodes.append(node)
+            del value["blocks"][1:]
+        return status, value
+
+    next(block for block in create_client("utility-006").read_feed(follow=True) if block.height == 5)
+    proxy.intercept = shorten_pages
+    next(block for block in create_client("utility-006", endpoints=proxy.endpoints).read_feed() if block.height == 3)
+    assert len(set(nodes)) > 1

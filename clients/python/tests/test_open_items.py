@@ -9,8 +9,10 @@ import pytest
 from devnet import create_trade
 from hinterland import Chain, Client, OpenItem, UnavailableError
 from hinterland.chain import NodeSet
+from hinterland.connections import thread_state
 from hinterland.open_items import poll_changes
 from hinterland.reader import Reader
+from hinterland.transport import NodeError
 from test_vectors import GENESIS, SIGNER
 
 TRADE = create_trade()
@@ -27,10 +29,16 @@ def create_page(items, next_cursor=None):
 
 def list_open_items(pages, **options):
     """Each node always answers with its entry of `pages`. The nodes are asked in order."""
+
+    def request_json(reader, node, *arguments, **query):
+        if thread_state.exchange.is_cancelled:
+            raise NodeError("cancelled")
+        return pages[node]
+
     chain = Chain(GENESIS)
     chain.node_sets = [NodeSet({name: {"api_url": name} for name in pages})]
     with (
-        patch.object(Reader, "_request_json", lambda reader, node, *arguments, **query: pages[node]),
+        patch.object(Reader, "_request_json", request_json),
         patch.object(Reader, "synchronize_height"),
         patch("random.sample", side_effect=lambda names, count: names),
         Client(chain, SIGNER, **options) as client,
@@ -60,6 +68,12 @@ def test_producers_do_not_confirm_open_items():
     }
     with pytest.raises(UnavailableError):
         list_open_items(pages, read_timeout_s=1)
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="the pages of a list are not from one height")
+def test_list_ends_while_a_counterparty_keeps_moving_confirmations_to_its_end():
+    pages = {f"validator-{index}": create_page([MISMATCH], "1-1") for index in range(4)}
+    assert list_open_items(pages, read_timeout_s=1) == [MISMATCH]
 
 
 def test_outage_does_not_prolong_the_pause_after_a_poll():

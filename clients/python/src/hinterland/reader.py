@@ -37,6 +37,8 @@ _RESULT_RETENTION_S = 3600
 _MAX_BLOCK_AGE_S = 2
 # Bounds the requests that wait for a block while the chain is stalled.
 _MAX_FEED_REQUEST_COUNT = 8
+# After a shorter page that omits final blocks, another node gets the next request.
+_MIN_PAGE_BLOCKS = 100
 
 
 @dataclass(frozen=True)
@@ -221,6 +223,8 @@ class Reader:
     ) -> list[tuple[ProvenResults, list[Confirmation]]]:
         """Waits for `from_height`, and returns one or more consecutive blocks from it."""
 
+        short_page_nodes: list[str] = []
+
         def request(node: str) -> list[tuple[ProvenResults, list[Confirmation]]]:
             page = self._request_json(
                 node,
@@ -237,12 +241,17 @@ class Reader:
                 blocks.append((proof, [_parse_confirmation(item) for item in block["awaiting"]]))
             if not blocks:
                 raise VerificationError(f"the page from height {from_height} is empty despite min_height")
+            if len(page["blocks"]) < min(self.verified_height + 1 - from_height, _MIN_PAGE_BLOCKS):
+                short_page_nodes.append(node)
             return blocks
 
         # A node answers only when it has the block.
         wait_s = self._chain.parameters["block_interval_ms"] / 1000 if from_height > self.verified_height else 0
         hedging = Hedging(first_delay_s=Hedging.first_delay_s + wait_s, max_count=_MAX_FEED_REQUEST_COUNT)
-        return self._call_nodes(request, deadline, hedging)
+        page_blocks = self._call_nodes(request, deadline, hedging)
+        for node in short_page_nodes:
+            self._failover.demote_node(node)
+        return page_blocks
 
     def _call_nodes(
         self,
