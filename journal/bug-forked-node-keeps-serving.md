@@ -6,9 +6,9 @@ served blocks beyond the end of epoch 0.
 Epoch proofs, certificates and fetched blocks were compared with the node's own final blocks only by height.
 
 A node now exits, and erases neither data nor keys, if its epoch ended before or beside its final block, a later certificate excludes that block, or the next proven block
-has another parent. It stores the epoch proof first, so that a restart fails too.
+has another parent. A snapshot skips that check, so the backfill compares its blocks with their stored neighbours too. The node stores the epoch proof first, so that a restart fails too.
 
-Cost: a node that was left out of a restore can also stop restored nodes that obtain its blocks. Not covered: a forked node that is far enough behind to load a
-snapshot keeps its old blocks, and an offline verifier accepts a block of the abandoned branch below the end of its epoch, because it lacks the headers in between.
+Cost: a node that was left out of a restore can also stop restored nodes that obtain its blocks. Not covered: a forked node that loads a
+snapshot serves its old blocks until the backfill starts, and an offline verifier accepts a block of the abandoned branch below the end of its epoch, because it lacks the headers in between.
 
-Tests: `tests::epochs::node_halts_…` in `hinterland-consensus`, and `node_of_an_abandoned_branch_exits_at_every_start_and_keeps_its_keys`.
+Tests: `tests::epochs::node_halts_…` in `hinterland-consensus`, and `node_of_an_abandoned_branch_…` in the end-to-end tests.

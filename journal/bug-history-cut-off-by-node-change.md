@@ -11,4 +11,4 @@ chunks and acknowledgements are dropped. A recent block is served only under its
 Cost: each change makes every member dial the former addresses until it has a block of the new epoch. Not covered: a node that is rekeyed onto another machine keeps its name, so the old
 process is nobody's peer, and its data directory has to be copied.
 
-Tests: the last three of `epochs::recovery::`, `former_node_obtains_no_later_block_or_snapshot` and `removed_nodes_that_stay_connected_get_no_chunk_or_block`.
+Tests: the last two of `epochs::recovery::`, `former_node_obtains_no_later_block_or_snapshot` and `removed_nodes_that_stay_connected_get_no_chunk_or_block`.

@@ -156,7 +156,13 @@ impl<'a> Startup<'a> {
         let (writes, write_receiver) = WriteQueue::new(metrics.clone());
         let bulk_runtime = runtimes.bulk.handle().clone();
         let state = config.get_state_directory();
-        let repairer = Repairer::new(registry.clone(), writes.clone(), bulk_runtime.clone());
+        let repairer = Repairer::new(
+            registry.clone(),
+            store.create_reader(),
+            writes.clone(),
+            inbox.clone(),
+            bulk_runtime.clone(),
+        );
         let reader = store.create_reader();
         let sync_server =
             SyncServer::new(sender.clone(), reader, state.clone(), inbox.clone(), bulk_runtime);

@@ -17,6 +17,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
+use crate::NodeError;
 use crate::history::DiskHistory;
 use crate::inbox::Inbox;
 use crate::outbound::MessageSender;
@@ -125,23 +126,51 @@ impl SyncServer {
 /// Performs `Action::RepairBlocks`, one at a time.
 pub(crate) struct Repairer {
     epochs: EpochRegistry,
+    store: StoreReader,
     writes: WriteQueue,
+    inbox: Inbox,
     runtime: Handle,
     permits: Arc<Semaphore>,
 }
 
 impl Repairer {
-    pub fn new(epochs: EpochRegistry, writes: WriteQueue, runtime: Handle) -> Self {
-        Self { epochs, writes, runtime, permits: Arc::new(Semaphore::new(1)) }
+    pub fn new(
+        epochs: EpochRegistry,
+        store: StoreReader,
+        writes: WriteQueue,
+        inbox: Inbox,
+        runtime: Handle,
+    ) -> Self {
+        Self { epochs, store, writes, inbox, runtime, permits: Arc::new(Semaphore::new(1)) }
     }
 
     pub fn repair_blocks(&self, blocks: Vec<FinalizedBlock>, directory: Arc<Directory>) {
         let Ok(permit) = self.permits.clone().try_acquire_owned() else { return };
         let chain = self.epochs.get_chain();
-        let writes = self.writes.clone();
+        let (store, writes, inbox) = (self.store.clone(), self.writes.clone(), self.inbox.clone());
         self.runtime.spawn_blocking(move || {
             let blocks = select_verified_blocks(&chain, &directory, blocks);
-            writes.push_write(Write::Repair { blocks, _permit: permit });
+            match find_fork_height(&store, &blocks) {
+                Some(height) => inbox.push_failure(NodeError::Fork { height }),
+                None => writes.push_write(Write::Repair { blocks, _permit: permit }),
+            }
         });
     }
+}
+
+/// Returns the height of a block that is not the parent of the next one, among the consecutive final
+/// `blocks` and their stored neighbours. A snapshot can take a node from one branch to another.
+fn find_fork_height(store: &StoreReader, blocks: &[FinalizedBlock]) -> Option<Height> {
+    let read_header = |height| Some(store.read_proof(height).ok()??.header().clone());
+    let previous = read_header(Height(blocks.first()?.block.header().height.0 - 1));
+    let next = read_header(blocks.last()?.block.header().height.next());
+    let fetched = blocks.iter().map(|finalized| finalized.block.header());
+    let headers = previous.iter().chain(fetched).chain(&next);
+    let mut pairs = headers
+        .clone()
+        .zip(headers.skip(1))
+        .filter(|(parent, child)| child.height == parent.height.next());
+    pairs
+        .find(|(parent, child)| child.parent_id != parent.compute_id())
+        .map(|(parent, _)| parent.height)
 }

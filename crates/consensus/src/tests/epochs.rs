@@ -80,3 +80,18 @@ fn former_node_obtains_no_later_block_or_snapshot() {
         }
     }
 }
+
+/// An open defect. A finality proof lacks the headers between its block and the end of its epoch.
+#[test]
+#[should_panic(expected = "a block of another branch verifies")]
+fn block_of_another_branch_does_not_verify_below_the_end_of_its_epoch() {
+    let change = NodeChange { epoch: Epoch(0), removals: vec![LEADER], updates: vec![] };
+    let header = build_chain(3, 0)[2].block.header().clone();
+    let header = BlockHeader { node_change: Some(change.compute_digest()), ..header };
+    let finality_proof = FIXTURE.prove_finality(&FIXTURE.sign_block(header, vec![]));
+    let chain = FIXTURE.chain.with_epoch(&Arc::new(EpochProof { change, finality_proof })).unwrap();
+    assert!(
+        build_chain(1, 1)[0].proof.verify(&chain).is_err(),
+        "a block of another branch verifies"
+    );
+}

@@ -2,7 +2,7 @@
 
 use hinterland_network::PeerScope;
 use hinterland_types::testing::Fixture;
-use hinterland_types::{Epoch, Hash, NodeId, Role};
+use hinterland_types::{Epoch, Hash, NodeId, NodeKeys, NodeUpdate, Role};
 
 use crate::harness::*;
 
@@ -47,4 +47,25 @@ fn former_node_of_any_epoch_is_a_peer_only_within_the_scope() {
     member.expect_event(Event::Connected(former_id));
     member.network.set_epoch(chain, network_key.clone(), PeerScope::Members);
     member.expect_event(Event::Disconnected(former_id));
+}
+
+/// An open defect. A name has one link, so the blocks on the previous machine have to be copied.
+#[test]
+#[should_panic(expected = "the previous machine is no peer")]
+fn previous_machine_of_a_moved_node_is_a_peer_like_a_former_node() {
+    let network = TestNetwork::new();
+    let keys = NodeKeys::generate(Role::Producer).public_keys();
+    let update =
+        NodeUpdate { node: ACCEPTOR, address: String::new(), api_url: String::new(), keys };
+    let chain = network.fixture.change_nodes(vec![], vec![update]).chain;
+    let [member, _previous] = [DIALLER, ACCEPTOR].map(|id| {
+        network.start_modified_node(id, |config| {
+            (config.chain, config.peer_scope) = (chain.clone(), PeerScope::MembersAndFormerNodes);
+        })
+    });
+    assert_eq!(
+        member.poll_event(),
+        Some(Event::Connected(ACCEPTOR)),
+        "the previous machine is no peer"
+    );
 }

@@ -151,7 +151,12 @@ impl TestNode {
 
     #[track_caller]
     pub fn expect_silence(&self) {
-        assert_eq!(self.events.recv_timeout(SILENCE_DURATION).ok().map(|(event, _)| event), None);
+        assert_eq!(self.poll_event(), None);
+    }
+
+    /// Waits for at most `SILENCE_DURATION`.
+    pub fn poll_event(&self) -> Option<Event> {
+        self.events.recv_timeout(SILENCE_DURATION).ok().map(|(event, _)| event)
     }
 
     /// Blocks the only thread of `lane` until the returned guard is dropped.

@@ -51,9 +51,7 @@ fn back_up_network(workspace: &Workspace) {
 
 fn restore_backups(workspace: &Workspace, names: &str) {
     for name in names.split(' ') {
-        let data_directory = workspace.get_node(name).data_directory;
-        fs::remove_dir_all(&data_directory).unwrap();
-        fs::rename(workspace.resolve_path("backup").join(name), data_directory).unwrap();
+        copy_directory(workspace, &format!("backup/{name}"), &format!("net/data/{name}"));
     }
 }
 
@@ -105,6 +103,26 @@ fn nodes_without_data_and_floor_learn_their_epoch_from_nodes_that_they_do_not_kn
     assert_eq!(workspace.submit_as_agent("second", &[("a", "70")], 1).list_results(), ["conflict"]);
 }
 
+/// An open defect. The nodes have the same inputs as after the restore of a whole network.
+#[test]
+#[should_panic(expected = "the trade settled twice")]
+fn restored_quorum_of_an_earlier_epoch_without_floors_or_current_peers_does_not_fork() {
+    let workspace = start_minimal_devnet();
+    back_up_network(&workspace);
+    change_nodes(&workspace, "--add validator-1 validator-2 validator-3");
+    workspace.submit_as_agent("first", &[("a", "50")], 0);
+    workspace.run_command("devnet down --dir net", 0);
+    delete_data_and_floors(&workspace, &list_roles(0));
+    restore_backups(&workspace, &list_roles(0));
+    start_nodes(&workspace, &list_roles(0));
+    workspace.write_trades("second.csv", &[("a", "70")]);
+    let submit = "submit --dir net --as exchange --receipts second second.csv";
+    assert!(
+        !workspace.create_command(submit).output().unwrap().status.success(),
+        "the trade settled twice"
+    );
+}
+
 #[test]
 fn validator_neither_votes_nor_answers_until_it_can_write_its_floor() {
     let workspace = start_minimal_devnet();
@@ -128,9 +146,9 @@ fn validator_neither_votes_nor_answers_until_it_can_write_its_floor() {
     wait_until_healthy(&workspace);
 }
 
-#[test]
-fn node_of_an_abandoned_branch_exits_at_every_start_and_keeps_its_keys() {
-    let workspace = Workspace::with_devnet("--block-interval-ms 100");
+/// Returns a running network that was restored without validator-3, which holds later blocks.
+fn restore_all_but_one_validator() -> Workspace {
+    let (workspace, _) = start_devnet("");
     back_up_network(&workspace);
     workspace.submit_as_agent("lost", &[("a", "50")], 0);
     let height = &workspace.read_json(&workspace.list_files("lost")[0])["height"];
@@ -139,7 +157,10 @@ fn node_of_an_abandoned_branch_exits_at_every_start_and_keeps_its_keys() {
     let restored_nodes = format!("{COORDINATORS} validator-0 validator-1 validator-2");
     restore_backups(&workspace, &restored_nodes);
     start_nodes(&workspace, &restored_nodes);
-    change_nodes(&workspace, "--add leader-2");
+    workspace
+}
+
+fn assert_forked_validator_exits_at_every_start(workspace: &Workspace) {
     for _ in 0..2 {
         let mut command = workspace.create_command("run --config");
         command.arg(workspace.get_node("validator-3").config_file);
@@ -150,6 +171,20 @@ fn node_of_an_abandoned_branch_exits_at_every_start_and_keeps_its_keys() {
         let log = fs::read_to_string(log_path).unwrap();
         assert!(log.contains("a verified proof contradicts the final block"), "{log}");
     }
+}
+
+#[test]
+fn node_of_an_abandoned_branch_exits_although_it_loads_a_snapshot() {
+    let workspace = restore_all_but_one_validator();
+    workspace.wait_for_blocks(100);
+    assert_forked_validator_exits_at_every_start(&workspace);
+}
+
+#[test]
+fn node_of_an_abandoned_branch_exits_at_every_start_and_keeps_its_keys() {
+    let workspace = restore_all_but_one_validator();
+    change_nodes(&workspace, "--add leader-2");
+    assert_forked_validator_exits_at_every_start(&workspace);
     assert!(workspace.read_json("net/keys/validator-3.secret.json")["voting_key"].is_string());
     workspace.submit_as_agent("new", &[("a", "70")], 0);
 }
