@@ -13,7 +13,7 @@ use futures_util::StreamExt;
 use hinterland_api_types::{BINARY_MEDIA_TYPE, ErrorCode, FeedCursor};
 use hinterland_ledger::LedgerView;
 use hinterland_types::{
-    Directory, Height, Name, OpenItemCursor, Reader, SessionId, Timestamp, Token,
+    Directory, Height, Name, OpenItemCursor, Reader, SessionId, Timestamp, Token, TradeId,
 };
 use serde::de::DeserializeOwned;
 
@@ -64,6 +64,7 @@ pub struct QueryParameters {
     pub complete: bool,
     pub matches: bool,
     pub cursor: OpenItemCursor,
+    pub trade_id: Option<TradeId>,
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for QueryParameters {
@@ -84,6 +85,7 @@ impl<S: Send + Sync> FromRequestParts<S> for QueryParameters {
                 "complete" => parameters.complete = parse_parameter(name, value)?,
                 "matches" => parameters.matches = parse_parameter(name, value)?,
                 "cursor" => parameters.cursor = parse_parameter(name, value)?,
+                "trade_id" => parameters.trade_id = Some(parse_parameter(name, value)?),
                 "wait" => parameters.wait = parse_parameter(name, value)?,
                 _ => {
                     return Err(create_parameter_error(format_args!(

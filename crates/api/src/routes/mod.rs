@@ -49,6 +49,7 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
         .routes(routes!(open_items::list_open_items))
         .routes(routes!(statement::get_statement))
         .routes(routes!(trades::get_trade))
+        .routes(routes!(trades::get_trade_by_query))
         .routes(routes!(trades::prove_results))
         .routes(routes!(batches::submit_batch))
         .routes(routes!(feed::open_feed))

@@ -15,7 +15,8 @@ use hinterland_types::{
 use super::{SharedState, create_binary_response};
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{
-    Caller, PathParameters, QueryParameters, RequestBody, create_body_error, has_binary_media_type,
+    Caller, PathParameters, QueryParameters, RequestBody, create_body_error,
+    create_parameter_error, has_binary_media_type,
 };
 use crate::state::ServerState;
 
@@ -34,7 +35,8 @@ pub async fn get_trade(
 ) -> ApiResult<Json<TradeResponse>> {
     let buyer = path.parse("buyer")?;
     let seller = path.parse("seller")?;
-    let identity = TradeIdentity { buyer, seller, trade_id: path.parse("trade_id")? };
+    let trade_id = query.trade_id.map_or_else(|| path.parse("trade_id"), Ok)?;
+    let identity = TradeIdentity { buyer, seller, trade_id };
     caller.authorise_parties(buyer, seller)?;
     let (view, status) = find_trade_status(&state, &identity, query.min_height).await?;
     let height = view.block().height;
@@ -52,6 +54,25 @@ pub async fn get_trade(
         }
     };
     Ok(Json(state.apply_fault(response)))
+}
+
+/// Returns the same for a `trade_id` in the query, which no proxy normalizes.
+#[utoipa::path(
+    get, path = "/v1/trades/{buyer}/{seller}",
+    params(("buyer" = Name, Path), ("seller" = Name, Path), ("trade_id" = String, Query)),
+    security(("token" = [])),
+    responses((status = 200, body = TradeResponse)),
+)]
+pub async fn get_trade_by_query(
+    state: SharedState,
+    caller: Caller,
+    path: PathParameters,
+    query: QueryParameters,
+) -> ApiResult<Json<TradeResponse>> {
+    if query.trade_id.is_none() {
+        return Err(create_parameter_error("the query parameter \"trade_id\" is required"));
+    }
+    get_trade(state, caller, path, query).await
 }
 
 /// Returns the status of `identity`, and the view in which it holds. The index is ahead of the

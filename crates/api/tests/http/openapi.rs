@@ -20,8 +20,8 @@ fn fill_path(template: &str) -> String {
     let values = [
         ("{participant}", "utility-000"),
         ("{buyer}", "utility-000"),
-        ("{seller}", "utility-001"),
-        ("{trade_id}", "t"),
+        ("{seller}/{trade_id}", "utility-001/t"),
+        ("{seller}", "utility-001?trade_id=t"),
         ("{height}", "1"),
         ("{day}", "2030-01-02?time_zone=UTC"),
     ];

@@ -226,3 +226,14 @@ fn many_clients_settle_within_a_low_descriptor_limit() {
     let output = command.output().unwrap();
     assert!(output.status.success(), "{output:?}");
 }
+
+#[test]
+fn a_lookup_puts_no_slash_or_dot_segment_in_the_path() {
+    let workspace = Workspace::with_devnet("");
+    let trades = ["EPEX//4711&a+b", ".."].map(|trade_id| (trade_id, "50"));
+    workspace.submit_as_agent("out", &trades, 0);
+    start_proxies(&workspace, |request| !request.split('?').next().unwrap().contains('%'));
+    for (trade_id, _) in trades {
+        workspace.run_command(&format!("trade {PROXIED_BUYER} {PARTIES} {trade_id}"), 0);
+    }
+}

@@ -50,8 +50,11 @@ impl OldResults {
 
 fn format_trade_path(identity: &TradeIdentity, min_height: Height) -> String {
     let TradeIdentity { buyer, seller, trade_id } = identity;
+    // A proxy may merge the slashes of a path, and remove its dot segments.
+    let needs_query = trade_id.as_str().contains('/') || matches!(trade_id.as_str(), "." | "..");
+    let (before, after) = if needs_query { ("?trade_id=", '&') } else { ("/", '?') };
     let trade_id = utf8_percent_encode(trade_id.as_str(), NON_ALPHANUMERIC);
-    format!("/v1/trades/{buyer}/{seller}/{trade_id}?min_height={min_height}")
+    format!("/v1/trades/{buyer}/{seller}{before}{trade_id}{after}min_height={min_height}")
 }
 
 impl ChainReader {
