@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::io::{self, BufRead, BufReader, Cursor, Read};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -35,6 +36,8 @@ pub struct Session {
     pub timeout: Duration,
     /// A download that continues from a later height has a new path, which shows progress.
     download_paths: Mutex<HashSet<String>>,
+    /// Whether the connection of a download has failed. A decoder may hide the type of that error.
+    was_interrupted: AtomicBool,
 }
 
 impl SessionArgs {
@@ -64,7 +67,15 @@ impl SessionArgs {
         if let Some(min_height) = self.min_height {
             reader.set_min_height(Height(min_height));
         }
-        Ok(Session { chain, name, reader, runtime, timeout, download_paths: Mutex::default() })
+        Ok(Session {
+            chain,
+            name,
+            reader,
+            runtime,
+            timeout,
+            download_paths: Mutex::default(),
+            was_interrupted: AtomicBool::new(false),
+        })
     }
 }
 
@@ -99,11 +110,7 @@ impl Session {
         self.lock_download_paths().insert(path.to_owned());
         let request = self.reader.start_download(node, path, self.timeout);
         let download = self.runtime.block_on(request)?;
-        Ok(BufReader::new(BodyReader {
-            runtime: &self.runtime,
-            download,
-            chunk: Cursor::default(),
-        }))
+        Ok(BufReader::new(BodyReader { session: self, download, chunk: Cursor::default() }))
     }
 
     /// Calls `attempt` with one responsive node after another until it succeeds. A local I/O error ends the
@@ -123,7 +130,9 @@ impl Session {
                     Err(error) if !error.downcast_ref().is_some_and(is_local) => error,
                     result => return result,
                 };
-                faulty_nodes.extend((!is_unavailable(&error)).then_some(node));
+                let may_recover = self.was_interrupted.swap(false, Ordering::Relaxed)
+                    || error.downcast_ref().is_some_and(is_unavailable);
+                faulty_nodes.extend((!may_recover).then_some(node));
                 let warning = format!("warning: {node}: {error:#}");
                 if warnings.insert(warning.clone()) {
                     eprintln!("{warning}");
@@ -140,12 +149,8 @@ impl Session {
     }
 }
 
-fn is_unavailable(error: &anyhow::Error) -> bool {
-    error.chain().any(|cause| {
-        let wrapped = cause.downcast_ref::<io::Error>().and_then(|e| e.get_ref()?.downcast_ref());
-        let error: Option<&ReadError> = cause.downcast_ref().or(wrapped);
-        error.is_some_and(|error| error.kind == ReadErrorKind::Unavailable)
-    })
+fn is_unavailable(error: &ReadError) -> bool {
+    error.kind == ReadErrorKind::Unavailable
 }
 
 /// Lets `--follow` continue after `error`, unless every retry would be refused too.
@@ -161,7 +166,7 @@ pub fn warn_unless_refused(error: ReadError) -> Result<()> {
 }
 
 struct BodyReader<'a> {
-    runtime: &'a Runtime,
+    session: &'a Session,
     download: Download,
     chunk: Cursor<Vec<u8>>,
 }
@@ -169,7 +174,10 @@ struct BodyReader<'a> {
 impl Read for BodyReader<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         while self.chunk.fill_buf()?.is_empty() {
-            let chunk = self.runtime.block_on(self.download.read_chunk());
+            let chunk = self.session.runtime.block_on(self.download.read_chunk());
+            if chunk.as_ref().is_err_and(is_unavailable) {
+                self.session.was_interrupted.store(true, Ordering::Relaxed);
+            }
             let Some(chunk) = chunk.map_err(io::Error::other)? else { return Ok(0) };
             self.chunk = Cursor::new(chunk.into());
         }

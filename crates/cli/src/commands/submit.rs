@@ -30,6 +30,8 @@ use crate::trade_file::{ReadOptions, TradeFile, parse_trades, read_trade_bytes};
 /// The file system creates one file at a time in a directory, and further threads only spin on
 /// its lock (`journal/read-paths.md`).
 const WRITER_THREAD_COUNT: usize = 4;
+/// A trade that matches the other party's needs no quota, so more are retried than were released.
+const MAX_RETRIES_PER_RELEASE: usize = 16;
 
 /// Confirms the trades in a CSV file, waits for their results and saves the receipts.
 ///
@@ -192,8 +194,8 @@ async fn submit_trades(
     let mut write_error = None;
     let mut reporter = MismatchReporter::new(client.reader(), name);
     let mut watch = Box::pin(reporter.watch_pending(trades));
-    // Whether a trade has got a final result since `tags_without_quota` were last sent.
-    let mut has_released_quota = false;
+    // The final results since trades without quota were last sent.
+    let mut release_count = 0;
     let mut unanswered_count = trades.len();
     let mut tags_without_quota = Vec::new();
     while progress_bar.position() < trades.len() as u64 {
@@ -226,7 +228,7 @@ async fn submit_trades(
             let outcome = resolution.outcome();
             let previous = statuses[*tag as usize].outcome.replace(outcome);
             unanswered_count -= usize::from(previous.is_none());
-            has_released_quota |= outcome.is_final();
+            release_count += usize::from(outcome.is_final());
             tags_without_quota.extend((outcome == Outcome::QuotaExceeded).then_some(*tag));
             // A refusal or a conflict gets no receipt.
             if let Resolution::Final(result) = resolution {
@@ -242,10 +244,11 @@ async fn submit_trades(
                 (Some(result.height()), Some(path));
         }
         progress_bar.inc(resolutions.len() as u64);
-        if unanswered_count == 0 && std::mem::take(&mut has_released_quota) {
-            unanswered_count = tags_without_quota.len();
+        if unanswered_count == 0 {
+            let max_count = MAX_RETRIES_PER_RELEASE * std::mem::take(&mut release_count);
+            unanswered_count = tags_without_quota.len().min(max_count);
             progress_bar.dec(unanswered_count as u64);
-            for tag in tags_without_quota.drain(..) {
+            for tag in tags_without_quota.drain(..unanswered_count) {
                 // A stopped client fails here, and the next iteration reports the cause.
                 let _ = submitter.submit(trades[tag as usize].clone(), tag);
                 statuses[tag as usize].outcome = None;
