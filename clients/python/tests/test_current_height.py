@@ -1,6 +1,7 @@
 """A new client's first read includes what another client has seen."""
 
 import time
+from collections import Counter
 from unittest.mock import patch
 
 import pytest
@@ -64,3 +65,21 @@ def test_client_works_with_a_wrong_clock_and_after_a_clock_step(create_client, o
     with patch("time.time", lambda: get_time() + offset_s):
         [resolution] = create_client("exchange").submit([create_trade()]).get_resolutions()
         assert resolution.result in next(block for block in feed if block.height == resolution.result.height).results
+
+
+def test_statuses_of_several_rounds_form_a_quorum(create_client, proxy):
+    """Each validator answers once: validator-0 its first request, validator-1 its second, and so on."""
+    request_counts = Counter()
+
+    def answer_once(node, path, forward):
+        if path != "/v1/status":
+            return forward()
+        request_counts[node] += 1
+        return (
+            forward()
+            if node == f"validator-{request_counts[node] - 1}"
+            else (503, {"code": "overloaded", "message": ""})
+        )
+
+    proxy.intercept = answer_once
+    assert create_client("exchange", endpoints=proxy.endpoints).get_account().participant == "exchange"

@@ -186,14 +186,21 @@ def test_endless_response_of_the_preferred_validator_does_not_hold_a_read(devnet
         assert client.submit([create_trade()]).get_resolutions()[0].outcome == "settled"
 
 
-def test_response_that_takes_longer_than_the_read_timeout_arrives_over_a_slow_link(create_client, proxy):
-    """All nodes share a link of 100 kB/s, on which the response takes 9 s."""
+@pytest.mark.parametrize(
+    ("length", "read", "expected"),
+    [(900_000, lambda client: client.get_account().participant, "exchange"), (450_000, Client.list_open_items, [])],
+    ids=["account", "open items"],
+)
+def test_response_that_takes_longer_than_the_read_timeout_arrives_over_a_slow_link(
+    create_client, proxy, length, read, expected
+):
+    """All nodes share a link of 100 kB/s, on which the necessary responses take 9 s."""
     link = threading.Lock()
     link_free_at = 0
 
     def pad_account(node, path, forward):
         status, value = forward()
-        return status, value | {"padding": " " * 900_000 * path.startswith("/v1/accounts")}
+        return status, value | {"padding": " " * length * path.startswith("/v1/accounts")}
 
     def write_slowly(stream, content):
         nonlocal link_free_at
@@ -206,6 +213,4 @@ def test_response_that_takes_longer_than_the_read_timeout_arrives_over_a_slow_li
 
     proxy.intercept = pad_account
     proxy.write_body = write_slowly
-    assert (
-        create_client("exchange", endpoints=proxy.endpoints, read_timeout_s=8).get_account().participant == "exchange"
-    )
+    assert read(create_client("exchange", endpoints=proxy.endpoints, read_timeout_s=8)) == expected

@@ -89,7 +89,7 @@ class Client:
         """Returns the pending confirmations that `participant`, by default the signer, has signed or awaits."""
         participant = participant or self._signer.name
         encode_name(participant)
-        return self._reader.list_open_items(participant, self._prepare_read())
+        return self._reader.list_open_items(participant, self._prepare_read(), waits_for_copies=True)
 
     def watch_open_items(self, participant: str | None = None) -> Iterator[OpenItemChange]:
         """Yields every open item and then each change, such as the other party's mismatch. It waits through outages."""

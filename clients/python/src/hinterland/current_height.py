@@ -5,16 +5,17 @@ A quorum has voted on the certificate of a final block, so every quorum includes
 advances.
 """
 
+import math
 import statistics
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from functools import partial
 from queue import Empty, SimpleQueue
 from threading import Thread
 
-from hinterland.chain import Chain
+from hinterland.chain import Chain, NodeSet
 from hinterland.encoding import encode_u64, require_type
 from hinterland.epochs import EpochFinder
 from hinterland.errors import UnavailableError, require_equal
@@ -28,8 +29,6 @@ _STATUS_TIMEOUT_S = 2.5
 _EXTRA_ANSWER_TIMEOUT_S = 0.1
 _RETRY_DELAY_S = 0.1
 _EPOCH_SEARCH_TIMEOUT_S = 0.5
-# A shorter round would report timeouts in place of the nodes' errors.
-_MIN_ROUND_S = 0.5
 _HEDGING = Hedging(max_count=8)
 
 
@@ -42,7 +41,10 @@ class _Status:
 
 
 class _StatusRequests:
-    """Asks each of `nodes` once, in daemon threads, so that a silent node delays neither a read nor the exit."""
+    """Asks `nodes` in daemon threads, so that a silent node delays neither a read nor the exit.
+
+    An answer counts in later rounds too, because on a slow link no single round reaches a quorum.
+    """
 
     def __init__(self, chain: Chain, transport: Transport, nodes: list[str]) -> None:
         self.serving: dict[str, _Status] = {}
@@ -50,19 +52,29 @@ class _StatusRequests:
         self._serving_urls: set[str] = set()
         self._chain = chain
         self._transport = transport
-        self._outstanding_count = len(nodes)
-        self._unasked_nodes = list(nodes)
+        self._outstanding_nodes: set[str] = set()
+        self._unasked_nodes: list[str] = []
         self._answers: SimpleQueue[tuple[str, _Status]] = SimpleQueue()
-        for _ in nodes[:_MAX_THREAD_COUNT]:
+
+    def start_round(self) -> None:
+        """Asks the nodes that neither serve reads nor have a request outstanding."""
+        nodes = [node for node in self.errors if node not in self.serving and node not in self._outstanding_nodes]
+        thread_count = min(len(nodes), _MAX_THREAD_COUNT - len(self._outstanding_nodes))
+        self._outstanding_nodes.update(nodes)
+        self._unasked_nodes[:0] = nodes
+        for _ in range(max(thread_count, 1)):
             Thread(target=self._send_requests, daemon=True).start()
 
-    def collect_answers(self, timeout_s: float, serving_count: int | None = None) -> None:
+    def close(self) -> None:
+        self._unasked_nodes.clear()
+
+    def collect_answers(self, timeout_s: float, serving_count: float = math.inf) -> None:
         """Waits until all nodes have answered, `serving_count` of them serve reads, or `timeout_s` has passed."""
         deadline = time.monotonic() + timeout_s
         with suppress(Empty):
-            while self._outstanding_count and len(self.serving) != serving_count:
+            while self._outstanding_nodes and len(self.serving) < serving_count:
                 node, answer = self._answers.get(timeout=max(deadline - time.monotonic(), 0))
-                self._outstanding_count -= 1
+                self._outstanding_nodes.remove(node)
                 self.errors[node] = answer.error or f"state is {answer.state}"
                 url = self._transport.get_url(node)
                 if url in self._serving_urls:
@@ -104,23 +116,33 @@ class HeightSynchronizer:
         """Returns the height, or raises `UnavailableError` at `deadline` or, unless `is_repeated`, after one round."""
         while True:
             node_set = self.chain.node_sets[-1]
-            quorum_size = node_set.get_quorum_size()
-            names = node_set.list_names("validator")
-            validators = _StatusRequests(self.chain, self.transport, names)
+            with closing(_StatusRequests(self.chain, self.transport, node_set.list_names("validator"))) as validators:
+                if (height := self._run_rounds(node_set, validators, is_repeated=is_repeated)) is not None:
+                    # Most of a quorum is honest.
+                    offsets_s = [status.clock_offset_s for status in validators.serving.values()]
+                    self.transport.clock_offset_s = statistics.median_low(offsets_s)
+                    return height
+
+    def _run_rounds(self, node_set: NodeSet, validators: _StatusRequests, *, is_repeated: bool) -> int | None:
+        """Returns `None` once an epoch after that of `node_set` is known."""
+        quorum_size = node_set.get_quorum_size()
+        while True:
+            previous_count = len(validators.serving)
+            validators.start_round()
             height = self._verify_quorum_height(validators, quorum_size)
-            if height is None and self.chain.node_sets[-1] is node_set:
+            serving_count = len(validators.serving)
+            # A search would compete with the statuses that are still arriving.
+            has_progress = is_repeated and serving_count > previous_count and self.deadline != SINGLE_ATTEMPT
+            if height is None and not has_progress and self.chain.node_sets[-1] is node_set:
                 self.epoch_finder.start_search()
                 self.epoch_finder.wait_for_search(min(self._get_timeout_s(), _EPOCH_SEARCH_TIMEOUT_S))
             if self.chain.node_sets[-1] is not node_set:
-                continue
+                return None
             if height is not None:
-                # Most of a quorum is honest.
-                offsets_s = [status.clock_offset_s for status in validators.serving.values()]
-                self.transport.clock_offset_s = statistics.median_low(offsets_s)
                 return height
-            if not is_repeated or time.monotonic() + _MIN_ROUND_S >= self.deadline:
-                reason = f"{len(validators.serving)} of {len(names)} validators serve reads, expected {quorum_size}"
-                if len(validators.serving) >= quorum_size:
+            if not is_repeated or time.monotonic() + _RETRY_DELAY_S >= self.deadline:
+                reason = f"{serving_count} of {len(validators.errors)} validators serve reads, expected {quorum_size}"
+                if serving_count >= quorum_size:
                     reason = "the latest certified block is not final"
                 raise UnavailableError(f"the current height is unknown: {reason}", validators.errors)
             time.sleep(_RETRY_DELAY_S)

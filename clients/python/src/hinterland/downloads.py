@@ -12,6 +12,9 @@ from hinterland.connections import PROGRESS_BYTES, Exchange
 _MIN_PROBE_INTERVAL_S = 1.0
 _MAX_PROBE_INTERVAL_S = 8.0
 _MIN_SAMPLE_S = 0.5
+LONG_BODY_BYTES = 16 << 10
+# Longer copies do not extend the deadline, because a list in pages may never end.
+_MAX_COPY_BYTES = 8 << 20
 # By which factor a download must be faster than one that is ahead of it, to continue.
 _MIN_SPEEDUP = 2
 _MAX_EXTENSION_S = 30
@@ -24,6 +27,7 @@ class DownloadMonitor:
         self.min_deadline = -math.inf
         """No single node can raise this, because it rises only when two nodes deliver at similar rates."""
         self._started_at = now
+        self._answer_count = 0
         self._probed_at = now
         self._probe_interval_s = _MIN_PROBE_INTERVAL_S
         # For each download: when it was first seen, and the `byte_count` of every exchange at that time.
@@ -47,6 +51,20 @@ class DownloadMonitor:
             allowance_s = max(counts.values()) / _MIN_LINK_BYTES_PER_S
             self.min_deadline = min(now + _MAX_EXTENSION_S, self._started_at + allowance_s)
         return nodes
+
+    def record_copies(self, running: Mapping[str, Exchange], copy_count: int, answer_count: int, now: float) -> None:
+        """For a read that needs `copy_count` answers, of which one is honest, and that has `answer_count`.
+
+        The link is the limit if that many arrive at once. Each further answer then extends the deadline too.
+        """
+        copies = [item for item in running.values() if LONG_BODY_BYTES < item.byte_count < _MAX_COPY_BYTES]
+        allowance_s = sum(item.byte_count for item in copies) / _MIN_LINK_BYTES_PER_S
+        is_saturated = len(copies) >= copy_count and _MIN_PROBE_INTERVAL_S < now - self._started_at < allowance_s
+        if is_saturated or (answer_count > self._answer_count and now < self.min_deadline):
+            self._probed_at = now
+            self._probe_interval_s = _MAX_PROBE_INTERVAL_S
+            self.min_deadline = now + _MAX_EXTENSION_S
+        self._answer_count = answer_count
 
     def _is_redundant(self, exchange: Exchange, counts: dict[Exchange, int], now: float) -> bool:
         seen_at, baseline = self._baselines[exchange]

@@ -13,7 +13,7 @@ from typing import Generic, TypeVar
 
 from hinterland.chain import Chain
 from hinterland.connections import Exchange, thread_state
-from hinterland.downloads import DownloadMonitor
+from hinterland.downloads import LONG_BODY_BYTES, DownloadMonitor
 from hinterland.errors import AccessDeniedError, KeyRefusedError, UnavailableError
 from hinterland.transport import NODE_ERRORS, NodeError
 
@@ -25,7 +25,6 @@ _SINGLE_ATTEMPT_TIMEOUT_S = 60
 _VERIFICATION_TIMEOUT_S = 60
 _HEDGE_DELAY_S = 0.25
 _RETRY_DELAY_S = 0.1
-_LONG_BODY_BYTES = 16 << 10
 # The number of failures that each start one further request. Later ones start two.
 _SEQUENTIAL_FAILURE_COUNT = 2
 
@@ -50,6 +49,8 @@ class Hedging:
     max_count: int = 256
     is_repeated: bool = True
     """Whether another round starts once every node has failed."""
+    waits_for_copies: bool = False
+    """Whether the deadline is extended while `initial_count` long answers share the link."""
 
 
 DEFAULT_HEDGING = Hedging()
@@ -127,7 +128,8 @@ def query_nodes(
     running = requests.running
     monitor = DownloadMonitor(time.monotonic())
     hedge_delay_s = hedging.first_delay_s
-    answer_count = unconfirmed_count = 0
+    answer_count = 0
+    unconfirmed_nodes: set[str] = set()
 
     def start_requests(count: int) -> None:
         requests.start_requests(unasked, min(count, hedging.max_count - len(running)))
@@ -138,7 +140,7 @@ def query_nodes(
             hedge_at = max(exchange.blocked_since or now for exchange in running.values()) + hedge_delay_s
             if hedge_at <= now:
                 # On a saturated link a download often pauses, and each further one would slow it down.
-                if not any(item.is_downloading and item.byte_count > _LONG_BODY_BYTES for item in running.values()):
+                if not any(item.is_downloading and item.byte_count > LONG_BODY_BYTES for item in running.values()):
                     start_requests(len(running))
                 hedge_delay_s = _HEDGE_DELAY_S
                 hedge_at = now + _HEDGE_DELAY_S
@@ -146,19 +148,22 @@ def query_nodes(
                 for node in monitor.take_redundant_nodes(running, now):
                     requests.cancel_request(node)
                     unasked.append(node)
-                deadline = max(deadline, monitor.min_deadline)
                 if any(exchange.is_downloading for exchange in running.values()) and monitor.take_probe(now):
                     requests.start_requests(unasked or failed, 1)
-            elif unconfirmed_count and monitor.take_probe(now):
-                requests.start_requests(unasked or failed, len(running))
+            else:
+                if hedging.waits_for_copies:
+                    monitor.record_copies(running, hedging.initial_count, len(unconfirmed_nodes), now)
+                if unconfirmed_nodes and monitor.take_probe(now):
+                    requests.start_requests(unasked or failed, len(running))
+            deadline = max(deadline, monitor.min_deadline)
             if not (answer := requests.wait_for_answer(min(hedge_at, deadline, now + _HEDGE_DELAY_S) - now)):
                 continue
             yield answer
             if isinstance(answer.result, Exception):
                 failed.append(answer.node)
-            if isinstance(answer.result, UnconfirmedError):
-                unconfirmed_count += 1
-                if unconfirmed_count < hedging.initial_count:
+            if isinstance(answer.result, UnconfirmedError) and answer.node not in unconfirmed_nodes:
+                unconfirmed_nodes.add(answer.node)
+                if len(unconfirmed_nodes) < hedging.initial_count:
                     continue
             answer_count += 1
             if time.monotonic() < deadline:

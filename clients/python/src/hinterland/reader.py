@@ -163,7 +163,7 @@ class Reader:
         status, _ = self._ask_validators(identity, deadline)
         return status.pending if status else None
 
-    def list_open_items(self, participant: str, deadline: float) -> list[OpenItem]:
+    def list_open_items(self, participant: str, deadline: float, *, waits_for_copies: bool = False) -> list[OpenItem]:
         """The items have no proof, so f + 1 validators must agree on each one, or on its absence."""
         path = f"/v1/accounts/{participant}/open-items"
         lists: dict[str, dict[Identity, OpenItem]] = {}
@@ -189,7 +189,8 @@ class Reader:
             return agreed_items
 
         self._has_unproven_answer = True
-        return self._call_nodes(request, deadline, Hedging(initial_count=self._get_agreement_count()), self._validators)
+        hedging = Hedging(initial_count=self._get_agreement_count(), waits_for_copies=waits_for_copies)
+        return self._call_nodes(request, deadline, hedging, self._validators)
 
     def get_results(
         self, height: int, leaf_indexes: list[int], deadline: float, parse_trade: TradeParser

@@ -18,8 +18,7 @@ from hinterland.signing import Signer
 LimitExtension = Callable[[bytearray], int]
 
 TOKEN_LIFETIME_S = 300
-_CONNECT_TIMEOUT_S = 1
-# The limit on the wait for the header, and for each progress of the body. A node waits up to 2 s for `min_height`.
+# The limit on the handshake, the header and each progress of the body. A node waits up to 2 s for `min_height`.
 _READ_TIMEOUT_S = 4
 # A client learns from these routes whether a node has been removed.
 _PUBLIC_PATHS = ("/v1/status", "/v1/blocks/", "/v1/epochs")
@@ -117,7 +116,7 @@ class Transport:
         method = "GET" if body is None else "POST"
         # The default of httpcore lacks the brackets of an IPv6 literal.
         header_list = [("Host", urlsplit(url).netloc.rpartition("@")[2]), *headers.items()]
-        extensions = {"timeout": {"connect": _CONNECT_TIMEOUT_S, "write": timeout_s}}
+        extensions = {"timeout": {"connect": timeout_s, "write": timeout_s}}
         exchange = thread_state.exchange
         if exchange.is_cancelled:
             raise NodeTimeoutError("no response before the timeout")
