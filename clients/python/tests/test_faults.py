@@ -1,5 +1,7 @@
 """The client against a devnet behind a proxy that drops batches and alters responses."""
 
+import itertools
+
 import pytest
 
 from devnet import create_trade, start_devnet
@@ -190,6 +192,16 @@ def test_new_validator_is_found_if_all_those_of_genesis_refuse_reads(monkeypatch
         monkeypatch.setattr(Transport, "request_json", refuse_reads)
         with devnet.create_client("exchange") as client:
             assert client.get_account().participant == "exchange"
+
+
+def test_empty_blocks_of_a_page_are_proven_by_the_next_header(create_client, proxy):
+    def alter(page):
+        page["blocks"][0]["proven_results"]["finality_proof"]["headers"][-1]["attempt"] = 99
+
+    expected = list(itertools.islice(create_client("utility-006").read_feed(follow=True), 5))
+    nodes = alter_first_response(proxy, "/v1/feed", alter)
+    assert list(itertools.islice(create_client("utility-006", endpoints=proxy.endpoints).read_feed(), 5)) == expected
+    assert len(nodes) >= 2
 
 
 def test_node_that_sends_one_block_per_page_does_not_stay_preferred(create_client, proxy):

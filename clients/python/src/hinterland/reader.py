@@ -236,15 +236,18 @@ class Reader:
                 min_height=from_height,
             )
             blocks = []
-            for height, block in enumerate(page["blocks"][:max_block_count], from_height):
-                proof = self._verify_results(node, block["proven_results"], parse_trade)
+            final_id = None
+            # Each header proves its parent, which is much cheaper than a certificate.
+            for height, block in reversed(list(enumerate(page["blocks"][:max_block_count], from_height))):
+                proof = self._verify_results(node, block["proven_results"], parse_trade, final_id)
+                final_id = proof.header["parent_id"]
                 proof.verify_completeness(participant, height)
                 blocks.append((proof, [_parse_confirmation(item) for item in block["awaiting"]]))
             if not blocks:
                 raise VerificationError(f"the page from height {from_height} is empty despite min_height")
             if len(page["blocks"]) < min(self.verified_height + 1 - from_height, _MIN_PAGE_BLOCKS):
                 short_page_nodes.append(node)
-            return blocks
+            return blocks[::-1]
 
         # A node answers only when it has the block.
         wait_s = self._chain.parameters["block_interval_ms"] / 1000 if from_height > self.verified_height else 0
@@ -385,9 +388,11 @@ class Reader:
         self._record_header(node, response["receipt"]["finality_proof"]["headers"][-1])
         return TradeStatus(result.outcome, result=result)
 
-    def _verify_results(self, node: str, value: Json, parse_trade: TradeParser) -> ProvenResults:
+    def _verify_results(
+        self, node: str, value: Json, parse_trade: TradeParser, final_id: str | None = None
+    ) -> ProvenResults:
         self._update_epochs(node, value["finality_proof"]["certificate"]["data"]["epoch"])
-        proof = ProvenResults(self._chain, value, parse_trade)
+        proof = ProvenResults(self._chain, value, parse_trade, final_id)
         self._record_header(node, proof.header)
         return proof
 

@@ -19,7 +19,7 @@ from hinterland.trade import Trade
 
 # More trades are checked together, in the open items or the feed.
 _MAX_LOOKUP_COUNT = 20
-_SCAN_BLOCK_COUNT = 200
+_SCAN_BLOCK_COUNT = 1_000
 _DAY_S = 86_400
 
 

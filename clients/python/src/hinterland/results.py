@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from hinterland import formats
-from hinterland.chain import Chain
+from hinterland.chain import Chain, FinalBlock, compute_block_id
 from hinterland.encoding import (
     FAR_QUARTER_HOUR,
     Json,
@@ -49,9 +49,16 @@ def _parse_result_trade(result: Json, parse_trade: TradeParser) -> Trade:
 class ProvenResults:
     """A verified `ProvenResults` object. The constructor raises `ValueError` unless the proofs are valid."""
 
-    def __init__(self, chain: Chain, value: Json, parse_trade: TradeParser = Trade.from_json) -> None:
+    def __init__(
+        self, chain: Chain, value: Json, parse_trade: TradeParser = Trade.from_json, final_id: str | None = None
+    ) -> None:
+        """A block that is known to have `final_id` needs its certificate only for the receipts of its results."""
         self.chain = chain
-        self.block = chain.verify_finality(value["finality_proof"])
+        if final_id and not value["results"]:
+            self.block = FinalBlock(value["finality_proof"]["headers"][-1], final_id, "")
+            require_equal("block_id", compute_block_id(self.block.header), final_id)
+        else:
+            self.block = chain.verify_finality(value["finality_proof"])
         self.header = self.block.header
         self.leaves = [
             ResultLeaf(
