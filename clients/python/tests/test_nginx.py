@@ -10,6 +10,7 @@ import httpx
 import pytest
 
 from devnet import create_trade, run_command
+from hinterland import Chain, Client
 
 pytestmark = pytest.mark.nginx
 # nginx holds a response back until it has this much, unless the node disables buffering.
@@ -58,3 +59,10 @@ def test_feed_is_not_buffered_and_submit_settles(devnet, proxied_genesis, tmp_pa
     trade_file.write_text(",".join(row) + "\n" + ",".join(map(str, row.values())))
     identity = ["--genesis", genesis_file, "--key", devnet.directory / "keys/exchange.secret.json", "--as", "exchange"]
     assert "settled" in run_command("submit", *identity, "--receipts", tmp_path / "receipts", trade_file)
+
+
+def test_lookup_finds_a_trade_id_that_nginx_would_normalize(devnet, proxied_genesis):
+    trades = [create_trade(trade_id=trade_id) for trade_id in ("EPEX//4711", "/4712", "a/../b+ &c", "..")]
+    with Client(Chain(proxied_genesis), devnet.load_signer("exchange")) as client:
+        client.submit(trades)
+        assert [client.find_trade(*trade.identity).status for trade in trades] == ["settled"] * len(trades)

@@ -365,8 +365,10 @@ class Reader:
         return header, entries
 
     def _read_trade(self, node: str, identity: Identity) -> TradeStatus:
-        # Dots are encoded too, because URL normalisation removes the segments "." and "..".
-        path = "/v1/trades/" + "/".join(quote(part, safe="").replace(".", "%2E") for part in identity)
+        buyer, seller, trade_id = identity
+        # A proxy may merge slashes and remove dot segments, even if they are percent-encoded.
+        query = {"trade_id": trade_id} if "/" in trade_id or trade_id in (".", "..") else {}
+        path = f"/v1/trades/{buyer}/{seller}" + ("" if query else f"/{quote(trade_id)}")
         try:
             response = self._request_json(
                 node,
@@ -374,6 +376,7 @@ class Reader:
                 limits.get_max_trade_bytes(self._chain),
                 extend_limit=lambda _: self._fetch_trade_limit(node),
                 min_height=self.verified_height,
+                **query,
             )
         except NodeError as error:
             if error.code == "unknown_trade":
