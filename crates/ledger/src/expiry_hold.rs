@@ -4,6 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::{Chain, MAX_GATE_EXTENSION, RulesVersion, Slot, Timestamp};
 
+use crate::cutoffs::Cutoffs;
 use crate::state::State;
 
 /// The number of further outages that restart a hold under rules version 2.
@@ -28,10 +29,12 @@ impl ExpiryHold {
         rules_version: RulesVersion,
     ) -> Option<Self> {
         let parent_slot = parent.fixed_state.slot;
-        let is_outage = match rules_version >= RulesVersion::V3 {
-            true => chain.is_outage(parent_slot, slot),
-            false => chain.is_long_outage(parent_slot, slot),
-        };
+        // From version 3, any gap during which a gate closes is an outage.
+        let get_first_open = |slot| Cutoffs::new(chain, &parent.directory, slot).first_open;
+        let is_outage = chain.is_outage(parent_slot, slot)
+            || (rules_version >= RulesVersion::V3
+                && slot > parent_slot.next()
+                && get_first_open(slot) > get_first_open(parent_slot));
         let can_extend_gates = !parent.directory.settings().operators.is_empty();
         let block_count = chain.count_expiry_hold_blocks();
         let new_hold =

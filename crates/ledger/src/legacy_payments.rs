@@ -1,8 +1,8 @@
 //! The payments from before rules version 3.
 //!
 //! The state has hashes of their references, from which the canonical forms of version 3 do not
-//! follow. A `RevealReferences` transaction supplies the texts. A payment of version 1 has no canonical
-//! form at all, so no new payment executes until each of those is revealed.
+//! follow. A `RevealReferences` transaction supplies the texts. No new payment executes until
+//! each of them is revealed.
 
 use hinterland_types::{
     AdminAction, Chain, Height, PaymentReference, ResultLocation, RulesVersion,
@@ -17,9 +17,7 @@ use crate::{InvalidBlock, LedgerView};
 impl State {
     fn find_payment_marker(&self, reference: &PaymentReference) -> Option<&Record> {
         let location = self.records.find_entry(get_exact_key(reference.as_str()))?.location;
-        MarkerKind::PAYMENTS
-            .into_iter()
-            .find_map(|kind| self.records.find_entry(kind.get_key(location)))
+        self.records.find_entry(MarkerKind::UnrevealedPayment.get_key(location))
     }
 
     /// Checks that the unrevealed references allow `action` in a child under `rules_version`.
@@ -31,7 +29,7 @@ impl State {
     ) -> Result<(), InvalidBlock> {
         match action {
             AdminAction::RecordPayment { .. } => {
-                let kind = MarkerKind::Version1Payment;
+                let kind = MarkerKind::UnrevealedPayment;
                 let new_markers = self.list_new_markers(chain, rules_version);
                 let new_marker =
                     new_markers.iter().find(|marker| marker.key == kind.get_key(marker.location));
@@ -70,9 +68,7 @@ impl Transition<'_> {
 impl LedgerView {
     /// Iterates over the heights of the payments whose references are not revealed, in order.
     pub fn iter_unrevealed_heights(&self) -> impl Iterator<Item = Height> {
-        let markers =
-            MarkerKind::PAYMENTS.into_iter().flat_map(|kind| self.state.iter_markers(kind));
-        markers.map(ResultLocation::height)
+        self.state.iter_markers(MarkerKind::UnrevealedPayment).map(ResultLocation::height)
     }
 
     pub fn is_reference_unrevealed(&self, reference: &PaymentReference) -> bool {

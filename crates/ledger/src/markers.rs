@@ -10,16 +10,13 @@ const KIND_SHIFT: u32 = 88;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum MarkerKind {
-    /// A payment of that rules version whose reference has not been revealed.
-    Version1Payment,
-    Version2Payment,
+    /// A payment of an earlier rules version whose reference has not been revealed.
+    UnrevealedPayment,
     /// A participant of the genesis file whose credit limit has never been set.
     UnsetCreditLimit,
 }
 
 impl MarkerKind {
-    pub const PAYMENTS: [Self; 2] = [Self::Version1Payment, Self::Version2Payment];
-
     pub fn get_key(self, location: ResultLocation) -> u128 {
         (self as u128) << KIND_SHIFT
             | u128::from(location.height().0) << 32
@@ -60,14 +57,10 @@ impl State {
             let indexes = (0..genesis.participants.len()).filter(|_| omits_limits);
             return indexes.map(create_credit_limit_marker).collect();
         }
-        // Beside the record of its transaction, a payment has one under version 1 and two under version 2.
+        // Before version 3, only a payment has records beside that of its transaction.
         let mut locations = Vec::from_iter(self.records.iter_from(0).map(|record| record.location));
         locations.sort_unstable();
-        let create_marker = |group: &[ResultLocation]| match group.len() {
-            2 => Some(MarkerKind::Version1Payment.create_marker(group[0])),
-            3 => Some(MarkerKind::Version2Payment.create_marker(group[0])),
-            _ => None,
-        };
-        locations.chunk_by(PartialEq::eq).filter_map(create_marker).collect()
+        let payments = locations.chunk_by(PartialEq::eq).filter(|group| group.len() > 1);
+        payments.map(|group| MarkerKind::UnrevealedPayment.create_marker(group[0])).collect()
     }
 }

@@ -38,7 +38,7 @@ impl MismatchEntry {
 /// [`MismatchEntry`] under the complement of the identity's key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct CorrectionHistory {
-    /// The latest `delivery_start` of the terms that were replaced or got `mismatch`.
+    /// The latest `delivery_start` of the terms that were replaced.
     pub latest_delivery: QuarterHour,
     /// The greatest `expiry_slot` of the batches that stored a confirmation with the intent `replace`.
     pub replacement_expiry: Slot,

@@ -20,12 +20,19 @@ pub fn canonicalize_reference(reference: &str) -> String {
     convert_to_uppercase(&skeleton)
 }
 
-/// Like [`canonicalize_reference`], but for characters that are confusable as they are written. One
-/// form for both would equate `N` and `V`, through the two cases of the Greek nu.
-pub(crate) fn canonicalize_appearance(reference: &str) -> String {
+/// Like [`canonicalize_reference`], but first replaces characters as they are written by their
+/// skeletons: none, those whose skeleton is ASCII, and all. One form for both case and appearance
+/// would equate `N` and `V`, through the two cases of the Greek nu.
+pub(crate) fn list_appearances(reference: &str) -> [String; 3] {
+    let compute_skeleton = |text: &str| String::from_iter(unicode_security::skeleton(text));
+    let replace_ascii_look_alike = |character: char| {
+        let skeleton = compute_skeleton(&character.to_string());
+        if skeleton.is_ascii() { skeleton } else { character.to_string() }
+    };
+    let partly_replaced = String::from_iter(reference.nfd().map(replace_ascii_look_alike));
     // The skeleton of `m` is `rn`, and `M` must equal `m`.
-    canonicalize_reference(&String::from_iter(unicode_security::skeleton(reference)))
-        .replace('M', "RN")
+    [reference, &partly_replaced, &compute_skeleton(reference)]
+        .map(|text| canonicalize_reference(text).replace('M', "RN"))
 }
 
 fn simplify_character(character: char) -> Option<char> {

@@ -7,9 +7,7 @@ use hinterland_types::{
     TransactionId,
 };
 
-use crate::payment_reference::{
-    canonicalize_appearance, canonicalize_reference, list_common_spellings,
-};
+use crate::payment_reference::{canonicalize_reference, list_appearances, list_common_spellings};
 use crate::trie::Entry;
 
 const PERMANENT: Timestamp = Timestamp(u64::MAX);
@@ -37,7 +35,7 @@ impl Record {
     }
 
     /// Returns the records of the exact reference, from version 2 of its canonical form, and from
-    /// version 3 of its appearance.
+    /// version 3 of its appearances.
     pub fn list_for_payment(
         reference: &PaymentReference,
         location: ResultLocation,
@@ -45,10 +43,9 @@ impl Record {
     ) -> impl Iterator<Item = Self> + use<> {
         let canonical_key =
             (rules_version >= RulesVersion::V2).then(|| get_canonical_key(reference));
-        let appearance_key =
-            (rules_version >= RulesVersion::V3).then(|| get_appearance_key(reference));
-        let keys = [Some(get_exact_key(reference.as_str())), canonical_key, appearance_key];
-        keys.into_iter().flatten().map(move |key| Self::create_permanent(key, location))
+        let keys = [get_exact_key(reference.as_str())].into_iter().chain(canonical_key);
+        let keys = keys.chain(list_appearance_keys(reference, rules_version));
+        keys.map(move |key| Self::create_permanent(key, location))
     }
 }
 
@@ -66,9 +63,12 @@ fn get_canonical_key(reference: &PaymentReference) -> u128 {
     Hash::of_value("hinterland/canonical-payment", &canonical_form).truncate()
 }
 
-fn get_appearance_key(reference: &PaymentReference) -> u128 {
-    let appearance = canonicalize_appearance(reference.as_str());
-    Hash::of_value("hinterland/payment-appearance", &appearance).truncate()
+fn list_appearance_keys(reference: &PaymentReference, rules_version: RulesVersion) -> Vec<u128> {
+    let appearances =
+        (rules_version >= RulesVersion::V3).then(|| list_appearances(reference.as_str()));
+    let get_key =
+        |appearance| Hash::of_value("hinterland/payment-appearance", &appearance).truncate();
+    appearances.into_iter().flatten().map(get_key).collect()
 }
 
 /// Returns the keys of the records that make `reference` a duplicate.
@@ -81,8 +81,8 @@ pub(crate) fn list_duplicate_keys(
     }
     let spellings = list_common_spellings(reference.as_str());
     let exact_keys = spellings.iter().map(|spelling| get_exact_key(spelling));
-    let appearance_key = (rules_version >= RulesVersion::V3).then(|| get_appearance_key(reference));
-    exact_keys.chain([get_canonical_key(reference)]).chain(appearance_key).collect()
+    let keys = exact_keys.chain([get_canonical_key(reference)]);
+    keys.chain(list_appearance_keys(reference, rules_version)).collect()
 }
 
 impl Entry for Record {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Chain, QuarterHour, Slot};
+use crate::{Chain, Slot};
 
 /// The greatest number of confirmations that expire in one block. The others carry over.
 pub const MAX_EXPIRIES_PER_BLOCK: usize = 10_000;
@@ -13,17 +13,8 @@ const HOLD_DURATION: Duration = Duration::from_secs(10);
 const MIN_HOLD_BLOCK_COUNT: u64 = 2;
 
 impl Chain {
-    /// Returns whether the empty slots between a block in `slot` and its parent are an outage: they
-    /// are a long one, or a gate has its regular closure during them.
+    /// Returns whether the gap between a block in `slot` and its parent is an outage by its length.
     pub fn is_outage(&self, parent_slot: Slot, slot: Slot) -> bool {
-        let gate_closure = Duration::from_mins(self.parameters().gate_closure_min.into());
-        let get_last_closed =
-            |slot| QuarterHour::containing(self.get_slot_start(slot) + gate_closure);
-        self.is_long_outage(parent_slot, slot)
-            || (slot > parent_slot.next() && get_last_closed(slot) > get_last_closed(parent_slot))
-    }
-
-    pub fn is_long_outage(&self, parent_slot: Slot, slot: Slot) -> bool {
         self.get_slot_start(slot) >= self.get_slot_start(parent_slot.next()) + MIN_OUTAGE_DURATION
     }
 

@@ -1,6 +1,6 @@
 //! Keeps an old file or a delayed batch from undoing a correction, from rules version 3.
 
-use hinterland_types::{IdentityDigest, Intent, Outcome, QuarterHour, RulesVersion};
+use hinterland_types::{IdentityDigest, Intent, QuarterHour, RulesVersion};
 
 use super::Transition;
 use crate::request::Request;
@@ -12,7 +12,7 @@ impl Transition<'_> {
             < self.mismatches.get_history(request.identity).replacement_expiry
     }
 
-    /// Returns the latest `delivery_start` of any terms under the identity since it became pending.
+    /// Returns the latest `delivery_start` of any terms that have been pending under the identity.
     /// Its result is retained by that delivery, or else those terms could settle as a new trade.
     #[inline]
     pub(super) fn get_latest_delivery(
@@ -28,28 +28,26 @@ impl Transition<'_> {
         }
     }
 
-    /// Precedes the other effects of `outcome`, which is `Pending` or `Mismatch`.
+    /// Precedes the other effects of the outcome `Pending`. Terms that get `mismatch` are no correction:
+    /// they may be those of the next trade under the identity.
     #[inline]
-    pub(super) fn record_correction(&mut self, request: &Request, outcome: Outcome) {
+    pub(super) fn record_correction(&mut self, request: &Request) {
         let delivery_start = request.trade.delivery_start;
         let pending = self.pending.find_confirmation(request.identity_index);
         let differing = pending.filter(|pending| pending.delivery_start != delivery_start);
-        let is_replacement =
-            outcome == Outcome::Pending && request.batch.intent() == Intent::Replace;
+        let is_replacement = request.batch.intent() == Intent::Replace;
         if self.rules_version < RulesVersion::V3 || (differing.is_none() && !is_replacement) {
             return;
         }
         let mut history = self.mismatches.get_history(request.identity);
-        let mut submitter = request.submitter;
         if let Some(pending) = differing {
             history.latest_delivery =
                 history.latest_delivery.max(pending.delivery_start).max(delivery_start);
-            submitter = pending.submitter;
         }
         if is_replacement {
             history.replacement_expiry =
                 history.replacement_expiry.max(request.batch.expiry_slot());
         }
-        self.mismatches.set_history(request.identity, submitter, history);
+        self.mismatches.set_history(request.identity, request.submitter, history);
     }
 }

@@ -198,10 +198,8 @@ impl<'a> Transition<'a> {
             Outcome::Settled => self.outcomes.push(Outcome::Settled),
             _ => self.outcomes.push(outcome),
         }
-        if matches!(outcome, Outcome::Pending | Outcome::Mismatch) {
-            self.record_correction(request, outcome);
-        }
         if outcome == Outcome::Pending {
+            self.record_correction(request);
             self.remove_pending(identity_index);
             let draft = self.edit_account(submitter);
             draft.pending_count += u64::from(count_quota_units(trade));

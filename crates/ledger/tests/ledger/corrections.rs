@@ -272,7 +272,6 @@ fn superseded_terms_with_a_later_delivery_never_settle_as_a_new_trade() {
         &[(0, Confirm, old), (0, Replace, new), (1, Confirm, new)][..],
         &[(0, Confirm, old), (0, Replace, new), (0, Withdraw, new)],
         &[(0, Confirm, old), (0, Replace, new), (0, Confirm, new)],
-        &[(0, Confirm, new), (1, Confirm, old), (1, Confirm, new)],
         &[(0, Confirm, old), (AGENT, Confirm, new)],
     ] {
         for block_size in [1, 3] {
@@ -304,4 +303,26 @@ fn a_delayed_replacement_does_not_revert_a_later_one() {
         assert_eq!(harness.append_block(slot, &[batch]).tree.results().outcomes, [expected]);
     }
     assert_eq!(harness.submit_confirmations(3, &[(1, new)]), [Settled]);
+}
+
+#[test]
+fn a_later_delivery_that_only_got_mismatch_does_not_delay_the_reuse_of_the_identity() {
+    let (later, first) = &create_late_and_corrected(&Harness::default());
+    for early_signer in [0, 1] {
+        let mut harness = Harness::default();
+        let entries = [(0, first), (early_signer, later), (1, first)];
+        assert_eq!(harness.submit_confirmations(1, &entries), [Pending, Mismatch, Settled]);
+        assert_eq!(submit_after_retention(&mut harness, later), Settled);
+    }
+}
+
+/// A known defect: the index has one entry per identity, which bars all terms or none.
+#[test]
+#[should_panic(expected = "the identity is not free")]
+fn a_replaced_later_delivery_does_not_delay_the_reuse_of_the_identity_with_other_terms() {
+    let mut harness = Harness::default();
+    let (old, new) = &create_late_and_corrected(&harness);
+    harness.submit_intents(1, &[(0, Confirm, old), (0, Replace, new), (1, Confirm, new)]);
+    let next = Trade { price_per_mwh: Price(1), ..old.clone() };
+    assert_eq!(submit_after_retention(&mut harness, &next), Settled, "the identity is not free");
 }

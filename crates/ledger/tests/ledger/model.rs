@@ -185,7 +185,7 @@ impl Model {
                 self.execute(now, submitter, &trade.to_trade(), location),
                 "{trade:?}"
             );
-            if matches!(outcome, Outcome::Pending | Outcome::Mismatch) {
+            if outcome == Outcome::Pending {
                 let trade = trade.to_trade();
                 let (gate, expiry) =
                     self.corrections.entry(trade.to_identity()).or_insert((0, Slot(0)));

@@ -83,6 +83,10 @@ fn a_lower_case_look_alike_is_a_duplicate_from_version_3() {
         ["grid-5", "\u{261}rid-5"],
         ["Bern-6", "Bem-6"],
         ["PMT-INV-7", "pmt-in\u{3bd}-7"],
+        ["Bern-8", "Bem\u{2014}8"],
+        ["inv-9", "in\u{3bd}\u{2014}9"],
+        ["ΑΘΗΝΑ-Bern", "αθηνα-Bem"],
+        ["МОСКВА-inv", "москва-in\u{3bd}"],
     ];
     for (version, expected) in
         [(RulesVersion::V2, Applied), (RulesVersion::LATEST, DuplicateReference)]
@@ -119,15 +123,12 @@ fn no_block_has_a_payment_while_a_reference_of_version_1_is_unknown() {
 }
 
 #[test]
-fn a_reference_of_version_2_blocks_no_payment_and_gains_its_appearance_when_revealed() {
+fn a_look_alike_of_a_reference_of_version_2_waits_until_that_is_revealed() {
     let mut harness = Harness::default();
     harness.producer.set_build_version(RulesVersion::V2);
     submit_payments(&mut harness, 1, &["in\u{3bd}-1"]);
     harness.producer.set_build_version(RulesVersion::LATEST);
-    assert_eq!(
-        submit_payments(&mut harness, 2, &["inv-2", "INN-1"]),
-        [Applied, DuplicateReference]
-    );
+    assert_eq!(submit_payments(&mut harness, 2, &["inv-1"]), []);
     harness.append_block(3, &[wrap_unsigned_reference(&harness, 3, "in\u{3bd}-1")]);
     assert_eq!(submit_payments(&mut harness, 4, &["inv-1"]), [DuplicateReference]);
     assert_eq!(harness.get_view().iter_unrevealed_heights().next(), None);
@@ -150,4 +151,12 @@ fn wrap_unsigned_action(harness: &Harness, slot: u64, action: AdminAction) -> Ar
     let signed = harness.fixture.sign_transaction(action, Slot(slot));
     let unsigned = SignedTransaction::new(signed.transaction);
     Arc::new(Batch::wrap_transaction(&unsigned, signed.signatures[0].signer, Slot(slot)))
+}
+
+/// A known defect: one nu must equal `N` and the other `V`.
+#[test]
+#[should_panic(expected = "the payment is credited twice")]
+fn a_reference_with_one_letter_as_a_case_variant_and_as_a_look_alike_is_a_duplicate() {
+    let outcomes = submit_payments(&mut Harness::default(), 1, &["ΑΘΗΝΑ-inv", "αθηνα-in\u{3bd}"]);
+    assert_eq!(outcomes, [Applied, DuplicateReference], "the payment is credited twice");
 }

@@ -171,3 +171,16 @@ fn endless_outages_postpone_expiry_only_while_the_gate_can_be_extended() {
         slots.find(|&slot| !harness.append_block(slot, &[]).tree.results().expired.is_empty());
     assert_eq!(slot, Some(GATE_SLOT + 96 * QUARTER_HOUR));
 }
+
+#[test]
+fn a_short_outage_over_the_closure_of_an_extended_gate_starts_a_hold() {
+    let mut harness = Harness::default();
+    let open = harness.fixture.create_trade("a", 0, 1);
+    let closing_slot = GATE_SLOT + 100;
+    harness.submit_confirmations(1, &[(0, &open)]);
+    harness.submit_actions(2, &[harness.create_extension(closing_slot)]);
+    harness.run_until(closing_slot);
+    assert_eq!(harness.append_block(closing_slot + 1, &[]).tree.results().expired, []);
+    harness.submit_actions(closing_slot + 2, &[harness.create_extension(closing_slot + 9)]);
+    assert_eq!(harness.submit_confirmations(closing_slot + 3, &[(1, &open)]), [Settled]);
+}
