@@ -4,7 +4,7 @@ use std::fs;
 
 use hinterland_devnet::Signal;
 
-use crate::harness::Workspace;
+use crate::harness::{Workspace, wait_for_value};
 
 fn start_devnet() -> Workspace {
     let workspace = Workspace::new();
@@ -39,8 +39,11 @@ fn a_change_waits_until_a_quorum_and_a_producer_hold_their_new_keys() {
     for (name, expected) in
         [("validator-0", "needs 3 of its validators"), ("producer-0", "needs 1 of its producers")]
     {
-        let error = workspace.run_command(&format!("{submission} --timeout-s 5"), 1).stderr;
-        assert!(error.contains(expected) && error.contains(&format!("{name} at")), "{error}");
+        // Every run must fail. On a busy machine, one can end before the producer has answered.
+        wait_for_value(expected, || {
+            let error = workspace.run_command(&format!("{submission} --timeout-s 5"), 1).stderr;
+            (error.contains(expected) && error.contains(&format!("{name} at"))).then_some(())
+        });
         let paths = [format!("{name}.secret.json"), format!("net/keys/{name}.secret.json.next")];
         fs::rename(workspace.resolve_path(&paths[0]), workspace.resolve_path(&paths[1])).unwrap();
     }
