@@ -54,6 +54,11 @@ fn chain_does_not_fork_when_every_producer_and_leader_is_malicious() {
 }
 
 #[test]
+fn chain_finalizes_nothing_and_refuses_writes_without_a_quorum() {
+    assert_promises_hold("quorum-killed");
+}
+
+#[test]
 fn isolated_minority_catches_up_after_a_partition() {
     assert_promises_hold("partition-minority");
 }

@@ -142,6 +142,7 @@ fn list_producer_scenarios(Topology { producers, .. }: &Topology) -> Vec<Scenari
             "producer-mute",
             [Run(5), InjectFaults(assign_faults(&first(), &[Mute])), Run(15)],
         )
+        .with_liveness(FilledSlots)
         .with_targets([P99AfterFault(1_300)]),
         create_faulty_producers("invalid", &[Invalid], &[EvidenceIsServed]),
         create_faulty_producers("equivocate", &[Equivocate], &[]),
@@ -209,7 +210,8 @@ fn list_validator_scenarios(topology: &Topology) -> Vec<Scenario> {
             "overload-killed",
             [Run(10), Kill(killed.clone()), Run(10), Start(killed), Run(10)],
         )
-        .with_faults(assign_slow_replay(topology.validators.len())),
+        .with_faults(assign_slow_replay(topology.validators.len()))
+        .with_liveness(FilledSlots),
         Scenario::new(
             "quorum-killed",
             create_stall(Kill(select_first(f + 1)), Start(select_first(f + 1))),
@@ -245,8 +247,8 @@ fn list_combined_scenarios(topology: &Topology) -> Vec<Scenario> {
         Scenario::new(format!("worst-case-{name}-stall"), steps).with_targets([StallIsVisible])
     };
     vec![
-        create_worst_case("killed", Kill(nodes.clone())),
-        create_worst_case("paused", Pause(nodes.clone())),
+        create_worst_case("killed", Kill(nodes.clone())).with_liveness(FilledSlots),
+        create_worst_case("paused", Pause(nodes.clone())).with_liveness(FilledSlots),
         create_worst_case("mute", InjectFaults(assign_faults(&nodes, &[Mute]))),
         create_worst_case("lying", InjectFaults(assign_faults(&nodes, &[Invalid, Equivocate]))),
         create_worst_case_stall("killed", Kill(nodes.clone())),
@@ -267,12 +269,14 @@ fn list_partition_scenarios(topology: &Topology) -> Vec<Scenario> {
     let minority =
         [&leaders[..1], &producers[..producers.len() / 2], &validators[..*fault_threshold]]
             .concat();
-    let isolate_minority = |name: &str, blocked| {
+    let isolate_minority = |name: &str, blocked: Blocked| {
         Scenario::new(
             format!("partition-minority{name}"),
             [Run(4), Partition(blocked), Run(12), heal(), Run(8)],
         )
         .with_isolated_nodes(minority.clone())
+        // A leader that only sends is not dead, and is replaced after a stall.
+        .with_liveness(if blocked.outbound { FilledSlots } else { FinalityGap })
     };
     let mut scenarios = vec![
         Scenario::new("partition-halves", create_stall(Partition(BOTH_DIRECTIONS), heal()))
@@ -315,7 +319,8 @@ fn list_disk_scenarios(topology: &Topology) -> Vec<Scenario> {
     vec![
         Scenario::new("disks-empty", erase.into_iter().chain(return_and_vote())),
         Scenario::new("disks-old", save.into_iter().chain(restore).chain(return_and_vote())),
-        Scenario::new("rolling-restart", [Run(3)].into_iter().chain(restart_groups)),
+        Scenario::new("rolling-restart", [Run(3)].into_iter().chain(restart_groups))
+            .with_liveness(FilledSlots),
         Scenario::new("all-killed", stop_all(Kill(all()))),
         Scenario::new(
             "all-killed-disks-empty",

@@ -50,7 +50,12 @@ impl Progress {
     }
 }
 
-pub fn check_finality(history: &History, progress: &Progress, violations: &mut Violations) {
+pub fn check_finality(
+    history: &History,
+    final_chain: &FinalChain,
+    progress: &Progress,
+    violations: &mut Violations,
+) {
     let (start, length) = progress.find_longest_gap(history);
     if length >= MAX_FINALITY_GAP {
         violations
@@ -61,14 +66,28 @@ pub fn check_finality(history: &History, progress: &Progress, violations: &mut V
         let [first, last] = [start, stall.end_unix_ms].map(|time| progress.get_height_at(time));
         if last > first {
             let description = format!("the height rose from {first} to {last} during {stall:?}");
-            violations.add(Check::StallWithoutQuorum, description);
+            // Slow nodes may report an old block late, but no quorum has voted for a block of the stall.
+            let headers =
+                final_chain.list_headers(&history.chain, Window::new(start, stall.end_unix_ms));
+            let has_new_block = headers.iter().any(|header| header.height <= last);
+            let check =
+                if has_new_block { Check::StallWithoutQuorum } else { Check::StallIsPrompt };
+            violations.add(check, description);
         }
         let refusal_window = Window::new(start + MAX_FINALITY_GAP, stall.end_unix_ms);
         for (write, _, refusal) in history.iter_honest_writes() {
             let times = [write.request_unix_ms, write.response_unix_ms];
             if refusal.is_none() && times.iter().all(|time| refusal_window.contains(*time)) {
                 let description = format!("{} accepted a batch at {}", write.node, times[0]);
-                violations.add(Check::WriteIsRefused, description);
+                let has_seen_stall = history.iter_honest_statuses().any(|(poll, status)| {
+                    poll.node == write.node
+                        && status.finalized_height == last
+                        && stall.contains(poll.request_unix_ms)
+                        && poll.response_unix_ms + MAX_FINALITY_GAP < write.request_unix_ms
+                });
+                let check =
+                    if has_seen_stall { Check::WriteIsRefused } else { Check::StallIsPrompt };
+                violations.add(check, description);
             }
         }
     }

@@ -36,6 +36,7 @@ pub enum Check {
     FinalityGap,
     StallWithoutQuorum,
     WriteIsRefused,
+    StallIsPrompt,
     SlotIsFilled,
     PrimaryKeepsSlot,
 }
@@ -53,14 +54,20 @@ impl Check {
             | Self::CorrectAccounts
             | Self::OnlyCurrentKey => "P3",
             Self::MonotonicHeight | Self::ReadIsAnswered => "P4",
-            Self::FinalityGap | Self::StallWithoutQuorum | Self::WriteIsRefused => "P5",
+            Self::FinalityGap
+            | Self::StallWithoutQuorum
+            | Self::WriteIsRefused
+            | Self::StallIsPrompt => "P5",
             Self::SlotIsFilled | Self::PrimaryKeepsSlot => "P6",
         }
     }
 
     /// Returns whether the check assumes that every process gets its CPU and disk in time.
     pub fn depends_on_speed(self) -> bool {
-        matches!(self.get_promise(), "P5" | "P6")
+        matches!(
+            self,
+            Self::FinalityGap | Self::StallIsPrompt | Self::SlotIsFilled | Self::PrimaryKeepsSlot
+        )
     }
 }
 
@@ -113,7 +120,7 @@ pub fn check_history_without_results(history: &History) -> Verdict {
     let final_chain = chain::check_chain(history, &mut violations);
     reads::check_reads(history, &mut violations);
     let progress = Progress::new(history);
-    liveness::check_finality(history, &progress, &mut violations);
+    liveness::check_finality(history, &final_chain, &progress, &mut violations);
     liveness::check_slots(history, &final_chain, &mut violations);
     Verdict { violations, final_chain, progress }
 }

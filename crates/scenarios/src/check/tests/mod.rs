@@ -244,6 +244,20 @@ fn detects_block_that_is_final_without_a_quorum() {
 }
 
 #[test]
+fn late_report_and_late_refusal_in_a_stall_depend_on_speed() {
+    let write = Response::Write { signer: get_utility_name(0), refusal: None };
+    for response in [create_status(NodeState::Active, 4), write] {
+        let mut history = build_history_with_gap();
+        history.conditions.outages = vec![create_window(1_600, 11_000)];
+        history.conditions.stalls = history.conditions.outages.clone();
+        history.observations.push(create_observation(PRODUCER, get_time(9_000), response));
+        assert_failures(&history, &[StallIsPrompt]);
+    }
+    let checks = [StallIsPrompt, StallWithoutQuorum, WriteIsRefused];
+    assert_eq!(checks.map(|check| check.depends_on_speed()), [true, false, false]);
+}
+
+#[test]
 fn detects_write_that_a_stalled_chain_accepts_or_refuses_for_good() {
     let refusal = create_refusal(ErrorCode::Stalled);
     for (time_ms, refusal, expected) in [
@@ -255,6 +269,8 @@ fn detects_write_that_a_stalled_chain_accepts_or_refuses_for_good() {
         let mut history = build_history_with_gap();
         history.conditions.outages = vec![create_window(1_600, 11_000)];
         history.conditions.stalls = history.conditions.outages.clone();
+        let status = create_status(NodeState::Active, 3);
+        history.observations.push(create_observation(PRODUCER, get_time(2_000), status));
         let response = Response::Write { signer: get_utility_name(0), refusal };
         history.observations.push(create_observation(PRODUCER, get_time(time_ms), response));
         assert_failures(&history, expected);
