@@ -102,6 +102,12 @@ impl Components {
         {
             proposer.scheduler.handle_header(header);
         }
+        if is_from_leader
+            && (matches!(message, Message::Progress(_) | Message::Proposal(_))
+                || message.find_block_header().is_some())
+        {
+            fallback.responsiveness.record_response(context, sender);
+        }
         match message {
             Message::Data(message) => {
                 let find_block = |key| Some(replica.tree().get_entry(key)?.block.clone());
@@ -168,7 +174,7 @@ impl Components {
                 }
                 fallback.blocks.repeat_own_block(context, sender);
             }
-            Message::Heartbeat => {
+            Message::Heartbeat | Message::BulkHeartbeat => {
                 if let Some(leader) = leader.as_mut().filter(|_| is_from_leader) {
                     leader.detector.handle_heartbeat(context, sender);
                 }
@@ -287,7 +293,7 @@ impl Components {
         let mut demand = Demand::default();
         fallback.advance(context, replica, &mut demand);
         if let Some(leader) = leader {
-            leader.advance(context, replica, &fallback.blocks, &mut demand);
+            leader.advance(context, replica, fallback, &mut demand);
         }
         if let Some(producer) = producer {
             producer.advance(context, replica, &mut demand);

@@ -8,6 +8,8 @@ use derive_more::Display;
 pub enum TimeoutReason {
     LeaderDisconnected,
     HeartbeatMissing,
+    /// The leader has not forwarded a timeout certificate, and has proposed nothing since.
+    LeaderUnresponsive,
     InvalidProposal,
     LateCertificates,
     ProducerComplaint,

@@ -52,6 +52,7 @@ fn find_message_epoch(message: &Message) -> Option<Epoch> {
         Message::Lock(qc) => qc.data.epoch,
         Message::LeaderHeartbeat { .. }
         | Message::Heartbeat
+        | Message::BulkHeartbeat
         | Message::Resume
         | Message::Data(_)
         | Message::BuildRequest(_)

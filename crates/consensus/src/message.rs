@@ -98,6 +98,9 @@ pub enum Message {
     Item(Arc<EndorsedItem>),
     /// From a standby to the validators: a lengthened attempt is no longer needed.
     Resume,
+    /// A producer's [`Self::Heartbeat`] to the leader on a second connection, because the retransmission
+    /// of one packet can delay a connection for longer than the heartbeat timeout.
+    BulkHeartbeat,
 }
 
 impl Message {
@@ -111,6 +114,7 @@ impl Message {
             Self::Block(_)
             | Self::FinalizedBlocks(_)
             | Self::Evidence(_)
+            | Self::BulkHeartbeat
             | Self::Snapshot { .. } => TrafficClass::Bulk,
             Self::LeaderHeartbeat { .. }
             | Self::Heartbeat

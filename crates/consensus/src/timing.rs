@@ -82,6 +82,8 @@ impl Timing {
 
     /// The steps that an attempt lasts after it has closed.
     pub const CLOSED_STEP_COUNT: u32 = 4;
+    /// What an attempt lasts beyond those steps, so that a withheld block may take 600 ms to replay.
+    pub const SLOW_REPLAY_ALLOWANCE: Duration = ms(150);
     /// The most producers with which a stall ends within `write_refusal_timeout`.
     const MAX_PROMISED_PRODUCER_COUNT: u32 = 7;
 
@@ -127,7 +129,7 @@ impl Timing {
         let open_step_count = timing.open_step_count.min(Self::MAX_PROMISED_PRODUCER_COUNT);
         let promised = Self { open_step_count, ..timing };
         let max_gap = promised.compute_max_gap().max(promised.compute_max_gap_after_partition());
-        timing.write_refusal_timeout = timing.write_refusal_timeout.max(max_gap + ms(200));
+        timing.write_refusal_timeout = timing.write_refusal_timeout.max(max_gap + ms(50));
         timing
     }
 
@@ -149,7 +151,8 @@ impl Timing {
     /// attempt 0 whose clocks differ expires, and the next one succeeds.
     pub fn compute_max_gap_after_partition(&self) -> Duration {
         let step_count = 1 + self.open_step_count + Self::CLOSED_STEP_COUNT;
-        let timeout_at = 2 * self.network_delay + self.attempt_step * step_count;
+        let timeout_at =
+            2 * self.network_delay + self.attempt_step * step_count + Self::SLOW_REPLAY_ALLOWANCE;
         timeout_at + self.compute_successful_attempt_time()
     }
 

@@ -252,7 +252,10 @@ impl Assembler {
         // A block cannot wait for a long queue, and holds few chunks that are still in one.
         let repair_delay = fetcher.reordering.get_repair_delay().min(context.get_slot_budget() / 2);
         let mut request_items =
-            |origins: &[NodeId], delay, items: &mut dyn Iterator<Item = Item>| {
+            |fetcher: &mut Fetcher,
+             origins: &[NodeId],
+             delay,
+             items: &mut dyn Iterator<Item = Item>| {
                 let demand = Demand { origins, delay, max_pending_count: MAX_PENDING_REQUESTS };
                 fetcher.request_items(context, demand, items.take(REPAIR_SPAN));
             };
@@ -268,16 +271,25 @@ impl Assembler {
                             ChunkId { stream, index: 0 }..=ChunkId { stream, index: u64::MAX },
                         );
                         let origins = [*sender, stream.producer.into()];
-                        request_items(&origins, repair_delay, &mut ids.copied().map(Item::Chunk));
+                        let delay = fetcher
+                            .reordering
+                            .get_stream_repair_delay(stream.producer)
+                            .min(repair_delay);
+                        request_items(fetcher, &origins, delay, &mut ids.copied().map(Item::Chunk));
                     }
                     // A faulty producer may have named chunks that do not exist.
                     if self.required_blocks.contains(&key) {
-                        request_items(&origins, repair_delay + network_delay * 3, &mut index);
+                        request_items(
+                            fetcher,
+                            &origins,
+                            repair_delay + network_delay * 3,
+                            &mut index,
+                        );
                     }
                 }
-                State::Index => request_items(&origins, Duration::ZERO, &mut index),
+                State::Index => request_items(fetcher, &origins, Duration::ZERO, &mut index),
                 State::Batches(download) => {
-                    request_items(&origins, Duration::ZERO, &mut download.iter_items(key));
+                    request_items(fetcher, &origins, Duration::ZERO, &mut download.iter_items(key));
                 }
             }
         }
@@ -285,7 +297,7 @@ impl Assembler {
         let unknown = self.required_blocks.iter().filter(|key| !self.assemblies.contains_key(key));
         for &key in unknown {
             let mut index = [Item::PayloadIndex(key)].into_iter();
-            request_items(self.likely_holder.as_slice(), network_delay / 2, &mut index);
+            request_items(fetcher, self.likely_holder.as_slice(), network_delay / 2, &mut index);
         }
     }
 }

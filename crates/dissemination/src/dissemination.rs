@@ -189,9 +189,16 @@ impl Dissemination {
         {
             let now = self.context.now();
             let lateness = now.duration_since(stored.known_at);
-            self.fetcher.reordering.record_copy(now, &group.validators, sender, lateness);
+            self.fetcher.reordering.record_copy(
+                now,
+                &group.validators,
+                sender,
+                id.stream.producer,
+                lateness,
+            );
         }
-        let announcement_delay = self.fetcher.reordering.get_repair_delay() * 3 / 4;
+        let announcement_delay =
+            self.fetcher.reordering.get_stream_repair_delay(id.stream.producer) * 3 / 4;
         self.relay.handle_copy(&mut self.context, stored, (sender, duty), announcement_delay);
         Ok(())
     }
@@ -358,13 +365,18 @@ impl Dissemination {
                 indexes.filter(|index| !stream.chunks.contains_key(index)).take(REPAIR_SPAN);
             let demand = Demand {
                 origins: &[id.producer.into()],
-                delay: fetcher.reordering.get_repair_delay(),
+                delay: fetcher.reordering.get_stream_repair_delay(id.producer),
                 max_pending_count: MAX_PENDING_REQUESTS,
             };
             let items = missing.map(|index| Item::Chunk(ChunkId { stream: id, index }));
             fetcher.request_items(context, demand, items);
         }
         fetcher.end_pass(context.now());
+    }
+
+    /// Returns how long chunks wait in the queues of this node's relay group, up to 245 ms.
+    pub fn estimate_queue_delay(&self) -> Duration {
+        self.fetcher.reordering.median_lateness()
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

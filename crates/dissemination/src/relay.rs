@@ -32,6 +32,12 @@ impl Relay {
         let id = stored.chunk.id();
         let is_relay = sender == id.stream.producer.into() && context.node.role == Role::Validator;
         match duty {
+            // A faulty first relay may have forwarded the chunk to this node alone.
+            RelayDuty::Announce if is_relay && !stored.is_second_relay => {
+                stored.is_second_relay = true;
+                self.announcements.insert((stored.arrived_at + announcement_delay, id));
+                send_to_next_primary(context, stored);
+            }
             _ if stored.is_relayed => {}
             RelayDuty::Forward if is_relay => {
                 stored.is_relayed = true;
@@ -41,11 +47,6 @@ impl Relay {
                     id,
                     DataMessage::Chunk(stored.chunk.clone(), RelayDuty::None),
                 );
-            }
-            RelayDuty::Announce if is_relay && !stored.is_second_relay => {
-                stored.is_second_relay = true;
-                self.announcements.insert((stored.arrived_at + announcement_delay, id));
-                send_to_next_primary(context, stored);
             }
             _ if sender.role == Role::Validator
                 && context.topology.share_group(sender, context.node) =>
@@ -79,9 +80,9 @@ impl Relay {
 fn send_to_next_primary(context: &mut Context, stored: &StoredChunk) {
     let next_slot = context.chain.get_slot_at(context.time.wall).next();
     let primary = context.chain.get_producer(next_slot, 0);
-    if context.get_time_to_next_slot() < context.get_network_delay() * 3
+    if context.get_time_to_next_slot() < context.get_network_delay() * 5
         && context.topology.share_group(context.node, primary.into())
-        && !context.topology.share_group(context.node, stored.chunk.id().stream.producer.into())
+        && primary != stored.chunk.id().stream.producer
     {
         let message = DataMessage::Chunk(stored.chunk.clone(), RelayDuty::Repair);
         context.send_message(vec![primary.into()], message);

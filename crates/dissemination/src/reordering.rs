@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hinterland_types::NodeId;
 use hinterland_types::clock::Instant;
+use hinterland_types::{NodeId, ProducerIndex};
 
 const MIN_REPAIR_DELAY: Duration = Duration::from_millis(20);
 /// The transport drops a chunk that has been queued for this long.
@@ -25,26 +25,43 @@ pub(crate) struct ReorderingEstimator {
     /// The arrival and the lateness of each relay's latest late copy.
     samples: BTreeMap<NodeId, (Instant, Duration)>,
     median_lateness: Duration,
+    /// The greatest lateness of each producer's chunks. It falls like the median.
+    peak_latenesses: BTreeMap<ProducerIndex, Duration>,
 }
 
 impl ReorderingEstimator {
+    pub fn median_lateness(&self) -> Duration {
+        self.median_lateness
+    }
+
     /// Returns how long a missing chunk counts as merely queued.
     pub fn get_repair_delay(&self) -> Duration {
         MIN_REPAIR_DELAY + self.median_lateness * LATENESS_FACTOR
     }
 
-    /// Records a forwarded chunk, if `sender` is one of the `relays` of the node's group.
+    /// Returns the repair delay for the chunks of `producer`. Another producer can make every relay look
+    /// late, by naming its chunks before it sends them.
+    pub fn get_stream_repair_delay(&self, producer: ProducerIndex) -> Duration {
+        let peak_lateness = self.peak_latenesses.get(&producer).copied().unwrap_or_default();
+        MIN_REPAIR_DELAY + self.median_lateness.min(peak_lateness) * LATENESS_FACTOR
+    }
+
+    /// Records a forwarded chunk of `producer`, if `sender` is one of the `relays` of the node's group.
     pub fn record_copy(
         &mut self,
         now: Instant,
         relays: &[NodeId],
         sender: NodeId,
+        producer: ProducerIndex,
         lateness: Duration,
     ) {
         if !relays.contains(&sender) {
             return;
         }
         self.median_lateness -= self.median_lateness / DECAY_DIVISOR;
+        let max_lateness = (MAX_REPAIR_DELAY - MIN_REPAIR_DELAY) / LATENESS_FACTOR;
+        let peak = self.peak_latenesses.entry(producer).or_default();
+        *peak = lateness.clamp(*peak - *peak / DECAY_DIVISOR, max_lateness);
         if lateness.is_zero() {
             return;
         }
@@ -53,7 +70,6 @@ impl ReorderingEstimator {
         let mut values: Vec<_> = self.samples.values().map(|&(_, lateness)| lateness).collect();
         if let Some(index) = values.len().checked_sub(relays.len() / 2 + 1) {
             let lateness = *values.select_nth_unstable(index).1;
-            let max_lateness = (MAX_REPAIR_DELAY - MIN_REPAIR_DELAY) / LATENESS_FACTOR;
             self.median_lateness = lateness.clamp(self.median_lateness, max_lateness);
         }
     }
@@ -77,7 +93,7 @@ mod tests {
             for &relay in &relays {
                 let lateness =
                     Duration::from_millis(100) * u32::from(late_indexes.contains(&relay.index));
-                estimator.record_copy(now, &relays, relay, lateness);
+                estimator.record_copy(now, &relays, relay, ProducerIndex(0), lateness);
             }
         }
         estimator.get_repair_delay().as_millis()

@@ -11,6 +11,7 @@ use hinterland_consensus::{
 use hinterland_types::testing::FIXTURE_GENESIS_TIME;
 use hinterland_types::{BlockId, Chain, Height, NodeId, Timestamp};
 
+use crate::checker::MAX_BLOCK_TIME;
 use crate::disk::Disk;
 use crate::snapshots::{Checkpoint, Journal};
 
@@ -125,7 +126,7 @@ impl Host {
 
     /// Returns since when the node has been honest and responsive, with a correct clock.
     pub fn get_available_since(&self) -> Option<Duration> {
-        let is_slow = matches!(self.fault, Some(Fault::Slow(_)));
+        let is_slow = matches!(self.fault, Some(Fault::Slow(delay)) if delay > MAX_BLOCK_TIME);
         (self.is_honest && !is_slow && self.has_correct_clock() && self.is_responsive())
             .then_some(self.undisturbed_since)
     }

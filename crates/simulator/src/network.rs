@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use hinterland_consensus::{Event, Message};
-use hinterland_types::NodeId;
+use hinterland_consensus::{Event, Message, Progress};
+use hinterland_types::{NodeId, QuorumCertificate, Slot};
 use rand::RngExt;
 
 use crate::cluster::{Cluster, Scheduled};
@@ -122,9 +122,9 @@ impl Cluster {
         self.network.interceptor = Some(Box::new(interceptor));
     }
 
-    /// Turns off the check of P6, for an interceptor that disrupts more than one producer.
-    pub fn allow_missed_slots(&mut self) {
-        self.checker.checks_slots = false;
+    /// Exempts `slot` from the check of P6, for an interceptor that withholds every producer's block of it.
+    pub fn allow_missed_slot(&mut self, slot: Slot) {
+        self.checker.exempt_slot = Some(slot);
     }
 
     /// Adds `partition` to the existing ones.
@@ -209,7 +209,17 @@ impl Cluster {
         let node = self.hosts[sender].id.node;
         let envelope = Envelope { now, sender: node, recipient, message };
         let interceptor = self.network.interceptor.as_mut();
-        let Some(delay) = interceptor.map_or(Some(Duration::ZERO), |i| i(envelope)) else { return };
+        let Some(delay) = interceptor.map_or(Some(Duration::ZERO), |i| i(envelope)) else {
+            // An attacker that withholds certificates sends old ones, or it would count as unresponsive.
+            if matches!(message, Message::Progress(_))
+                && node.role.can_lead()
+                && self.config.scripted_nodes.contains(&node)
+            {
+                let progress = Progress::for_qc(QuorumCertificate::for_genesis(self.chain()));
+                self.inject_message(node, recipient, Message::Progress(progress.into()));
+            }
+            return;
+        };
         for recipient in self.find_hosts(recipient) {
             if delay.is_zero() {
                 self.transmit_message(sender, recipient, message);

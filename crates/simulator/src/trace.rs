@@ -84,7 +84,9 @@ fn describe_progress(progress: &Progress) -> String {
 /// Returns `None` for a heartbeat, since heartbeats would be most of the trace.
 fn describe_message(message: &Message) -> Option<String> {
     Some(match message {
-        Message::Heartbeat | Message::LeaderHeartbeat { handback_term: None, .. } => return None,
+        Message::Heartbeat
+        | Message::BulkHeartbeat
+        | Message::LeaderHeartbeat { handback_term: None, .. } => return None,
         Message::Data(DataMessage::Acknowledgement(_) | DataMessage::StreamStatus(_)) => {
             return None;
         }

@@ -78,7 +78,8 @@ impl Attempt {
 
     /// Returns the phase at `now`, and when it ends.
     pub fn get_phase(&self, now: Instant) -> (AttemptPhase, Option<Instant>) {
-        let expires_at = self.closes_at + self.step * Timing::CLOSED_STEP_COUNT;
+        let expires_at =
+            self.closes_at + self.step * Timing::CLOSED_STEP_COUNT + Timing::SLOW_REPLAY_ALLOWANCE;
         if now < self.closes_at {
             (AttemptPhase::Open, Some(self.closes_at))
         } else if now < expires_at {

@@ -4,6 +4,7 @@
 mod attempt;
 mod blocks;
 mod forwarder;
+mod responsiveness;
 mod resume;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use self::attempt::VerifiedItem;
 pub(crate) use self::attempt::{Attempt, AttemptPhase};
 pub(crate) use self::blocks::FallbackBlocks;
 use self::forwarder::Forwarder;
+pub(crate) use self::responsiveness::Responsiveness;
 use self::resume::Resume;
 use crate::context::{Context, PeerError};
 use crate::replica::{BlockTree, Certificates, Demand, Replica};
@@ -25,6 +27,7 @@ pub(crate) struct Fallback {
     pub forwarder: Forwarder,
     pub blocks: FallbackBlocks,
     pub resume: Resume,
+    pub responsiveness: Responsiveness,
     /// Present on a validator or a standby while its term is an attempt at the final height.
     attempt: Option<Attempt>,
     /// The items of `attempt`, as this node has sent them.
@@ -47,6 +50,7 @@ impl Fallback {
             forwarder: Forwarder::default(),
             blocks: FallbackBlocks::new(final_block),
             resume: Resume::default(),
+            responsiveness: Responsiveness::default(),
             attempt: None,
             sent_items: Vec::new(),
         }
@@ -68,6 +72,7 @@ impl Fallback {
     pub fn handle_connection(&mut self, context: &mut Context, replica: &Replica, peer: NodeId) {
         forwarder::repeat_certificates(context, replica.certificates(), peer);
         self.blocks.repeat_own_block(context, peer);
+        self.responsiveness.handle_connection(context, peer);
         if list_counterparts(context).contains(&peer) {
             self.sent_items.iter().for_each(|item| context.send(peer, Message::Item(item.clone())));
             self.resume.handle_connection(peer);
@@ -109,6 +114,7 @@ impl Fallback {
     pub fn advance(&mut self, context: &mut Context, replica: &Replica, demand: &mut Demand) {
         // A timeout certificate has to arrive before the items of its attempt.
         self.forwarder.advance(context, replica);
+        self.responsiveness.observe_term(context, replica);
         let certificates = replica.certificates();
         if self.blocks.parent() != certificates.final_block() {
             self.blocks = FallbackBlocks::new(certificates.final_block());
@@ -121,8 +127,12 @@ impl Fallback {
         }
         let own_block = self.blocks.find_own_block(context).cloned();
         self.resume.advance(context, certificates.term(), own_block.is_some());
-        let high_qc = VerifiedItem::Qc(certificates.high_qc().clone());
-        for item in [high_qc].into_iter().chain(own_block.map(VerifiedItem::Block)) {
+        // A validator leaves the attempt's own certificates to the standbys. If it has started late, it
+        // could otherwise lock one that all others refuse, and lose its vote in round 3.
+        let high_qc = Some(certificates.high_qc())
+            .filter(|qc| self.leader_key.is_some() || qc.view().term != certificates.term());
+        let high_qc = high_qc.cloned().map(VerifiedItem::Qc);
+        for item in high_qc.into_iter().chain(own_block.map(VerifiedItem::Block)) {
             if self.attempt().is_some_and(|attempt| attempt.admits_item(context, &item, 0)) {
                 self.accept_item(context, item, Endorsements::new());
             }

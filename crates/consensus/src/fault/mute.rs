@@ -11,6 +11,7 @@ pub struct Mute;
 impl Behaviour for Mute {
     fn filter_message(&mut self, context: &mut Context, recipients: Vec<NodeId>, message: Message) {
         if let Message::Heartbeat
+        | Message::BulkHeartbeat
         | Message::LeaderHeartbeat { .. }
         | Message::RecoveryRequest { .. }
         | Message::ProgressRequest { .. }

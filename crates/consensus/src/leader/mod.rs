@@ -23,7 +23,7 @@ use self::timeouts::TimeoutAggregator;
 use self::votes::VoteAggregator;
 use crate::Message;
 use crate::context::{Context, Ticker};
-use crate::fallback::FallbackBlocks;
+use crate::fallback::Fallback;
 use crate::replica::{Certificates, Demand, Replica, VerifiedQc};
 
 pub(crate) struct Leader {
@@ -75,14 +75,13 @@ impl Leader {
         &mut self,
         context: &mut Context,
         replica: &Replica,
-        fallback_blocks: &FallbackBlocks,
+        fallback: &Fallback,
         demand: &mut Demand,
     ) {
         let certificates = replica.certificates();
         self.follow_term(context, certificates);
         if let Some(proposer) = self.proposer.as_mut().filter(|_| replica.has_statuses()) {
-            let inputs =
-                Inputs { replica, fallback_blocks, detector: &self.detector, votes: &self.votes };
+            let inputs = Inputs { replica, fallback, detector: &self.detector, votes: &self.votes };
             proposer.advance(context, &inputs, &self.leader_key, demand);
         }
         let justify_view = self.proposer.as_ref().and_then(Proposer::find_justify_view);
@@ -112,6 +111,10 @@ impl Leader {
             && self.node_heartbeat.poll_tick(context, interval)
         {
             context.send_to_leaders(Message::Heartbeat);
+            if context.node.role == Role::Producer {
+                let leader = context.chain.get_leader(replica.certificates().regular_term());
+                context.send(leader, Message::BulkHeartbeat);
+            }
         }
     }
 }

@@ -19,7 +19,7 @@ use super::failure_detector::FailureDetector;
 use super::scheduler::Scheduler;
 use super::votes::VoteAggregator;
 use crate::context::{Context, PeerError, Ticker};
-use crate::fallback::FallbackBlocks;
+use crate::fallback::Fallback;
 use crate::replica::{Certificates, Demand, Replica, VerifiedProposal, VerifiedQc};
 use crate::{Decision, Instant, Message, Proposal, ReplacementReason};
 
@@ -46,7 +46,7 @@ struct OpenProposal {
 /// What a proposer reads.
 pub(super) struct Inputs<'a> {
     pub replica: &'a Replica,
-    pub fallback_blocks: &'a FallbackBlocks,
+    pub fallback: &'a Fallback,
     pub detector: &'a FailureDetector,
     pub votes: &'a VoteAggregator,
 }
@@ -195,7 +195,7 @@ impl Proposer {
         }
         // An offender could keep replacing its block by one that awaits replay.
         let blocks =
-            inputs.fallback_blocks.iter().filter(|b| !replica.tree().is_invalid(b.to_ref()));
+            inputs.fallback.blocks.iter().filter(|b| !replica.tree().is_invalid(b.to_ref()));
         if !matches!(phase, Phase::Fallback(_))
             && parent == replica.certificates().final_block()
             && context.poll_deadline(fallback_at)

@@ -63,7 +63,7 @@ impl Scheduler {
     pub(super) fn request_block(
         &mut self,
         context: &mut Context,
-        Inputs { replica, detector, .. }: &Inputs,
+        Inputs { replica, fallback, detector, .. }: &Inputs,
         term: Term,
         parent: BlockRef,
         prefers_own: bool,
@@ -82,7 +82,10 @@ impl Scheduler {
         let slot = assignment.slot;
         let ranks = 0..chain.count_nodes(Role::Producer) as u16;
         let mut producers = Vec::from_iter(ranks.map(|rank| chain.get_producer(slot, rank)));
-        producers[1..].sort_by_key(|producer| self.miss_counts.get(producer));
+        let mut unresponsive = BTreeSet::from_iter(producers.iter().copied());
+        unresponsive
+            .retain(|&producer| fallback.responsiveness.poll_overdue(context, producer.into()));
+        producers[1..].sort_by_key(|p| (unresponsive.contains(p), self.miss_counts.get(p)));
         let mut reason = None;
         if assignment.prefers_own {
             producers.sort_by_key(|&producer| context.node != producer.into());
@@ -126,7 +129,9 @@ impl Scheduler {
                 Some((BackupReason::ProducerDead, started_at - timing.network_delay * 2))
             } else if replica.is_offender(producer) {
                 Some((BackupReason::ProducerFaulty, early_backup_at))
-            } else if rank == 0 && self.miss_counts.contains_key(&producer) {
+            } else if rank == 0
+                && (self.miss_counts.contains_key(&producer) || unresponsive.contains(&producer))
+            {
                 Some((BackupReason::ProducerUnreliable, early_backup_at))
             } else {
                 context.set_timer(detector.get_expiry(context, producer.into()));

@@ -62,7 +62,11 @@ impl Producer {
             && context.chain.is_leader(sender, request.term)
             && request.slot > request.parent.slot
         {
-            self.request = Some(request);
+            // The clock of an honest leader is ahead of this one by at most twice the allowance.
+            let max_age =
+                context.get_slot_age(request.slot) + 2 * context.timing.clock_skew_allowance;
+            let is_overdue = request.is_overdue && max_age >= context.timing.producer_timeout;
+            self.request = Some(BuildRequest { is_overdue, ..request });
         }
     }
 

@@ -56,6 +56,28 @@ fn uncertified_ancestors_of_a_proposed_block_are_not_requested() {
 }
 
 #[test]
+fn block_that_fails_replay_is_released_once_its_height_is_final() {
+    let mut validator = TestNode::start_recovered(VALIDATOR);
+    let chain = build_chain(1, 0);
+    // The first one stays as evidence.
+    let invalid_blocks = [1, 2].map(|attempt| {
+        let header =
+            BlockHeader { attempt, state_root: Hash::ZERO, ..chain[0].block.header().clone() };
+        let block = FIXTURE.sign_block(header, vec![]);
+        let proposal = create_proposal(attempt.into(), block.to_ref(), &create_genesis_qc());
+        validator.deliver_message(LEADER, proposal);
+        validator.deliver_message(LEADER, Message::Block(block.clone()));
+        Arc::downgrade(&block)
+    });
+    assert!(invalid_blocks[1].strong_count() > 0);
+    let progress = create_progress(chain[0].proof.certificate.clone());
+    validator.deliver_message(LEADER, Message::Progress(progress.into()));
+    validator.deliver_message(PRODUCER, Message::Block(chain[0].block.clone()));
+    assert_eq!(validator.get_status().finalized_height, Height(1));
+    assert_eq!(invalid_blocks[1].strong_count(), 0);
+}
+
+#[test]
 fn blocks_of_superseded_proposals_are_evicted() {
     let mut tip = sign_distant_block();
     assert_bounded_memory(&mut TestNode::start_recovered(VALIDATOR), |validator, index| {

@@ -8,6 +8,7 @@ use super::pacemaker::Target;
 use super::suspicion::Suspicion;
 use super::terms::{get_handover_term, get_next_leader_term, get_next_standby_term};
 use crate::context::Context;
+use crate::fallback::Responsiveness;
 use crate::replica::Replica;
 use crate::{Instant, TimeoutReason};
 
@@ -65,6 +66,7 @@ impl LeaderMonitor {
             TimeoutReason::Joined => target.get_offset() > self.current.term.get_offset(),
             TimeoutReason::LeaderDisconnected
             | TimeoutReason::HeartbeatMissing
+            | TimeoutReason::LeaderUnresponsive
             | TimeoutReason::InvalidProposal
             | TimeoutReason::LateCertificates
             | TimeoutReason::ProducerComplaint
@@ -99,10 +101,14 @@ impl LeaderMonitor {
     }
 
     /// Returns the term that should follow, and sets the timers at which that can change.
-    pub fn poll_replacement(&self, context: &mut Context) -> Option<Target> {
+    pub fn poll_replacement(
+        &self,
+        context: &mut Context,
+        responsiveness: &Responsiveness,
+    ) -> Option<Target> {
         let chain = context.chain;
         let TermState { term, handback_term, .. } = self.current;
-        match self.poll_failure(context).or(self.suspicion.find_reason(context)) {
+        match self.poll_failure(context, responsiveness).or(self.suspicion.find_reason(context)) {
             Some(reason @ TimeoutReason::ProducerComplaint) => {
                 Some((get_next_standby_term(chain, term), reason))
             }
@@ -113,7 +119,11 @@ impl LeaderMonitor {
         }
     }
 
-    fn poll_failure(&self, context: &mut Context) -> Option<TimeoutReason> {
+    fn poll_failure(
+        &self,
+        context: &mut Context,
+        responsiveness: &Responsiveness,
+    ) -> Option<TimeoutReason> {
         let timeout = context.timing.heartbeat_timeout;
         let TermState { term, heartbeat_at, invalid_since, .. } = self.current;
         // Until genesis and after this node's start, the leader gets time to connect.
@@ -125,6 +135,8 @@ impl LeaderMonitor {
             Some(TimeoutReason::LeaderDisconnected)
         } else if context.poll_deadline(heartbeat_at + timeout) {
             Some(TimeoutReason::HeartbeatMissing)
+        } else if responsiveness.poll_overdue(context, context.chain.get_leader(term)) {
+            Some(TimeoutReason::LeaderUnresponsive)
         } else {
             context
                 .poll_deadline(invalid_since? + timeout)

@@ -148,7 +148,8 @@ fn poll_state(
         && context.poll_deadline(replica.progress_at() + context.timing.stall_timeout);
     let certificates = replica.certificates();
     if !certificates.term().is_attempt() {
-        return State::Following { replacement: monitor.poll_replacement(context), is_stalled };
+        let replacement = monitor.poll_replacement(context, &fallback.responsiveness);
+        return State::Following { replacement, is_stalled };
     }
     let standby_term = monitor.get_handover_term(context, certificates.final_block().height);
     State::HandingOver { standby_term, is_stalled }

@@ -92,7 +92,10 @@ impl Suspicion {
 
     pub fn record_certificate(&mut self, context: &Context, high_view: View) {
         if let Some((_, voted_at)) = self.awaited_vote.take_if(|(view, _)| *view <= high_view) {
-            let is_late = context.now.monotonic > voted_at + context.timing.late_certificate_delay;
+            // Queues on the validators' own links are no fault of the leader.
+            let max_delay =
+                context.timing.late_certificate_delay + context.data.estimate_queue_delay();
+            let is_late = context.now.monotonic > voted_at + max_delay;
             if self.certificates.record_event(is_late) {
                 self.suspect_leader(context, TimeoutReason::LateCertificates);
             }

@@ -369,7 +369,7 @@ impl Producer {
     /// Returns the bytes of `stream` beyond its quorum position, and its window.
     pub fn get_flow(&self, context: &Context, id: StreamId, stream: &Stream) -> (usize, usize) {
         let indexes = self.quorum.get_position(id)..self.get_sent_count(id);
-        (stream.count_bytes(indexes), self.quorum.get_window_bytes(context))
+        (stream.count_bytes(indexes), self.quorum.get_window_bytes(context, id))
     }
 
     /// Returns the index from which the chunks of the stream `id` are known to be unsent.

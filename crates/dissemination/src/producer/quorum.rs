@@ -15,6 +15,9 @@ use crate::{Acknowledgement, Position, StreamId};
 pub(crate) const BASE_WINDOW_BYTES: usize = 128 * 1024;
 /// The time over which the rate of a stream is measured.
 const RATE_PERIOD: Duration = Duration::from_secs(1);
+/// A window follows a rate of at most this multiple of its stream's own. A faulty producer that bypasses
+/// the relays could otherwise make the other streams queue until the transport drops their chunks.
+const MAX_RATE_RATIO: usize = 3;
 /// The positions are recomputed this many times per acknowledgement period at most.
 const UPDATES_PER_PERIOD: u32 = 10;
 
@@ -197,13 +200,14 @@ impl QuorumTracker {
     /// Every stream has the window of the fastest, so saturated streams have equal shares. Their windows
     /// add up to 1.1 round trips of the links' capacity and one base window, which bounds the queues for
     /// any capacity and any number of streams. See `journal/saturation.md`.
-    pub fn get_window_bytes(&self, context: &Context) -> usize {
+    pub fn get_window_bytes(&self, context: &Context, id: StreamId) -> usize {
         let max_rate = self.iter_rates().max().unwrap_or(0);
         let total_rate: usize = self.iter_rates().sum();
         // Streams that are almost idle do not divide the base window.
         let base_share =
             BASE_WINDOW_BYTES * (max_rate + BASE_WINDOW_BYTES) / (total_rate + BASE_WINDOW_BYTES);
-        base_share + count_bytes_in(max_rate, get_round_trip(context) * 11 / 10)
+        let rate = max_rate.min(MAX_RATE_RATIO * self.get_bytes_per_s(id));
+        base_share + count_bytes_in(rate, get_round_trip(context) * 11 / 10)
     }
 
     /// Returns how far beyond its quorum position a block may include a stream: about what has been

@@ -110,6 +110,20 @@ fn counterparty_that_confirms_only_other_trades_does_not_throttle_a_usual_rate()
     }
 }
 
+/// An open defect: such a counterparty looks like a slow one.
+#[test]
+#[should_panic(expected = "participant 1 goes last")]
+fn counterparty_that_withholds_does_not_throttle_the_other_trades_of_a_signer() {
+    let mut overload = Overload::start(&[0, 1, 2]);
+    for _ in 0..10 {
+        overload.record_trades(1, [0, 1], 1_000);
+        overload.finalize_block(BLOCK_SIZE);
+    }
+    let other_trades = sign_trades(1, [1, 2], 1_000, NEW_EXPIRY);
+    let excess = overload.surpluses.get_excess(&overload.context, &other_trades);
+    assert_eq!(excess, 0, "participant 1 goes last");
+}
+
 #[test]
 fn surpluses_divide_the_decay_and_the_large_ones_get_what_the_small_ones_leave() {
     let mut overload = Overload::start(&[0, 1, 2]);

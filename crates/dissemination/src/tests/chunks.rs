@@ -129,3 +129,52 @@ fn producer_fits_more_batches_into_compressed_chunks_and_a_validator_assembles_t
     validator.deliver_manifest(&block, stream, &[(0, last_index + 1)]);
     assert_eq!(validator.blocks, [block]);
 }
+
+#[test]
+fn producer_that_names_its_chunks_early_delays_no_repair_of_another_stream() {
+    let (mut node, mut faulty) = start_validator();
+    let chunks = [1, 2, 3].map(|label| write_run(&mut faulty, &create_batch(label, 1)).remove(0));
+    node.deliver_status(&faulty);
+    node.run_for_ms(250);
+    for (index, chunk) in (1..).zip(chunks) {
+        let relay = NodeId::new(Role::Validator, index);
+        node.deliver_message(relay, DataMessage::Chunk(chunk, RelayDuty::None)).unwrap();
+    }
+    assert!(node.data_path.get_statistics().repair_delay.as_millis() > 900);
+
+    let mut honest = ScriptedStream::new(ProducerIndex(1), 0);
+    let lost = Item::Chunk(write_run(&mut honest, &create_batch(0, 1))[0].id());
+    node.deliver_status(&honest);
+    node.run_for_ms(25);
+    assert!(node.take_requests().iter().any(|(_, item)| *item == lost));
+}
+
+/// An open defect: only the turns of the streams on each connection limit a faulty producer.
+#[test]
+#[should_panic(expected = "the relay has forwarded")]
+fn relay_limits_the_rate_of_a_stream_whose_batches_never_execute() {
+    let (mut node, mut stream) = start_validator();
+    let batch = create_batch(0, 1_000);
+    for chunk in (0..100).flat_map(|_| write_run(&mut stream, &batch)) {
+        node.deliver_message(PRODUCER, DataMessage::Chunk(chunk, RelayDuty::Forward)).unwrap();
+    }
+    let count = node.get_counters().forwarded_chunk_count;
+    assert!(count < 1_000, "the relay has forwarded {count} chunks at once");
+}
+
+#[test]
+fn fast_stream_does_not_enlarge_the_window_of_an_idle_one() {
+    let mut node = TestNode::new(&FIXTURE, ProducerIndex(1).into());
+    let mut fast = ScriptedStream::new(ProducerIndex(0), 0);
+    node.deliver_status(&fast);
+    let batch = create_batch(0, 1_000);
+    (0..50).for_each(|_| node.deliver_run(&mut fast, &batch));
+    // The producer's claim that its chunks are executed counts as their acknowledgement.
+    fast.set_first_needed(500);
+    node.deliver_run(&mut fast, &batch);
+    node.run_for_ms(50);
+    let streams = node.data_path.get_statistics().streams;
+    let [fast_window, idle_window] = [0, 1].map(|index| streams[index].window_bytes);
+    assert!(fast_window > Some(1 << 20), "fast_window is {fast_window:?}");
+    assert_eq!(idle_window, Some(crate::producer::BASE_WINDOW_BYTES));
+}

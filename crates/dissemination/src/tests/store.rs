@@ -52,3 +52,45 @@ fn partial_run_of_a_silent_producer_is_freed() {
     node.run_for_ms(11_000);
     assert_eq!(node.get_store_bytes(), 0);
 }
+
+/// Delivers a run that its producer no longer needs, and asserts that the node releases it.
+fn assert_run_is_released(
+    node: &mut TestNode,
+    stream: &mut ScriptedStream,
+    finalize: impl FnOnce(&mut TestNode, Arc<Block>),
+) {
+    let batch = create_batch(1, 1);
+    let chunk = write_run(stream, &batch).remove(0);
+    node.deliver_chunk(&chunk).unwrap();
+    let decoded = Arc::downgrade(&chunk.batches.get().unwrap()[0]);
+    drop(chunk);
+    // The manifest also names a chunk that never arrives.
+    let block = sign_block(1, vec![batch]);
+    node.deliver_manifest(&block, stream.id(), &[(0, 2)]);
+    assert!(decoded.strong_count() > 0);
+    finalize(node, block);
+    stream.set_first_needed(1);
+    node.deliver_status(stream);
+    node.run_for_ms(1_500);
+    node.deliver_status(stream);
+    assert_eq!(decoded.strong_count(), 0);
+}
+
+#[test]
+fn batch_that_is_never_executed_retains_nothing_of_another_streams_final_batches() {
+    let (mut node, mut stream) = start_validator();
+    let mut unexecuted = ScriptedStream::new(ProducerIndex(1), 0);
+    node.deliver_status(&unexecuted);
+    node.deliver_run(&mut unexecuted, &create_batch(0, 1));
+    assert_run_is_released(&mut node, &mut stream, |node, block| {
+        node.data_path.handle_final_block(&block)
+    });
+    assert!(node.has_chunk(unexecuted.id(), 0));
+}
+
+/// The node finalizes no block during the download.
+#[test]
+fn download_of_a_snapshot_releases_old_batches() {
+    let (mut node, mut stream) = start_validator();
+    assert_run_is_released(&mut node, &mut stream, |_, _| {});
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hinterland_consensus::{Fault, Message};
 use hinterland_types::testing::FIXTURE_GENESIS_TIME;
-use hinterland_types::{BlockHeader, Height, Parameters, Role, Slot, TradeId};
+use hinterland_types::{BlockHeader, Chain, Epoch, Height, Parameters, Role, Slot, TradeId};
 
 use super::{Checker, FinalBlock, Violation};
 use crate::host::Host;
@@ -12,8 +12,10 @@ use crate::host::Host;
 pub const MAX_FINALITY_GAP: Duration = Duration::from_secs(5);
 /// How long after the last other disruption every slot must have a block.
 const SLOT_SETTLING_TIME: Duration = Duration::from_secs(3);
+/// The time from a timeout on a complaint to the first block of the term that it starts.
+const COMPLAINT_EFFECT_TIME: Duration = Duration::from_secs(2);
 /// The time per block up to which a producer keeps its slots.
-const MAX_BLOCK_TIME: Duration = Duration::from_millis(450);
+pub(crate) const MAX_BLOCK_TIME: Duration = Duration::from_millis(450);
 /// The time within which P5 assumes that a certified block replays.
 pub const MAX_REPLAY_TIME: Duration = Duration::from_millis(400);
 
@@ -24,8 +26,13 @@ fn find_overlap_start(starts: impl Iterator<Item = Duration>, count: usize) -> O
     count.checked_sub(1).map_or(Some(Duration::ZERO), |index| starts.get(index).copied())
 }
 
-fn iter_role(hosts: &[Host], role: Role) -> impl Iterator<Item = &Host> {
-    hosts.iter().filter(move |host| host.id.node.role == role && !host.id.is_twin)
+fn iter_role<'a>(
+    chain: &'a Chain,
+    hosts: &'a [Host],
+    role: Role,
+) -> impl Iterator<Item = &'a Host> {
+    let members = hosts.iter().filter(|host| chain.get_node(host.id.node).is_some());
+    members.filter(move |host| host.id.node.role == role && !host.id.is_twin)
 }
 
 impl Checker {
@@ -39,11 +46,11 @@ impl Checker {
             return Ok(());
         }
         let epoch = self.chain.epoch();
-        if epoch != self.epoch_started_at.0 {
-            self.epoch_started_at = (epoch, now);
-        }
         let finalized_at = self.final_blocks.last().map(|b| b.finalized_at).unwrap_or_default();
-        let since = self.find_live_since(hosts, timely_since).unwrap_or(now).max(finalized_at);
+        // Until an epoch has a final block, only the nodes of the previous one may hold its state.
+        let final_epoch = self.final_blocks.last().map_or(epoch, |b| b.block.header().epoch);
+        let starts = [final_epoch, epoch].map(|e| self.find_live_since(e, hosts, timely_since));
+        let since = starts.into_iter().map(|at| at.unwrap_or(now)).fold(finalized_at, Ord::max);
         // Another quorum may become available before a `since` that is in the future.
         self.next_gap_check = since.min(now) + MAX_FINALITY_GAP;
         if now >= self.next_gap_check {
@@ -55,12 +62,15 @@ impl Checker {
 
     /// Returns since when the same quorum and the same honest producer have been available on a
     /// timely network, with enough safety records for the rest of that quorum to recover.
-    fn find_live_since(&self, hosts: &[Host], timely_since: Option<Duration>) -> Option<Duration> {
-        let chain = &self.chain;
+    fn find_live_since(
+        &self,
+        epoch: Epoch,
+        hosts: &[Host],
+        timely_since: Option<Duration>,
+    ) -> Option<Duration> {
+        let chain = &self.chain.find_epoch(epoch).expect("an honest node has entered the epoch");
         let quorum = chain.quorum_threshold();
-        let iter_role = |hosts, role| {
-            iter_role(hosts, role).filter(|host| chain.get_node(host.id.node).is_some())
-        };
+        let iter_role = |hosts, role| iter_role(chain, hosts, role);
         let validator_starts = iter_role(hosts, Role::Validator)
             .filter_map(|host| Some(host.get_available_since()?.max(self.find_overrun_end(host))));
         let with_record = iter_role(hosts, Role::Validator)
@@ -68,12 +78,6 @@ impl Checker {
             .filter_map(|host| Some(host.get_available_since()?.max(host.has_record_since)));
         let starts = [
             timely_since?,
-            // The nodes that have left may hold the only copy of the last block.
-            if chain.epoch().0 > 0 {
-                find_all_available_since(hosts)?.max(self.epoch_started_at.1)
-            } else {
-                Duration::ZERO
-            },
             iter_role(hosts, Role::Producer).filter_map(Host::get_available_since).min()?,
             find_overlap_start(validator_starts, quorum)?,
             find_overlap_start(with_record, quorum - 1)?,
@@ -144,21 +148,24 @@ impl Checker {
         let term = reference.proof.certificate.view().term;
         let settled = std::mem::take(settled);
         // After a faulty producer's complaint, the new leader has to detect its fault again.
-        let may_fall_back = |parent: &FinalBlock| {
-            (self.has_complaint && term != parent.term)
-                || self.is_primary_exempt(hosts, block.header().slot)
-        };
+        let is_new_term = self.final_blocks.last().is_some_and(|parent| parent.term != term);
+        let complained_at = self.complained_at.take_if(|_| is_new_term);
+        let may_fall_back = complained_at.is_some_and(|at| now < at + COMPLAINT_EFFECT_TIME)
+            || self.is_primary_exempt(hosts, block.header().slot);
+        let epoch = block.header().epoch;
+        let chain = &self.chain.find_epoch(epoch).expect("an honest node has entered the epoch");
         if let Some(parent) = self.final_blocks.last()
-            && self.checks_slots
             && let slot = parent.block.header().slot.next()
             && (block.header().slot != slot
-                || (block.header().is_fallback() && !may_fall_back(parent)))
-            && block.header().epoch.0 == 0
+                || (block.header().is_fallback() && !may_fall_back))
+            && self.exempt_slot != Some(slot)
+            // The nodes that a change adds have to catch up first.
+            && (epoch == Epoch(0) || chain.get_slot_start(chain.start_block().slot) + SLOT_SETTLING_TIME <= chain.get_slot_start(slot))
             && self.chain.parameters().block_interval_ms >= Parameters::default().block_interval_ms
             && !parent.term.is_attempt()
-            && self.chain.get_leader(parent.term).role == Role::Leader
+            && chain.get_leader(parent.term).role == Role::Leader
             && !self.is_led_by_standby(slot)
-            && let Some(since) = find_healthy_since(hosts, timely_since)
+            && let Some(since) = find_healthy_since(chain, hosts, timely_since)
             && FIXTURE_GENESIS_TIME + since + SLOT_SETTLING_TIME <= self.chain.get_slot_start(slot)
         {
             return Err(Violation::MissedSlot { slot });
@@ -168,20 +175,20 @@ impl Checker {
     }
 }
 
-/// Returns since when all nodes but one producer have been faultless on a timely network.
-fn find_healthy_since(hosts: &[Host], timely_since: Option<Duration>) -> Option<Duration> {
-    Role::ALL.into_iter().try_fold(timely_since?, |since, role| {
-        let required_count = iter_role(hosts, role).count() - usize::from(role == Role::Producer);
-        let faultless = iter_role(hosts, role).filter(|host| host.fault.is_none());
+/// Returns since when a quorum, the leaders and all but one producer have been faultless on a timely network.
+fn find_healthy_since(
+    chain: &Chain,
+    hosts: &[Host],
+    timely_since: Option<Duration>,
+) -> Option<Duration> {
+    let required_counts = [
+        (Role::Validator, chain.quorum_threshold()),
+        (Role::Leader, chain.count_nodes(Role::Leader)),
+        (Role::Producer, (chain.count_nodes(Role::Producer) - 1).max(1)),
+    ];
+    required_counts.into_iter().try_fold(timely_since?, |since, (role, required_count)| {
+        let faultless = iter_role(chain, hosts, role).filter(|host| host.fault.is_none());
         let starts = faultless.filter_map(Host::get_available_since);
         Some(since.max(find_overlap_start(starts, required_count)?))
-    })
-}
-
-/// Returns since when every honest host has been responsive.
-fn find_all_available_since(hosts: &[Host]) -> Option<Duration> {
-    let mut honest_hosts = hosts.iter().filter(|host| host.is_honest);
-    honest_hosts.try_fold(Duration::ZERO, |since, host| {
-        host.is_responsive().then_some(since.max(host.undisturbed_since))
     })
 }

@@ -18,6 +18,7 @@ use hinterland_types::{
     TradeId, View, VoteData,
 };
 
+pub(crate) use liveness::MAX_BLOCK_TIME;
 pub use liveness::{MAX_FINALITY_GAP, MAX_REPLAY_TIME};
 pub use violation::Violation;
 
@@ -50,8 +51,6 @@ struct NodeHistory {
 
 pub struct Checker {
     pub chain: Arc<Chain>,
-    /// When an honest node first entered the latest epoch.
-    epoch_started_at: (Epoch, Duration),
     histories: HashMap<NodeId, NodeHistory>,
     /// The honest validators that have replayed each block and voted for it.
     honest_voters: HashMap<BlockId, BTreeSet<NodeId>>,
@@ -69,9 +68,10 @@ pub struct Checker {
     pub final_blocks: Vec<FinalBlock>,
     pub evidence: BTreeMap<NodeId, Evidence>,
     pub snapshot_count: usize,
-    pub checks_slots: bool,
-    /// Whether a validator has timed out on a producer's complaint.
-    has_complaint: bool,
+    /// The slot whose blocks a test withholds.
+    pub exempt_slot: Option<Slot>,
+    /// When a validator last timed out on a producer's complaint, unless the term has changed since.
+    complained_at: Option<Duration>,
     /// The latest slot whose primary has built its block later than P6 allows.
     late_slot: Option<Slot>,
 }
@@ -84,7 +84,6 @@ impl Checker {
         Self {
             reference_ledger: Ledger::new(chain.clone(), Arc::new(MemoryIndex::default())),
             chain,
-            epoch_started_at: Default::default(),
             histories: hosts.iter().map(create_history).collect(),
             honest_voters: HashMap::default(),
             certified_blocks: HashSet::default(),
@@ -95,8 +94,8 @@ impl Checker {
             final_blocks: Vec::new(),
             evidence: BTreeMap::new(),
             snapshot_count: 0,
-            checks_slots: true,
-            has_complaint: false,
+            exempt_slot: None,
+            complained_at: None,
             late_slot: None,
         }
     }
@@ -157,7 +156,12 @@ impl Checker {
         Ok(())
     }
 
-    pub fn check_action(&mut self, host: &Host, action: &Action) -> Result<(), Violation> {
+    pub fn check_action(
+        &mut self,
+        now: Duration,
+        host: &Host,
+        action: &Action,
+    ) -> Result<(), Violation> {
         match action {
             Action::Send { message: Message::Vote(vote), .. } => self.check_vote(host, vote.data),
             Action::Execute(Task::Finalize(proof)) => {
@@ -184,7 +188,7 @@ impl Checker {
                 Ok(())
             }
             Action::CountDecision(Decision::Timeout(TimeoutReason::ProducerComplaint)) => {
-                self.has_complaint = true;
+                self.complained_at = Some(now);
                 Ok(())
             }
             &Action::ReportFork { height, .. } => {

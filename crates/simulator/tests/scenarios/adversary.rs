@@ -80,6 +80,8 @@ pub struct Environment {
     /// The honest producer's blocks always take 450 ms. With `SLOW_BLOCKS` they also reach its own
     /// standby that late, and after the first trade so do votes.
     pub has_slow_fault: bool,
+    /// Whether the checker ends the run at a gap of 5 s. A test that measures a longer one clears it.
+    pub checks_gap: bool,
     /// It ends before the attack.
     pub load: Load,
 }
@@ -108,10 +110,10 @@ pub struct Adversary {
 
 impl Adversary {
     pub fn start(environment: Environment, deliveries: &[Delivery]) -> Result<Self, Violation> {
-        let Environment { delay_ms, replay_ms, has_slow_fault, load } = environment;
+        let Environment { delay_ms, replay_ms, has_slow_fault, checks_gap, load } = environment;
         let mut scripted_nodes = list_nodes(0..3, 0..6, 3..4);
         // The checker cannot tell that the interceptor makes the network untimely.
-        scripted_nodes.extend((delay_ms > 50).then_some(producer(6)));
+        scripted_nodes.extend((delay_ms > 50 || !checks_gap).then_some(producer(6)));
         let link = LinkQuality::with_delay_ms(0, 0);
         let max_fsync_time = Duration::from_millis(1);
         let config =
@@ -132,7 +134,9 @@ impl Adversary {
             }
             let delay = Duration::from_millis(delay_ms * u64::from(shared_flag.get()));
             match message {
-                Message::Heartbeat | Message::LeaderHeartbeat { .. } => Some(Duration::ZERO),
+                Message::Heartbeat | Message::BulkHeartbeat | Message::LeaderHeartbeat { .. } => {
+                    Some(Duration::ZERO)
+                }
                 Message::FallbackBlock(_) if sender == producer(6) && !has_slow_fault => {
                     Some(delay + Duration::from_millis(450))
                 }

@@ -8,8 +8,13 @@ use crate::adversary::Payload::{self, *};
 use crate::adversary::*;
 use crate::support::*;
 
-const TIMELY: Environment =
-    Environment { delay_ms: 50, replay_ms: 400, has_slow_fault: false, load: NO_LOAD };
+const TIMELY: Environment = Environment {
+    delay_ms: 50,
+    replay_ms: 400,
+    has_slow_fault: false,
+    checks_gap: true,
+    load: NO_LOAD,
+};
 /// No replay is slow, so that the trades before the attack settle.
 const SLOW_COLLECTOR: Environment = Environment {
     replay_ms: 200,
@@ -369,21 +374,25 @@ fn block_is_final_within_5_s_of_a_long_outage_under_attack() -> TestResult {
 
 #[test]
 fn slow_collector_under_attack_stays_within_its_limits() -> TestResult {
-    assert_gaps(&measure_attacks(SLOW_COLLECTOR)?, Duration::from_millis(6_200));
-    let gaps = measure_recoveries(SLOW_COLLECTOR, &["every attempt"])?;
+    let environment = Environment { checks_gap: false, ..SLOW_COLLECTOR };
+    assert_gaps(&measure_attacks(environment)?, Duration::from_millis(6_200));
+    let gaps = measure_recoveries(environment, &["every attempt"])?;
     assert_gaps(&gaps, Duration::from_millis(5_700));
     Ok(())
 }
 
+fn create_resume_attack() -> Vec<Delivery> {
+    [find_attack("every attempt"), deliver(Clock, 906, Resume, HONEST)].concat()
+}
+
 #[test]
 fn attacks_on_a_slow_network_end_within_minutes() -> TestResult {
-    let false_resume = [find_attack("every attempt"), deliver(Clock, 906, Resume, HONEST)].concat();
     let mut gaps = Vec::new();
     for delay_ms in [52, 100, 150, 1_000] {
         let attacks = ["blocks at each deadline", "hidden certificate", "every attempt"]
             .map(|name| (name, find_attack(name)));
         for (name, deliveries) in
-            attacks.into_iter().chain([("false Resume", false_resume.clone())])
+            attacks.into_iter().chain([("false Resume", create_resume_attack())])
         {
             let gap = measure_gap(Environment { delay_ms, ..TIMELY }, &deliveries, 1)?;
             gaps.push((format!("{name}, delay_ms {delay_ms}"), gap));
@@ -391,4 +400,37 @@ fn attacks_on_a_slow_network_end_within_minutes() -> TestResult {
     }
     assert_gaps(&gaps, 300 * SECOND);
     Ok(())
+}
+
+#[test]
+fn gap_stays_under_5_s_under_attack_although_certified_blocks_take_600_ms_to_replay() -> TestResult
+{
+    let environment = Environment { replay_ms: 600, ..TIMELY };
+    assert_gaps(&measure_attacks(environment)?, MAX_FINALITY_GAP);
+    assert_gaps(&measure_recoveries(environment, PARTITION_ATTACKS)?, MAX_FINALITY_GAP);
+    Ok(())
+}
+
+#[test]
+fn gap_stays_under_5_s_with_a_slow_collector_under_attack() -> TestResult {
+    assert_gaps(&measure_attacks(SLOW_COLLECTOR)?, MAX_FINALITY_GAP);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "gaps exceed")]
+fn slow_collector_finalizes_within_5_s_of_a_partition_under_attack() {
+    let environment = Environment { checks_gap: false, ..SLOW_COLLECTOR };
+    for duration_ms in (2_000..7_000).step_by(50) {
+        let outage = Outage { node: producer(6), start_ms: 1_505, duration_ms, is_crash: false };
+        let gap = measure_recovery(environment, &find_attack("every attempt"), outage);
+        assert_gaps(&[gap.unwrap()], MAX_FINALITY_GAP);
+    }
+}
+
+#[test]
+#[should_panic(expected = "gaps exceed")]
+fn gap_stays_under_5_s_with_false_resume_messages_on_a_slow_network() {
+    let gap = measure_gap(Environment { delay_ms: 150, ..TIMELY }, &create_resume_attack(), 1);
+    assert_gaps(&[("false Resume".into(), gap.unwrap())], MAX_FINALITY_GAP);
 }

@@ -85,7 +85,11 @@ fn checker_reports_the_slot_of_a_fallback_block_as_missed() -> TestResult {
 fn checker_reports_lost_blocks_when_every_disk_is_rolled_back() -> TestResult {
     let mut cluster = start_cluster(ClusterConfig::default())?;
     cluster.run_for_ms(20_000)?;
-    list_nodes(0..2, 0..3, 0..4).into_iter().for_each(|node| cluster.roll_back_disk(node));
+    // After one random rollback, some disk often still has every block.
+    list_nodes(0..2, 0..3, 0..4)
+        .repeat(3)
+        .into_iter()
+        .for_each(|node| cluster.roll_back_disk(node));
     cluster.heal_cluster();
     let result = cluster.run_for_ms(6_000);
     let is_loss = matches!(result, Err(Violation::HeightDecreased { .. } | Violation::Fork { .. }));
@@ -128,9 +132,7 @@ fn byzantine_producer_excuses_no_fallback_block_in_the_slot_of_an_honest_one() -
     cluster.run_for_ms(1_400)?;
     let slot = cluster.get_current_slot().next();
     assert_ne!(cluster.chain().get_producer(slot, 0), ProducerIndex(6));
-    cluster.set_interceptor(|Envelope { message, .. }| {
-        (!matches!(message, Message::Data(DataMessage::Manifest(_)))).then_some(Duration::ZERO)
-    });
+    drop_manifests(&mut cluster);
     assert_eq!(cluster.run_for_ms(2_000), Err(Violation::MissedSlot { slot }));
     Ok(())
 }
@@ -159,5 +161,59 @@ fn leader_may_skip_the_slots_that_passed_under_a_standby_with_a_wrong_clock() ->
         skip_count += cluster.final_blocks().array_windows().filter(is_skip).count();
     }
     assert!(skip_count > 0, "no handback has preceded a fallback block");
+    Ok(())
+}
+
+/// Returns a cluster in epoch 1 whose removed validator and one further validator are dead.
+fn start_later_epoch() -> Result<Cluster, Violation> {
+    let mut cluster = start_cluster(create_config(5))?;
+    cluster.change_nodes(&[validator(4)], &[])?;
+    (3..5).for_each(|index| cluster.kill_process(validator(index)));
+    cluster.run_for_ms(4_000)?;
+    Ok(cluster)
+}
+
+fn drop_manifests(cluster: &mut Cluster) {
+    cluster.set_interceptor(|Envelope { message, .. }| {
+        (!matches!(message, Message::Data(DataMessage::Manifest(_)))).then_some(Duration::ZERO)
+    });
+}
+
+#[test]
+fn checker_reports_a_gap_in_a_later_epoch_with_dead_validators() -> TestResult {
+    let mut cluster = start_later_epoch()?;
+    cluster.set_interceptor(|_| None);
+    let result = cluster.run_for_ms(6_000);
+    assert!(matches!(result, Err(Violation::FinalityGap { .. })), "result is {result:?}");
+    Ok(())
+}
+
+#[test]
+fn checker_reports_a_missed_slot_in_a_later_epoch_with_dead_validators() -> TestResult {
+    let mut cluster = start_later_epoch()?;
+    drop_manifests(&mut cluster);
+    let result = cluster.run_for_ms(2_000);
+    assert!(matches!(result, Err(Violation::MissedSlot { .. })), "result is {result:?}");
+    Ok(())
+}
+
+#[test]
+fn complaint_excuses_no_fallback_block_in_a_later_term_change() -> TestResult {
+    let config = ClusterConfig { load: NO_LOAD, ..create_config(4) };
+    let mut cluster = start_cluster(config.with_fault([producer(6)], Fault::Mute))?;
+    cluster.run_for_ms(5_000)?;
+    (0..4).for_each(|index| {
+        cluster.inject_message(producer(6), validator(index), Message::Complaint)
+    });
+    cluster.run_for_ms(1_000)?;
+    assert_eq!(cluster.get_leader(), producer(0));
+    cluster.remove_fault(producer(6));
+    cluster.run_for_ms(12_200)?;
+    let old_leader = cluster.get_leader();
+    cluster.set_interceptor(move |Envelope { sender, message, .. }| {
+        (sender != old_leader && message.find_block_header().is_none()).then_some(Duration::ZERO)
+    });
+    let result = cluster.run_for_ms(1_200);
+    assert!(matches!(result, Err(Violation::MissedSlot { .. })), "result is {result:?}");
     Ok(())
 }

@@ -44,7 +44,7 @@ fn at_most_one_backup_builds_after_a_slot_in_which_every_producer_was_late() -> 
     let load = Load { trade_count: 200, ..FULL_LOAD };
     let link = LinkQuality::with_delay_ms(20, 40);
     let mut cluster = start_cluster(ClusterConfig { link, load, ..create_config(4) })?;
-    cluster.allow_missed_slots();
+    cluster.allow_missed_slot(Slot(8));
     let blocks = record_built_blocks(&mut cluster, |envelope| match envelope.message {
         message if let Some(header) = message.find_block_header() => {
             Duration::from_millis(if header.slot == Slot(8) { 700 } else { 0 })
@@ -134,7 +134,7 @@ fn no_slot_is_missed_when_the_leader_and_six_producers_pause_at_once() -> TestRe
 }
 
 #[test]
-fn leader_that_calls_every_slot_overdue_limits_at_most_every_second_block() -> TestResult {
+fn leader_that_calls_every_slot_overdue_limits_no_block() -> TestResult {
     let config = ClusterConfig { scripted_nodes: vec![leader(0)], ..create_config(4) };
     let mut cluster = start_busy_cluster(config)?;
     let (sender, requests) = std::sync::mpsc::channel();
@@ -153,6 +153,6 @@ fn leader_that_calls_every_slot_overdue_limits_at_most_every_second_block() -> T
     }
     let blocks = cluster.final_blocks().iter().rev().take(14);
     let sizes = Vec::from_iter(blocks.map(|entry| entry.block.header().confirmation_count));
-    assert_eq!(sizes.iter().filter(|&&size| size < 5_000).count(), 7, "{sizes:?}");
+    assert_eq!(sizes.iter().filter(|&&size| size < 5_000).count(), 0, "{sizes:?}");
     Ok(())
 }

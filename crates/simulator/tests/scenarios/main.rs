@@ -24,5 +24,6 @@ mod snapshots;
 mod stalls;
 mod starvation;
 mod support;
+mod time_bounds;
 mod validators;
 mod worst_case;

@@ -21,7 +21,6 @@ fn check_cut(cut_ms: u64) -> TestResult {
     let load = Load { interval: Duration::from_millis(10), trade_count: 0 };
     let mut cluster =
         Cluster::new(ClusterConfig { link, uplink_bytes_per_s, load, ..create_config(4) });
-    cluster.allow_missed_slots();
     cluster.set_interceptor(move |Envelope { now, sender, recipient, .. }| {
         let source = get_region(sender);
         let target = get_region(recipient);

@@ -74,7 +74,7 @@ fn assert_steady_progress(cluster: &Cluster) {
 fn leader_keeps_its_term_when_a_large_proposed_block_gets_no_votes() -> TestResult {
     let config = ClusterConfig { load: HIGH_LOAD, ..create_config(4) };
     let mut cluster = start_cluster(config)?;
-    cluster.allow_missed_slots();
+    cluster.allow_missed_slot(Slot(8));
     cluster.set_interceptor(|Envelope { recipient, message, .. }| {
         let Some(header) = message.find_block_header() else { return Some(Duration::ZERO) };
         (header.slot != Slot(8) || recipient.role != Role::Validator).then_some(Duration::ZERO)

@@ -58,6 +58,14 @@ fn trades_wait_under_60_s_although_each_faulty_leader_uses_up_its_term() -> Test
     Ok(())
 }
 
+#[test]
+#[should_panic(expected = "no trade has settled")]
+fn trades_settle_within_5_s_although_nine_leaders_omit_the_honest_producer() {
+    let mut cluster = start_censoring_cluster(create_config(4), |_, _| Some(Duration::ZERO));
+    cluster.run_for(MAX_FINALITY_GAP).unwrap();
+    assert!(!cluster.client_statistics().latencies.is_empty(), "no trade has settled");
+}
+
 /// Attempts finalize every block. After a late handover, each term is under 1 s old at the next stall.
 #[test]
 fn faulty_standby_that_proposes_nothing_loses_its_turn_although_each_handover_is_late() -> TestResult

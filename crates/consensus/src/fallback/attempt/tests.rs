@@ -18,12 +18,12 @@ fn create_attempt(number: u64) -> Attempt {
 #[test]
 fn only_the_first_attempt_starts_late_and_only_odd_ones_grow() {
     let cases = [
-        (0, 840, 1_680),
-        (1, 630, 1_470),
-        (2, 630, 1_470),
-        (3, 1_260, 2_940),
-        (4, 630, 1_470),
-        (5, 1_890, 4_410),
+        (0, 840, 1_830),
+        (1, 630, 1_620),
+        (2, 630, 1_620),
+        (3, 1_260, 3_090),
+        (4, 630, 1_620),
+        (5, 1_890, 4_560),
     ];
     for (number, close_ms, expiry_ms) in cases {
         let get_phase = |time_ms| create_attempt(number).get_phase(create_instant(time_ms)).0;

@@ -74,6 +74,9 @@ pub struct Downloader {
     published_height: Height,
     /// When a near peer last sent an item.
     near_answer_at: Instant,
+    /// The near peers that have supplied their latest item. They are asked however many others have
+    /// refused, because few peers share a snapshot.
+    near_sources: BTreeSet<NodeId>,
     /// When the node first needed an item.
     first_demand_at: Option<Instant>,
 }
@@ -129,6 +132,7 @@ impl Downloader {
     ) -> Option<Transfer> {
         let transfer = self.transfers.finish_transfer(peer, |own| own.has_same_start(item))?;
         if is_near(context, peer) {
+            self.near_sources.insert(peer);
             self.near_answer_at = context.now.monotonic;
         }
         Some(transfer)
@@ -142,6 +146,7 @@ impl Downloader {
     }
 
     fn record_failure(&mut self, peer: NodeId, item: SyncItem, was_slow: bool) {
+        self.near_sources.remove(&peer);
         if let Some(download) = self.downloads.iter_mut().find(|d| d.item.has_same_start(item)) {
             download.refusers.insert(peer);
             download.slow_transfer_count += u32::from(was_slow);
@@ -250,6 +255,7 @@ impl Downloader {
                 Availability::Held => true,
                 Availability::Unknown => {
                     is_archive(peer)
+                        || self.near_sources.contains(&peer)
                         || (is_near(context, peer) && near_refusal_count < MAX_NEAR_REFUSALS)
                 }
                 Availability::Absent if are_archives(context.node, peer) => false,

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use rayon::prelude::*;
+
 use super::support::*;
 
 #[track_caller]
@@ -165,7 +167,36 @@ fn run_saturated_streams(size: Size, config: ClusterConfig) -> TestResult {
 
 #[test]
 fn seven_saturated_streams_keep_their_goodput_on_links_of_10_mbit_per_s() -> TestResult {
-    let mut cluster = start_saturated_cluster(TWO_REGIONS, TWO_REGIONS.create_config())?;
+    run_slow_links(TWO_REGIONS.create_config())
+}
+
+/// Runs `run_scenario` on the seeds 1 to 12, at most four at once, and stops at a failure.
+fn run_on_further_seeds(run_scenario: impl Fn(ClusterConfig) -> TestResult + Sync) -> TestResult {
+    let configs =
+        Vec::from_iter((1..=12).map(|seed| ClusterConfig { seed, ..TWO_REGIONS.create_config() }));
+    configs.chunks(4).try_for_each(|chunk| chunk.par_iter().cloned().try_for_each(&run_scenario))
+}
+
+#[test]
+#[ignore = "takes about a minute"]
+fn links_of_10_mbit_per_s_keep_their_goodput_and_their_leader_on_12_seeds() -> TestResult {
+    run_on_further_seeds(run_slow_links)
+}
+
+/// An open defect: each scenario misses a limit on some of the seeds.
+#[test]
+#[should_panic(expected = "from 27 s: goodput")]
+fn overloads_of_unnumbered_batches_have_the_same_limits_on_12_seeds() {
+    for run_scenario in [run_saturated_streams, run_zipf_overload] {
+        run_on_further_seeds(|config| {
+            run_scenario(TWO_REGIONS, ClusterConfig { numbers_batches: false, ..config })
+        })
+        .unwrap();
+    }
+}
+
+fn run_slow_links(config: ClusterConfig) -> TestResult {
+    let mut cluster = start_saturated_cluster(TWO_REGIONS, config)?;
     TWO_REGIONS.set_bandwidth(&mut cluster, 20);
     cluster.run_for_ms(4_000)?;
     TWO_REGIONS.set_bandwidth(&mut cluster, 10);

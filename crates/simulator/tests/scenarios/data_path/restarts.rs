@@ -272,11 +272,7 @@ fn check_power_loss(
         assert_eq!(get_statistics(&cluster, node).store_bytes, 0, "{node}, offset_ms {offset_ms}");
     }
     assert_eq!(count_executions(&cluster, &batch), 0);
-    // A lost heartbeat of a primary arrives after the leader has asked a backup.
-    let mut slots = list_irregular_slots(&cluster);
-    slots.retain(|&(slot, _)| cluster.chain().get_producer(slot, 0) != ProducerIndex(3));
-    assert!(slots.len() <= usize::from(has_packet_loss), "offset_ms {offset_ms}: {slots:?}");
-    assert_slots_filled(&cluster, &list_nodes(0..0, 0..7, 0..0));
+    assert_slots_filled(&cluster, &[producer(3)]);
     assert_first_term(&cluster);
     Ok(())
 }

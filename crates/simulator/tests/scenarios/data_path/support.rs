@@ -186,7 +186,8 @@ pub fn converge_in_first_term(cluster: &mut Cluster) -> TestResult {
 
 #[track_caller]
 pub fn assert_first_term(cluster: &Cluster) {
-    assert_eq!(cluster.final_blocks().iter().map(|entry| entry.term).max(), Some(Term(0)));
+    let last_term = cluster.final_blocks().iter().map(|entry| entry.term).max();
+    assert_eq!(last_term, Some(Term(0)), "the term has changed: {:?}", cluster.compute_coverage());
 }
 
 #[track_caller]

@@ -1,0 +1,262 @@
+//! The 5 s of P5 and the same slot of P6, where faults combine. A test that is expected to panic shows
+//! an open defect.
+
+use rayon::prelude::*;
+
+use crate::support::*;
+
+#[track_caller]
+fn assert_promised_gap(cluster: &Cluster, start: Duration) {
+    let gap = cluster.get_longest_gap(start);
+    assert!(gap < MAX_FINALITY_GAP, "the longest gap is {gap:?}");
+}
+
+#[track_caller]
+fn assert_max_latency(cluster: &Cluster, limit: Duration) {
+    let trades = cluster.trade_records().iter();
+    let latencies =
+        trades.map(|trade| trade.settled_at.unwrap_or(cluster.now()) - trade.created_at);
+    let latency = latencies.max().expect("the clients have created a trade");
+    assert!(latency < limit, "the longest latency is {latency:?}");
+}
+
+/// Pauses every leader, six producers and f validators at once.
+fn check_worst_case_pause(link: LinkQuality) -> TestResult {
+    for offset_ms in (0..500).step_by(50) {
+        let mut cluster = start_cluster(ClusterConfig { link, ..create_config(4) })?;
+        cluster.run_for_ms(offset_ms)?;
+        let nodes = list_nodes(0..3, 0..6, 0..1);
+        nodes.iter().for_each(|&node| cluster.pause_process(node));
+        cluster.run_for_ms(8_000)?;
+        assert_slots_filled(&cluster, &nodes);
+    }
+    Ok(())
+}
+
+#[test]
+fn nine_paused_leaders_cost_no_slot() -> TestResult {
+    check_worst_case_pause(LinkQuality::with_delay_ms(5, 10))
+}
+
+#[test]
+#[should_panic(expected = "missed slots")]
+fn nine_paused_leaders_cost_no_slot_at_the_greatest_delay() {
+    check_worst_case_pause(LinkQuality::with_delay_ms(50, 50)).unwrap();
+}
+
+/// The leaders are dead, six producers are mute, and the seventh takes 450 ms per block and certificate.
+fn run_only_slow_standby(delay_ms: u64) -> Result<Cluster, Violation> {
+    let link = LinkQuality::with_delay_ms(delay_ms, delay_ms);
+    let config = ClusterConfig { link, ..create_config(4) }
+        .with_fault((0..6).map(producer), Fault::Mute)
+        .with_fault([producer(6)], SLOW_BLOCKS);
+    let mut cluster = start_cluster(config)?;
+    (0..3).for_each(|index| cluster.kill_process(leader(index)));
+    cluster.run_for_ms(40_000)?;
+    Ok(cluster)
+}
+
+/// A client may try each mute producer first.
+#[test]
+fn only_slow_standby_fills_every_slot_among_six_mute_ones() -> TestResult {
+    let cluster = run_only_slow_standby(2)?;
+    assert_slots_filled(&cluster, &list_nodes(0..0, 0..6, 0..0));
+    assert_max_latency(&cluster, 10 * SECOND);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "missed slots")]
+fn only_slow_standby_fills_every_slot_at_the_greatest_delay() {
+    assert_slots_filled(&run_only_slow_standby(50).unwrap(), &list_nodes(0..0, 0..6, 0..0));
+}
+
+/// A retransmission holds back everything on the control connection from the primary to the leader.
+#[test]
+fn producer_keeps_its_slot_although_a_heartbeat_is_retransmitted() -> TestResult {
+    // Slot 8 of producer-1 starts at 4,000 ms.
+    for lost_at in (3_600..4_200).step_by(50).map(Duration::from_millis) {
+        let mut cluster = start_cluster(create_config(4).with_fault([producer(1)], SLOW_BLOCKS))?;
+        let period = lost_at..lost_at + Duration::from_millis(300);
+        cluster.set_interceptor(move |Envelope { now, sender, recipient, message }| {
+            let is_delayed = (sender, recipient) == (producer(1), leader(0))
+                && message.get_class() == TrafficClass::Control
+                && period.contains(&now);
+            Some(if is_delayed { period.end - now } else { Duration::ZERO })
+        });
+        cluster.run_for_ms(4_000)?;
+        assert_slots_filled(&cluster, &[]);
+    }
+    Ok(())
+}
+
+/// The retransmitted timeout certificate of attempt 0 makes one validator of the quorum start it late.
+#[test]
+fn first_attempt_succeeds_although_a_needed_validator_starts_it_late() -> TestResult {
+    let config = create_config(4).with_fault(list_nodes(0..3, 0..6, 3..4), Fault::Mute);
+    let mut cluster = Cluster::new(config);
+    let mut delivered_at = None;
+    cluster.set_interceptor(move |Envelope { now, recipient, message, .. }| {
+        if let Message::Progress(progress) = message
+            && progress.timeout_certificate.is_some()
+        {
+            delivered_at.get_or_insert(now + Duration::from_millis(350));
+        }
+        let delivered_at = delivered_at.filter(|_| recipient == validator(2));
+        Some(delivered_at.unwrap_or(now).saturating_sub(now))
+    });
+    assert!(cluster.run_until(10 * SECOND, |cluster| cluster.get_final_height() > Height(0))?);
+    assert_eq!(cluster.final_blocks()[0].term.find_attempt_number(), Some(0));
+    Ok(())
+}
+
+/// Every certificate needs all 67 votes, so it usually waits for a retransmission.
+pub fn run_bare_quorum_with_packet_loss(seed: u64) -> Result<Cluster, Violation> {
+    let link = LinkQuality { packet_loss_probability: 0.01, ..LinkQuality::with_delay_ms(5, 10) };
+    let region_delay = Duration::from_millis(40);
+    let config = ClusterConfig {
+        seed,
+        link,
+        region_count: 4,
+        region_delay,
+        load: NO_LOAD,
+        ..ClusterConfig::for_devnet()
+    };
+    let mut cluster = Cluster::new(config.with_fault(list_nodes(0..3, 0..6, 0..0), Fault::Mute));
+    (0..33).for_each(|index| cluster.kill_process(validator(index)));
+    cluster.run_for_ms(20_000)?;
+    Ok(cluster)
+}
+
+#[test]
+#[should_panic(expected = "the longest gap")]
+fn gap_stays_under_5_s_with_33_validators_down_nine_mute_leaders_and_retransmissions() {
+    (0..16).into_par_iter().panic_fuse().for_each(|seed| {
+        assert_promised_gap(&run_bare_quorum_with_packet_loss(seed).unwrap(), Duration::ZERO)
+    });
+}
+
+#[test]
+fn gap_stays_under_5_s_with_nine_mute_leaders_and_a_bare_quorum_that_replays_in_600_ms()
+-> TestResult {
+    let link = LinkQuality::with_delay_ms(50, 50);
+    let config = ClusterConfig { link, load: FULL_LOAD, ..create_config(4) }
+        .with_fault(list_nodes(0..3, 0..6, 3..4), Fault::Mute)
+        .with_fault((0..3).map(validator), Fault::SlowReplay(Duration::from_millis(600)));
+    let mut cluster = Cluster::new(config);
+    cluster.run_for_ms(10_000)?;
+    cluster.run_until_converged()?;
+    assert_promised_gap(&cluster, Duration::ZERO);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "missed slots")]
+fn seven_producers_that_take_450_ms_keep_their_slots_at_full_load_and_the_greatest_delay() {
+    let link = LinkQuality::with_delay_ms(50, 50);
+    let config = ClusterConfig { link, load: FULL_LOAD, ..create_config(4) };
+    let mut cluster = Cluster::new(config.with_fault((0..7).map(producer), SLOW_BLOCKS));
+    cluster.run_for_ms(120_000).unwrap();
+    assert_slots_filled(&cluster, &[]);
+}
+
+#[test]
+#[should_panic(expected = "the longest gap")]
+fn paused_leader_is_replaced_within_5_s_at_any_configured_network_delay() {
+    let parameters = Parameters { network_delay_ms: 5_000, ..Parameters::default() };
+    let mut cluster = Cluster::new(ClusterConfig { parameters, ..create_config(4) });
+    // The network counts as untimely, or the checker would end the run before the assertion.
+    cluster.set_link_quality(LinkQuality {
+        reordering_probability: 1e-9,
+        ..ClusterConfig::default().link
+    });
+    cluster.run_for_ms(60_000).unwrap();
+    cluster.pause_process(cluster.get_leader());
+    cluster.run_for_ms(20_000).unwrap();
+    assert_promised_gap(&cluster, 60 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "the longest gap")]
+fn gap_stays_under_5_s_on_a_network_far_slower_than_assumed() {
+    let mut cluster =
+        Cluster::new(create_config(4).with_fault(list_nodes(0..3, 0..6, 3..4), Fault::Mute));
+    cluster.run_for_ms(3_000).unwrap();
+    cluster.set_link_quality(LinkQuality::with_delay_ms(1_000, 1_000));
+    cluster.run_for_ms(60_000).unwrap();
+    assert_promised_gap(&cluster, Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "the longest gap")]
+fn gap_stays_under_5_s_when_all_clocks_are_set_back() {
+    let mut cluster = start_cluster(create_config(4)).unwrap();
+    for offset_ms in [20_000, 10_000] {
+        for node in list_nodes(0..3, 0..7, 0..4) {
+            cluster.set_clock_offset(node, offset_ms);
+        }
+        cluster.run_for_ms(20_000).unwrap();
+    }
+    assert_promised_gap(&cluster, 20 * SECOND);
+}
+
+/// What the quorum of [`start_backlog_under_attack`] needs to replay its 16,000 trades.
+const BACKLOG_REPLAY_TIME: Duration = Duration::from_millis(6_400);
+
+/// Six producers are Byzantine, two validators are mute, and the others take 600 ms per 1,500 trades.
+fn start_backlog_under_attack(seed: u64) -> Result<Cluster, Violation> {
+    let link = LinkQuality::with_delay_ms(25, 50);
+    let twins = list_nodes(0..0, 0..3, 0..0);
+    let config = ClusterConfig { seed, link, twins, participant_count: 24, ..create_config(7) }
+        .with_fault((3..6).map(producer), Fault::Withhold)
+        .with_fault((5..7).map(validator), Fault::Mute)
+        .with_fault((0..5).map(validator), Fault::SlowReplay(Duration::from_millis(600)));
+    let mut cluster = start_cluster(config)?;
+    cluster.add_burst(&Market::new(0..24, 0), 16_000);
+    Ok(cluster)
+}
+
+#[test]
+fn backlog_settles_with_six_byzantine_producers_and_a_slow_quorum() -> TestResult {
+    (0..8).into_par_iter().try_for_each(|seed| {
+        let mut cluster = start_backlog_under_attack(seed)?;
+        cluster.run_for(BACKLOG_REPLAY_TIME)?;
+        cluster.run_until_converged()
+    })
+}
+
+#[test]
+#[should_panic(expected = "the longest latency")]
+fn backlog_settles_within_5_s_of_its_replay_time_with_six_byzantine_producers() {
+    let mut cluster = start_backlog_under_attack(0).unwrap();
+    cluster.run_for_ms(12_000).unwrap();
+    assert_max_latency(&cluster, BACKLOG_REPLAY_TIME + MAX_FINALITY_GAP);
+}
+
+/// For 42 s the 14 nodes share one processor, in time slices of 150 ms.
+fn run_on_one_processor() -> Result<Cluster, Violation> {
+    let mut cluster = start_cluster(ClusterConfig { load: NO_LOAD, ..create_config(4) })?;
+    cluster.add_market(Market::new(0..4, 1_000));
+    let nodes = list_nodes(0..3, 0..7, 0..4);
+    nodes.iter().for_each(|&node| cluster.pause_process(node));
+    for &node in nodes.iter().cycle().take(20 * nodes.len()) {
+        cluster.restore_process(node);
+        cluster.run_for_ms(150)?;
+        cluster.pause_process(node);
+    }
+    Ok(cluster)
+}
+
+/// The checker requires the first block within 5 s of its end.
+#[test]
+fn every_trade_settles_once_a_shortage_of_processor_time_ends() -> TestResult {
+    let mut cluster = run_on_one_processor()?;
+    cluster.heal_cluster();
+    cluster.run_until_converged()
+}
+
+#[test]
+#[should_panic(expected = "the longest gap")]
+fn gap_stays_under_5_s_during_a_shortage_of_processor_time() {
+    assert_promised_gap(&run_on_one_processor().unwrap(), Duration::ZERO);
+}

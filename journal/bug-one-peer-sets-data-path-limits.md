@@ -1,0 +1,22 @@
+# One faulty peer set the limits of honest streams and blocks
+
+Found by reading, by a model.
+
+| Cause | Fix | Cost | Test |
+|---|---|---|---|
+| Every stream had the window of the fastest, whose rate its producer can overstate | A window follows at most three times its stream's own rate | An idle stream needs some round trips to reach the rate of the others | `fast_stream_does_not_enlarge_the_window_of_an_idle_one` |
+| A producer that names its chunks early made all relays look late, and one estimate set every stream's repair delay | Each stream's delay is limited by the greatest lateness of its own chunks | A stream's first late chunk is requested after 20 ms | `producer_that_names_its_chunks_early_delays_no_repair_of_another_stream` |
+| A producer believed a leader that called a new slot overdue, and limited every second block | It checks the slot's age on its own clock | A backup whose clock is over 200 ms behind the leader's builds a full block | `leader_that_calls_every_slot_overdue_limits_no_block` |
+
+A faulty producer with a faulty relay can still lengthen the repair delay in that relay's group, and alone it lengthens the timeout of a request by up to 250 ms.
+
+## Still open
+
+No fix was built for these. Each has a test that is expected to fail.
+
+- **Relays have no rate limit** (`relay_limits_the_rate_of_a_stream…`). A relay cannot tell a flood of valid batches from an honest burst, so a fixed limit either allows the flood or caps the chain.
+  The streams take turns on each connection, which keeps an equal share for the honest ones. A limit on unexecuted bytes needs every validator to track which batches have executed, as producers do.
+- **Any peer can send a frame of 96 MiB** (`does_not_decode_an_unrequested_frame…`), one at a time. Honest answers to catch-up requests and evidence of an invalid block can hold a whole block, so a limit
+  by kind of message leaves the attack. The transport would have to know what the node has requested, and evidence would have to be fetched instead of pushed.
+- **A member holds its counterparty to 1/64 of the blocks in an overload** (`counterparty_that_withholds_does_not_throttle…`). It looks like a slow counterparty, for which the pacing exists.
+  Counting each pair separately fails against one that confirms a few of the trades, and a signed batch cannot be split by counterparty.
