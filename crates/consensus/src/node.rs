@@ -173,6 +173,10 @@ impl Node {
             let data_deadline = context.data.advance();
             must_advance = self.components.handle_data_outputs(&mut context);
             match context.loopback.pop_front() {
+                // A leader would keep proposing to itself, because no proposal extends both branches.
+                _ if self.components.replica.find_fork_height(None).is_some() => {
+                    break data_deadline;
+                }
                 Some(message) => {
                     let event = Event::MessageReceived { sender: self.id, message };
                     self.components.handle_event(&mut context, event);

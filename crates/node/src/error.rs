@@ -49,7 +49,7 @@ pub enum NodeError {
     AlreadyInitialised { data_directory: PathBuf, entry: PathBuf },
     #[error(
         "a verified proof contradicts the final block at height {height}, so the chain has forked or \
-         was restored; the nodes of the abandoned branch need an empty data_directory"
+         was restored; if the other nodes finalize blocks, move data_directory aside and start again"
     )]
     Fork { height: Height },
     #[error("cannot listen on {field} {address}: {cause}")]

@@ -150,27 +150,21 @@ impl Repairer {
         let (store, writes, inbox) = (self.store.clone(), self.writes.clone(), self.inbox.clone());
         self.runtime.spawn_blocking(move || {
             let blocks = select_verified_blocks(&chain, &directory, blocks);
-            match find_fork_height(&store, &blocks) {
-                Some(height) => inbox.push_failure(NodeError::Fork { height }),
-                None => writes.push_write(Write::Repair { blocks, _permit: permit }),
+            let Some((first, last)) = blocks.first().zip(blocks.last()) else { return };
+            let (first, last) = (first.block.header(), &last.block);
+            let read_header = |height| Some(store.read_proof(height).ok()??.header().clone());
+            let other_parent = read_header(Height(first.height.0 - 1))
+                .filter(|parent| parent.compute_id() != first.parent_id);
+            let other_child = read_header(last.header().height.next())
+                .filter(|child| child.parent_id != last.id());
+            match (other_parent, other_child) {
+                (None, None) => writes.push_write(Write::Repair { blocks, _permit: permit }),
+                // A snapshot has taken the node from an abandoned branch to the later one.
+                (Some(parent), _) if parent.slot < first.slot => {
+                    inbox.push_failure(NodeError::Fork { height: parent.height });
+                }
+                _ => tracing::warn!(height = %first.height, "a peer sent blocks of another branch"),
             }
         });
     }
-}
-
-/// Returns the height of a block that is not the parent of the next one, among the consecutive final
-/// `blocks` and their stored neighbours. A snapshot can take a node from one branch to another.
-fn find_fork_height(store: &StoreReader, blocks: &[FinalizedBlock]) -> Option<Height> {
-    let read_header = |height| Some(store.read_proof(height).ok()??.header().clone());
-    let previous = read_header(Height(blocks.first()?.block.header().height.0 - 1));
-    let next = read_header(blocks.last()?.block.header().height.next());
-    let fetched = blocks.iter().map(|finalized| finalized.block.header());
-    let headers = previous.iter().chain(fetched).chain(&next);
-    let mut pairs = headers
-        .clone()
-        .zip(headers.skip(1))
-        .filter(|(parent, child)| child.height == parent.height.next());
-    pairs
-        .find(|(parent, child)| child.parent_id != parent.compute_id())
-        .map(|(parent, _)| parent.height)
 }

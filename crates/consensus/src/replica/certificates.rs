@@ -39,6 +39,8 @@ pub(crate) struct Certificates {
     /// The latest regular term, and what proves it. It decides who leads after an attempt.
     regular_term: (Term, Progress),
     cache: VecDeque<VerifiedQc>,
+    /// Whether a certificate has finalized a block of a later slot on another branch.
+    is_superseded: bool,
 }
 
 impl Certificates {
@@ -52,6 +54,7 @@ impl Certificates {
             finalizing_qc: None,
             timeout_certificate: None,
             cache: VecDeque::new(),
+            is_superseded: false,
         }
     }
 
@@ -103,6 +106,24 @@ impl Certificates {
             && self.iter_unfinalized_qcs().all(|q| q.block() != qc.block() || q.view() < qc.view())
     }
 
+    pub fn is_superseded(&self) -> bool {
+        self.is_superseded
+    }
+
+    /// Returns whether the block of `qc` would have to descend from the final block, but has an earlier
+    /// slot. A restore of more than f validators leaves two branches, and the later one continues.
+    fn is_of_abandoned_branch(&self, qc: &QuorumCertificate) -> bool {
+        let is_later_view = self.finalizing_qc.as_ref().is_some_and(|own| qc.view() > own.view());
+        let descendant = self.find_new_final_block(qc).or(is_later_view.then(|| qc.block()));
+        descendant.is_some_and(|block| block.slot < self.final_block.slot)
+    }
+
+    fn supersedes_final_block(&self, qc: &QuorumCertificate) -> bool {
+        let own = self.final_block;
+        qc.get_finalized_block()
+            .is_some_and(|block| block.height <= own.height && block.slot > own.slot)
+    }
+
     fn is_new_regular_term(&self, term: Term) -> bool {
         !term.is_attempt() && term > self.regular_term()
     }
@@ -136,6 +157,9 @@ impl Certificates {
             return Ok(known.clone());
         }
         qc.verify(chain)?;
+        if self.is_of_abandoned_branch(qc) {
+            return Err(CertificateError::AbandonedBranch);
+        }
         Ok(self.insert_verified_qc(qc.clone()))
     }
 
@@ -152,6 +176,7 @@ impl Certificates {
 
     /// Inserts a certificate that this node has aggregated and verified itself.
     pub fn insert_verified_qc(&mut self, qc: QuorumCertificate) -> VerifiedQc {
+        self.is_superseded |= self.supersedes_final_block(&qc);
         let qc = VerifiedQc(Arc::new(qc));
         if qc.view() > self.high_qc.view() {
             self.high_qc = qc.clone();
@@ -203,6 +228,7 @@ impl Certificates {
                 || self.find_new_final_block(qc).is_some()
                 || self.is_new_regular_term(qc.view().term)
                 || self.is_new_unfinalized(qc)
+                || self.supersedes_final_block(qc)
             {
                 self.insert_qc(chain, qc)?;
             }

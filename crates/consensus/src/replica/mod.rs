@@ -55,7 +55,7 @@ pub(crate) struct Replica {
     earlier_votes: EarlierVotes,
     /// Whether the node started with a safety record, or has recovered one.
     has_safety_record: bool,
-    /// Whether a proven final block at the next height has another parent than the finalized block.
+    /// Whether a final block of the next height and a later slot has another parent than the finalized block.
     has_conflicting_child: bool,
     /// The node answers reads once it has published this height, which covers any height that it has
     /// reported before its start. `None` until its first recovery. A new epoch does not reset it.
@@ -154,6 +154,7 @@ impl Replica {
         let excludes = |tip: BlockRef, block: BlockRef| tip.height <= block.height && tip != block;
         let is_after_end = |block| last_block.is_some_and(|last| excludes(last, block));
         if self.has_conflicting_child
+            || self.certificates.is_superseded()
             || (finalized.height == final_block.height && finalized != final_block)
             || is_after_end(finalized)
         {

@@ -143,7 +143,8 @@ impl Replica {
         if !block.signed_header().verify(context.chain) {
             return Err(PeerError::Unverifiable { message: "block" });
         }
-        self.has_conflicting_child |= block.header().parent_id != parent.id;
+        self.has_conflicting_child |=
+            block.header().parent_id != parent.id && block.header().slot > parent.slot;
         Ok(ProofError::check_field("parent_id", block.header().parent_id, parent.id)?)
     }
 
