@@ -25,6 +25,10 @@ pub struct StatusResponse {
     /// The number of final blocks that the node should hold and has yet to fetch or repair.
     #[serde(default)]
     pub missing_block_count: u64,
+    /// Whether the node has yet to read its whole log since its start, so that `missing_block_count` may
+    /// omit damage.
+    #[serde(default)]
+    pub is_first_scrub_pending: bool,
     /// The setting at `height`. It tells a client when to read the directory again. It is 0 for an older node.
     #[serde(default)]
     pub network_delay_ms: u64,

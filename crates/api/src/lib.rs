@@ -61,6 +61,11 @@ pub trait NodeHandle: Send + Sync {
         Arc::default()
     }
 
+    /// Returns whether the node has yet to read its whole log since its start.
+    fn is_first_scrub_pending(&self) -> bool {
+        false
+    }
+
     /// Checks that enough of `nodes` run with their keys to finalize blocks of `chain`, or says why not.
     fn check_readiness(&self, _chain: Chain, _nodes: NodeSet) -> ReadinessFuture {
         Box::pin(async { Ok(()) })

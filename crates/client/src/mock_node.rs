@@ -77,6 +77,7 @@ pub fn encode_status(chain: &Chain, height: Height) -> Vec<u8> {
         certified_height: height,
     };
     let response = StatusResponse {
+        is_first_scrub_pending: false,
         height: Some(height),
         chain_id: chain.id(),
         time_ms: Timestamp(0),

@@ -6,6 +6,7 @@ use std::fs::File;
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hinterland_node::{NodeConfig, init_node_with_chain};
@@ -13,7 +14,13 @@ use hinterland_provisioning::files::{acquire_lock, read_json};
 use hinterland_provisioning::layout::{Layout, list_configured_nodes};
 use hinterland_types::{Chain, NodeId};
 
-use crate::process::{check_startup, is_running, spawn_node, stop_nodes};
+use crate::process::{
+    check_running, check_startup, is_running, spawn_node, stop_nodes, wait_for_exit,
+    wait_for_responses,
+};
+
+/// How long a started node has to keep running. A validator first writes 500 ms after it responds.
+const STARTUP_OBSERVATION_TIME: Duration = Duration::from_secs(3);
 
 /// A selection of the nodes in a host directory. Dropping it leaves the nodes running.
 pub struct Host {
@@ -51,6 +58,10 @@ impl Host {
     /// Launches the stopped nodes as `executable run`, and returns them.
     pub fn start_nodes(&self, executable: &Path) -> Result<Vec<NodeId>> {
         let _lock = self.lock_processes()?;
+        // A process that has been killed holds its lock until it has exited, and does not respond.
+        let addresses =
+            self.configs.iter().map(|(&node, config)| (node, config.peer_listen_address));
+        wait_for_responses(&self.layout, &Vec::from_iter(addresses))?;
         let mut listeners = Vec::new();
         for (&node, config) in &self.configs {
             if !is_running(&self.layout, node)? {
@@ -68,7 +79,10 @@ impl Host {
             spawn_node(&self.layout, Command::new(executable), node, Some(option))?;
         }
         check_startup(&self.layout, &listeners)?;
-        Ok(listeners.into_iter().map(|(node, _)| node).collect())
+        let nodes = Vec::from_iter(listeners.into_iter().map(|(node, _)| node));
+        wait_for_exit(&self.layout, &nodes, STARTUP_OBSERVATION_TIME)?;
+        nodes.iter().try_for_each(|&node| check_running(&self.layout, node))?;
+        Ok(nodes)
     }
 
     /// Stops the nodes, and waits until all have exited.

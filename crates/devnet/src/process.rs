@@ -135,6 +135,12 @@ fn wait_for_response(peer_address: &SocketAddr, timeout: Duration) -> io::Result
 
 /// Waits briefly until each new process responds on its peer address, and fails if one has exited.
 pub(crate) fn check_startup(layout: &Layout, nodes: &[(NodeId, SocketAddr)]) -> Result<()> {
+    wait_for_responses(layout, nodes)?;
+    nodes.iter().try_for_each(|&(node, _)| check_running(layout, node))
+}
+
+/// Waits for up to `LISTEN_TIMEOUT` until each node has responded on its peer address or exited.
+pub(crate) fn wait_for_responses(layout: &Layout, nodes: &[(NodeId, SocketAddr)]) -> Result<()> {
     let deadline = Instant::now() + LISTEN_TIMEOUT;
     for (node, peer_address) in nodes {
         while let Some(timeout) = deadline.checked_duration_since(Instant::now())
@@ -144,7 +150,7 @@ pub(crate) fn check_startup(layout: &Layout, nodes: &[(NodeId, SocketAddr)]) -> 
             thread::sleep(POLL_INTERVAL);
         }
     }
-    nodes.iter().try_for_each(|&(node, _)| check_running(layout, node))
+    Ok(())
 }
 
 /// Fails with the end of the node's log if the node has exited.

@@ -125,6 +125,10 @@ impl NodeHandle for SharedHandle {
         Box::pin(crate::readiness::check_readiness(chain, nodes))
     }
 
+    fn is_first_scrub_pending(&self) -> bool {
+        !self.health.has_scrubbed()
+    }
+
     fn read_time(&self) -> Timestamp {
         self.health.read_time()
     }

@@ -217,6 +217,7 @@ impl<'a> Startup<'a> {
         let (_stop_scrub_on_drop, stop) = StopSignal::new();
         let scrubbing = ScrubThread {
             scrubber: Scrubber::new(store.create_reader()),
+            health: handle.health.clone(),
             is_archive: config.is_archive(),
             inbox: inbox.clone(),
             metrics: metrics.clone(),

@@ -7,6 +7,7 @@ use hinterland_consensus::Event;
 use hinterland_storage::Scrubber;
 
 use crate::execution::StopSignal;
+use crate::health::LocalHealth;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 
@@ -22,6 +23,7 @@ const NON_ARCHIVE_READ_TIME: Duration = Duration::from_millis(40);
 pub(crate) struct ScrubThread {
     pub scrubber: Scrubber,
     pub is_archive: bool,
+    pub health: Arc<LocalHealth>,
     pub inbox: Inbox,
     pub metrics: Arc<Metrics>,
     pub stop: StopSignal,
@@ -41,6 +43,9 @@ impl ScrubThread {
                 self.scrubber.check_last_segment();
             }
             let read_time = self.verify_blocks();
+            if !self.scrubber.is_first_pass() {
+                self.health.record_first_scrub();
+            }
             if self.is_archive {
                 let height = self.scrubber.get_verified_height();
                 self.metrics.archived_height.set(height.0);

@@ -31,7 +31,10 @@ pub enum StorageError {
     WrongChain { path: PathBuf, actual: ChainId, expected: ChainId },
     #[error("{path} belongs to node {actual}; expected {expected}")]
     WrongNode { path: PathBuf, actual: NodeId, expected: NodeId },
-    #[error("{directory} mixes two logs: it has two segments with sequence number {sequence}")]
+    #[error(
+        "{directory} mixes two logs: it has two segments with sequence number {sequence}; \
+         a backup from before the directory was emptied must replace all of it"
+    )]
     DuplicateSegment { directory: PathBuf, sequence: u32 },
     #[error("a record has {length} bytes; the limit is {limit}")]
     RecordTooLong { length: usize, limit: usize },

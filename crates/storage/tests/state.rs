@@ -401,6 +401,19 @@ fn failed_write_of_the_trade_index_is_an_error_of_the_next_block() {
 }
 
 #[test]
+fn index_of_a_replay_records_a_failed_write() {
+    let directory = tempfile::tempdir().unwrap();
+    let (index, failure) = hinterland_storage::create_trade_index(directory.path()).unwrap();
+    drop(directory);
+    for height in 1..7 {
+        let entries = (0..32_768).map(|leaf_index| create_index_entry(height, leaf_index));
+        index.insert_entries(Height(height), &Vec::from_iter(entries), QuarterHour(0));
+    }
+    drop(index);
+    assert!(matches!(failure.take_error(), Some(StorageError::Io { .. })));
+}
+
+#[test]
 fn abandoned_snapshot_is_deleted_before_a_start_writes() {
     let chain = create_chain(&FIXTURE, 3);
     let node = start_node(&FIXTURE, &chain, 1, false);

@@ -30,12 +30,15 @@ pub async fn get_status(State(state): SharedState, query: QueryParameters) -> Js
     let status = state.get_status();
     let height = status.find_readable_height();
     let chain_id = state.chain.id();
+    // In this order, the count includes what a finished scrub has found.
+    let is_first_scrub_pending = state.node.is_first_scrub_pending();
     let missing_block_count = state.blocks.count_missing_blocks();
     Json(StatusResponse {
         height,
         chain_id,
         time_ms: state.node.read_time(),
         missing_block_count,
+        is_first_scrub_pending,
         epoch: Some(state.epochs.get_chain().epoch()),
         network_delay_ms: state.blocks.get_directory().settings().network_delay_ms,
         status,

@@ -13,9 +13,9 @@ use hinterland_reports::{
     AuditSummary, VerifiedPrefix, read_export_header, replay_chain, verify_prefix,
 };
 use hinterland_storage::{
-    RestoredState, StateDirectory, load_epochs, open_trade_index, store_epochs,
+    RestoredState, StateDirectory, create_trade_index, load_epochs, store_epochs,
 };
-use hinterland_types::{Chain, FinalityProof, Height};
+use hinterland_types::{Chain, FinalityProof};
 
 use crate::terminal::create_progress_bar;
 
@@ -30,12 +30,12 @@ pub fn replay_file(
     mut visit_state: impl FnMut(&mut Ledger),
 ) -> Result<AuditSummary> {
     let index_directory = tempfile::tempdir()?;
-    let mut ledger =
-        Ledger::new(chain.clone(), open_trade_index(index_directory.path(), Height(0))?);
+    let (index, index_failure) = create_trade_index(index_directory.path())?;
+    let mut ledger = Ledger::new(chain.clone(), index);
     visit_state(&mut ledger);
     continue_replay(&mut ledger, path, None, |ledger, _, _| {
         visit_state(ledger);
-        Ok(())
+        index_failure.take_error().map_or(Ok(()), |error| Err(error.into()))
     })
 }
 

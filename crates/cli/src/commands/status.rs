@@ -22,8 +22,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 ///
 /// The problems that the nodes diagnose, such as the cause of a stall, follow on standard error.
 /// The exit status is 1 unless every node is active, lags by at most --max-lag blocks, lacks no
-/// older block and has finalized a block since the latest change of the nodes, and no problem stops
-/// the chain.
+/// older block and has finalized a block since the latest change of the nodes, every archive has
+/// checked its blocks since its start, and no problem stops the chain.
 #[derive(clap::Args)]
 pub struct Args {
     /// The genesis file, which lists the endpoints
@@ -50,6 +50,7 @@ struct Row {
     lag: Option<u64>,
     /// The number of older final blocks that the node has yet to fetch or repair.
     missing_block_count: Option<u64>,
+    is_first_scrub_pending: bool,
     /// The latest epoch that the node knows.
     epoch: Option<Epoch>,
     /// Why there is no `status`.
@@ -72,6 +73,12 @@ impl Row {
         };
         if self.missing_block_count != Some(0) {
             return Some("lack older blocks, of which another node may hold the only copy".into());
+        }
+        // The other archive may hold the only intact copy of a pruned block.
+        if self.node.role == Role::Archive && self.is_first_scrub_pending {
+            return Some(
+                "are archives that have not checked all their blocks since their start".into(),
+            );
         }
         status
             .precedes_epoch(chain)
@@ -161,9 +168,11 @@ async fn fetch_statuses(reader: &ChainReader, nodes: impl Iterator<Item = NodeId
         };
         let error = result.as_ref().err().cloned();
         let epoch = result.as_ref().ok().and_then(|response| response.epoch);
+        let is_first_scrub_pending =
+            result.as_ref().is_ok_and(|response| response.is_first_scrub_pending);
         let (status, missing_block_count) =
             result.ok().map(|response| (response.status, response.missing_block_count)).unzip();
-        Row { node, status, lag: None, missing_block_count, epoch, error }
+        Row { node, status, lag: None, missing_block_count, is_first_scrub_pending, epoch, error }
     };
     stream::iter(nodes).map(fetch_row).buffer_unordered(MAX_CONCURRENT_REQUESTS).collect().await
 }

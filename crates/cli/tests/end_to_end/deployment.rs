@@ -1,10 +1,16 @@
 use std::fs;
+use std::net::TcpListener;
 use std::process::Stdio;
+use std::thread;
+use std::time::Duration;
 
-use hinterland_devnet::reserve_addresses;
+use hinterland_devnet::{Host, Signal, reserve_addresses};
+use hinterland_node::NodeConfig;
 use hinterland_types::Timestamp;
+use nix::sys::signal::kill;
+use nix::unistd::Pid;
 
-use crate::harness::Workspace;
+use crate::harness::{Workspace, wait_for_value};
 
 const HOSTS: [&str; 2] = ["a", "b"];
 const NETWORK: &str = "--genesis out/genesis.json --tls-roots out/tls-root.pem";
@@ -249,4 +255,70 @@ fn deploy_refuses_an_invalid_inventory_and_leaves_no_output() {
         assert!(output.stderr.contains(expected), "{expected}: {output:?}");
         assert!(!workspace.resolve_path("out").exists());
     }
+}
+
+const START_VALIDATOR: &str = "host start --dir out/hosts/b --data-root data validator-3";
+
+#[test]
+fn host_start_fails_if_another_process_has_the_peer_address() {
+    let TestNetwork(workspace) = &TestNetwork::start();
+    workspace.run_command("host stop --dir out/hosts/b validator-3", 0);
+    let config = NodeConfig::load(&workspace.resolve_path("out/hosts/b/config/validator-3.toml"));
+    let _listener = TcpListener::bind(config.unwrap().peer_listen_address).unwrap();
+    let output = workspace.run_command(START_VALIDATOR, 1);
+    assert!(
+        output.stderr.contains("validator-3 cannot listen on peer_listen_address"),
+        "{output:?}"
+    );
+}
+
+#[test]
+fn host_start_replaces_a_process_that_is_still_exiting() {
+    let TestNetwork(workspace) = &TestNetwork::start();
+    let pid =
+        fs::read_to_string(workspace.resolve_path("out/hosts/b/run/validator-3.pid")).unwrap();
+    let pid = Pid::from_raw(pid.trim().parse().unwrap());
+    kill(pid, Signal::SIGSTOP).unwrap();
+    wait_for_value("the node to stop", || {
+        fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().find(") T ")
+    });
+    let output = thread::scope(|scope| {
+        scope.spawn(|| {
+            thread::sleep(Duration::from_secs(1));
+            kill(pid, Signal::SIGKILL).unwrap();
+        });
+        workspace.run_command(START_VALIDATOR, 0)
+    });
+    assert_eq!(output.stdout, "Started validator-3.\n");
+}
+
+#[test]
+fn host_start_fails_for_a_node_that_exits_just_after_it_has_responded() {
+    let TestNetwork(workspace) = &TestNetwork::start();
+    workspace.run_command("host stop --dir out/hosts/b validator-3", 0);
+    let directory = workspace.resolve_path("out/hosts/b");
+    let log_path = directory.join("logs/validator-3.log");
+    fs::write(&log_path, "").unwrap();
+    let script = format!(
+        "#!/bin/sh\n'{}' \"$@\" &\nuntil grep -q 'restored the ledger' {log_path:?}; do sleep 0.05; done\n\
+         sleep 0.3; kill -KILL $!; wait\n",
+        env!("CARGO_BIN_EXE_hinterland")
+    );
+    workspace.write_file("node.txt", &script);
+    // A file that this process has written may still be open in the child of another test.
+    let [source, executable] = ["node.txt", "node.sh"].map(|name| workspace.resolve_path(name));
+    assert!(
+        std::process::Command::new("install")
+            .args([&source, &executable])
+            .status()
+            .unwrap()
+            .success()
+    );
+    let host = Host::open(
+        &directory,
+        &["validator-3".parse().unwrap()],
+        Some(&workspace.resolve_path("data")),
+    );
+    let error = host.unwrap().start_nodes(&executable).unwrap_err();
+    assert!(error.to_string().contains("validator-3 exited"), "{error}");
 }

@@ -24,6 +24,10 @@ fn start_fails_for_a_node_that_refuses_its_directory_after_its_api_has_answered(
     let mut command = workspace.create_command("devnet start --dir net validator-0");
     let start = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
     wait_for_value("the API", || workspace.read_body("validator-0", "/health/live"));
+    assert_eq!(
+        workspace.read_body("validator-0", "/v1/status").unwrap()["is_first_scrub_pending"],
+        true
+    );
     sleep(Duration::from_millis(300));
     fs::write(pipe, []).unwrap();
     let output = start.wait_with_output().unwrap();

@@ -1,10 +1,10 @@
-//! `status` when it cannot learn the current nodes.
+//! `status` against servers that replay edited statuses of healthy nodes.
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::thread;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::harness::Workspace;
 
@@ -22,20 +22,65 @@ fn serve_body(body: Value) -> String {
     url
 }
 
-#[test]
-fn status_fails_without_the_proof_of_the_epoch_that_the_nodes_are_in() {
-    let workspace = Workspace::with_devnet("");
-    workspace.run_command("devnet change --dir net --add validator-4", 0);
+/// Writes a genesis file whose URLs answer every request with a node's status after `edit_status`.
+fn serve_statuses(workspace: &Workspace, edit_status: impl Fn(&mut Value)) {
     workspace.run_command("status --genesis net/genesis.json --wait-s 60", 0);
     let mut genesis = workspace.read_json("net/genesis.json");
-    for role in ["leader", "producer", "validator"] {
-        let nodes = genesis[format!("{role}s")].as_array_mut().unwrap();
-        for (index, node) in nodes.iter_mut().enumerate() {
-            let status = workspace.read_body(&format!("{role}-{index}"), "/v1/status").unwrap();
+    for role in ["leader", "producer", "validator", "archive"] {
+        let nodes = genesis.get_mut(format!("{role}s")).and_then(Value::as_array_mut);
+        for (index, node) in nodes.into_iter().flatten().enumerate() {
+            let mut status = workspace.read_body(&format!("{role}-{index}"), "/v1/status").unwrap();
+            edit_status(&mut status);
             node["api_url"] = serve_body(status).into();
         }
     }
     workspace.write_file("genesis.json", &genesis.to_string());
+}
+
+/// The statuses were read at different times.
+const STATUS: &str = "status --genesis genesis.json --max-lag 1000";
+
+#[test]
+fn status_fails_without_the_proof_of_the_epoch_that_the_nodes_are_in() {
+    let workspace = Workspace::with_devnet("");
+    workspace.run_command("devnet change --dir net --add validator-4", 0);
+    serve_statuses(&workspace, |_| {});
     let output = workspace.run_command("status --genesis genesis.json", 1);
     assert!(output.stderr.contains("9 of 9 nodes know an epoch after 0"), "{output:?}");
+}
+
+#[test]
+fn status_fails_on_a_critical_problem_other_than_a_future_genesis() {
+    let workspace = Workspace::with_devnet("");
+    for (kind, is_critical, expected_status) in
+        [("clock_skew", true, 1), ("clock_skew", false, 0), ("genesis_in_future", true, 0)]
+    {
+        serve_statuses(&workspace, |body| {
+            body["unavailable_nodes"] = json!([]);
+            body["problems"] =
+                json!([{"kind": kind, "is_critical": is_critical, "nodes": [], "message": kind}]);
+        });
+        assert!(workspace.run_command(STATUS, expected_status).stderr.contains(kind));
+    }
+}
+
+#[test]
+fn status_fails_until_every_archive_has_scrubbed_its_log() {
+    let workspace = Workspace::with_devnet("--archives 2");
+    serve_statuses(&workspace, |status| status["is_first_scrub_pending"] = true.into());
+    let output = workspace.run_command(STATUS, 1);
+    assert!(
+        output.stderr.contains("2 of 11 nodes are archives that have not checked"),
+        "{output:?}"
+    );
+}
+
+/// An open defect. These nodes scrub too slowly for a rolling restart to wait for them.
+#[test]
+#[should_panic(expected = "status passes although no node has checked its blocks")]
+fn status_fails_until_a_node_of_a_chain_without_archives_has_scrubbed_its_log() {
+    let workspace = Workspace::with_devnet("");
+    serve_statuses(&workspace, |status| status["is_first_scrub_pending"] = true.into());
+    let has_passed = workspace.create_command(STATUS).output().unwrap().status.success();
+    assert!(!has_passed, "status passes although no node has checked its blocks");
 }

@@ -15,6 +15,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) struct LocalHealth {
     clock_correction_ms: AtomicI64,
     lacks_keys: AtomicBool,
+    has_scrubbed: AtomicBool,
     disk: Mutex<Disk>,
 }
 
@@ -59,6 +60,15 @@ impl LocalHealth {
 
     pub(super) fn lacks_keys(&self) -> bool {
         self.lacks_keys.load(Ordering::Relaxed)
+    }
+
+    /// Records that the process has read every stored block.
+    pub fn record_first_scrub(&self) {
+        self.has_scrubbed.store(true, Ordering::Release);
+    }
+
+    pub fn has_scrubbed(&self) -> bool {
+        self.has_scrubbed.load(Ordering::Acquire)
     }
 
     pub fn get_disk(&self) -> Disk {

@@ -60,3 +60,14 @@ fn restart_marks_as_pruned_only_blocks_that_the_archives_have_stated() {
         [Height(51)..=GREATEST_HEIGHT]
     );
 }
+
+/// An open defect. An earlier release stored no pruned height.
+#[test]
+#[should_panic(expected = "blocks that were never fetched count as pruned")]
+fn start_without_a_stored_pruned_height_continues_the_backfill() {
+    let directory = TempDir::new().unwrap();
+    drop(open_pruner(&directory));
+    std::fs::remove_file(directory.path().join("pruned")).unwrap();
+    let pruned_height = open_pruner(&directory).1.create_reader().get_pruned_height();
+    assert_eq!(pruned_height, Height(0), "blocks that were never fetched count as pruned");
+}

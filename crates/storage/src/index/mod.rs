@@ -50,10 +50,18 @@ pub fn open_trade_index(directory: &Path, finalized_height: Height) -> Result<Ar
     Ok(Arc::new(DiskTradeIndex::open(directory, finalized_height)?))
 }
 
+/// Creates an empty index in `directory` that records a failed write instead of aborting.
+pub fn create_trade_index(directory: &Path) -> Result<(Arc<dyn TradeIndex>, IndexFailure)> {
+    let failure = IndexFailure::default();
+    let index =
+        IndexLoader::open(directory, Height(0), Some(failure.clone()))?.finish(Height(0))?;
+    Ok((Arc::new(index), failure))
+}
+
 /// The first error of an index's flush or merge thread. The index still answers correctly, but keeps
 /// new entries in memory, so its owner must stop.
 #[derive(Clone, Default)]
-pub(crate) struct IndexFailure(Arc<Mutex<Option<StorageError>>>);
+pub struct IndexFailure(Arc<Mutex<Option<StorageError>>>);
 
 impl IndexFailure {
     fn record_error(&self, error: StorageError) {

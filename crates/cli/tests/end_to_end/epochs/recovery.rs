@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use hinterland_api_types::ProblemKind;
 use hinterland_devnet::Signal;
 use hinterland_node::NodeConfig;
 use hinterland_types::NodeState;
@@ -124,6 +125,20 @@ fn restored_quorum_of_an_earlier_epoch_without_floors_or_current_peers_does_not_
 }
 
 #[test]
+fn validator_without_its_voting_key_reports_it_and_counts_as_unavailable() {
+    let workspace = Workspace::with_devnet("");
+    kill_nodes(&workspace, "validator-3");
+    let key_file = "net/keys/validator-3.secret.json";
+    let mut keys = workspace.read_json(key_file);
+    keys["voting_key"].take();
+    workspace.write_file(key_file, &keys.to_string());
+    start_nodes(&workspace, "validator-3");
+    workspace.wait_for_problem("validator-3", ProblemKind::MissingKeys, &["validator-3"]);
+    workspace.wait_for_problem("leader-0", ProblemKind::NoQuorumMargin, &["validator-3"]);
+    workspace.run_command("status --genesis net/genesis.json", 1);
+}
+
+#[test]
 fn validator_neither_votes_nor_answers_until_it_can_write_its_floor() {
     let workspace = start_minimal_devnet();
     change_nodes(&workspace, "--add leader-1");
@@ -142,6 +157,7 @@ fn validator_neither_votes_nor_answers_until_it_can_write_its_floor() {
     }
     let log = fs::read_to_string(workspace.get_node("validator-0").log_file).unwrap();
     assert!(log.contains("until it can write epoch_floor_file"), "{log}");
+    workspace.wait_for_problem("validator-0", ProblemKind::MissingKeys, &["validator-0"]);
     fs::create_dir(workspace.resolve_path("floors")).unwrap();
     wait_until_healthy(&workspace);
 }
