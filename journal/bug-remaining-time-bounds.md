@@ -7,6 +7,9 @@ None of these cases affects safety. Unless an attempt is named, the entry is an 
 
 - **A slow network or too little processor time.** A block needs three message delays and a replay by a quorum, however long those take. What can be avoided is a wait afterwards:
   `every_trade_settles_once_a_shortage_of_processor_time_ends` requires a block within 5 s, and every result.
+  With 20 real nodes and the client on two cores of a busy host, `load-step` left 70% of its trades without a result at its deadline, while the chain was still settling the backlog. With
+  `bench --rate 30000 --duration-s 18 --drain-timeout-s 400` on the same cores, all 540,000 settled, the last after 69 s, and the longest gap was 4.2 s. Each was one run.
+  Sibling blocks still repeat the [merge of the pending index](late-blocks.md#with-the-cpu-as-the-limit).
 - **A large `network_delay_ms`.** It declares that an honest leader may be silent for that long. Shorter timeouts would replace every leader on the network for which the value is meant.
 - **Clocks that are set back.** Timestamps decide gate closures, so they must rise and must not be in the future. Empty blocks ahead of the clocks would meet the 5 s, and make trades wait even longer.
 - **Seven producers of 450 ms.** Each block needs its parent, so a block takes 450 ms, one delay, a build and a replay. Beyond 500 ms the chain must skip slots or fall ever further behind.

@@ -21,3 +21,9 @@ Found by running an overload test on other seeds: on links of 10 Mbit/s, the ter
 | Chosen: also from 5δ before the slot, instead of 3δ | 1.03 to 1.14 |
 
 By computation, each of seven producers then receives 7% of the chunks twice.
+
+## Still open
+
+With the unnumbered batches of release 0.1.0, halved links missed the limit on shares or steady goodput on 4 of 12 seeds before these changes and on 3 after. The Zipf overload missed its p99 of 1.5 s
+by up to 7 ms on 1 and 2 seeds. Producers cannot order such batches within a slot, so their trades settle in bursts. [Five orders have been tried](saturation.md#order-across-producers).
+`overloads_of_unnumbered_batches_have_the_same_limits_on_12_seeds` is expected to fail, and stops at the first of these misses.

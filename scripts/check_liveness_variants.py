@@ -93,7 +93,7 @@ VARIANTS = [
         "fallback/attempt.rs",
         "now + step *",
         "OLD u32::from(!WEAK) *",
-        "fallback::gap_stays_under_2_s_while_nine_leaders_are_dead_paused_or_mute",
+        "fallback::gap_stays_under_2_s_while_nine_responsive_leaders_propose_nothing",
     ),
     Variant(
         "no-retry-at-close",
@@ -142,7 +142,7 @@ VARIANTS = [
         "validator/attempt_rounds.rs",
         "if voter.can_vote(replica)",
         "OLD && !(WEAK && round == AttemptRound::Early)",
-        "fallback::gap_stays_under_2_s_while_nine_leaders_are_dead_paused_or_mute",
+        "fallback::gap_stays_under_2_s_while_nine_responsive_leaders_propose_nothing",
     ),
     Variant(
         "always-suspect",

@@ -161,6 +161,25 @@ fn gap_stays_under_2_s_while_nine_leaders_are_dead_paused_or_mute() -> TestResul
     cluster.run_until_converged()
 }
 
+/// They forward old certificates, so no term of theirs ends early.
+#[test]
+fn gap_stays_under_2_s_while_nine_responsive_leaders_propose_nothing() -> TestResult {
+    let link = LinkQuality::with_delay_ms(50, 50);
+    let faulty = list_nodes(0..3, 0..6, 0..0);
+    let max_fsync_time = Duration::from_millis(20);
+    let config =
+        ClusterConfig { link, max_fsync_time, scripted_nodes: faulty.clone(), ..create_config(4) };
+    let mut cluster = Cluster::new(config);
+    cluster.set_interceptor(move |Envelope { sender, message, .. }| {
+        let is_heartbeat = matches!(message, Message::Heartbeat | Message::LeaderHeartbeat { .. });
+        (is_heartbeat || !faulty.contains(&sender)).then_some(Duration::ZERO)
+    });
+    cluster.run_for_ms(33_000)?;
+    assert!(cluster.final_blocks().iter().filter(|entry| entry.term.is_attempt()).count() >= 7);
+    assert_gap("nine responsive", &cluster, 2 * SECOND, 2 * SECOND);
+    cluster.run_until_converged()
+}
+
 #[test]
 fn replay_of_up_to_20_s_ends_no_term() -> TestResult {
     // The largest block holds 3,000 trades, and takes twice `replay_ms`.
