@@ -9,6 +9,9 @@ also took the last block of an epoch for the current one.
 **Fix.** Both fallbacks are gone, and the last block of an epoch needs a quorum of the next. An idle reader synchronizes
 again before it reads, if it can.
 
+The first version gave each round of status requests a fixed time. A tester (a model) showed in the Python client that 100 handshakes
+exceed it on a slow link, so a round now ends only on silence (`a_first_read_waits_while_statuses_keep_arriving`).
+
 **Cost.** In a stall a new reader fails unless it is given a height, with `--min-height` or `set_min_height`: f isolated and
 f lying validators look the same as a stall. A reader with a height can wait 5 s for its attempt. Connecting still succeeds,
 so writes keep retrying.

@@ -191,12 +191,10 @@ impl OpenItemRead<'_> {
                 }
                 Ok(Some((node, Err(error)))) => failure = (node, error),
                 Ok(None) => break,
+                // One of these validators is honest, so the link is the limit.
+                Err(_) if requests.len() >= required_count => {}
                 // Only faulty validators may remain, so the next round asks the others again.
-                Err(_)
-                    if unasked.is_empty()
-                        && requests.len() < required_count
-                        && delay >= self.reader.get_status_timeout() =>
-                {
+                Err(_) if unasked.is_empty() && delay >= self.reader.get_status_timeout() => {
                     break;
                 }
                 Err(_) => spare_count += required_count.div_ceil(4),

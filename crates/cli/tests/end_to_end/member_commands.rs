@@ -3,6 +3,7 @@
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, Once, OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -236,4 +237,21 @@ fn a_lookup_puts_no_slash_or_dot_segment_in_the_path() {
     for (trade_id, _) in trades {
         workspace.run_command(&format!("trade {PROXIED_BUYER} {PARTIES} {trade_id}"), 0);
     }
+}
+
+#[test]
+fn a_first_read_waits_while_statuses_keep_arriving() {
+    let workspace = Workspace::new();
+    workspace.run_command("devnet up --dir net --validators 10 --producers 1 --leaders 1", 0);
+    let status_count = AtomicU32::new(0);
+    start_proxies(&workspace, move |request| {
+        if !request.contains("/v1/status") {
+            return true;
+        }
+        // Only the first round is answered, and its quorum is complete after 3 s.
+        let index = status_count.fetch_add(1, Ordering::Relaxed);
+        thread::sleep(Duration::from_millis(500) * index.min(10));
+        index < 10
+    });
+    workspace.run_command(&format!("account {PROXIED_BUYER} --timeout-s 20"), 0);
 }

@@ -152,7 +152,10 @@ impl ChainReader {
         let chain = self.chain();
         let quorum_size = chain.quorum_threshold();
         let mut requests = std::pin::pin!(self.request_statuses(status_timeout).fuse());
-        let mut failure = (NodeId::new(Role::Validator, 0), "too few distinct api_urls".to_owned());
+        let mut failure = (
+            NodeId::new(Role::Validator, 0),
+            "the other validators are silent or share an api_url".to_owned(),
+        );
         let mut heights = Vec::<(Height, NodeId)>::new();
         let (node, cause) = loop {
             let target = heights.get(quorum_size - 1).copied();
@@ -207,14 +210,20 @@ impl ChainReader {
         convert_answer(&path, self.query_json_from(height, &path, verify).await)
     }
 
-    /// Asks every validator once. One that may not answer reads counts as failed.
+    /// Asks every validator once. One that may not answer reads counts as failed. The stream ends
+    /// after `status_timeout` without any answer, so the requests can share a slow link.
     fn request_statuses(&self, status_timeout: Duration) -> impl Stream<Item = Answer<NodeStatus>> {
         let request = move |node| async move {
-            let status = timeout(status_timeout, self.fetch_serving_status(node)).await;
+            let status = timeout(self.read_timeout(), self.fetch_serving_status(node)).await;
             (node, status.unwrap_or(Err(NodeError::Timeout)))
         };
         let nodes = self.transport().list_nodes(&[Role::Validator], rand::random::<u16>().into());
-        stream::iter(nodes).map(request).buffer_unordered(MAX_CONCURRENT_REQUESTS)
+        // Silent validators must not occupy all requests.
+        let max_count = MAX_CONCURRENT_REQUESTS.max(2 * self.chain().fault_threshold());
+        let answers = Box::pin(stream::iter(nodes).map(request).buffer_unordered(max_count));
+        stream::unfold(answers, move |mut answers| async move {
+            Some((timeout(status_timeout, answers.next()).await.ok()??, answers))
+        })
     }
 
     async fn fetch_serving_status(&self, node: NodeId) -> Result<NodeStatus, NodeError> {
