@@ -11,6 +11,7 @@ from hinterland import Chain, Client, Confirmation, Trade, TradeStatus, Unavaila
 from hinterland.chain import compute_block_id
 from hinterland.reader import Reader
 from hinterland.results import ResultLeaf
+from hinterland.signing import Intent
 from hinterland.submission import Submission
 from mock_feed import apply_block, create_header
 from test_vectors import GENESIS, RECEIPTS, SIGNER, SIGNING
@@ -120,6 +121,18 @@ def test_slow_releases_of_quota_do_not_resend_the_backlog():
     for trade in trades[:21]:
         outcomes = apply_block(submission, reader, results=[Mock(trade=trade, outcome="settled")])
     assert outcomes == ["settled"] * 21 + ["pending"] * 79 + ["quota_exceeded"] * 900
+    assert router.send_batches.call_count == 1
+
+
+def test_replacement_is_not_signed_during_a_stall():
+    """Two that are signed after the same block have the same `expiry_slot`, so the ledger cannot order them."""
+    router = create_router()
+    reader = Mock(**{"get_feed_page.side_effect": InterruptedError})
+    submission = Submission(Chain(GENESIS), SIGNER, reader, router, create_header(10), [TRADE], Intent.REPLACE)
+    with pytest.raises(InterruptedError):
+        submission.wait_until_executed()
+    assert router.send_batches.call_count == 0
+    apply_block(submission, reader)
     assert router.send_batches.call_count == 1
 
 

@@ -129,16 +129,16 @@ def test_confirmation_is_not_pending_after_the_rotation_of_its_key(devnet, creat
     assert list_outcomes(submission) == ["unknown"]
 
 
-def test_trades_over_the_quota_are_confirmed_again_while_the_others_settle(devnet, create_client):
+@pytest.mark.parametrize(("trade_count", "quota"), [(12, 3), (90, 1)])
+def test_trades_over_the_quota_are_confirmed_again_while_the_others_settle(devnet, create_client, trade_count, quota):
     """The seller's first trades exceed its quota, and its last ones match the buyer's pending confirmations."""
-    trades = [create_trade(buyer="utility-004", seller="utility-005") for _ in range(12)]
-    devnet.apply_transaction("set-pending-quota", 3)
+    trades = [create_trade(buyer="utility-004", seller="utility-005") for _ in range(trade_count)]
+    devnet.apply_transaction("set-pending-quota", quota)
     try:
         buyer = submit_without_feed(create_client("utility-004"), trades)
         seller = submit_without_feed(create_client("utility-005"), trades[::-1])
-        next(block for block in create_client("utility-004").read_feed(follow=True) if block.results)
         with ThreadPoolExecutor() as executor:
-            list(executor.map(Submission.wait_until_resolved, [buyer, seller]))
+            list(executor.map(lambda submission: submission.wait_until_resolved(300), [buyer, seller]))
     finally:
         devnet.apply_transaction("set-pending-quota", 500_000)
     assert set(list_outcomes(buyer) + list_outcomes(seller)) == {"settled"}

@@ -97,6 +97,8 @@ class Submission:
         self._router = router
         self._header = header
         self._cursor = FeedCursor(header["height"], compute_block_id(header))
+        # The ledger orders replacements by `expiry_slot`, so one must count from a later block than any earlier one.
+        self._min_signing_height: int = header["height"] + (intent is Intent.REPLACE)
         self._trades = trades
         self._unresolved = {trade.identity: trade for trade in trades}
         self._resolutions: dict[Identity, Resolution] = {}
@@ -174,7 +176,7 @@ class Submission:
 
     def _run_until(self, is_done: Callable[[], bool], deadline: float, *, may_send: bool = True) -> None:
         while not is_done() and time.monotonic() < deadline:
-            if may_send:
+            if may_send and self._cursor.height >= self._min_signing_height:
                 self._send_batches(min(deadline, time.monotonic() + _SEND_INTERVAL_S))
             for read in (self._read_feed, self._reads.run_reads):
                 try:
@@ -369,8 +371,11 @@ class Submission:
         if retry_count >= len(self._over_quota) or self._release_count > pending_count:
             identities = {trade.identity for trade in self._over_quota}
             trades = [trade for identity, trade in self._unresolved.items() if identity in identities]
-            self._queue_trades(trades[:retry_count])
-            self._over_quota = trades[retry_count:]
+            # The counterparty may confirm in the same or the opposite order.
+            start = retry_count // 2
+            end = max(len(trades) - start, start)
+            self._queue_trades(trades[:start] + trades[end:])
+            self._over_quota = trades[start:end]
             self._release_count = 0
             self._quota_deadline_s = None
         elif not pending_count or time_s >= self._quota_deadline_s:
