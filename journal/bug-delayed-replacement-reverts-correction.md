@@ -10,6 +10,8 @@ batch, which restored the mistake.
 executed. Letting the second run replace again was rejected, because it cannot tell a delayed batch from a newer correction
 by another process.
 
+A tester (a model) showed that runs in one stall signed the same expiry. The Rust client now signs a replacement only after its second block.
+
 **Cost.** One entry in the state per confirmation that a replacement stored. A program that signs replacements with different
 lifetimes can get `mismatch` for up to their difference.
 

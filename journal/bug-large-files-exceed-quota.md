@@ -4,9 +4,9 @@ A tester (a model) found it. Both parties submitted the same 1,000,000 rows in o
 
 **Cause.** The refusal was reported although quota was released a few blocks later.
 
-**Fix.** Once all rows have an answer, `submit` sends up to 16 of those without quota again per final result since the last
-round. The first version sent all of them, which a tester (a model) showed to flood the chain in the Python client, if the other
-party confirms one trade per second.
+**Fix.** Once all rows have an answer, `submit` sends those without quota again, after one final result per 16 of them or once half
+of its pending rows have one. Testers (models) showed that retrying after any result floods the chain, and that retrying only 16 rows per
+result misses the other party's pending rows.
 
 **Cost.** Refused rows take block space in each round. The library still returns the refusal of a single trade to its caller.
 

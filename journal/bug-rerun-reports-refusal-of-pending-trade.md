@@ -9,6 +9,8 @@ The first confirmation still bound the member, and later settled.
 submission is pending. Otherwise it reports the refusal once its feed has passed the height of their answers, so that no
 result in between is missed.
 
+A tester (a model) showed that the first version never saw the later result. Such a refusal now makes the feed ask for all results.
+
 **Cost.** These refusals take two more reads, and wait during a stall. An agent's are unaffected.
 
 **Test.** `pending_terms_stay_pending_in_a_suspension`.

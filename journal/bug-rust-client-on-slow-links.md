@@ -9,6 +9,9 @@ large frame, and a slow uplink sent almost nothing.
 unless it is over twice as fast, so a node that trickles loses. The feed fetches an unfinished frame that way. Uploads share
 one limit, which halves when slow requests meet no fast reply.
 
+A tester (a model) showed that the first limit took silent producers for a slow link. It now needs a backlog, and a silent producer is
+avoided until it answers.
+
 **Cost.** A response extends a read by 1 s per 8 kB. So while no honest node answers, a faulty one can delay the error by the
 length limit of the route at that rate.
 

@@ -24,6 +24,7 @@ use self::opening::{MAX_RECONNECT_DELAY, OpenFeed};
 use crate::clock::get_slot_time;
 use crate::failover::{Answer, REQUEST_TIMEOUT};
 use crate::session::Session;
+use crate::tracker::may_hide_pending;
 use crate::transport::{NodeError, Payload};
 use crate::{ChainReader, SubmitError};
 
@@ -303,7 +304,10 @@ impl Feed {
         self.cursor.send_replace(header.into());
         self.reader.observe_header(header);
         self.needs_epochs |= ends_epoch;
-        self.needs_other_results |= has_pending;
+        // After a refusal the node does not know this, so its next frame makes the feed reopen.
+        self.needs_other_results = self.needs_other_results
+            || has_pending
+            || results.results().iter().any(|result| may_hide_pending(result, self.participant));
         self.next_height = header.height.next();
         self.next_slot_time = get_slot_time(&self.reader.chain(), header.slot.next());
         self.lag_tolerance = MIN_LAG_TOLERANCE.max(self.lag_tolerance * 3 / 4);

@@ -317,7 +317,12 @@ impl Router {
     }
 
     pub fn record_reply(&mut self, request: &OpenRequest, reply: Reply, received_at: Instant) {
-        self.uplink.record_reply(request, reply, received_at);
+        self.uplink.record_reply(
+            request,
+            reply,
+            received_at,
+            self.chain.count_nodes(Role::Producer),
+        );
         // The late reply of a producer that was paused must not move the flushes seconds ahead.
         let timeout = self.get_acknowledgement_timeout(request.producer);
         let sample = timeout.min(received_at.saturating_duration_since(request.sent_at));
@@ -331,6 +336,8 @@ impl Router {
         if reply == Reply::Accepted && request.confirmation_count < MAX_BATCH_CONFIRMATIONS {
             state.record_sample(sample, received_at);
         }
+        state.is_silent =
+            reply == Reply::Failed && received_at >= request.sent_at + request.max_duration;
         state.request_count -= 1;
         state.overdue_count -= usize::from(request.deadline.is_none());
     }

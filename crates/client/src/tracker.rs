@@ -84,6 +84,9 @@ pub(crate) struct Tracker {
     /// another intent to execute. Batches can overtake each other, which must not reverse a correction.
     deferred: Vec<EntryKey>,
     latest_height: Height,
+    /// The ledger orders replacements by their expiry, so they wait for a second block. The first
+    /// may precede a stall, and then does not tell the chain's time.
+    has_second_block: bool,
     /// Their terms may have had a final result in between, so they wait for the feed.
     checked_refusals: Vec<CheckedRefusals>,
     required_reads: RequiredReads,
@@ -100,6 +103,7 @@ impl Tracker {
             unsigned: VecDeque::new(),
             deferred: Vec::new(),
             latest_height: Height(0),
+            has_second_block: false,
             checked_refusals: Vec::new(),
             required_reads: RequiredReads::default(),
         }
@@ -201,6 +205,7 @@ impl Tracker {
         follows_foreign_batch: bool,
         delivery: &mut Delivery,
     ) {
+        self.has_second_block = self.latest_height > Height(0);
         self.latest_height = block.header().height;
         for &key in executed {
             if let Some(entry) = self.entries.get_mut(key) {
@@ -321,7 +326,7 @@ impl Tracker {
                 continue;
             };
             let may_be_pending =
-                entry.queued.intent != Intent::Withdraw && result.trade.has_party(self.signer);
+                entry.queued.intent != Intent::Withdraw && may_hide_pending(result, self.signer);
             let result = ResultHandle { results: block.clone(), index };
             match result.outcome() {
                 Outcome::Duplicate(location) => {
@@ -332,9 +337,7 @@ impl Tracker {
                     let queued = self.remove_entry(key);
                     self.required_reads.searches.push((queued, Resolution::Conflict(result)));
                 }
-                Outcome::Suspended | Outcome::OutsideLimits | Outcome::OutsideWindow
-                    if may_be_pending =>
-                {
+                _ if may_be_pending => {
                     self.entries[key].state = State::Refused;
                     self.required_reads.refusals.push(Refusal { key, result });
                 }
@@ -351,7 +354,8 @@ impl Tracker {
                 && (&other.queued.trade, other.queued.intent)
                     != (&entry.queued.trade, entry.queued.intent)
         });
-        if must_wait { self.deferred.push(key) } else { self.unsigned.push_back(key) }
+        let needs_time = entry.queued.intent == Intent::Replace && !self.has_second_block;
+        if must_wait || needs_time { self.deferred.push(key) } else { self.unsigned.push_back(key) }
     }
 
     fn remove_entry(&mut self, key: EntryKey) -> QueuedTrade {
@@ -374,6 +378,12 @@ impl Tracker {
     fn hash_identity(&self, trade: &Trade) -> u64 {
         self.hasher.hash_one((&trade.buyer, &trade.seller, &trade.trade_id))
     }
+}
+
+/// Returns whether `signer` gets `result` even while its confirmation of the terms is pending.
+pub(crate) fn may_hide_pending(result: &ProvenResult, signer: Name) -> bool {
+    matches!(result.outcome, Outcome::Suspended | Outcome::OutsideLimits | Outcome::OutsideWindow)
+        && result.trade.has_party(signer)
 }
 
 fn has_same_identity(first: &Trade, second: &Trade) -> bool {

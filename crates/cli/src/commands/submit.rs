@@ -30,7 +30,8 @@ use crate::trade_file::{ReadOptions, TradeFile, parse_trades, read_trade_bytes};
 /// The file system creates one file at a time in a directory, and further threads only spin on
 /// its lock (`journal/read-paths.md`).
 const WRITER_THREAD_COUNT: usize = 4;
-/// A trade that matches the other party's needs no quota, so more are retried than were released.
+/// A trade that matches the other party's needs no quota, so all are retried. That waits for
+/// one final result per this many of them, or for as many results as trades remain pending.
 const MAX_RETRIES_PER_RELEASE: usize = 16;
 
 /// Confirms the trades in a CSV file, waits for their results and saves the receipts.
@@ -244,11 +245,13 @@ async fn submit_trades(
                 (Some(result.height()), Some(path));
         }
         progress_bar.inc(resolutions.len() as u64);
-        if unanswered_count == 0 {
-            let max_count = MAX_RETRIES_PER_RELEASE * std::mem::take(&mut release_count);
-            unanswered_count = tags_without_quota.len().min(max_count);
+        let pending_count = trades.len() - progress_bar.position() as usize;
+        let min_release_count =
+            pending_count.min(tags_without_quota.len() / MAX_RETRIES_PER_RELEASE);
+        if unanswered_count == 0 && release_count >= min_release_count.max(1) {
+            (release_count, unanswered_count) = (0, tags_without_quota.len());
             progress_bar.dec(unanswered_count as u64);
-            for tag in tags_without_quota.drain(..unanswered_count) {
+            for tag in tags_without_quota.drain(..) {
                 // A stopped client fails here, and the next iteration reports the cause.
                 let _ = submitter.submit(trades[tag as usize].clone(), tag);
                 statuses[tag as usize].outcome = None;

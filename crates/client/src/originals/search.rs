@@ -9,6 +9,7 @@ use hinterland_types::{
     BlockHeader, Height, MAX_GATE_EXTENSION, Outcome, ResultLocation, Timestamp, Trade,
 };
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use super::{OriginalFetcher, repeat_read};
 use crate::delivery::{Delivery, QueuedTrade};
@@ -52,10 +53,13 @@ impl OriginalFetcher {
         let mut undecided = HashMap::new();
         for (QueuedTrade { trade, .. }, _) in &submissions {
             if can_ask_archives {
-                match self.reader.find_trade(&trade.to_identity()).await {
-                    Ok(TradeLookup::Unknown) => continue,
+                let identity = trade.to_identity();
+                let lookup =
+                    timeout(self.reader.get_status_timeout(), self.reader.find_trade(&identity));
+                match lookup.await.ok().and_then(Result::ok) {
+                    Some(TradeLookup::Unknown) => continue,
                     // A later trade with the identity has a later delivery.
-                    Ok(TradeLookup::Final(receipt))
+                    Some(TradeLookup::Final(receipt))
                         if receipt.trade.delivery_start <= trade.delivery_start =>
                     {
                         let is_own = receipt.trade == *trade
@@ -66,7 +70,7 @@ impl OriginalFetcher {
                         locations.insert(trade.clone(), is_own.then_some(location));
                         continue;
                     }
-                    result => can_ask_archives = result.is_ok(),
+                    result => can_ask_archives = result.is_some(),
                 }
             }
             undecided.insert(trade.clone(), None);

@@ -72,13 +72,28 @@ impl ChainReader {
     }
 
     /// Returns the terms of the pending confirmation of `identity` if `signer` has signed it. The
-    /// answer has no proof, and is that of f + 1 validators.
+    /// answer has no proof, and is that of f + 1 validators. Without a quorum the terms may be old,
+    /// which suffices for a withdrawal, because the ledger checks them.
     pub async fn find_pending_terms(
         &self,
         signer: Name,
         identity: &TradeIdentity,
     ) -> Result<Option<Trade>, ReadError> {
-        let min_height = self.select_min_height().await?;
+        let min_height = self.refresh_height().await;
+        if !self.has_min_height()
+            && let Some(trade) = self.query_pending_terms(signer, identity, min_height).await?
+        {
+            return Ok(Some(trade));
+        }
+        self.query_pending_terms(signer, identity, self.select_min_height().await?).await
+    }
+
+    async fn query_pending_terms(
+        &self,
+        signer: Name,
+        identity: &TradeIdentity,
+        min_height: Height,
+    ) -> Result<Option<Trade>, ReadError> {
         let query = async |node| match self.fetch_trade(node, identity, min_height).await {
             Ok(Some(TradeResponse { receipt: None, submitter, trade, .. }))
                 if submitter == signer =>

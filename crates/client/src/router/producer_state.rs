@@ -40,6 +40,8 @@ pub(super) struct ProducerState {
     pub retry_at: Option<Instant>,
     avoided_until: Option<Instant>,
     pub omission_count: u32,
+    /// Whether the latest request was abandoned, and no probe has been answered since.
+    pub is_silent: bool,
 }
 
 impl ProducerState {
@@ -48,7 +50,7 @@ impl ProducerState {
     }
 
     pub fn is_avoided(&self, now: Instant) -> bool {
-        self.avoided_until > Some(now)
+        self.is_silent || self.avoided_until > Some(now)
     }
 
     /// A client with a backlog is refused again within `MAX_BACKOFF`.
@@ -81,6 +83,7 @@ impl ProducerState {
     }
 
     pub fn record_probe(&mut self, probe: Probe) {
+        self.is_silent = false;
         self.probes = [Some(probe), self.probes[0]];
     }
 

@@ -36,13 +36,27 @@ impl Uplink {
     }
 
     /// A fast reply to any other request in the meantime shows that only the producer was slow.
-    pub fn record_reply(&mut self, request: &OpenRequest, reply: Reply, received_at: Instant) {
+    pub fn record_reply(
+        &mut self,
+        request: &OpenRequest,
+        reply: Reply,
+        received_at: Instant,
+        producer_count: usize,
+    ) {
         let duration = received_at.saturating_duration_since(request.sent_at);
+        // One batch that passes from one silent producer to the next says nothing about the link.
+        let has_backlog =
+            self.limit.is_some() || self.open_count >= producer_count * MAX_BATCH_CONFIRMATIONS;
         if duration < FAST_REPLY_TIME && reply != Reply::Failed {
             self.fast_reply_at = Some(received_at);
             let raised = self.limit.map(|limit| limit + request.confirmation_count);
-            self.limit = raised.filter(|&limit| limit <= MAX_LIMIT);
-        } else if duration > SLOW_REPLY_TIME && self.fast_reply_at < Some(request.sent_at) {
+            let is_idle = self.open_count == request.confirmation_count
+                && self.open_count < SMALL_BATCH_CONFIRMATIONS;
+            self.limit = raised.filter(|&limit| limit <= MAX_LIMIT && !is_idle);
+        } else if has_backlog
+            && duration > SLOW_REPLY_TIME
+            && self.fast_reply_at < Some(request.sent_at)
+        {
             let lowered = self.limit.unwrap_or(self.open_count) / 2;
             self.limit = Some(lowered.max(SMALL_BATCH_CONFIRMATIONS));
         }

@@ -154,3 +154,13 @@ async fn open_items_do_not_return_to_the_height_of_stale_validators() {
         assert_eq!(items.unwrap().len(), 1);
     }
 }
+
+#[tokio::test]
+async fn pending_terms_need_no_quorum() {
+    let cluster = Cluster::start();
+    let (client, trade) = (cluster.create_client("utility-000"), cluster.create_trade("a"));
+    assert!(wait_for(client.submit(trade.clone()).unwrap().wait_until_pending()).await);
+    [2, 3].into_iter().for_each(|index| cluster.kill_node(get_validator(index)));
+    let terms = create_reader(&cluster).find_pending_terms(trade.buyer, &trade.to_identity()).await;
+    assert_eq!(terms.unwrap(), Some(trade));
+}

@@ -23,11 +23,16 @@ async fn pending_terms_stay_pending_in_a_suspension() {
         let suspension = AdminAction::SuspendParticipant { participant: trades[0].seller };
         apply_action(&cluster, first.reader(), suspension).await;
 
-        let mut submissions = Vec::from_iter(trades.into_iter().map(|t| second.submit(t).unwrap()));
+        let mut submissions =
+            Vec::from_iter(trades.iter().cloned().map(|t| second.submit(t).unwrap()));
         assert_eq!(wait_for(submissions.remove(0)).await.unwrap().outcome(), Outcome::Suspended);
-        for mut submission in submissions {
+        for submission in &mut submissions {
             assert!(wait_for(submission.wait_until_pending()).await);
         }
+        let reinstatement = AdminAction::ReinstateParticipant { participant: trades[0].seller };
+        apply_action(&cluster, first.reader(), reinstatement).await;
+        resolve_trade(&cluster.create_client("utility-001"), trades[1].clone()).await;
+        assert_eq!(wait_for(submissions.remove(0)).await.unwrap().outcome(), Outcome::Settled);
     }
 }
 

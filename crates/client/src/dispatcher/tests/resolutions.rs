@@ -244,3 +244,14 @@ fn a_suspension_ends_the_repetition_after_an_ambiguous_mismatch() {
     harness.execute_sent_batches(3, &[]);
     assert_eq!(harness.list_outcomes(), [(0, Suspended)]);
 }
+
+#[test]
+fn a_replacement_is_not_signed_with_the_time_of_the_first_block() {
+    let mut harness = Harness::new();
+    harness.submit_with_intent(harness.create_trade("0", 100), Intent::Replace, 0);
+    harness.run_until(20_000);
+    assert_eq!(harness.list_sent(), []);
+    harness.execute_sent_batches(41, &[]);
+    harness.execute_sent_batches(42, &[]);
+    assert_eq!(harness.pending_tags, [0]);
+}

@@ -36,3 +36,23 @@ fn a_backlog_passes_a_link_that_carries_one_batch_in_two_seconds() {
         });
     }
 }
+
+#[test]
+fn one_batch_reaches_the_last_producer_past_six_silent_ones() {
+    let mut harness = Harness::new();
+    harness.replies = [Some(Reply::Failed); 7];
+    harness.submit_trades(0..1_000);
+    let (mut requests, mut producers) = (Vec::new(), HashSet::new());
+    while producers.len() < 7 {
+        harness.time_ms += 10;
+        assert!(harness.time_ms < 10_000, "only {producers:?} were asked");
+        let now = harness.read_clock();
+        harness.dispatcher.poll_requests(now, |request| {
+            producers.insert(request.producer);
+            requests.push((request.id, now.instant + request.max_duration));
+        });
+        for (id, _) in requests.extract_if(.., |(_, deadline)| *deadline <= now.instant) {
+            harness.dispatcher.handle_reply(now, id, Reply::Failed, now.instant);
+        }
+    }
+}
