@@ -7,11 +7,12 @@ status 0.
 old, escape both.
 
 **Fix.** f + 1 validators confirm the number of trades through `format=count`, or all of at least two archives if the validators cannot tell. Without
-that, a member's statement is built from its feed, which proves completeness, and an auditor's is tried on the next node.
+that, the statement is built from the member's feed, which proves completeness.
 
-**What failed or was rejected.** Downloading the statement from f + 1 validators would transfer it 34 times.
+**What failed or was rejected.** Downloading the statement from f + 1 validators would transfer it 34 times. In the first fix auditors could not read
+a feed, and a reviewing tester (a model) showed that they got no statement while one archive was down.
 
-**Cost.** f + 1 more nodes scan their member index after the download. The feed takes up to nine days of blocks. An auditor gets no statement of a
-pruned day while an archive is down. The command needs upgraded nodes. Archives that all lie alike about a pruned day stay undetected.
+**Cost.** f + 1 more nodes scan their member index after the download. The feed takes up to nine days of blocks. The command needs upgraded nodes.
+Archives that all lie alike about a pruned day stay undetected.
 
 **Test.** `statement_has_the_trades_that_its_first_source_omits` fails without the fix.

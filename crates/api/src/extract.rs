@@ -59,6 +59,7 @@ pub struct QueryParameters {
     pub min_height: Height,
     pub from_height: Option<Height>,
     pub after_cursor: Option<FeedCursor>,
+    pub participant: Option<Name>,
     pub wait: bool,
     pub session: Option<SessionId>,
     pub complete: bool,
@@ -86,6 +87,7 @@ impl<S: Send + Sync> FromRequestParts<S> for QueryParameters {
                 "matches" => parameters.matches = parse_parameter(name, value)?,
                 "cursor" => parameters.cursor = parse_parameter(name, value)?,
                 "trade_id" => parameters.trade_id = Some(parse_parameter(name, value)?),
+                "participant" => parameters.participant = Some(parse_parameter(name, value)?),
                 "wait" => parameters.wait = parse_parameter(name, value)?,
                 _ => {
                     return Err(create_parameter_error(format_args!(

@@ -7,15 +7,15 @@ use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::Response;
 use hinterland_api_types::{
-    BINARY_MEDIA_TYPE, FeedCursor, FeedPage, FeedPageBlock, FeedPageResponse, MAX_PAGE_BLOCKS,
-    MAX_PAGE_ENTRIES,
+    BINARY_MEDIA_TYPE, ErrorCode, FeedCursor, FeedPage, FeedPageBlock, FeedPageResponse,
+    MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES,
 };
-use hinterland_types::Height;
+use hinterland_types::{Height, Name};
 
 use super::feed::{find_feed_index, resolve_from_height};
 use super::{JSON_MEDIA_TYPE, SharedState};
 use crate::blocks::MemberReader;
-use crate::error::ApiResult;
+use crate::error::{ApiError, ApiResult};
 use crate::extract::{Caller, QueryParameters, has_binary_media_type};
 use crate::scan::stream_scan;
 use crate::state::ServerState;
@@ -26,7 +26,7 @@ const MAX_PAGE_DURATION: Duration = Duration::from_millis(100);
 /// Returns a participant's results and the confirmations that await it.
 #[utoipa::path(
     get, path = "/v1/feed/page",
-    params(("from_height" = Option<u64>, Query), ("after_cursor" = Option<String>, Query)),
+    params(("from_height" = Option<u64>, Query), ("after_cursor" = Option<String>, Query), ("participant" = Option<Name>, Query)),
     security(("token" = [])),
     responses((status = 200, content((FeedPageResponse = "application/json"), ("application/octet-stream")))),
 )]
@@ -36,7 +36,16 @@ pub async fn get_feed_page(
     query: QueryParameters,
     headers: HeaderMap,
 ) -> ApiResult<Response> {
-    let participant_index = find_feed_index(&caller)?;
+    let participant_index = match query.participant {
+        Some(participant) => {
+            caller.authorise(format!("the feed of {participant}"), |name| name == participant)?;
+            caller.directory.find_participant_index(participant).ok_or_else(|| {
+                let message = format_args!("participant {participant} does not exist");
+                ApiError::new(ErrorCode::UnknownParticipant, message)
+            })?
+        }
+        None => find_feed_index(&caller)?,
+    };
     let admission_height = caller.directory.participants()[participant_index].admission_height;
     let from_height = resolve_from_height(&state, &query).await?;
     let height = caller.get_readable_view(&state, query.min_height).await?.block().height;

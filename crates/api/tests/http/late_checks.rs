@@ -131,3 +131,11 @@ async fn epochs_have_no_height_while_the_node_recovers() {
     server.restore();
     assert_eq!(server.get("/v1/epochs", "").await.parse::<Value>()["height"], 0);
 }
+
+#[tokio::test]
+async fn only_an_auditor_reads_the_feed_page_of_another_member() {
+    let server = TestServer::start().await;
+    let path = "/v1/feed/page?participant=utility-000";
+    assert_eq!(server.get(path, "auditor").await.status, 200);
+    server.get(path, "exchange").await.assert_error(403, "forbidden", "the feed of utility-000");
+}

@@ -66,7 +66,6 @@ pub fn run(args: Args) -> Result<()> {
         let are_sums_proven = writer.check_positions(&positions)?;
         anyhow::Ok((writer.finish()?, are_sums_proven))
     };
-    let admission_height = session.find_admission_height();
     let (summary, are_sums_proven) = session.try_nodes(|node| {
         let (summary, are_sums_proven) = write_statement(&|writer| {
             let chain = session.reader.chain();
@@ -78,13 +77,11 @@ pub fn run(args: Args) -> Result<()> {
         if session.runtime.block_on(confirm_trade_count(&session, &path, height, trade_count)) {
             return Ok((summary, are_sums_proven));
         }
-        let message = format!(
-            "neither f + 1 validators nor all of at least two archives confirm that the statement \
-             has only {trade_count} trades"
+        eprintln!(
+            "warning: {node}: too few nodes confirm that the statement has only {trade_count} \
+             trades, so it is read from the feed"
         );
-        let admission_height = admission_height.context(message.clone())?;
-        eprintln!("warning: {node}: {message}, so it is read from the feed");
-        write_statement(&|writer| add_feed_results(&session, &scope, admission_height, writer))
+        write_statement(&|writer| add_feed_results(&session, &scope, writer))
     })?;
     match &args.output {
         Some(output) => {

@@ -3,7 +3,7 @@
 
 use std::io;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use hinterland_api_types::FeedCursor;
 use hinterland_reports::{StatementScope, StatementWriter};
@@ -69,9 +69,11 @@ pub(super) async fn confirm_trade_count(
 pub(super) fn add_feed_results(
     session: &Session,
     scope: &StatementScope,
-    admission_height: Height,
     writer: &mut StatementWriter<impl io::Write>,
 ) -> Result<()> {
+    let directory = session.runtime.block_on(session.reader.refresh_directory())?;
+    let entry = directory.find_participant(scope.participant);
+    let admission_height = entry.context("the participant does not exist")?.admission_height;
     let find_first_height = |predicate: &dyn Fn(Slot) -> bool| -> Result<Height> {
         let (mut low, mut high) = (admission_height.0 + 1, scope.header.height.0 + 1);
         while low < high {

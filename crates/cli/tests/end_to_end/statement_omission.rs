@@ -31,7 +31,9 @@ fn statement_has_the_trades_that_its_first_source_omits() {
     let text = fs::read_to_string(workspace.resolve_path("trades.csv")).unwrap();
     let text = text.replace("000,utility-001", "001,utility-000").replace(",50", ",80");
     workspace.write_file("trades.csv", &text);
-    workspace.run_command("submit --dir net --as exchange --receipts out trades.csv", 0);
+    let output =
+        workspace.run_command("submit --dir net --as exchange --receipts out trades.csv", 0);
+    let height = output.stdout.split('\t').nth(4).unwrap();
     let day = &text.split_once("zone-0,").unwrap().1[.."2030-01-31".len()];
 
     let get_address = |node| -> SocketAddr {
@@ -46,9 +48,17 @@ fn statement_has_the_trades_that_its_first_source_omits() {
             thread::spawn(move || serve_connection(&client, target));
         }
     });
-    for member in ["utility-000", "auditor --participant utility-000"] {
-        let arguments = format!("statement --dir net --as {member} --day {day} --time-zone UTC");
-        let output = workspace.run_command(&arguments, 0);
-        assert!(output.stderr.contains("net cash 60.00000"), "{output:?}");
-    }
+    let check_statements = |options: &str| {
+        for member in ["utility-000", "auditor --participant utility-000"] {
+            let arguments = format!("statement --dir net --as {member} --day {day} {options}");
+            let output = workspace.run_command(&arguments, 0);
+            assert!(output.stderr.contains("net cash 60.00000"), "{output:?}");
+        }
+    };
+    check_statements("--time-zone UTC");
+
+    // One validator cannot confirm a count, so only the feed proves completeness.
+    workspace.read_buyer_balance("validator-0", &height.parse().unwrap());
+    (1..4).for_each(|index| workspace.signal_node(&format!("validator-{index}"), Signal::SIGKILL));
+    check_statements(&format!("--time-zone UTC --min-height {height}"));
 }

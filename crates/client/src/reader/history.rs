@@ -14,7 +14,7 @@ use super::{ChainReader, convert_answer};
 use crate::failover::HEDGE_DELAY;
 use crate::limits::{BASE_PAGE_BYTES, get_max_page_bytes};
 use crate::transport::{NodeError, Payload, append_body};
-use crate::{FeedError, ReadError};
+use crate::{Credentials, FeedError, ReadError};
 
 /// What one final block holds for a member.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -58,7 +58,10 @@ impl ChainReader {
     ) -> Result<Vec<BlockActivity>, FeedError> {
         let from_height = cursor.height.next();
         let min_height = self.select_min_height().await?;
-        let path = format!("/v1/feed/page?from_height={from_height}&min_height={min_height}");
+        let mut path = format!("/v1/feed/page?from_height={from_height}&min_height={min_height}");
+        if matches!(self.credentials(), &Credentials::Key { name, .. } if name != participant) {
+            path += &format!("&participant={participant}");
+        }
         let query = async |node| {
             let token = self.create_token();
             let request =
