@@ -109,8 +109,8 @@ fn feed_refuses_a_cursor_of_a_block_that_a_restore_has_removed() {
         // Version 0.1.0 printed cursors without a block id.
         read_event(cursor.split_once(':').unwrap().0, "new");
     }
-    let output = run_feed("1000000-0 --timeout-s 3", 1);
-    assert!(output.stderr.contains("no node has the block"), "{output:?}");
+    let output = run_feed("1000000-0", 1);
+    assert!(output.stderr.contains("does not contain the block of cursor 1000000"), "{output:?}");
 }
 
 #[test]
