@@ -257,3 +257,21 @@ impl Fixture {
         Self { chain: Arc::new(chain.expect("the change is valid")), ..self.clone() }
     }
 }
+
+/// An index that never drops an entry, like that of an archive.
+#[derive(Default)]
+pub struct UnprunedIndex<I>(I);
+
+impl<I: TradeIndex> TradeIndex for UnprunedIndex<I> {
+    fn find_entry(&self, identity: IdentityDigest) -> Option<IndexEntry> {
+        self.0.find_entry(identity)
+    }
+
+    fn insert_entries(&self, height: Height, entries: &[IndexEntry], _: QuarterHour) {
+        self.0.insert_entries(height, entries, QuarterHour(0));
+    }
+
+    fn visit_entries(&self, visit: &mut dyn FnMut(IndexEntry)) {
+        self.0.visit_entries(visit);
+    }
+}

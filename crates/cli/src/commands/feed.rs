@@ -140,6 +140,9 @@ fn verify_start(session: &Session, cursor: Cursor, should_follow: bool) -> Resul
                 "no node has the block of --after {cursor}, as after a restore of the network \
                  from an earlier backup: {error}"
             ),
+            Err(FeedError::CursorMismatch(mismatch)) if mismatch.block_id.is_none() => {
+                bail!("no node has the block of --after {cursor}: {mismatch}")
+            }
             result => return Ok(Cursor { block: result?, ..cursor }),
         }
         thread::sleep(session.chain.parameters().block_interval());

@@ -10,7 +10,7 @@ use hinterland_api_types::BlockTiming;
 use hinterland_client::{Client, ClientOptions, Resolution};
 use hinterland_ledger::{BlockTemplate, Ledger, MemoryIndex};
 use hinterland_storage::Store;
-use hinterland_types::testing::{Fixture, FixtureConfig, parse_name};
+use hinterland_types::testing::{Fixture, FixtureConfig, UnprunedIndex, parse_name};
 use hinterland_types::*;
 use hinterland_types::{EpochRegistry, NodeState, NodeStatus};
 use tokio::task::JoinHandle;
@@ -81,24 +81,6 @@ impl NodeHandle for MockNode {
     }
 }
 
-/// Drops no expired entry, like the index of an archive.
-#[derive(Default)]
-struct PermanentIndex(MemoryIndex);
-
-impl TradeIndex for PermanentIndex {
-    fn find_entry(&self, identity: IdentityDigest) -> Option<IndexEntry> {
-        self.0.find_entry(identity)
-    }
-
-    fn insert_entries(&self, height: Height, entries: &[IndexEntry], _: QuarterHour) {
-        self.0.insert_entries(height, entries, QuarterHour(0));
-    }
-
-    fn visit_entries(&self, visit: &mut dyn FnMut(IndexEntry)) {
-        self.0.visit_entries(visit);
-    }
-}
-
 struct Server {
     node: Arc<MockNode>,
     api: Api,
@@ -152,7 +134,7 @@ impl Cluster {
         let (store, _) = Store::open(directory.path(), chain.id(), get_producer(0)).unwrap();
         let ledger = match config.archive_count {
             0 => Ledger::new(chain.clone(), Arc::new(MemoryIndex::default())),
-            _ => Ledger::new(chain.clone(), Arc::new(PermanentIndex::default())),
+            _ => Ledger::new(chain.clone(), Arc::new(UnprunedIndex::<MemoryIndex>::default())),
         };
         let mut options = ClientOptions::default();
         let mut servers = BTreeMap::new();

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use hinterland_ledger::{BlockTemplate, Finalization, Ledger, LedgerView, MemoryIndex};
-use hinterland_types::testing::{Fixture, FixtureConfig, get_utility_name, parse_name};
+use hinterland_types::testing::{
+    Fixture, FixtureConfig, UnprunedIndex, get_utility_name, parse_name,
+};
 use hinterland_types::*;
 
 /// The number of slots in a quarter-hour at the default block interval.
@@ -36,22 +38,6 @@ impl TradeIndex for UnreadableIndex {
     fn visit_entries(&self, _: &mut dyn FnMut(IndexEntry)) {}
 }
 
-/// An index that never drops an entry.
-#[derive(Default)]
-struct UnprunedIndex(MemoryIndex);
-
-impl TradeIndex for UnprunedIndex {
-    fn find_entry(&self, identity: IdentityDigest) -> Option<IndexEntry> {
-        self.0.find_entry(identity)
-    }
-    fn insert_entries(&self, height: Height, entries: &[IndexEntry], _: QuarterHour) {
-        self.0.insert_entries(height, entries, QuarterHour(0));
-    }
-    fn visit_entries(&self, visit: &mut dyn FnMut(IndexEntry)) {
-        self.0.visit_entries(visit);
-    }
-}
-
 pub fn get_signer_name(signer: u16) -> Name {
     if signer == AGENT { parse_name("exchange") } else { get_utility_name(signer) }
 }
@@ -80,7 +66,10 @@ impl Harness {
         let producer_index = Arc::new(MemoryIndex::default());
         Self {
             producer: Ledger::new(fixture.chain.clone(), producer_index.clone()),
-            validator: Ledger::new(fixture.chain.clone(), Arc::new(UnprunedIndex::default())),
+            validator: Ledger::new(
+                fixture.chain.clone(),
+                Arc::new(UnprunedIndex::<MemoryIndex>::default()),
+            ),
             follower: Ledger::new(fixture.chain.clone(), Arc::new(UnreadableIndex)),
             fixture,
             producer_index,
