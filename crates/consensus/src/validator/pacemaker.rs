@@ -112,7 +112,9 @@ impl Pacemaker {
         // in an odd one, so that a short one follows its return.
         let is_odd_attempt = fallback.attempt().is_some()
             && term.find_attempt_number().is_some_and(|number| number % 2 == 1);
-        if is_odd_attempt && !voter.can_vote(replica) && !self.timeouts.contains_key(&term.next()) {
+        let can_vote = voter.can_vote(replica)
+            && replica.tree().finalized().height >= replica.certificates().final_block().height;
+        if is_odd_attempt && !can_vote && !self.timeouts.contains_key(&term.next()) {
             targets.remove(&term.next());
         }
         for (target, reason) in targets {

@@ -260,3 +260,27 @@ fn every_trade_settles_once_a_shortage_of_processor_time_ends() -> TestResult {
 fn gap_stays_under_5_s_during_a_shortage_of_processor_time() {
     assert_promised_gap(&run_on_one_processor().unwrap(), Duration::ZERO);
 }
+
+#[test]
+fn block_is_final_within_5_s_of_the_long_catch_up_of_a_paused_validator() -> TestResult {
+    for duration_ms in (100_000..120_000).step_by(5_000) {
+        // The checker cannot tell that the interceptor keeps this validator from catching up.
+        let config = ClusterConfig { scripted_nodes: vec![validator(2)], ..create_config(4) };
+        let mut cluster = start_cluster(config)?;
+        cluster.pause_process(validator(2));
+        cluster.set_interceptor(|Envelope { recipient, message, .. }| {
+            (recipient != validator(2) || !carries_data(message)).then_some(Duration::ZERO)
+        });
+        cluster.run_for_ms(5_000)?;
+        cluster.kill_process(validator(3));
+        cluster.restore_process(validator(2));
+        cluster.run_for_ms(duration_ms)?;
+        assert!(get_lag(&cluster, validator(2)) > 0);
+        cluster.set_interceptor(|_| Some(Duration::ZERO));
+        assert!(cluster.run_until(60 * SECOND, |cluster| get_lag(cluster, validator(2)) == 0)?);
+        let start = cluster.now();
+        cluster.run_for_ms(6_000)?;
+        assert_promised_gap(&cluster, start);
+    }
+    Ok(())
+}
