@@ -105,3 +105,142 @@ Each file has one decision: the problem, the options with their numbers, and wha
 | [A producer's egress with 1,000 validators](relaying.md) | [Streams](streams.md) |
 | [When a client flushes its batches](client-batching.md) | [Streams](streams.md) |
 | [The block size limit and the order of a full block](overload.md) | [Flow control](flow-control.md) |
+
+## Bugs
+
+Each file has the finder, the cause, the fix, its cost and its test.
+
+- [An abandoned snapshot kept the disk full](bug-abandoned-snapshot-kept-the-disk-full.md)
+- [`account` mixed two heights](bug-account-mixes-heights.md)
+- [The only honest producer's stream stopped](bug-acknowledgements-ignored.md)
+- [`audit replay --checkpoint` called an altered export valid](bug-altered-export-with-checkpoint.md)
+- [An archive briefly denied a settled trade whose identity was reused](bug-archive-denied-a-reused-identity.md)
+- [Two archives with different gaps blocked each other](bug-archives-blocked-each-other.md)
+- [An attempt expired during a replay of 600 ms](bug-attempt-expires-during-replay.md)
+- [A revoked agent read later trades by delaying its request's body](bug-authority-checked-before-wait.md)
+- [`awaiting` listed a confirmation that its own block had cancelled](bug-awaiting-cancelled-confirmation.md)
+- [A faulty producer could build under the old rules after an upgrade](bug-block-under-old-rules.md)
+- [A byte order mark became part of a trade id](bug-byte-order-mark-in-trade-id.md)
+- [The checkers excused P5 and P6](bug-checkers-excuse-time-promises.md)
+- [The Rust client found no current node through some live endpoints](bug-client-misses-current-epoch.md)
+- [`submit` and `--follow` ignored the rotation of their key](bug-commands-outlive-rotation.md)
+- [A row that was commented out settled](bug-commented-row-settles.md)
+- [A counterparty could keep `withdraw` from sending anything](bug-counterparty-blocks-withdrawal.md)
+- [A trade before the first credit limits was rejected for good](bug-credit-rejected-before-first-limit.md)
+- [A truncated row settled at a wrong price, and stray quotes dropped a row](bug-damaged-row-accepted.md)
+- [The dashboard showed old figures as current](bug-dashboard-showed-old-figures.md)
+- [A delayed replacement reverted a later one](bug-delayed-replacement-reverts-correction.md)
+- [A directory was decoded before it was verified](bug-directory-decoded-before-verification.md)
+- [Errors showed anyone who is a member, an agent or an operator](bug-directory-readable-without-token.md)
+- [An outage of 1 s ended `audit export` and `statement`](bug-download-fails-after-short-outage.md)
+- [A snapshot download left its source in the node's own region](bug-download-leaves-near-source.md)
+- [The height of `/v1/epochs` decreased](bug-epochs-height-decreases.md)
+- [Pending trades expired after repeated or short outages, despite a waiting extension](bug-expiry-after-repeated-outages.md)
+- [An export could not continue after a tail of zeros](bug-export-with-a-zero-tail.md)
+- [A delivery on 9999-12-31 had no readable JSON form](bug-far-delivery-in-json.md)
+- [A file was read with the names of the genesis file](bug-file-read-with-genesis-names.md)
+- [Routes ignored the parameters of other routes](bug-foreign-query-parameters.md)
+- [Replacing two disks in turn forked the chain](bug-fork-after-sequential-disk-replacement.md)
+- [Restored validators resumed an earlier, smaller epoch](bug-fork-in-earlier-epoch.md)
+- [A node on an abandoned branch kept serving it](bug-forked-node-keeps-serving.md)
+- [A full disk aborted a node](bug-full-disk-aborted-a-node.md)
+- [Health checks passed while a node lacked final blocks](bug-health-checks-ignored-missing-blocks.md)
+- [A change of the nodes cut off the only holders of old blocks](bug-history-cut-off-by-node-change.md)
+- [`host start` missed a late exit, and skipped a dying process](bug-host-start-misses-late-exit.md)
+- [Statements and local times depended on the host's tzdata](bug-host-time-zone-rules.md)
+- [A node with 1,024 file descriptors could not rebuild its index](bug-index-rebuild-exhausted-descriptors.md)
+- [`init` refused a new volume](bug-init-refused-lost-and-found.md)
+- [Removed and keyless nodes reported `active`](bug-keyless-and-removed-nodes-look-healthy.md)
+- [Two large files got `quota_exceeded` for up to half of their rows](bug-large-files-exceed-quota.md)
+- [Paused and mute leaders timed out one after another](bug-leaders-time-out-in-turn.md)
+- [A payment of release 0.1.0 was credited twice, or blocked all others](bug-legacy-payment-credited-twice.md)
+- [A peer could add mismatches to a snapshot of rules version 1](bug-legacy-snapshot-mismatches.md)
+- [Behind nginx, a settled trade with `//` in its id was unknown](bug-lookup-behind-normalizing-proxy.md)
+- [Too low a network delay could not be corrected](bug-low-network-delay-halts-chain.md)
+- [Many clients in one process used up its descriptors](bug-many-clients-exhaust-descriptors.md)
+- [A file of the member index could hide a member's trades](bug-member-index-file-of-another-range.md)
+- [Reads with a future `min_height` held a validator's API](bug-min-height-bypasses-budget.md)
+- [A network delay of 100 ms aborted every node](bug-network-delay-abort.md)
+- [A client of release 0.1.0 cannot read `withdrawn` or `outside_limits`](bug-new-outcomes-in-old-clients.md)
+- [A change to nodes without a working quorum was accepted](bug-node-change-without-quorum.md)
+- [An emptied node stayed in an intermediate epoch](bug-node-stuck-in-intermediate-epoch.md)
+- [The replay of a final block kept a validator from voting for trades](bug-obsolete-replay.md)
+- [An old file settled a corrected trade a second time](bug-old-file-settles-replaced-terms.md)
+- [A settled trade was reported as `outside_window`](bug-old-result-reported-as-refusal.md)
+- [One archive could deny a settled trade](bug-one-archive-denies-trade.md)
+- [One node could hold an export or slow the feed](bug-one-node-holds-download.md)
+- [One faulty peer set the limits of honest streams and blocks](bug-one-peer-sets-data-path-limits.md)
+- [One server counted as several validators](bug-one-url-counts-as-quorum.md)
+- [Followed open items returned to older state](bug-open-items-go-backward.md)
+- [A watcher of open items slept for nine times an outage](bug-open-items-pause-after-outage.md)
+- [A payment in the block of a member's admission was in no feed](bug-payment-in-admission-block.md)
+- [A reference with a lower-case look-alike was credited twice](bug-payment-look-alike.md)
+- [Pending confirmations exceeded their bound after admissions](bug-pending-total-after-admissions.md)
+- [Commands mishandled pipes and `nohup`](bug-pipes-and-hangups.md)
+- [Pruning ignored changes of the archives](bug-pruning-ignored-changes-of-the-archives.md)
+- [Nodes pruned on the old statement of an archive that was down and empty](bug-pruning-on-a-stale-statement.md)
+- [Closing the Python client overwrote the application's files](bug-python-close-corrupts-files.md)
+- [Two nodes could falsify Python's open items](bug-python-colluding-open-items.md)
+- [Python accepted two different ends of one epoch](bug-python-conflicting-epoch-proof.md)
+- [Python found no current node through restarted removed nodes](bug-python-epoch-discovery.md)
+- [A far delivery stopped Python's feed](bug-python-far-delivery.md)
+- [One lying node hid a settled trade from Python's proven feed](bug-python-feed-hides-result.md)
+- [A forked Python client returned another request's answer](bug-python-fork-shares-connections.md)
+- [Idle Python clients kept the process's last descriptors](bug-python-idle-descriptors.md)
+- [Python reached no node through nginx at an IPv6 literal](bug-python-ipv6-host-header.md)
+- [Python reported `outside_window` for a settled trade](bug-python-late-resubmission.md)
+- [Python missed a restore, or reported it late](bug-python-missed-restore.md)
+- [Three near producers kept a Python batch from the honest ones](bug-python-near-producers-starve-batch.md)
+- [Python kept `pending` after a rotation had cancelled the confirmation](bug-python-pending-after-rotation.md)
+- [One pruned duplicate left a Python submission's other trades unknown](bug-python-pruned-duplicate.md)
+- [Python gave up on trades over the quota while quota was being released](bug-python-quota-exceeded-in-large-submission.md)
+- [Python reported `quota_exceeded` for a pending trade](bug-python-quota-refusal-after-withdrawal.md)
+- [Python reported a refusal for a pending trade, or repeated it without end](bug-python-refusal-of-pending-trade.md)
+- [Two Python replacements in one stall had no order](bug-python-replacements-in-stall.md)
+- [A revoked agent's `submit` raised after trades had settled](bug-python-revoked-agent-raises.md)
+- [One node slowed Python's feed to five blocks per second](bug-python-short-feed-pages.md)
+- [Python read old state from removed or cut-off nodes](bug-python-stale-reads.md)
+- [Python sent its token to removed nodes](bug-python-tokens-to-removed-nodes.md)
+- [One node held Python's reads, and a slow link never finished them](bug-python-trickling-node.md)
+- [Python's watcher slept for nine times an outage](bug-python-watcher-sleeps.md)
+- [Python's withdrawal signed the unwanted terms again](bug-python-withdrawal-settles-earlier-terms.md)
+- [Python raised exceptions that its manual excludes](bug-python-wrong-exceptions.md)
+- [A full client returned `QueueFull` after a rotation](bug-queue-full-after-rotation.md)
+- [`quota_exceeded` was reported for a confirmation that was pending](bug-quota-refusal-after-withdrawal.md)
+- [A refused trade was signed again in every block](bug-refusal-signed-again-without-end.md)
+- [Where P5 and P6 still fail](bug-remaining-time-bounds.md)
+- [A signature under a replaced key voided a proposal](bug-replaced-operator-key.md)
+- [A rerun reported a refusal for terms that were pending](bug-rerun-reports-refusal-of-pending-trade.md)
+- [A restart marked missing blocks as pruned](bug-restart-marked-missing-blocks-as-pruned.md)
+- [The Rust client reported a restore only after the chain had regrown](bug-restore-reported-late.md)
+- [A segment that was copied back from a backup was ignored](bug-restored-segment-ignored.md)
+- [Segments of a backup stopped a node whose disk had been replaced](bug-restored-segments-collide.md)
+- [Rotating back to an earlier key revived its tokens](bug-retired-key-revives-tokens.md)
+- [A node that was rekeyed onto another machine kept its retired keys](bug-retired-keys-not-erased.md)
+- [One retransmission cost a live producer its slot, or failed an attempt](bug-retransmission-costs-slot-or-attempt.md)
+- [The Rust client made no progress on slow links](bug-rust-client-on-slow-links.md)
+- [Saturated links replaced a working leader](bug-saturated-links-replace-leader.md)
+- [An archive missed damage to its last segment](bug-scrubber-missed-damage.md)
+- [A restored quorum waited for a lengthened attempt](bug-slow-resumption.md)
+- [A snapshot download restarted for ever](bug-snapshot-download-restarted-for-ever.md)
+- [A first read returned old state from a removed or isolated node](bug-stale-first-read.md)
+- [`host start` exited 0 for a node that exited at once](bug-start-missed-an-exit.md)
+- [One node could omit trades from a verified statement](bug-statement-omission.md)
+- [`status` passed in an epoch without a quorum](bug-status-passed-in-a-dead-epoch.md)
+- [`status` checked the nodes of an old epoch](bug-status-passed-in-an-old-epoch.md)
+- [`status` passed before an archive had read its log](bug-status-passes-before-first-scrub.md)
+- [A full disk or an early Ctrl-C left `submit` without output](bug-submit-loses-its-output.md)
+- [Python 3.13 refused the certificates of a test deployment](bug-test-certificates-not-strict.md)
+- [A read failed with 401 after an outage of over 5 minutes](bug-token-expires-during-read.md)
+- [The Rust client sent its token to removed nodes](bug-tokens-sent-to-removed-nodes.md)
+- [A payment was reported as expired, and then applied](bug-transaction-expired-then-applied.md)
+- [The API reference swapped two outcome tags](bug-transaction-outcome-tags.md)
+- [A repeated transaction was unknown once its block was pruned](bug-transaction-rerun-after-pruning.md)
+- [A producer with a wrong system clock refused every transaction](bug-transaction-uncorrected-clock.md)
+- [No transaction executed once the first producers were gone](bug-transactions-after-producers-replaced.md)
+- [Two faulty nodes could falsify the open items](bug-two-nodes-falsify-open-items.md)
+- [An unknown format version was not named, or a file was changed first](bug-unknown-format-version.md)
+- [`wait=true` answered 410 for a batch that had settled trades](bug-wait-fails-on-pruned-duplicate.md)
+- [Waiting submissions took 2.6 GB of a producer's memory](bug-waiting-requests-bypass-budget.md)
+- [`withdraw` reported an earlier trade's result for a reused id](bug-withdraw-reports-earlier-trade.md)
+- [`withdraw` waited once per trade](bug-withdraw-timeout-per-trade.md)

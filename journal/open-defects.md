@@ -1,40 +1,59 @@
 # Open defects
 
-This is the only list of known defects. A fix removes its row. [Promises](../docs/promises.md#limits-of-p5) has the limits of the design,
-[security](../docs/security.md) those of the threat model, and [scaling](../docs/scaling.md) the missed speed targets.
+A fix removes its row. [Security](../docs/security.md) has the limits of the threat model, and [scaling](../docs/scaling.md) the missed speed targets.
+
+## Broken promises
+
+The [README](../README.md#known-issues) has the trigger of each, and how to avoid it. Each test runs, and is expected to fail.
+
+| Defect | Test |
+|---|---|
+| Fork of an earlier epoch without floor files | `restored_quorum_of_an_earlier_epoch_without_floors…` |
+| A payment reference with a case variant and a look-alike | `a_reference_with_one_letter_as_a_case_variant…` |
+| A refused row settles once its id is free | `terms_that_first_arrive_after_the_result…` |
+| A truncation that the file does not show | `truncation_of_the_only_row_changes_no_trade` |
+| A block of another branch verifies | `block_of_another_branch_does_not_verify…`. None for the epoch proof that stops live nodes |
+| A height alone misses a restore | `test_height_alone_shows_a_restore…` |
+| Lying archives | None; reading |
+| Health checks pass with lost blocks | `status_fails_until_a_node_of_a_chain_without_archives…`, `start_without_a_stored_pruned_height…` |
+| A moved node's previous machine | `previous_machine_of_a_moved_node…` |
+| A change to nodes that do not run | `validators_refuse_a_change_whose_quorum…` |
+| Gaps, missed slots and waiting trades | See [limits of P5](../docs/promises.md#limits-of-p5) |
+| A replaced delivery blocks its id | `a_replaced_later_delivery_does_not_delay…` |
+| Open items under constant replacement | `the_list_ends_while_a_counterparty_keeps_replacing`, `test_list_ends_while_a_counterparty…` |
+| Files of many times the quota | None; reading |
+| An overtaken replacement in Python | None; shown by a tester (a model) |
+| A first read at 100 kbit/s | None; shown by a tester (a model) |
+| Keys, agents and tokens from before rules version 3 | Three in `retired_keys.rs` |
+| A token for a removed node | None; reading |
+| One member's memory and pacing | `the_bound_on_the_sum_holds…`, `counterparty_that_withholds_does_not_throttle…`. None for the 570 MB |
+| One peer's frames and floods | `does_not_decode_an_unrequested_frame…`, `relay_limits_the_rate…` |
+| Clients of 0.1.0 | Two in `released_clients.rs`, and `overloads_of_unnumbered_batches…` |
 
 ## Consensus
 
 | Defect | Evidence |
 |---|---|
-| If every producer takes 450 ms, slots are missed once the network delay, the build and the replay together exceed 50 ms, because each block needs its parent | Simulator, 3,000 trades/s: 0, 3 and 6 of 240 slots at delays of 40, 45 and 50 ms |
-| Slots are missed when all leaders and six producers are paused at once, against P6, because each paused leader takes a heartbeat timeout | `worst-case-paused` with 10 validators misses 5 on loopback and 7 on `ordinary`. With one paused leader the simulator misses none |
-| Setting all clocks back stalls the chain for as long as they were ahead | The simulator's `setting_all_clocks_back…` |
 | A producer that sends headers without batches delays each of its slots by 650 ms | [Reasoning](late-blocks.md#options-that-failed) |
 | With the CPU as the limit, twice the peak load settles 66% of the peak, because a third of the confirmations stay pending | [20 nodes on four cores](late-blocks.md#with-the-cpu-as-the-limit), one run |
 | `load-step` with 20 nodes on two cores has gaps of 3.4 to 3.6 s and leaves trades without a result. Stalls, lost heartbeats and the complaints of producers whose slots were skipped end terms | [Loopback](late-blocks.md#with-the-cpu-as-the-limit) |
 | A leader that restarts with its clock set back to exactly the millisecond of its first round repeats a view. That is evidence against it, and no threat to safety | [Reasoning](simulation-findings.md#remaining-risk) |
 | With six mute producers and one of 750 ms, which P6 does not cover, 16 blocks in 33 s are fallback blocks, and p99 is 28 s | Simulator: `slow_producer_gets_regular_blocks_…` with that time |
-| With six Byzantine producers and a slow quorum, stalls recur, and a backlog of about 16,000 trades takes over 37 s to settle | [One of about 50,000 seeds](fallback-search.md#searches) |
 
 ## Tests
 
 | Defect | Evidence |
 |---|---|
 | Six fault scenarios miss a latency target on loopback or on `ordinary`. With 100 validators, `load-step` stalled once for 1.9 s and changed the term, for no known cause | [One run each](../docs/performance.md#fault-scenarios) |
+| CI's scenarios on real processes check no gaps or slots, and CI skips the four `long_full_size` tests. The simulator does not check P6 under a standby, with a faulty leader or a second faulty producer, or with short blocks | [Reasons](bug-checkers-excuse-time-promises.md) |
 | The simulator's scripted scenarios and the `data_path` fuzzer's producer do not compress their streams | Reading. Half of the random schedules do |
 
 ## Data path
 
 | Defect | Evidence |
 |---|---|
-| A member that confirms other trades, and withholds those with one counterparty, limits that one to 1/64 of the blocks in an overload | [Reasoning](saturation.md#pacing-counterparties) |
-| Saturated links of 10 Mbit/s cause a term change on three of eight seeds. So did 130,000 trades/s on the `ordinary` network, in one run | [Simulator and emulated network](saturation.md#what-remains) |
-| A live producer sometimes counts as dead in simulated runs with packet loss, and a backup takes its slot. Any change of timing can therefore fail a test that requires every primary's block | [Two traces](repair-delay.md#two-versions-of-each-stream) |
-| A faulty producer whose stream has the highest rate enlarges every window, and so the queues on saturated links | Reading `producer/quorum.rs` |
-| One faulty producer that names its chunks before it sends them makes honest relays look late, and can hold the repair delay of all streams at 1 s, or 250 ms for a block | Reading `reordering.rs` |
-| Clients of release 0.1.0 do not number their batches. With them, seven saturated streams miss the limit on shares or steady goodput on 4 of 12 seeds after the links are halved. The test's own seed passes | [Simulator](saturation.md#what-remains) |
-| A faulty leader that calls every request overdue limits every second block of each producer to a seventh of its capacity | Reading |
+| 130,000 trades/s on the `ordinary` network caused a term change in one run | [Simulator and emulated network](saturation.md#what-remains) |
+| With packet loss, a backup takes 1 of 1,860 slots from a live producer | [Simulator](bug-retransmission-costs-slot-or-attempt.md) |
 | A resubmission of 200,000 trades on the `ordinary` network takes 6.6 s or more, against a target of 5.9 s | [32 validators](bursts.md#on-an-idle-machine) |
 | With one-core validators at 30,000 trades/s, the loss of 33 raises p99 to 3.2 s, and a region that was cut off takes over 30 s to catch up | [Separate machines](one-core-validators.md#faults) |
 | Offered 325,000 trades/s, 32 validators settle 42,000/s and change the term. At 130,000, small signers have a p99 of 2.0 s | [Emulated network](../docs/performance.md#latency-and-throughput) |
@@ -49,13 +68,15 @@ This is the only list of known defects. A fix removes its row. [Promises](../doc
 
 | Defect | Evidence |
 |---|---|
-| Open items have no proof, so two colluding nodes can falsify them | Reading |
-| A directory is decoded before it is verified | [Reading](protocol-review.md#left-open-in-release-010) |
+| Without archives, a trade that is over 1 h past its gate stays `unknown` until a scan of up to 1.2 million blocks ends | [Measured per block](bug-python-late-resubmission.md) |
+| A node that sends just above 8 kB/s slows an export. Two colluding nodes can delay the error of a Python read that no honest node can answer | Reading |
 
 ## Members and storage
 
 | Defect | Evidence |
 |---|---|
+| `devnet start` misses a node that exits at its first write | Reading |
+| An archive that applies its log again fetches the blocks above its gap from peers. It checks the version of only its last 1,024 journal files before it opens the log | Reading |
 | The first read of a block that the member index has not reached is as slow as a scan | [Loopback](member-index.md#costs) |
 | A crash between the rename of a key file and its overwrite leaves retired keys in free blocks. So does a copy-on-write file system or flash storage | [Reading](assumption-audit.md#remaining-limits) |
 | An archive's memory grows with its chain | [The soak](baseline-0.1.0.md#long-operation): 542 MiB with 37 GiB of data |

@@ -325,3 +325,11 @@ fn takes_no_row_in_another_encoding_and_no_truncated_row_for_a_note() {
         assert_refused(text.trim_end(), "row 4: the file may be cut off");
     }
 }
+
+/// The truncated file equals a complete one with the price -5.
+#[test]
+#[should_panic(expected = "the truncated row is accepted")]
+fn truncation_of_the_only_row_changes_no_trade() {
+    let text = format!("{HEADER}\n{}", ROW.trim_end_matches("0.25"));
+    assert!(parse_file(text, &ReadOptions::default()).is_err(), "the truncated row is accepted");
+}
