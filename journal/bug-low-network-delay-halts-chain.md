@@ -9,3 +9,6 @@ A narrower range was rejected, because it invalidates stored blocks and no fixed
 Cost: the repair is manual, and restarts every node. Timeouts that adapt by themselves were not tried.
 
 Test: `min_network_delay_lets_a_transaction_repair_a_delay_that_is_far_too_low`, whose first half shows the halt.
+
+A tester (a model) then ran the repair on real processes, and the chain halted again once the field was removed. Handshakes used the delay of the genesis file until the first new block.
+A start now adopts that of the restored ledger: `restarted_node_connects_with_the_network_delay_of_its_ledger`.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use hinterland_api::NodeHandle;
 use hinterland_consensus::{Event, Message};
 use hinterland_network::{Credit, Handler, Lane};
 use hinterland_types::{EpochProof, NodeId, NodeKeys, NodePublicKeys};
@@ -9,6 +10,7 @@ use tokio::sync::mpsc;
 
 use crate::NodeError;
 use crate::epoch_files::EpochFloor;
+use crate::handle::SharedHandle;
 use crate::health::{Heartbeat, PeerEvent};
 use crate::key_rotation::KeyFiles;
 use crate::metrics::Metrics;
@@ -79,6 +81,9 @@ pub(crate) struct PeerHandler {
     pub keys: NodeKeys,
     pub key_files: KeyFiles,
     pub floor: EpochFloor,
+    /// Whether the node is a validator that started without a safety record.
+    pub started_without_record: bool,
+    pub handle: Arc<SharedHandle>,
 }
 
 impl Handler for PeerHandler {
@@ -117,9 +122,14 @@ impl Handler for PeerHandler {
         self.inbox.push_epoch_proofs(proofs);
     }
 
-    /// A node that cannot write its epoch floor would withhold its keys in the next epoch.
+    /// A node that cannot write its epoch floor would withhold its keys in the next epoch. A validator
+    /// without a safety record would sign no status there.
     fn has_keys(&self, keys: &NodePublicKeys) -> bool {
-        (self.keys.matches(keys) || self.key_files.has_keys(keys)) && self.floor.is_writable()
+        let has_record =
+            !self.started_without_record || self.handle.get_status().state.may_answer_reads();
+        has_record
+            && (self.keys.matches(keys) || self.key_files.has_keys(keys))
+            && self.floor.is_writable()
     }
 
     fn handle_disconnection(&self, peer: NodeId) {

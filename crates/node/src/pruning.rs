@@ -1,6 +1,7 @@
 //! Decides which blocks the log may delete.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -72,6 +73,22 @@ impl Pruner {
     /// Makes the pruned blocks missing, so that they are fetched, if the epoch has too few archives.
     pub fn follow_epoch(&self, store: &mut Store) -> Result<(), StorageError> {
         if self.select_archives().is_some() { Ok(()) } else { store.store_pruned_height(Height(0)) }
+    }
+
+    /// Returns the parts of `gaps` to fetch. A pruning node's disk need not hold the whole chain, so
+    /// blocks beyond the retention may take only its first half.
+    pub fn limit_backfill(
+        &self,
+        gaps: Vec<RangeInclusive<Height>>,
+        greatest_height: Height,
+        is_half_full: bool,
+    ) -> Vec<RangeInclusive<Height>> {
+        if !is_half_full || self.select_archives().is_none() {
+            return gaps;
+        }
+        let first_retained = Height(greatest_height.0.saturating_sub(self.retention_blocks)).next();
+        let retained = gaps.iter().map(|gap| first_retained.max(*gap.start())..=*gap.end());
+        retained.filter(|gap| !gap.is_empty()).collect()
     }
 
     /// Prunes each time that every selected archive has made a new statement.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_consensus::{Executor, RestoredExecutor, restore_executor};
+use hinterland_consensus::{Executor, RestoreError, RestoredExecutor, restore_executor};
 use hinterland_network::fetch_later_epochs;
 use hinterland_storage::{
     CheckpointWriter, StorageError, Store, StoreContents, StoreReader, load_epoch_file,
@@ -56,7 +56,8 @@ pub(crate) fn restore_ledger(
     let keys = config.get_key_files().find_keys(&chain).unwrap_or(keys);
     let history = DiskHistory::new(reader, state);
     let is_stopping = || stop.wait_timeout(Duration::ZERO);
-    let restored = restore_executor(&history, &chain, keys.producer_key.clone(), is_stopping)?;
+    let restored = restore_executor(&history, &chain, keys.producer_key.clone(), is_stopping)
+        .map_err(convert_restore_error)?;
     let Some(RestoredExecutor {
         executor,
         finalized,
@@ -89,6 +90,16 @@ pub(crate) fn restore_ledger(
         "restored the ledger"
     );
     Ok(Some(Restored { chain, keys, store, contents, executor, checkpoints, finalized }))
+}
+
+/// A checkpoint beyond the end of its epoch shows a fork, as such a block does.
+fn convert_restore_error(error: RestoreError<StorageError>) -> NodeError {
+    if let RestoreError::Store(StorageError::UnverifiableCheckpoint { cause, .. }) = &error
+        && let ProofError::AfterEpochEnd { last_height, .. } = **cause
+    {
+        return NodeError::Fork { height: last_height };
+    }
+    error.into()
 }
 
 /// Returns `chain` in `epoch` or a later one. The proofs that the file `epochs` has lost come from

@@ -131,7 +131,8 @@ impl<'a> Startup<'a> {
         let Restored { chain, keys, mut store, contents, executor, checkpoints, finalized } =
             self.restore_state(scope).await?;
         self.registry.advance_to(chain.clone());
-        (self.chain, self.keys) = (chain, keys);
+        let adopted = chain.adopt_network_delay(executor.get_view().directory().settings());
+        (self.chain, self.keys) = (adopted.map_or(chain, Arc::new), keys);
         let (inbox, inputs) = Inbox::new();
         let (monitor, peer_events) = tokio::sync::mpsc::unbounded_channel();
         let references = ReceivedReferences::default();
@@ -145,6 +146,9 @@ impl<'a> Startup<'a> {
             keys: self.keys.clone(),
             key_files: self.config.get_key_files(),
             floor: floor.clone(),
+            started_without_record: self.config.node.role == Role::Validator
+                && contents.safety_record.is_none(),
+            handle: self.handle.clone(),
         };
         let network = self.start_network(peer_listener, handler)?;
         let Self { config, chain, registry, keys, runtimes, metrics, handle, api } = self;

@@ -109,6 +109,13 @@ impl StorageThread {
                 let now = clock.read_time().monotonic;
                 let gaps = reader.list_gaps();
                 has_gap = !gaps.is_empty();
+                if has_gap {
+                    health.measure_disk_space(&self.data_directory);
+                }
+                let disk = health.get_disk();
+                let is_half_full = disk.available_bytes < disk.capacity_bytes / 2;
+                let gaps =
+                    self.pruner.limit_backfill(gaps, reader.get_greatest_height(), is_half_full);
                 if let Some(heights) = gap_selector.select_heights(now, &gaps) {
                     self.inbox.push_event(Event::BlocksMissing { heights });
                 }

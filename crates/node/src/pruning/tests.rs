@@ -71,3 +71,12 @@ fn start_without_a_stored_pruned_height_continues_the_backfill() {
     let pruned_height = open_pruner(&directory).1.create_reader().get_pruned_height();
     assert_eq!(pruned_height, Height(0), "blocks that were never fetched count as pruned");
 }
+
+#[test]
+fn backfill_omits_the_blocks_beyond_the_retention_once_the_disk_is_half_full() {
+    let directory = TempDir::new().unwrap();
+    let (pruner, _store) = open_pruner(&directory);
+    let gaps = vec![Height(1)..=Height(5), Height(20)..=Height(95)];
+    assert_eq!(pruner.limit_backfill(gaps.clone(), GREATEST_HEIGHT, false), gaps);
+    assert_eq!(pruner.limit_backfill(gaps, GREATEST_HEIGHT, true), [Height(91)..=Height(95)]);
+}

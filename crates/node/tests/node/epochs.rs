@@ -8,30 +8,33 @@ use hinterland_consensus::{Action, Event, ExecutionReport, Task};
 use hinterland_ledger::BlockTemplate;
 use hinterland_storage::store_epochs;
 use hinterland_types::{
-    AdminAction, Batch, Epoch, EpochProof, NodeChange, NodeId, NodeKeys, NodeUpdate, ProducerIndex,
-    Role, SafetyRecord, Slot,
+    AdminAction, Batch, Block, Epoch, EpochProof, NodeChange, NodeId, NodeKeys, NodeUpdate,
+    ProducerIndex, Role, SafetyRecord, Slot,
 };
 
 use crate::harness::{PRODUCER, TestNetwork, VALIDATOR};
 use crate::scripted::{ScriptedNode, expect_event};
+
+/// Returns a child of the genesis block that applies `action`.
+fn build_block(network: &TestNetwork, producer: &ScriptedNode, action: AdminAction) -> Arc<Block> {
+    let (parent, slot) = (network.fixture.chain.genesis_block(), Slot(1));
+    let signed = network.fixture.sign_transaction(action, slot);
+    let candidates = vec![Arc::new(Batch::from_transaction(signed, slot).unwrap())];
+    let template =
+        BlockTemplate { parent, slot, producer: ProducerIndex(0), attempt: 0, size_limit: 1 };
+    producer.output_action(Action::Execute(Task::Build { template, candidates }));
+    expect_event!(producer, Event::Executed(ExecutionReport::Built { result, .. }) => result)
+        .unwrap()
+}
 
 #[test]
 fn a_removed_node_without_new_blocks_fetches_the_epoch_proof_without_a_peer() {
     let network = TestNetwork::new();
     let fixture = &network.fixture;
     let removed_node = NodeId::new(Role::Producer, 1);
-    let (parent, slot) = (fixture.chain.genesis_block(), Slot(1));
     let change = NodeChange { epoch: Epoch(0), removals: vec![removed_node], updates: Vec::new() };
-    let signed = fixture.sign_transaction(AdminAction::ChangeNodes(change), slot);
-    let candidates = vec![Arc::new(Batch::from_transaction(signed, slot).unwrap())];
-    let template =
-        BlockTemplate { parent, slot, producer: ProducerIndex(0), attempt: 0, size_limit: 1 };
-
     let producer = ScriptedNode::start(&network, network.create_config(PRODUCER));
-    producer.output_action(Action::Execute(Task::Build { template, candidates }));
-    let block =
-        expect_event!(producer, Event::Executed(ExecutionReport::Built { result, .. }) => result)
-            .unwrap();
+    let block = build_block(&network, &producer, AdminAction::ChangeNodes(change));
     producer.running.stop_node();
     let proof = EpochProof::for_block(&block, &fixture.prove_finality(&block).certificate);
     let expected = Arc::new(proof.unwrap());
@@ -124,4 +127,42 @@ fn validator_that_catches_up_past_its_removal_and_return_keeps_its_keys() {
         assert_eq!(read_keys(&network, LAST_VALIDATOR).voting_key.is_some(), has_voting_key);
     }
     node.running.stop_node();
+}
+
+#[test]
+fn restarted_node_connects_with_the_network_delay_of_its_ledger() {
+    let network = TestNetwork::new();
+    let producer = ScriptedNode::start(&network, network.create_config(PRODUCER));
+    let block =
+        build_block(&network, &producer, AdminAction::SetNetworkDelay { network_delay_ms: 700 });
+    producer.output_action(Action::Execute(Task::Finalize(network.fixture.prove_finality(&block))));
+    expect_event!(producer, Event::Published { .. } => ());
+    producer.running.stop_node();
+    let producer = ScriptedNode::start(&network, network.create_config(PRODUCER));
+    assert_eq!(producer.setup.chain.parameters().network_delay_ms, 700);
+    producer.running.stop_node();
+}
+
+#[test]
+fn validator_without_a_safety_record_is_not_ready_for_a_change() {
+    let network = TestNetwork::new();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    hinterland_node::init_node(&network.create_config(VALIDATOR)).unwrap();
+    for (node, expected) in [(VALIDATOR, None), (LAST_VALIDATOR, Some(true))] {
+        let (chain, config) = (&network.fixture.chain, network.create_config(node));
+        let mut entry = chain.get_node(node).unwrap().clone();
+        entry.address = config.peer_listen_address.to_string();
+        let running = network.start_node(config, hinterland_consensus::create_node);
+        let query =
+            || runtime.block_on(hinterland_network::check_node_keys(chain, node, &entry)).err();
+        let mut answers = std::iter::repeat_with(query).take(15);
+        let answer = answers.find(|error| {
+            error.as_ref().is_none_or(|error| error.kind() != std::io::ErrorKind::TimedOut)
+        });
+        assert_eq!(
+            answer.unwrap().map(|error| error.to_string().contains("no safety record")),
+            expected
+        );
+        running.stop_node();
+    }
 }

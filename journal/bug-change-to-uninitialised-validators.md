@@ -1,0 +1,9 @@
+# A change to validators without a safety record halted the chain
+
+A tester (a model) started new validators without `init`, and replaced three of four with them. Such a validator signs no status, so none could recover.
+
+The producers' check asked only about keys. A validator that started without a record now refuses it until it has recovered. The cost is that such a validator does not count towards the checked quorum.
+
+The same tester found that the manual allowed a restore of a whole network with too few records. It now names the number, and `init` for the others.
+
+Test: `validator_without_a_safety_record_is_not_ready_for_a_change`.
