@@ -46,9 +46,9 @@ pub fn is_decoration(record: &StringRecord, cells: &Cells, has_comment_mark: boo
         || cells.iter().zip(COLUMNS).all(|(cell, column)| normalize_name(cell) == column)
 }
 
-/// Returns whether a row names every column, in any order.
+/// Returns whether a row names at least three columns, in any order.
 pub fn is_header(record: &StringRecord) -> bool {
-    COLUMNS.iter().all(|&column| record.iter().any(|cell| normalize_name(cell) == column))
+    record.iter().filter(|cell| COLUMNS.contains(&&*normalize_name(cell))).count() >= 3
 }
 
 /// Returns whether a row above the header is a trade. A title or a control record may name its

@@ -305,7 +305,7 @@ fn refuses_an_invisible_character_or_a_stray_quote_in_a_trade_id() {
 
 #[test]
 fn skips_no_header_of_another_order_and_no_whole_file_as_comments() {
-    let swapped = HEADER.replace("buyer,seller", "seller,buyer");
+    let swapped = HEADER.replace("buyer,seller", "seller,buyer").replace("mwh", "kwh");
     assert_refused(&format!("# {HEADER}\n{ROW}\n# {swapped}\n{ROW}\n"), "row 3 is a header");
     assert_refused(&format!("{HEADER}\n# {ROW}\n"), "row 2: it starts with #");
     assert_refused(&format!("a,b,{HEADER}\n,,{ROW}\n,# 2,{ROW}\n").replace(',', "\t"), "row 3");
