@@ -119,8 +119,10 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [An attempt expired during a replay of 600 ms](bug-attempt-expires-during-replay.md)
 - [A revoked agent read later trades by delaying its request's body](bug-authority-checked-before-wait.md)
 - [`awaiting` listed a confirmation that its own block had cancelled](bug-awaiting-cancelled-confirmation.md)
+- [A backfill filled the disk of a pruning node](bug-backfill-fills-pruning-node.md)
 - [A faulty producer could build under the old rules after an upgrade](bug-block-under-old-rules.md)
 - [A byte order mark became part of a trade id](bug-byte-order-mark-in-trade-id.md)
+- [A change to validators without a safety record halted the chain](bug-change-to-uninitialised-validators.md)
 - [The checkers excused P5 and P6](bug-checkers-excuse-time-promises.md)
 - [The Rust client found no current node through some live endpoints](bug-client-misses-current-epoch.md)
 - [`submit` and `--follow` ignored the rotation of their key](bug-commands-outlive-rotation.md)
@@ -221,6 +223,7 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [The Rust client made no progress on slow links](bug-rust-client-on-slow-links.md)
 - [Saturated links replaced a working leader](bug-saturated-links-replace-leader.md)
 - [An archive missed damage to its last segment](bug-scrubber-missed-damage.md)
+- [A quorum waited 11 s after a paused validator had caught up](bug-slow-resumption-after-pause.md)
 - [A restored quorum waited for a lengthened attempt](bug-slow-resumption.md)
 - [A snapshot download restarted for ever](bug-snapshot-download-restarted-for-ever.md)
 - [A first read returned old state from a removed or isolated node](bug-stale-first-read.md)

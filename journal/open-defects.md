@@ -10,7 +10,7 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 |---|---|
 | Fork of an earlier epoch without floor files | `restored_quorum_of_an_earlier_epoch_without_floors…` |
 | A payment reference with a case variant and a look-alike | `a_reference_with_one_letter_as_a_case_variant…` |
-| A refused row settles once its id is free | `terms_that_first_arrive_after_the_result…` |
+| A refused row settles once its id is free | `terms_that_first_arrive_after_the_result…`, `terms_that_got_mismatch_and_were_corrected…` |
 | A truncation that the file does not show | `truncation_of_the_only_row_changes_no_trade` |
 | A block of another branch verifies | `block_of_another_branch_does_not_verify…`. None for the epoch proof that stops live nodes |
 | A height alone misses a restore | `test_height_alone_shows_a_restore…` |
@@ -69,6 +69,7 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | Defect | Evidence |
 |---|---|
 | Without archives, a trade that is over 1 h past its gate stays `unknown` until a scan of up to 1.2 million blocks ends | [Measured per block](bug-python-late-resubmission.md) |
+| If earlier files hold most of the quota, `submit` sends all rows without quota again for each result | A tester (a model) counted 79,994 confirmations for 15 settled trades |
 | A node that sends just above 8 kB/s slows an export. Two colluding nodes can delay the error of a Python read that no honest node can answer | Reading |
 
 ## Members and storage

@@ -326,3 +326,13 @@ fn a_replaced_later_delivery_does_not_delay_the_reuse_of_the_identity_with_other
     let next = Trade { price_per_mwh: Price(1), ..old.clone() };
     assert_eq!(submit_after_retention(&mut harness, &next), Settled, "the identity is not free");
 }
+
+/// A known defect: only terms that were pending prolong the retention of a result.
+#[test]
+#[should_panic(expected = "the old terms settle")]
+fn terms_that_got_mismatch_and_were_corrected_never_settle_as_a_new_trade() {
+    let mut harness = Harness::default();
+    let (old, new) = &create_late_and_corrected(&harness);
+    harness.submit_intents(1, &[(0, Confirm, new), (1, Confirm, old), (1, Replace, new)]);
+    assert_ne!(submit_after_retention(&mut harness, old), Settled, "the old terms settle");
+}
