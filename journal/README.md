@@ -139,6 +139,7 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [The height of `/v1/epochs` decreased](bug-epochs-height-decreases.md)
 - [Pending trades expired after repeated or short outages, despite a waiting extension](bug-expiry-after-repeated-outages.md)
 - [An export could not continue after a tail of zeros](bug-export-with-a-zero-tail.md)
+- [A fallback block took a backup's slot](bug-fallback-replaces-backup.md)
 - [A delivery on 9999-12-31 had no readable JSON form](bug-far-delivery-in-json.md)
 - [A file was read with the names of the genesis file](bug-file-read-with-genesis-names.md)
 - [Routes ignored the parameters of other routes](bug-foreign-query-parameters.md)

@@ -19,6 +19,7 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | A moved node's previous machine | `previous_machine_of_a_moved_node…` |
 | A change to nodes that do not run | `validators_refuse_a_change_whose_quorum…` |
 | Gaps, missed slots and waiting trades | See [limits of P5](../docs/promises.md#limits-of-p5) |
+| [A fallback block in place of a backup's](bug-fallback-replaces-backup.md) | `backup_fills_the_slot_of_a_primary…` |
 | A replaced delivery blocks its id | `a_replaced_later_delivery_does_not_delay…` |
 | Open items under constant replacement | `the_list_ends_while_a_counterparty_keeps_replacing`, `test_list_ends_while_a_counterparty…` |
 | Files of many times the quota | None; reading |

@@ -179,3 +179,12 @@ fn blocks_shrink_although_a_byzantine_validator_overstates_the_replay_capacity()
     assert!(cluster.count_decisions(Decision::Replacement(ReplacementReason::FallbackBlock)) > 1);
     Ok(())
 }
+
+/// A known defect. A change of timing gives the seeds other schedules, so it needs a script then.
+#[test]
+#[should_panic(expected = "MissedSlot")]
+fn backup_fills_the_slot_of_a_primary_that_is_unreliable_or_wiped() {
+    for seed in [9_019_153, 9_025_544] {
+        run_schedule(seed, ScheduleOptions::default()).result.unwrap();
+    }
+}
