@@ -21,7 +21,7 @@ public class SettleTrade {
         api.getBlock(height, null);
         api.getAccount("exchange", null);
         api.getDirectory(null);
-        api.getFeedPage(height, null, null);
+        api.getFeedPage(height, null, null, null);
         api.getDiagnosis(null);
         api.getOverview(null, null);
         api.listEpochs(null, null);
