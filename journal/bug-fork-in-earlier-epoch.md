@@ -10,9 +10,31 @@ The fix has [three parts](../docs/protocol.md#epochs). The epoch floor holds in 
 keys' directory. The only validator of an epoch no longer recovers from nobody. A push must be signed by a member of the pushed epoch, because proofs are public and
 anyone could otherwise stop a network that was restored to before a change. A limit on growth was rejected, because it helps no existing chain.
 
-Not covered: a quorum of an earlier epoch that starts from backups, without floors, while no current node reaches it. Its inputs equal those of the restore of a whole network.
+## The second attempt
 
-Cost: every validator starts 500 ms later. After a change, a node needs a writable floor file to vote. The only validator of a chain needs a backup or `init` after the loss of its disk.
+That left a fork when the floors were lost too. Reading, by a model, found that it did not even need a partition:
+
+| Gap | Fix |
+|---|---|
+| A lost floor looked like a chain that had never changed | Epoch 0 has a floor too, and a marker in the data directory records it. A validator with the marker and no floor withholds its keys until it has recovered from others |
+| The wait of 500 ms was below one push from δ = 50 ms | It is 500 ms + 5δ, and lasts while a push is in progress |
+| A connection attempt to a host that was down blocked the next for 700 ms | Attempts overlap |
+| Members pushed only to their peers: to no removed validator or validator of another group, and to nobody during their own wait | They also push to the validators of earlier epochs, 16 per interval |
+| A node asked for proofs only after 1 s without a block | A validator asks during its wait |
+
+With a lost floor the n − f − 1 statuses come from validators that have theirs. One of them is locked on the block that ended the epoch, so no partition forks the chain.
+
+## What cannot be fixed
+
+Take two runs. In the first, a quorum Q of epoch e stops at time t and starts again at u, and all other nodes stay down. P5 requires Q to finalize blocks. In the second, every file of Q
+is copied at t, the chain goes on into epoch e + 1, and at u Q starts from the copies while no message passes between it and a node that knows of e + 1. Files, clocks and messages
+are the same in both runs, so Q finalizes blocks in the second too. Only state that cannot be rolled back, such as a hardware counter, or an operator's consent to every restart could tell
+them apart. A backup from before the node's first start with a marker counts as such a copy, because it equals an upgrade or a first start. The restored nodes exit at their first contact with the
+later epoch, and whoever knows that epoch refuses their blocks.
+
+Cost: a validator starts 750 ms later. After a change, a node needs a writable floor file to vote. The only validator of a chain needs a backup or `init` after the loss of its disk.
+A network in which fewer than n − f − 1 validators keep their floors waits until the operator creates empty ones. Once over f validators of an epoch have left, each node of the other roles dials up to 64 of their
+addresses a second, for good.
 
 Tests: `epochs::recovery::` in the end-to-end tests, `epochs::` in the tests of `hinterland-node` and `hinterland-network`, the mutation `recovery-without-status`, and
-`skip-epoch-floor` in `spec/`.
+`skip-epoch-floor` in `spec/`. `isolated_quorum_of_an_earlier_epoch_with_rolled_back_floors…` is the second run, and an expected failure.

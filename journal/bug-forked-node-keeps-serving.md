@@ -12,7 +12,20 @@ The first version treated both branches alike. Another tester (a model) started 
 proposed to itself without end. Views cannot tell the branches apart, because the abandoned one may have a higher term. Slots can, so a node now refuses a contradicting certificate of an
 earlier slot, and exits only for a later one. The check also ends the loop of an event.
 
-Cost: an epoch proof of the abandoned branch still stops the live one, because it looks like a fork in an ended epoch. Not covered: a forked node that loads a
-snapshot serves its old blocks until the backfill starts, and an offline verifier accepts a block of the abandoned branch below the end of its epoch, because it lacks the headers in between.
+## Epoch proofs of another branch
 
-Tests: `tests::epochs::node_halts_…` in `hinterland-consensus`, and `node_of_an_abandoned_branch_…` in the end-to-end tests.
+Heights alone missed a branch that is shorter but later, which is what a restore produces. Its blocks verified against a known end of the epoch, and its nodes entered the
+next epoch and erased their keys. Every height has a later slot than the one below, so nodes and both clients now also require at least as many slots as heights between a block and the end.
+
+An epoch proof of the abandoned branch stopped the live nodes, and proofs are public, so one faulty peer could do that again and again. Ignoring every proof of an earlier slot was rejected: the same
+proof is what ends [an accidental fork](bug-fork-in-earlier-epoch.md). Only the operator knows which branch is meant, and says so with an empty floor file. The node records the time at which it found one, and
+ignores an epoch that ended before that time and before its own last final block, and every message of a peer that sends its proof.
+
+Not covered: a forked node that loads a snapshot serves its old blocks until the backfill starts. A node on an empty disk can still follow a running node into the abandoned epoch.
+
+No fix is possible for a block of another branch whose height and slot both precede the end. A receipt of that time has only a certificate of the epoch's keys, as the other branch's has, and must
+keep verifying offline. The end's header depends on the true block only through the hashes of the headers in between, which an offline verifier lacks. An accumulator in the header would not help, because
+a receipt cannot hold a path to a later root.
+
+Tests: `tests::epochs::` in `hinterland-consensus`, `ended_epoch_finalizes_no_conflicting_or_later_block`, `test_lower_block_of_a_slot_after…`, and `…_abandoned_…` in the end-to-end tests.
+`block_of_another_branch_does_not_verify…` is an expected failure.

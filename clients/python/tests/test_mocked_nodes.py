@@ -176,6 +176,19 @@ def test_block_that_contradicts_the_known_end_of_its_epoch_is_refused(height_off
         chain.add_epoch_proof(forged_proof)
 
 
+def test_lower_block_of_a_slot_after_the_end_of_its_epoch_is_refused():
+    chain = Chain(GENESIS)
+    proof = RECEIPTS["valid"]["epoch_2"]["epoch_proofs"][0]
+    chain.add_epoch_proof(proof)
+    forked_proof = copy.deepcopy(proof["finality_proof"])
+    [header] = forked_proof["headers"]
+    del header["node_change"]
+    header.update(slot=header["slot"] + 1, height=header["height"] - 1)
+    forked_proof["certificate"]["data"]["justify_block"]["id"] = compute_block_id(header)
+    with patch("hinterland.chain._verify_signature"), pytest.raises(VerificationError, match="epoch 0 ended at"):
+        chain.verify_finality(forked_proof)
+
+
 @pytest.mark.parametrize(
     ("blocks", "expected_outcomes"),
     [

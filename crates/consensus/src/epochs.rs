@@ -4,13 +4,14 @@
 //! on. It drops the messages of every other epoch. Final blocks and snapshots belong to no epoch,
 //! because their proofs verify under the epoch that they name.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hinterland_dissemination::{DataMessage, Item};
-use hinterland_types::{Chain, Epoch, EpochProof, NodeId, NodeKeys};
+use hinterland_types::{BlockRef, Chain, Epoch, EpochProof, NodeId, NodeKeys, Timestamp};
 
-use crate::Message;
 use crate::context::{Context, PeerError};
+use crate::{Event, Message};
 
 /// What a node is in its epoch. Only a `Member` signs, and answers reads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -31,6 +32,55 @@ impl Membership {
             Some(_) => Self::Keyless,
             None if chain.find_removal_height(node).is_some() => Self::Removed,
             None => Self::Joining,
+        }
+    }
+}
+
+/// Ignores the end of an epoch that the operator has abandoned by restoring the whole network. Any other
+/// epoch proof that contradicts a final block shows a fork, and halts the node.
+#[derive(Default)]
+pub(crate) struct AbandonedBranch {
+    restored_at: Option<Timestamp>,
+    last_block: Option<BlockRef>,
+    /// The peers that have sent the proof of `last_block` in their current session.
+    peers: BTreeSet<NodeId>,
+}
+
+impl AbandonedBranch {
+    pub fn new(restored_at: Option<Timestamp>) -> Self {
+        Self { restored_at, ..Self::default() }
+    }
+
+    /// Returns whether `next` starts before the restore and contradicts `final_block`, and records it if so.
+    pub fn refuse_epoch(&mut self, next: &Chain, final_block: BlockRef) -> bool {
+        let last_block = next.start_block();
+        let is_abandoned = Some(next.get_slot_start(last_block.slot)) < self.restored_at
+            && last_block.slot < final_block.slot;
+        if is_abandoned && self.last_block.replace(last_block).is_none() {
+            tracing::warn!(epoch = %next.epoch(), "a node of an abandoned epoch is running");
+        }
+        is_abandoned
+    }
+
+    /// Returns whether `event` comes from a node of the recorded branch.
+    pub fn refuse_event(&mut self, event: &Event) -> bool {
+        let is_abandoned = |proof: &EpochProof| {
+            self.last_block.is_some()
+                && proof.finality_proof.certificate.get_finalized_block() == self.last_block
+        };
+        match event {
+            Event::EpochProofFetched(proof) => is_abandoned(proof),
+            Event::MessageReceived { sender, message } => {
+                if matches!(message, Message::EpochProof(proof) if is_abandoned(proof)) {
+                    self.peers.insert(*sender);
+                }
+                self.peers.contains(sender)
+            }
+            Event::PeerConnected(peer) => {
+                self.peers.remove(peer);
+                false
+            }
+            _ => false,
         }
     }
 }

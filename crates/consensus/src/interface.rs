@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hinterland_dissemination::{Statistics, VerificationReport, VerificationTask};
 use hinterland_types::{
     Batch, Block, Chain, Directory, EpochProof, Evidence, FinalityProof, FinalizedBlock, Height,
-    NodeId, NodeKeys, NodeStatus, Nonce, Regions, SafetyRecord, SubmissionError,
+    NodeId, NodeKeys, NodeStatus, Nonce, Regions, SafetyRecord, SubmissionError, Timestamp,
 };
 
 use crate::{
@@ -34,6 +34,8 @@ pub struct NodeSetup {
     pub snapshot_threshold: Option<u64>,
     /// See [`hinterland_dissemination::Setup::compresses_runs`].
     pub compresses_runs: bool,
+    /// When the operator last restored the whole network, and so abandoned the blocks after its backup.
+    pub restored_at: Option<Timestamp>,
 }
 
 #[derive(Debug, Clone)]
@@ -170,6 +172,9 @@ pub trait Protocol: Send {
     fn handle_event(&mut self, now: Time, event: Event) -> Output;
 
     fn get_status(&self, now: Time) -> NodeStatus;
+
+    /// Returns whether recovery has received the statuses of a quorum of the node's epoch.
+    fn has_statuses(&self) -> bool;
 
     fn get_data_statistics(&self) -> Statistics;
 }

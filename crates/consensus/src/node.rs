@@ -10,7 +10,7 @@ use hinterland_types::{
 
 use crate::components::Components;
 use crate::context::Context;
-use crate::epochs::{Membership, may_receive};
+use crate::epochs::{AbandonedBranch, Membership, may_receive};
 use crate::fallback::Fallback;
 use crate::leader::Leader;
 use crate::producer::Producer;
@@ -30,6 +30,7 @@ pub struct Node {
     membership: Membership,
     /// Set by [`Action::ReportFork`].
     is_halted: bool,
+    abandoned_branch: AbandonedBranch,
     recovery_nonce: Nonce,
     /// What the next validator starts from. A running validator has the current value.
     voting_state: VotingState,
@@ -72,6 +73,7 @@ impl Node {
             are_keys_withheld: false,
             membership: Membership::Joining,
             is_halted: false,
+            abandoned_branch: AbandonedBranch::new(setup.restored_at),
             regions,
             topology,
             chain,
@@ -189,6 +191,8 @@ impl Node {
         self.wake_at = context.output.wake_at;
         context.output.wake_at =
             Some(self.wake_at.map_or(data_deadline, |at| at.min(data_deadline)));
+        let final_block = self.components.replica.certificates().final_block();
+        context.next_chain.take_if(|next| self.abandoned_branch.refuse_epoch(next, final_block));
         if let (Some(_), Some(producer)) = (&context.next_chain, &mut self.components.producer) {
             producer.end_epoch(&context);
         }
@@ -202,10 +206,15 @@ impl Protocol for Node {
         self.data.get_statistics()
     }
 
+    fn has_statuses(&self) -> bool {
+        self.components.replica.has_statuses()
+    }
+
     fn handle_event(&mut self, now: Time, mut event: Event) -> Output {
         let mut output = Output::default();
         match &event {
             _ if self.is_halted => return output,
+            _ if self.abandoned_branch.refuse_event(&event) => event = Event::Tick,
             Event::PeerConnected(peer) => drop(self.connected_peers.insert(*peer)),
             Event::PeerDisconnected(peer) => drop(self.connected_peers.remove(peer)),
             Event::KeysLoaded(keys) => {

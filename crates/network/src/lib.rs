@@ -30,7 +30,6 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
-pub use crate::epoch_push::EPOCH_PUSH_INTERVAL;
 use crate::epoch_push::{PushReceiver, push_to_disconnected_peers};
 pub use crate::epoch_query::fetch_later_epochs;
 pub use crate::frame::Credit;
@@ -141,6 +140,7 @@ pub trait Handler: Send + Sync + 'static {
 pub struct Network {
     peers: Arc<Peers>,
     handler: Arc<dyn Handler>,
+    push_receiver: Arc<PushReceiver>,
     tasks: Mutex<JoinSet<()>>,
 }
 
@@ -173,19 +173,26 @@ impl Network {
         let endpoint = Arc::new(Endpoint::new(config));
         let peers =
             Peers { endpoint: watch::Sender::new(endpoint.clone()), handles: RwLock::default() };
-        let network = Self { peers: Arc::new(peers), handler, tasks: Mutex::default() };
+        let push_receiver = Arc::new(PushReceiver::new(handler.clone()));
+        let network =
+            Self { peers: Arc::new(peers), handler, push_receiver, tasks: Mutex::default() };
         network.spawn_peers(&endpoint);
         let key_server = KeyQueryServer::new(network.handler.clone());
-        let push_receiver = Arc::new(PushReceiver::new(network.handler.clone()));
         let accept = listener::accept_connections(
             listener,
             network.peers.clone(),
             key_server,
-            push_receiver,
+            network.push_receiver.clone(),
         );
         network.lock_tasks().spawn_on(push_to_disconnected_peers(network.peers.clone()), &runtime);
         network.lock_tasks().spawn_on(accept, &runtime);
         Ok(network)
+    }
+
+    /// Completes once the handler has the proofs of every member of a later epoch that reaches this node.
+    pub async fn wait_for_pushes(&self) {
+        let chain = self.peers.endpoint.borrow().config.chain.clone();
+        self.push_receiver.wait_for_pushes(&chain).await;
     }
 
     /// Switches to the peers of `peer_scope` in the epoch of `chain`. A session continues unless a key

@@ -122,6 +122,9 @@ impl Driver {
         }
         let status = self.protocol.get_status(now);
         let has_gap = self.dispatcher.metrics.missing_blocks.get() > 0;
+        if self.protocol.has_statuses() {
+            self.dispatcher.epochs.confirm_epoch();
+        }
         self.dispatcher.epochs.advance(status.finalized_height, has_gap);
         self.handle.health.set_lacks_keys(self.dispatcher.epochs.lacks_keys());
         self.handle.set_status(status);

@@ -3,49 +3,100 @@
 //! Validators that are at most f of their epoch can be a quorum of an earlier, smaller one. So the proofs
 //! also go to the *epoch floor*, a file that outlives the loss or restore of the data directory.
 
-use std::path::PathBuf;
+use std::path::{PathBuf, absolute};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use hinterland_consensus::Event;
-use hinterland_storage::{StorageError, store_epoch_file, store_epochs};
-use hinterland_types::{Chain, Height, NodeKeys};
+use hinterland_storage::{
+    FloorMarker, StorageError, has_epoch_file, store_epoch_file, store_epochs,
+};
+use hinterland_types::{Chain, Height, NodeKeys, Role, Timestamp};
 use nix::unistd::{AccessFlags, access};
 
-use crate::NodeError;
 use crate::inbox::Inbox;
 use crate::key_rotation::KeyFiles;
+use crate::{NodeConfig, NodeError};
 
 #[derive(Clone)]
 pub(crate) struct EpochFloor {
     path: PathBuf,
+    data_directory: PathBuf,
+    marker: FloorMarker,
     has_failed: Arc<AtomicBool>,
+    /// A validator that may have lost a later floor writes none until the others have confirmed its epoch.
+    awaits_recovery: Arc<AtomicBool>,
 }
 
 impl EpochFloor {
-    pub fn new(path: PathBuf) -> Self {
-        Self { path, has_failed: Arc::default() }
+    /// A validator that has lost its floor withholds its keys. Like one without a safety record it then
+    /// signs no status, so that a quorum of such validators cannot recover from each other.
+    pub fn open(
+        config: &NodeConfig,
+        has_safety_record: bool,
+        inbox: &Inbox,
+    ) -> Result<Self, StorageError> {
+        let (path, data_directory) = (config.get_epoch_floor_path(), config.data_directory.clone());
+        let stored = FloorMarker::load(&data_directory)?;
+        let configured_path = config.epoch_floor_file.as_ref().and_then(|path| absolute(path).ok());
+        let mut marker = FloorMarker {
+            configured_path: configured_path.map(|path| path.display().to_string()),
+            restored_at: stored.as_ref().and_then(|marker| marker.restored_at),
+        };
+        let is_empty = path.metadata().is_ok_and(|metadata| metadata.len() == 0);
+        if is_empty {
+            marker.restored_at = Some(Timestamp::now());
+            marker.store(&data_directory)?;
+        }
+        let is_missing =
+            config.node.role == Role::Validator && !is_empty && !has_epoch_file(&path)?;
+        let is_lost = is_missing && stored.as_ref() == Some(&marker);
+        if is_lost {
+            inbox.push_event(Event::KeysWithheld(true));
+            tracing::error!(
+                epoch_floor_file = %path.display(),
+                "epoch_floor_file is lost, so the node uses no keys until other validators confirm its \
+                 epoch; if the whole network has lost it, create it as an empty file and start again"
+            );
+        }
+        let awaits_recovery = Arc::new((is_lost || is_missing && !has_safety_record).into());
+        let has_failed = Arc::new(is_lost.into());
+        Ok(Self { path, data_directory, marker, has_failed, awaits_recovery })
     }
 
-    /// Returns whether the latest write has failed.
+    /// Returns whether the floor is lost, or the latest write has failed.
     pub fn has_failed(&self) -> bool {
         self.has_failed.load(Ordering::Relaxed)
     }
 
     /// Returns whether the node may create the file.
     pub fn is_writable(&self) -> bool {
-        access(&self.path.with_file_name("."), AccessFlags::W_OK).is_ok()
+        !self.has_failed() && access(&self.path.with_file_name("."), AccessFlags::W_OK).is_ok()
     }
 
-    /// Stores the epoch of `chain`. The node withholds its keys from a failure until a success.
+    pub fn get_restore_time(&self) -> Option<Timestamp> {
+        self.marker.restored_at
+    }
+
+    /// Allows writes, after a recovery from other validators. Returns whether they were suspended.
+    pub fn confirm_epoch(&self) -> bool {
+        self.awaits_recovery.swap(false, Ordering::Relaxed)
+    }
+
+    /// Stores the epoch of `chain`. After epoch 0, the node withholds its keys from a failure until a success.
     pub fn store_epoch(&self, chain: &Chain, inbox: &Inbox) {
-        if chain.start_proof().is_none() {
+        if self.awaits_recovery.load(Ordering::Relaxed) {
             return;
         }
-        let result = store_epoch_file(&self.path, chain);
-        if self.has_failed.swap(result.is_err(), Ordering::Relaxed) != result.is_err() {
-            inbox.push_event(Event::KeysWithheld(result.is_err()));
-            if let Err(error) = result {
+        let result = match store_epoch_file(&self.path, chain) {
+            Ok(()) => self.marker.store(&self.data_directory),
+            Err(_) if chain.start_proof().is_none() => FloorMarker::remove(&self.data_directory),
+            Err(error) => Err(error),
+        };
+        let error = result.err().filter(|_| chain.start_proof().is_some());
+        if self.has_failed.swap(error.is_some(), Ordering::Relaxed) != error.is_some() {
+            inbox.push_event(Event::KeysWithheld(error.is_some()));
+            if let Some(error) = error {
                 tracing::error!(%error, "the node uses no keys until it can write epoch_floor_file");
             }
         }

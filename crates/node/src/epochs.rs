@@ -9,7 +9,7 @@ use hinterland_api::NodeHandle;
 use hinterland_consensus::Event;
 use hinterland_network::{Network, PeerScope, fetch_later_epochs};
 use hinterland_types::{
-    Chain, EpochRegistry, Height, NodeId, NodeKeys, Parameters, Settings, Timestamp,
+    Chain, EpochRegistry, Height, NodeId, NodeKeys, Parameters, Role, Settings, Timestamp,
 };
 use rand::seq::SliceRandom;
 use tokio::sync::oneshot;
@@ -26,6 +26,8 @@ const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL_FACTOR: u32 = 2;
 /// For how many δ a block may be overdue before a member suspects that it has missed a change.
 const POLL_DELAY_FACTOR: u32 = 10;
+/// The number of addresses that a starting validator asks for later proofs.
+const START_QUERY_COUNT: usize = 16;
 
 pub(crate) struct EpochFollower {
     pub current: EpochWrite,
@@ -46,6 +48,24 @@ pub(crate) enum KeyLookup {
 }
 
 impl EpochFollower {
+    /// Waits for pushed proofs, and meanwhile asks some known addresses.
+    pub async fn wait_for_proofs(&self) {
+        let EpochWrite { chain, inbox, .. } = &self.current;
+        let mut queries = JoinSet::new();
+        for address in shuffle_addresses(chain).into_iter().take(START_QUERY_COUNT) {
+            queries.spawn(fetch_proofs(address, chain.clone(), inbox.clone()));
+        }
+        self.network.wait_for_pushes().await;
+    }
+
+    /// Requires a complete recovery, which the only validator of an epoch achieves without any other.
+    pub fn confirm_epoch(&self) {
+        let EpochWrite { chain, floor, .. } = &self.current;
+        if chain.count_nodes(Role::Validator) > 1 && floor.confirm_epoch() {
+            self.writes.push_write(Write::Epoch(self.current.clone()));
+        }
+    }
+
     pub fn enter_epoch(&mut self, chain: Arc<Chain>) {
         let is_member = chain.get_node(self.current.key_files.node).is_some();
         tracing::info!(epoch = %chain.epoch(), is_member, "entered an epoch");
@@ -171,13 +191,24 @@ pub(crate) async fn poll_epoch_proofs(
         if !is_overdue && chain.get_node(node).is_some() {
             continue;
         }
-        let (address, inbox) = (addresses.select_address(&chain), inbox.clone());
-        queries.spawn(async move {
-            let latest = fetch_later_epochs(&address, Chain::clone(&chain)).await;
-            let proofs = latest.list_epoch_proofs(latest.epoch());
-            inbox.push_epoch_proofs(&proofs[chain.epoch().0 as usize..]);
-        });
+        queries.spawn(fetch_proofs(addresses.select_address(&chain), chain, inbox.clone()));
     }
+}
+
+async fn fetch_proofs(address: String, chain: Arc<Chain>, inbox: Inbox) {
+    let latest = fetch_later_epochs(&address, Chain::clone(&chain)).await;
+    let proofs = latest.list_epoch_proofs(latest.epoch());
+    inbox.push_epoch_proofs(&proofs[chain.epoch().0 as usize..]);
+}
+
+fn shuffle_addresses(chain: &Chain) -> Vec<String> {
+    let mut addresses = BTreeSet::new();
+    for epoch in chain.iter_epochs() {
+        addresses.extend(epoch.nodes().iter().map(|(_, node)| node.address.clone()));
+    }
+    let mut addresses = Vec::from_iter(addresses);
+    addresses.shuffle(&mut rand::rng());
+    addresses
 }
 
 /// Cycles in random order through the addresses of the genesis file and of every known epoch. Those of
@@ -190,12 +221,7 @@ pub(crate) struct AddressRotation {
 impl AddressRotation {
     pub fn select_address(&mut self, chain: &Chain) -> String {
         if self.remaining_addresses.is_empty() {
-            let mut addresses = BTreeSet::new();
-            for epoch in chain.iter_epochs() {
-                addresses.extend(epoch.nodes().iter().map(|(_, node)| node.address.clone()));
-            }
-            self.remaining_addresses.extend(addresses);
-            self.remaining_addresses.shuffle(&mut rand::rng());
+            self.remaining_addresses = shuffle_addresses(chain);
         }
         self.remaining_addresses.pop().expect("every epoch has a node")
     }

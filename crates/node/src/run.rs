@@ -11,7 +11,7 @@ use hinterland_api::{Api, ApiConfig, Limits, TlsFiles};
 use hinterland_consensus::{
     Fault, FaultError, NodeSetup, PROTOCOL_VERSION, Protocol, Time, create_node,
 };
-use hinterland_network::{EPOCH_PUSH_INTERVAL, Network, NetworkConfig, PeerScope};
+use hinterland_network::{Network, NetworkConfig, PeerScope};
 use hinterland_storage::{Scrubber, load_epochs};
 use hinterland_types::{Chain, EpochRegistry, NodeKeys, Nonce, Role};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -136,7 +136,7 @@ impl<'a> Startup<'a> {
         let (inbox, inputs) = Inbox::new();
         let (monitor, peer_events) = tokio::sync::mpsc::unbounded_channel();
         let references = ReceivedReferences::default();
-        let floor = EpochFloor::new(self.config.get_epoch_floor_path());
+        let floor = EpochFloor::open(self.config, contents.safety_record.is_some(), &inbox)?;
         floor.store_epoch(&self.chain, &inbox);
         let handler = PeerHandler {
             inbox: inbox.clone(),
@@ -269,9 +269,9 @@ impl<'a> Startup<'a> {
         let snapshots = DiskSnapshotStore { state, writer: None };
         spawn_thread(scope, "executor", move || execution.run_jobs(job_receiver, snapshots, stop))?;
 
-        // A validator that has lost its epoch floor too learns of its epoch before it has any peer.
+        // A validator that has an outdated epoch floor too learns of its epoch before it has any peer.
         if config.node.role == Role::Validator {
-            tokio::time::sleep(2 * EPOCH_PUSH_INTERVAL).await;
+            epochs.wait_for_proofs().await;
         }
         let setup = NodeSetup {
             chain: chain.clone(),
@@ -279,6 +279,7 @@ impl<'a> Startup<'a> {
             regions: Arc::new(config.regions.clone()),
             keys,
             compresses_runs: true,
+            restored_at: epochs.current.floor.get_restore_time(),
             recovery_nonce: Nonce(rand::random()),
             finalized,
             directory,

@@ -47,6 +47,7 @@ impl Cluster {
             regions: self.regions.clone(),
             keys,
             compresses_runs: self.config.compresses_runs,
+            restored_at: None,
             recovery_nonce: Nonce(self.random.random()),
             finalized,
             directory: executor.get_view().directory().clone(),

@@ -4,14 +4,16 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use hinterland_types::{Chain, Epoch, EpochProof, Height};
+use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_types::{Chain, Epoch, EpochProof, Height, Timestamp};
 
 use crate::StoreReader;
 use crate::envelope::{encode_envelope, read_envelope};
 use crate::error::{IoContext, Result, StorageError, ignore_corruption};
-use crate::files::{replace_file, sync_parent};
+use crate::files::{ignore_data_loss, replace_file, sync_parent};
 
 const FILE_NAME: &str = "epochs";
+const MARKER_FILE_NAME: &str = "floor-marker";
 
 /// Verifies the proofs in `data_directory`, and returns `chain` in the latest epoch. A damaged file
 /// counts as a missing one, because the log or the other nodes have the same proofs.
@@ -25,6 +27,35 @@ pub fn load_epoch_file(path: &Path, chain: &Chain) -> Result<Chain> {
     chain.with_epochs(&proofs).map_err(|error| StorageError::damaged(path, error))
 }
 
+/// Returns whether `path` is an intact file of epoch proofs.
+pub fn has_epoch_file(path: &Path) -> Result<bool> {
+    Ok(read_envelope::<Vec<Arc<EpochProof>>>(path)?.is_some())
+}
+
+/// Records in the data directory that the node has an epoch floor, so that its loss shows.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FloorMarker {
+    /// The value of `epoch_floor_file`. Another value names a new floor, not a lost one.
+    pub configured_path: Option<String>,
+    /// When the node last found its floor empty, which declares a restore of the whole network.
+    pub restored_at: Option<Timestamp>,
+}
+
+impl FloorMarker {
+    pub fn load(data_directory: &Path) -> Result<Option<Self>> {
+        read_envelope(&data_directory.join(MARKER_FILE_NAME))
+    }
+
+    pub fn store(&self, data_directory: &Path) -> Result<()> {
+        store_envelope(&data_directory.join(MARKER_FILE_NAME), self)
+    }
+
+    pub fn remove(data_directory: &Path) -> Result<()> {
+        let path = data_directory.join(MARKER_FILE_NAME);
+        ignore_data_loss(fs::remove_file(&path)).map(drop).context("remove", &path)
+    }
+}
+
 /// Durably stores the proofs that lead to the epoch of `chain`.
 pub fn store_epochs(data_directory: &Path, chain: &Chain) -> Result<()> {
     store_epoch_file(&data_directory.join(FILE_NAME), chain)
@@ -32,7 +63,11 @@ pub fn store_epochs(data_directory: &Path, chain: &Chain) -> Result<()> {
 
 /// Like [`store_epochs`], for the file at `path`. Other nodes may use the same directory.
 pub fn store_epoch_file(path: &Path, chain: &Chain) -> Result<()> {
-    let content = encode_envelope(&chain.list_epoch_proofs(chain.epoch()));
+    store_envelope(path, &chain.list_epoch_proofs(chain.epoch()))
+}
+
+fn store_envelope(path: &Path, value: &impl BorshSerialize) -> Result<()> {
+    let content = encode_envelope(value);
     // A restart must not depend on free space.
     if fs::read(path).is_ok_and(|stored| stored == content) {
         return sync_parent(path).context("sync", path);

@@ -40,6 +40,16 @@ pub struct BlockRef {
     pub id: BlockId,
 }
 
+impl BlockRef {
+    /// Returns whether `block` can be neither `self` nor an ancestor of it. Each height has a later
+    /// slot than the one below.
+    pub fn excludes_block(self, block: Self) -> bool {
+        let height_distance = self.height.0.saturating_sub(block.height.0);
+        let slot_distance = self.slot.0.saturating_sub(block.slot.0);
+        self != block && !(1..=slot_distance).contains(&height_distance)
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Block, BlockHeader, BlockId, BlockResults, CertificateError, Chain, Epoch, Hash, Height,
-    NodeChangeError, QuorumCertificate, View,
+    Block, BlockHeader, BlockId, BlockRef, BlockResults, CertificateError, Chain, Epoch, Hash,
+    Height, NodeChangeError, QuorumCertificate, View,
 };
 
 /// Why a proof, a receipt or an answer from a node does not verify.
@@ -88,13 +88,14 @@ impl FinalityProof {
     }
 
     /// The validators of an epoch that has ended are no longer assumed to be honest, so their
-    /// certificate proves nothing above the last block of that epoch.
+    /// certificate proves no block that the last block of that epoch excludes.
     fn check_epoch_end(&self, chain: &Chain) -> Result<(), ProofError> {
         let epoch = self.get_epoch();
         let finalized = &self.headers[0];
         let Some(next) = chain.find_epoch(epoch.next()) else { return Ok(()) };
         let last_block = next.start_block();
-        if finalized.height >= last_block.height && finalized.compute_id() != last_block.id {
+        let (height, slot) = (finalized.height, finalized.slot);
+        if last_block.excludes_block(BlockRef { height, slot, id: finalized.compute_id() }) {
             return Err(ProofError::AfterEpochEnd { epoch, last_height: last_block.height });
         }
         Ok(())

@@ -135,9 +135,12 @@ class Chain:
         height = block.header["height"]
         if epoch >= len(self._epoch_ends) or block.id == (end := self._epoch_ends[epoch]).id:
             return
-        if height >= end.header["height"] or block.header.get("node_change"):
+        # Each height has a later slot than the one below.
+        slot = block.header["slot"]
+        if not 0 < end.header["height"] - height <= end.header["slot"] - slot or block.header.get("node_change"):
             raise VerificationError(
-                f"block {block.id} has height {height}, but epoch {epoch} ended at {end.header['height']} with {end.id}"
+                f"block {block.id} of slot {slot} has height {height}, "
+                f"but epoch {epoch} ended at {end.header['height']} with {end.id} of slot {end.header['slot']}"
             )
 
     def _verify_finality_text(self, proof_text: str) -> FinalBlock:

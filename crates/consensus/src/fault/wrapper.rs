@@ -217,6 +217,10 @@ impl Protocol for FaultyNode {
         self.honest.get_status(now)
     }
 
+    fn has_statuses(&self) -> bool {
+        self.honest.has_statuses()
+    }
+
     fn get_data_statistics(&self) -> Statistics {
         self.honest.get_data_statistics()
     }

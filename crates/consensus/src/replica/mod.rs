@@ -152,7 +152,7 @@ impl Replica {
     pub fn find_fork_height(&self, last_block: Option<BlockRef>) -> Option<Height> {
         let (finalized, final_block) = (self.tree.finalized(), self.certificates.final_block());
         let excludes = |tip: BlockRef, block: BlockRef| tip.height <= block.height && tip != block;
-        let is_after_end = |block| last_block.is_some_and(|last| excludes(last, block));
+        let is_after_end = |block| last_block.is_some_and(|last| last.excludes_block(block));
         if self.has_conflicting_child
             || self.certificates.is_superseded()
             || (finalized.height == final_block.height && finalized != final_block)

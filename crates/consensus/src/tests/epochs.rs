@@ -39,6 +39,44 @@ fn node_halts_if_its_epoch_ended_before_or_beside_its_final_block() {
     }
 }
 
+/// Returns a proof that epoch 0 ended on another branch, at `height` and `slot`.
+fn end_epoch_on_other_branch(height: u64, slot: u64) -> Arc<EpochProof> {
+    let change = NodeChange { epoch: Epoch(0), removals: vec![LEADER], updates: vec![] };
+    let header = BlockHeader {
+        height: Height(height),
+        slot: Slot(slot),
+        node_change: Some(change.compute_digest()),
+        ..build_chain(1, 0)[0].block.header().clone()
+    };
+    let finality_proof = FIXTURE.prove_finality(&FIXTURE.sign_block(header, vec![]));
+    Arc::new(EpochProof { change, finality_proof })
+}
+
+#[test]
+fn node_halts_if_its_epoch_ended_at_a_greater_height_in_an_earlier_slot() {
+    for restore_slot in [None, Some(Slot(4))] {
+        let message = Message::EpochProof(end_epoch_on_other_branch(5, 5));
+        assert_halts(start_restored(restore_slot), PRODUCER, message, (Epoch(1), Height(2)));
+    }
+}
+
+#[test]
+fn node_ignores_the_end_of_an_epoch_that_a_restore_has_abandoned() {
+    let mut node = start_restored(Some(Slot(6)));
+    let (expected, proof) = (node.get_status(), end_epoch_on_other_branch(5, 5));
+    node.deliver_message(PRODUCER, Message::EpochProof(proof.clone()));
+    node.list_actions(Event::EpochProofFetched(proof));
+    assert_eq!(node.get_status(), expected);
+}
+
+/// Returns a node that knows a final block of height 2 and slot 10.
+fn start_restored(restore_slot: Option<Slot>) -> TestNode {
+    let restored_at = restore_slot.map(|slot| FIXTURE.chain.get_slot_start(slot));
+    let mut node = TestNode::start(VALIDATOR, |setup| setup.restored_at = restored_at);
+    node.deliver_message(LEADER, finalize_other_block(3, 2, 10));
+    node
+}
+
 /// Returns a certificate of `round` that finalizes a block of another branch.
 fn finalize_other_block(round: u64, height: u64, slot: u64) -> Message {
     let block = BlockRef { height: Height(height), slot: Slot(slot), id: BlockId::ZERO };
@@ -104,11 +142,7 @@ fn former_node_obtains_no_later_block_or_snapshot() {
 #[test]
 #[should_panic(expected = "a block of another branch verifies")]
 fn block_of_another_branch_does_not_verify_below_the_end_of_its_epoch() {
-    let change = NodeChange { epoch: Epoch(0), removals: vec![LEADER], updates: vec![] };
-    let header = build_chain(3, 0)[2].block.header().clone();
-    let header = BlockHeader { node_change: Some(change.compute_digest()), ..header };
-    let finality_proof = FIXTURE.prove_finality(&FIXTURE.sign_block(header, vec![]));
-    let chain = FIXTURE.chain.with_epoch(&Arc::new(EpochProof { change, finality_proof })).unwrap();
+    let chain = FIXTURE.chain.with_epoch(&end_epoch_on_other_branch(3, 10)).unwrap();
     assert!(
         build_chain(1, 1)[0].proof.verify(&chain).is_err(),
         "a block of another branch verifies"

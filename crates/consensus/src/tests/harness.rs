@@ -113,6 +113,7 @@ pub fn create_setup(fixture: &Fixture, node: NodeId) -> NodeSetup {
         regions: Arc::default(),
         keys: fixture.node_keys[&node].clone(),
         compresses_runs: false,
+        restored_at: None,
         recovery_nonce: NONCE,
         finalized: None,
         directory: chain.genesis_directory().clone(),

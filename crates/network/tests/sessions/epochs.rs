@@ -24,6 +24,28 @@ fn both_diallers_and_acceptors_push_all_missing_proofs() {
 }
 
 #[test]
+fn member_pushes_before_it_has_any_peer() {
+    let network = TestNetwork::new();
+    let chain = change_nodes_twice(&network).chain;
+    let receiver =
+        network.start_modified_node(DIALLER, |config| config.peer_scope = PeerScope::Empty);
+    let _sender = network.start_modified_node(OTHER_DIALLER, |config| {
+        (config.chain, config.peer_scope) = (chain.clone(), PeerScope::Empty);
+    });
+    receiver.expect_event(Event::EpochProofs(chain.list_epoch_proofs(Epoch(2))));
+}
+
+#[test]
+fn member_pushes_to_former_validators_that_could_resume_their_epoch() {
+    let network = TestNetwork::new();
+    let chain = network.fixture.change_nodes(vec![DIALLER, OTHER_DIALLER], vec![]).chain;
+    let receiver =
+        network.start_modified_node(DIALLER, |config| config.peer_scope = PeerScope::Empty);
+    let _sender = network.start_modified_node(ACCEPTOR, |config| config.chain = chain.clone());
+    receiver.expect_event(Event::EpochProofs(chain.list_epoch_proofs(Epoch(1))));
+}
+
+#[test]
 fn push_without_the_key_of_a_member_is_ignored() {
     let network = TestNetwork::new();
     let receiver =

@@ -84,12 +84,32 @@ fn validator_has_no_peer_until_proofs_have_had_time_to_arrive() {
     let network = TestNetwork::new();
     let producer = ScriptedNode::start(&network, network.create_config(PRODUCER));
     let started_at = Instant::now();
-    let validator =
-        network.start_node(network.create_config(VALIDATOR), hinterland_consensus::create_node);
+    let mut config = network.create_config(VALIDATOR);
+    config.min_network_delay_ms = Some(200);
+    let validator = network.start_node(config, hinterland_consensus::create_node);
     expect_event!(producer, Event::PeerConnected(VALIDATOR) => ());
-    assert!(started_at.elapsed() >= Duration::from_millis(500));
+    assert!(started_at.elapsed() >= Duration::from_millis(250 + 5 * 200));
     validator.stop_node();
     producer.running.stop_node();
+}
+
+/// A removed node pushes nothing.
+#[test]
+fn starting_validator_fetches_later_proofs_before_it_has_any_peer() {
+    let network = TestNetwork::new();
+    let config = network.create_config(NodeId::new(Role::Producer, 1));
+    fs::create_dir_all(&config.data_directory).unwrap();
+    let chain = network.fixture.change_nodes(vec![config.node], vec![]).chain;
+    store_epochs(&config.data_directory, &chain).unwrap();
+    let nodes = [config, network.create_config(PRODUCER), network.create_config(VALIDATOR)]
+        .map(|config| ScriptedNode::start(&network, config));
+    let is_proof_first = nodes[2].wait_for_event(|event| match event {
+        Event::EpochProofFetched(_) => Some(true),
+        Event::PeerConnected(_) => Some(false),
+        _ => None,
+    });
+    assert!(is_proof_first);
+    nodes.into_iter().for_each(|node| node.running.stop_node());
 }
 
 #[test]

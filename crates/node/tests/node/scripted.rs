@@ -18,6 +18,10 @@ struct ScriptedProtocol {
 }
 
 impl Protocol for ScriptedProtocol {
+    fn has_statuses(&self) -> bool {
+        true
+    }
+
     fn get_data_statistics(&self) -> hinterland_dissemination::Statistics {
         Default::default()
     }

@@ -11,14 +11,16 @@ use crate::receipts::create_block;
 fn ended_epoch_finalizes_no_conflicting_or_later_block() {
     let fixture = Fixture::default();
     let (template, _) = create_block(&fixture);
-    let prove_block = |height, node_change| {
-        let header = BlockHeader { height: Height(height), node_change, ..*template.header() };
+    let prove_block = |(height, slot), node_change| {
+        let (height, slot) = (Height(height), Slot(slot));
+        let header = BlockHeader { height, slot, node_change, ..*template.header() };
         fixture.prove_finality(&fixture.sign_block(header, template.batches().to_vec()))
     };
     let removals = vec!["producer-1".parse().unwrap()];
     let change = NodeChange { epoch: Epoch(0), removals, updates: Vec::new() };
-    let last = prove_block(2, Some(change.compute_digest()));
-    let [earlier, conflicting, later] = [1, 2, 3].map(|height| prove_block(height, None));
+    let last = prove_block((3, 10), Some(change.compute_digest()));
+    let [earlier, conflicting, later, of_later_slot, without_slot_for_child] =
+        [(1, 8), (3, 10), (4, 11), (1, 20), (1, 9)].map(|block| prove_block(block, None));
     let epoch_proof = EpochProof { change, finality_proof: last.clone() };
     let registry = EpochRegistry::new(fixture.chain.clone());
     registry.clone().add_epoch(&Arc::new(epoch_proof)).unwrap();
@@ -30,8 +32,8 @@ fn ended_epoch_finalizes_no_conflicting_or_later_block() {
     for proof in [earlier, last] {
         assert_eq!(proof.verify(&chain), Ok(proof.header()));
     }
-    for proof in [conflicting, later] {
-        let expected = ProofError::AfterEpochEnd { epoch: Epoch(0), last_height: Height(2) };
+    for proof in [conflicting, later, of_later_slot, without_slot_for_child] {
+        let expected = ProofError::AfterEpochEnd { epoch: Epoch(0), last_height: Height(3) };
         assert_eq!(proof.verify(&chain), Err(expected));
         assert_eq!(proof.verify(&fixture.chain), Ok(proof.header()));
     }

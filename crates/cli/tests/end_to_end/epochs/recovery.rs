@@ -104,24 +104,68 @@ fn nodes_without_data_and_floor_learn_their_epoch_from_nodes_that_they_do_not_kn
     assert_eq!(workspace.submit_as_agent("second", &[("a", "70")], 1).list_results(), ["conflict"]);
 }
 
-/// An open defect. The nodes have the same inputs as after the restore of a whole network.
-#[test]
-#[should_panic(expected = "the trade settled twice")]
-fn restored_quorum_of_an_earlier_epoch_without_floors_or_current_peers_does_not_fork() {
+/// Returns a stopped network that has grown and settled trade `a`, and whose first nodes have their data of
+/// epoch 0 and no floors. `keys-backup` has the floors of epoch 0.
+fn restore_quorum_of_first_epoch() -> Workspace {
     let workspace = start_minimal_devnet();
     back_up_network(&workspace);
+    copy_directory(&workspace, "net/keys", "keys-backup");
     change_nodes(&workspace, "--add validator-1 validator-2 validator-3");
     workspace.submit_as_agent("first", &[("a", "50")], 0);
     workspace.run_command("devnet down --dir net", 0);
     delete_data_and_floors(&workspace, &list_roles(0));
     restore_backups(&workspace, &list_roles(0));
-    start_nodes(&workspace, &list_roles(0));
+    workspace
+}
+
+fn assert_trade_does_not_settle_again(workspace: &Workspace, options: &str) {
     workspace.write_trades("second.csv", &[("a", "70")]);
-    let submit = "submit --dir net --as exchange --receipts second second.csv";
+    let submit = &format!("submit --dir net --as exchange {options} --receipts second second.csv");
     assert!(
         !workspace.create_command(submit).output().unwrap().status.success(),
         "the trade settled twice"
     );
+}
+
+#[test]
+fn restored_quorum_of_an_earlier_epoch_without_floors_or_current_peers_does_not_fork() {
+    let workspace = restore_quorum_of_first_epoch();
+    start_nodes(&workspace, &list_roles(0));
+    workspace.wait_for_problem("validator-0", ProblemKind::MissingKeys, &["validator-0"]);
+    kill_nodes(&workspace, "validator-0");
+    start_nodes(&workspace, "validator-0");
+    assert_trade_does_not_settle_again(&workspace, "--timeout-s 5");
+    start_nodes(&workspace, "validator-1 validator-2 validator-3");
+    wait_until_healthy(&workspace);
+    assert_eq!(workspace.submit_as_agent("third", &[("a", "70")], 1).list_results(), ["conflict"]);
+}
+
+/// No fix is possible. The nodes have the same files and inputs as at a restart before the change.
+#[test]
+#[should_panic(expected = "the trade settled twice")]
+fn isolated_quorum_of_an_earlier_epoch_with_rolled_back_floors_does_not_fork() {
+    let workspace = restore_quorum_of_first_epoch();
+    copy_directory(&workspace, "keys-backup", "net/keys");
+    start_nodes(&workspace, &list_roles(0));
+    assert_trade_does_not_settle_again(&workspace, "--timeout-s 60");
+}
+
+#[test]
+fn network_that_was_restored_with_empty_floors_ignores_a_node_of_an_abandoned_epoch() {
+    let workspace = restore_quorum_of_first_epoch();
+    for name in list_roles(0).split(' ') {
+        fs::write(load_config(&workspace, name).get_epoch_floor_path(), "").unwrap();
+    }
+    start_nodes(&workspace, &list_roles(0));
+    workspace.submit_as_agent("second", &[("b", "50")], 0);
+    workspace.wait_for_blocks(1);
+    kill_nodes(&workspace, "validator-0");
+    start_nodes(&workspace, "validator-0 validator-1");
+    wait_for_value("the proof to arrive", || {
+        let log = fs::read_to_string(workspace.get_node("validator-0").log_file).unwrap();
+        log.contains("a node of an abandoned epoch is running").then_some(())
+    });
+    workspace.submit_as_agent("third", &[("c", "50")], 0);
 }
 
 #[test]
