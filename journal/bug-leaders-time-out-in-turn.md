@@ -17,8 +17,21 @@ Validators end its term at once, and a leader asks an early backup for it. This 
 | | 25 | 82 s | 10.1 s |
 | | 50 | 90 s | 25 s |
 
-On real processes, `worst-case-paused` with 10 validators at 300 trades/s on loopback missed no slot in one run. [Slots are still missed](bug-remaining-time-bounds.md) at long delays.
+On real processes, `worst-case-paused` with 10 validators at 300 trades/s on loopback missed no slot in one run.
 
 **Cost.** A live leader whose answer to one change of term takes over 250 ms can lose its next turn.
 
 **Tests.** `nine_paused_leaders_cost_no_slot` and `only_slow_standby_fills_every_slot_among_six_mute_ones` fail without the fix.
+
+## Each of their terms still took a round trip
+
+At a delay of 50 ms, nine paused leaders still cost a slot. The slow standby lost its term to its late certificates or a stall, and then stalled again while the others' terms passed.
+
+**Fix.** A validator whose next leader is unresponsive also times out for the first responsive one, so one certificate skips them all. It does not replace a leader for late
+certificates while no other is responsive. At 50 ms, nine paused leaders then cost no slot at ten offsets, and trades under the slow standby waited 10.0 s instead of 25 s. They wait 9.1 s at 2 ms too,
+where no slot is missed, because a client may try each mute producer first. That standby [still misses slots](bug-remaining-time-bounds.md).
+
+**Cost.** Faulty nodes can keep a certificate that skips the honest standby from a time when that was down or cut off, and reveal it later. By reasoning, that gives them one more rotation
+in which to omit its trades. Blocks stay final. Repeating such timeouts until they take effect would not prevent it, because one honest signature lets f faulty validators make the others join.
+
+**Tests.** `nine_paused_leaders_cost_no_slot_at_the_greatest_delay` and `only_slow_standby_keeps_its_term_although_its_certificates_are_late` each fail without their rule.

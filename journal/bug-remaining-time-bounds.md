@@ -13,12 +13,12 @@ None of these cases affects safety. Unless an attempt is named, the entry is an 
 - **A large `network_delay_ms`.** It declares that an honest leader may be silent for that long. Shorter timeouts would replace every leader on the network for which the value is meant.
 - **Clocks that are set back.** Timestamps decide gate closures, so they must rise and must not be in the future. Empty blocks ahead of the clocks would meet the 5 s, and make trades wait even longer.
 - **Seven producers of 450 ms.** Each block needs its parent, so a block takes 450 ms, one delay, a build and a replay. Beyond 500 ms the chain must skip slots or fall ever further behind.
+- **One slow standby at long delays.** Each block needs its parent's certificate, which takes that standby 450 ms and a round trip. Beyond 500 ms it must skip slots too. Its first block takes 450 ms and two such
+  certificates, which exceeds the stall timeout. [It now keeps its term](bug-leaders-time-out-in-turn.md#each-of-their-terms-still-took-a-round-trip) afterwards, and at 50 ms skips 3 of every 29 slots.
 
 ## A fix needs another agreement protocol
 
 - **More than seven producers.** Agreement that tolerates all but one of P standbys takes P steps.
-- **A bare quorum with packet loss.** Each of four certificates needs all 67 votes, and usually waits 300 ms for a retransmission. That of round 1 is then too late, and the attempt runs to its close.
-  [One cause was removed](bug-retransmission-costs-slot-or-attempt.md). Committing a late certificate is the variant `confirm-late-qc` of `scripts/check_liveness_variants.py`, which an attack defeats.
 - **A slow collector under attack, after a partition.** Two certificates of 450 ms each come on top of the sum. [A longer attempt](bug-attempt-expires-during-replay.md) brought the gap under 5 s only on a timely network.
 - **False `Resume` messages.** An honest standby needs a skip for each validator that returns. A lower limit would shorten this attack, which needs a network outside the fault model, and let a faulty validator
   break the 5 s inside it.
@@ -26,7 +26,5 @@ None of these cases affects safety. Unless an attempt is named, the entry is an 
 
 ## Could be improved
 
-- **Nine paused leaders at long delays.** [All are detected at once](bug-leaders-time-out-in-turn.md), but each of their terms still takes a round trip. Skipping several standbys with one certificate would let an attacker skip the honest one.
-- **One slow standby at long delays.** Its first block takes 450 ms and two certificates of 450 ms, which with the delays exceeds the stall timeout. The sum behind P5 has room for a longer timeout only on a timely network.
 - **A backlog with six Byzantine producers.** The random seed that showed it belongs to an old commit. In a scripted version, 47 of 48 seeds settled 16,000 trades within 30 s, and the other had 900 left.
   The printed runs had no stall, and ended with one batch per block. The probable cause is that a client tries the faulty producers one after another.

@@ -9,6 +9,10 @@ computation a backup of 450 ms would then miss the slot of a paused primary. It 
 **Attempt 0 failed with a bare quorum.** A validator that got the timeout certificate late still accepted the certificate of round 1, which all others had refused as too late.
 It locked that certificate, so its vote in round 3 differed, and the quorum needed it. A validator now accepts an attempt's own certificate only with a standby's endorsement. That only
 removes items which it could accept, and no safety rule changes. With 33 of 100 validators down, nine mute leaders and 1% loss, the longest gap exceeded 6 s in 20 of 24 runs before and in 1 after.
-It still exceeded 5 s in 6 of them, and in 8 of 24 in a later set, so that [stays open](bug-remaining-time-bounds.md).
+It still exceeded 5 s in 6 of them, and in 8 of 24 in a later set.
 
-**Tests.** `producer_keeps_its_slot_although_a_heartbeat_is_retransmitted` and `first_attempt_succeeds_although_a_needed_validator_starts_it_late` fail without the fixes.
+**Round 1 almost never succeeded with a bare quorum.** Each certificate needs a message to and from all 67 validators, one of which is usually lost. Nodes now send the timeouts, votes, certificates and
+items of an attempt on the bulk connection too. On 16 seeds the longest gap is then 1.8 to 3.0 s. It doubles those small messages during a stall, and no rule changes: a second copy was always harmless.
+
+**Tests.** `producer_keeps_its_slot_although_a_heartbeat_is_retransmitted`, `first_attempt_succeeds_although_a_needed_validator_starts_it_late` and
+`gap_stays_under_5_s_with_33_validators_down…` fail without the fixes.

@@ -198,7 +198,7 @@ VARIANTS = [
         "replica/execution.rs",
         "context.data.record_replay(block, duration",
         "OLD * u32::from(!WEAK)",
-        "replay_lag::f_slow_validators_cost_no_latency_and_take_over_when_a_fast_one_dies",
+        "replay_lag::blocks_shrink_to_what_a_slow_quorum_replays_in_400_ms",
     ),
     Variant(
         "no-overload-exemption",
@@ -213,6 +213,34 @@ VARIANTS = [
         "block.header().confirmation_count <= context.chain.parameters().base_block_size",
         "(WEAK || OLD)",
         "validator::pacemaker::tests::only_the_slow_replay_of_a_small_block_excuses_a_leader_from_a_complaint",
+    ),
+    Variant(
+        "no-repair-time",
+        "leader/proposer.rs",
+        "u32::from(has_honest_vote",
+        "OLD && !WEAK",
+        "regressions::backup_fills_an_overdue_slot_although_a_needed_validator_repairs_a_chunk",
+    ),
+    Variant(
+        "no-skip",
+        "validator/pacemaker.rs",
+        ".chain(skip",
+        "OLD.filter(|_| !WEAK)",
+        "time_bounds::nine_paused_leaders_cost_no_slot_at_the_greatest_delay",
+    ),
+    Variant(
+        "replace-only-leader",
+        "validator/leader_monitor.rs",
+        "!context.iter_leaders()",
+        "!WEAK && OLD",
+        "time_bounds::only_slow_standby_keeps_its_term_although_its_certificates_are_late",
+    ),
+    Variant(
+        "no-bulk-copy",
+        "message.rs",
+        "pub fn has_bulk_copy(&self) -> bool {",
+        "OLD if WEAK { return false; }",
+        "time_bounds::gap_stays_under_5_s_with_33_validators_down_nine_mute_leaders_and_retransmissions",
     ),
 ]
 

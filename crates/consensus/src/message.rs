@@ -145,6 +145,21 @@ impl Message {
         }
     }
 
+    /// Returns whether the driver sends a second copy on the bulk connection. A bare quorum needs each
+    /// message of an attempt from or at every validator, and one retransmission outlasts a step.
+    pub fn has_bulk_copy(&self) -> bool {
+        match self {
+            Self::Item(_) => true,
+            Self::Vote(vote) => vote.data.view.term.is_attempt(),
+            Self::Timeout(timeout) => timeout.term.is_attempt(),
+            Self::Progress(progress) => {
+                let started_term = progress.timeout_certificate.as_ref().map(|tc| tc.data.term);
+                started_term.unwrap_or(progress.high_qc.view().term).is_attempt()
+            }
+            _ => false,
+        }
+    }
+
     /// Returns the header of the regular block that the message delivers, in any form.
     pub fn find_block_header(&self) -> Option<&BlockHeader> {
         match self {

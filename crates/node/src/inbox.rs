@@ -143,7 +143,7 @@ impl Handler for PeerHandler {
 /// Verifies no signature, so a frame costs time only in proportion to its length.
 fn decode_message(lane: Lane, frame: &[u8]) -> Result<Message, FrameError> {
     let message = borsh::from_slice(frame)?;
-    if get_route(&message).0 != lane {
+    if get_route(&message).0 != lane && !(lane == Lane::Bulk && message.has_bulk_copy()) {
         return Err(FrameError::WrongLane { lane });
     }
     Ok(message)

@@ -47,7 +47,11 @@ pub(crate) struct MessageSender {
 impl MessageSender {
     /// Encodes `message` once, and shares the bytes among the queues of `recipients`.
     pub fn send_message(&self, recipients: &[NodeId], message: &Message) {
-        self.send_frame(recipients, get_route(message), encode(message).into());
+        let frame = Bytes::from(encode(message));
+        self.send_frame(recipients, get_route(message), frame.clone());
+        if message.has_bulk_copy() {
+            self.send_frame(recipients, (Lane::Bulk, 0), frame);
+        }
     }
 
     pub fn send_frame(&self, recipients: &[NodeId], (lane, flow): (Lane, u16), frame: Bytes) {

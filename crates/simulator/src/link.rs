@@ -117,13 +117,14 @@ pub struct Route {
 
 const CONTROL_LANE: usize = 0;
 const STREAM_LANE: usize = 1;
+pub(crate) const BULK_LANE: usize = 2;
 
 /// Returns the lane of `message`, and its flow there.
 pub(crate) fn get_lane_and_flow(message: &Message) -> (usize, u16) {
     match message.get_class() {
         TrafficClass::Control => (CONTROL_LANE, 0),
         TrafficClass::Stream(producer) => (STREAM_LANE, producer.0),
-        TrafficClass::Bulk => (2, 0),
+        TrafficClass::Bulk => (BULK_LANE, 0),
     }
 }
 

@@ -8,7 +8,7 @@ use rand::RngExt;
 
 use crate::cluster::{Cluster, Scheduled};
 use crate::host::Input;
-use crate::link::{Route, get_lane_and_flow};
+use crate::link::{BULK_LANE, Route, get_lane_and_flow};
 use crate::{HostId, LinkQuality, Violation};
 
 const MAX_RECONNECT_BACKOFF: Duration = Duration::from_millis(250);
@@ -236,13 +236,15 @@ impl Cluster {
         let link = self.network.link;
         let endpoint = self.network.get_endpoint(sender, recipient);
         let generation = endpoint.generation;
-        let lane_index = get_lane_and_flow(message).0;
-        let route = Route { sender, recipient, generation, lane_index };
-        if !self.network.is_open(route) || self.sample_event(link.loss_probability) {
-            return;
-        }
-        for _ in 0..1 + u32::from(self.sample_event(link.duplication_probability)) {
-            self.queue_message(route, message.clone());
+        let copy_lane = message.has_bulk_copy().then_some(BULK_LANE);
+        for lane_index in [get_lane_and_flow(message).0].into_iter().chain(copy_lane) {
+            let route = Route { sender, recipient, generation, lane_index };
+            if !self.network.is_open(route) || self.sample_event(link.loss_probability) {
+                continue;
+            }
+            for _ in 0..1 + u32::from(self.sample_event(link.duplication_probability)) {
+                self.queue_message(route, message.clone());
+            }
         }
     }
 

@@ -56,6 +56,11 @@ impl Responsiveness {
         }
     }
 
+    /// Returns whether `peer` is connected and not overdue.
+    pub fn poll_responsive(&self, context: &mut Context, peer: NodeId) -> bool {
+        context.is_reachable(peer) && !self.poll_overdue(context, peer)
+    }
+
     /// Returns whether the response of `peer` is overdue, and sets the timer at which it will be.
     pub fn poll_overdue(&self, context: &mut Context, peer: NodeId) -> bool {
         let awaited_since = self.peers.get(&peer).and_then(|record| record.awaited_since);

@@ -189,9 +189,14 @@ impl Proposer {
         let OpenProposal { phase, proposal, proposed_at, .. } = self.open.as_ref()?;
         let parent = proposal.justify.block();
         let mut fallback_at = replica.progress_at() + context.timing.fallback_proposal_delay;
-        // A backup's block gets a round trip for its certificate, however late it was proposed.
+        // A backup's block gets a round trip for its certificate, however late it was proposed. Once an
+        // honest validator has voted for it, the others also get the time to repair a chunk.
         if matches!(phase, Phase::Named(_)) {
-            fallback_at = fallback_at.max(*proposed_at + context.timing.reply_timeout);
+            let has_honest_vote =
+                inputs.votes.count_votes(proposal.data().view) > context.chain.fault_threshold();
+            let repair_time = context.timing.resend_interval * u32::from(has_honest_vote);
+            fallback_at =
+                fallback_at.max(*proposed_at + context.timing.reply_timeout + repair_time);
         }
         // An offender could keep replacing its block by one that awaits replay.
         let blocks =

@@ -33,7 +33,9 @@ fn is_needed(chain: &Chain, certificates: &Certificates, term: Term) -> bool {
     let current = certificates.term();
     let height = certificates.final_block().height.max(current.get_height());
     let is_handover = current.is_attempt() && !term.is_attempt() && term.get_height() <= height;
-    let is_near = term.0 <= current.0 + 2 * chain.rotation_length();
+    // The next leader's term is within two rotations, and the first responsive one's a cycle later.
+    let rotation_count = 2 + chain.count_nodes(Role::Producer) as u64;
+    let is_near = term.0 <= current.0 + rotation_count * chain.rotation_length();
     term > current && (is_near || is_handover || term == Term::for_first_attempt(height))
 }
 

@@ -77,11 +77,19 @@ impl VoteAggregator {
         self.sets.iter().any(|set| set.data.view == view && set.collector.has_signer(voter))
     }
 
+    /// Iterates over the number of votes for each block in `view`.
+    fn iter_vote_counts(&self, view: View) -> impl Iterator<Item = usize> {
+        let sets = self.sets.iter().filter(move |set| set.data.view == view);
+        sets.map(|set| set.collector.iter_signers().count())
+    }
+
+    pub fn count_votes(&self, view: View) -> usize {
+        self.iter_vote_counts(view).sum()
+    }
+
     /// Returns the number of votes in `view` for other blocks than the one with most votes.
     pub fn count_split_votes(&self, view: View) -> usize {
-        let sets = self.sets.iter().filter(|set| set.data.view == view);
-        let counts = sets.map(|set| set.collector.iter_signers().count());
-        counts.clone().sum::<usize>() - counts.max().unwrap_or(0)
+        self.count_votes(view) - self.iter_vote_counts(view).max().unwrap_or(0)
     }
 
     /// Returns a certificate that has just formed.

@@ -112,6 +112,15 @@ impl LeaderMonitor {
             Some(reason @ TimeoutReason::ProducerComplaint) => {
                 Some((get_next_standby_term(chain, term), reason))
             }
+            // The slow leader would follow itself, and have to certify its open blocks again.
+            Some(TimeoutReason::LateCertificates)
+                if !context.iter_leaders().any(|other| {
+                    other != chain.get_leader(term)
+                        && responsiveness.poll_responsive(context, other)
+                }) =>
+            {
+                None
+            }
             Some(reason) => Some((get_next_leader_term(chain, term), reason)),
             None => handback_term
                 .filter(|&target| context.is_reachable(chain.get_leader(target)))

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use hinterland_types::{NodeId, SignatureShare, Term, TimeoutCertificate};
 
 use super::leader_monitor::LeaderMonitor;
+use super::terms::iter_leader_terms;
 use crate::context::{Context, PeerError, Ticker};
 use crate::fallback::{AttemptPhase, Fallback};
 use crate::replica::Replica;
@@ -106,7 +107,8 @@ impl Pacemaker {
         let joined = self.joined_terms.iter().map(|&term| (term, TimeoutReason::Joined));
         let state = poll_state(context, replica, fallback, monitor);
         let own = state.list_targets(term, Term::for_first_attempt(height));
-        let mut targets = BTreeMap::from_iter(joined.chain(own));
+        let skip = own.first().and_then(|&(next, _)| poll_skip_target(context, fallback, next));
+        let mut targets = BTreeMap::from_iter(joined.chain(own).chain(skip));
         self.timeouts.retain(|target, _| targets.contains_key(target));
         // Attempts that lack this validator's vote would grow for as long as it cannot vote. It stays
         // in an odd one, so that a short one follows its return.
@@ -155,6 +157,18 @@ fn poll_state(
     }
     let standby_term = monitor.get_handover_term(context, certificates.final_block().height);
     State::HandingOver { standby_term, is_stalled }
+}
+
+/// Returns the term of the first responsive leader after `next_term`, if the leader of that is
+/// unresponsive. Ending each term between them would take a round trip.
+fn poll_skip_target(context: &mut Context, fallback: &Fallback, next_term: Term) -> Option<Target> {
+    let Context { chain, .. } = *context;
+    let responsiveness = &fallback.responsiveness;
+    let mut terms = iter_leader_terms(chain, next_term);
+    responsiveness.poll_overdue(context, chain.get_leader(terms.next()?)).then_some(())?;
+    let term =
+        terms.find(|&term| responsiveness.poll_responsive(context, chain.get_leader(term)))?;
+    Some((term, TimeoutReason::LeaderUnresponsive))
 }
 
 fn create_timeout(replica: &Replica, term: Term, share: SignatureShare) -> Message {

@@ -1,6 +1,7 @@
+use hinterland_consensus::Progress;
 use hinterland_dissemination::{DataMessage, Item};
 use hinterland_types::testing::{Fixture, get_utility_name};
-use hinterland_types::{BlockId, Height, Slot, encode};
+use hinterland_types::{BlockId, Height, QuorumCertificate, Slot, Term, encode};
 
 use super::*;
 
@@ -27,6 +28,17 @@ fn accepts_a_message_only_on_its_own_lane() {
                 }
             }
         }
+    }
+}
+
+#[test]
+fn accepts_a_certificate_on_the_bulk_lane_only_if_it_is_of_an_attempt() {
+    for term in [Term(0), Term::for_first_attempt(Height(0))] {
+        let mut qc = QuorumCertificate::for_genesis(&Fixture::default().chain);
+        qc.data.view.term = term;
+        let frame = encode(&Message::Progress(Progress::for_qc(qc).into()));
+        let results = Lane::ALL.map(|lane| decode_message(lane, &frame).is_ok());
+        assert_eq!(results, [true, false, term.is_attempt()], "term is {term}");
     }
 }
 

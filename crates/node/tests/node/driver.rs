@@ -2,13 +2,15 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use hinterland_consensus::{Action, Event, ExecutionReport, Fault, Message, Task, create_node};
+use hinterland_consensus::{
+    Action, Event, ExecutionReport, Fault, Message, Progress, Task, create_node,
+};
 use hinterland_ledger::BlockTemplate;
 use hinterland_node::{NodeConfig, NodeError, init_node};
 use hinterland_types::testing::{Fixture, parse_name};
 use hinterland_types::{
-    Batch, Block, BlockHeader, BlockRef, FinalizedBlock, Height, ProducerIndex, SafetyRecord, Slot,
-    SubmissionError, encode,
+    Batch, Block, BlockHeader, BlockRef, FinalizedBlock, Height, ProducerIndex, QuorumCertificate,
+    SafetyRecord, Slot, SubmissionError, Term, encode,
 };
 
 use crate::harness::*;
@@ -72,6 +74,20 @@ fn fetch_blocks(
         sender: PRODUCER,
         message: Message::FinalizedBlocks(blocks),
     } => blocks)
+}
+
+#[test]
+fn a_certificate_of_an_attempt_is_sent_twice() {
+    let network = TestNetwork::new();
+    let (producer, validator) = start_pair(&network, network.create_config(VALIDATOR));
+    let mut qc = QuorumCertificate::for_genesis(&network.fixture.chain);
+    qc.data.view.term = Term::for_first_attempt(Height(0));
+    let message = Message::Progress(Progress::for_qc(qc).into());
+    producer.output_action(Action::Send { recipients: vec![VALIDATOR], message: message.clone() });
+    for _ in 0..2 {
+        let received = expect_event!(validator, Event::MessageReceived { message, .. } => message);
+        assert_eq!(received, message);
+    }
 }
 
 #[test]

@@ -235,14 +235,6 @@ fn bound_after_a_partition_is_under_5_s_with_eight_producers() {
 }
 
 #[test]
-fn gap_stays_under_11_s_with_33_validators_down_nine_mute_leaders_and_retransmissions() -> TestResult
-{
-    let cluster = crate::time_bounds::run_bare_quorum_with_packet_loss(0)?;
-    assert_gap("retransmissions", &cluster, Duration::ZERO, 11 * SECOND);
-    Ok(())
-}
-
-#[test]
 fn standbys_of_a_healthy_chain_forward_no_finality_proof() -> TestResult {
     let mut cluster = start_cluster(create_config(10))?;
     let counts = Rc::new(Cell::new([0, 0]));

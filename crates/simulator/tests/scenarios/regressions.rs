@@ -180,11 +180,21 @@ fn blocks_shrink_although_a_byzantine_validator_overstates_the_replay_capacity()
     Ok(())
 }
 
-/// A known defect. A change of timing gives the seeds other schedules, so it needs a script then.
+/// The primary sends heartbeats, but its slot has not started on its clock. The quorum needs a validator
+/// that takes the longest repair delay for the backups' data.
 #[test]
-#[should_panic(expected = "MissedSlot")]
-fn backup_fills_the_slot_of_a_primary_that_is_unreliable_or_wiped() {
-    for seed in [9_019_153, 9_025_544] {
-        run_schedule(seed, ScheduleOptions::default()).result.unwrap();
-    }
+fn backup_fills_an_overdue_slot_although_a_needed_validator_repairs_a_chunk() -> TestResult {
+    let mut cluster = start_cluster(create_config(4))?;
+    cluster.set_clock_offset(producer(1), -19_000);
+    cluster.set_interceptor(|Envelope { now, recipient, message, .. }| {
+        // Slot 8 of producer-1 starts at 4,000 ms.
+        let is_delayed = (4 * SECOND..5 * SECOND).contains(&now)
+            && [validator(2), validator(3)].contains(&recipient)
+            && carries_data(message);
+        Some(SECOND / 4 * u32::from(is_delayed))
+    });
+    cluster.run_for_ms(4_000)?;
+    assert_slots_filled(&cluster, &[producer(1)]);
+    assert_eq!(cluster.get_leader(), leader(0));
+    Ok(())
 }

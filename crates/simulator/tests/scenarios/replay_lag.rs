@@ -93,6 +93,17 @@ fn slow_quorum_gets_smaller_blocks_and_the_busiest_signer_gets_refusals() -> Tes
 }
 
 #[test]
+fn blocks_shrink_to_what_a_slow_quorum_replays_in_400_ms() -> TestResult {
+    let mut cluster = start_slow_cluster(4, 2)?;
+    cluster.run_for(5 * SECOND)?;
+    let recent_blocks = cluster.final_blocks().iter().rev().take(7);
+    let trade_counts = Vec::from_iter(recent_blocks.map(|b| b.block.header().trade_count));
+    let trade_count: u32 = trade_counts.iter().sum();
+    assert!((7 * 500..7 * 1_100).contains(&trade_count), "trade_counts are {trade_counts:?}");
+    Ok(())
+}
+
+#[test]
 fn empty_blocks_stay_final_while_a_quorum_needs_3_s_for_the_waiting_trades() -> TestResult {
     let slow_replay = Fault::SlowReplay(Duration::from_secs(300));
     let config = ClusterConfig { validator_count: 4, load: NO_LOAD, ..Default::default() };

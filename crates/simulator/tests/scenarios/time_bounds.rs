@@ -39,9 +39,8 @@ fn nine_paused_leaders_cost_no_slot() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "missed slots")]
-fn nine_paused_leaders_cost_no_slot_at_the_greatest_delay() {
-    check_worst_case_pause(LinkQuality::with_delay_ms(50, 50)).unwrap();
+fn nine_paused_leaders_cost_no_slot_at_the_greatest_delay() -> TestResult {
+    check_worst_case_pause(LinkQuality::with_delay_ms(50, 50))
 }
 
 /// The leaders are dead, six producers are mute, and the seventh takes 450 ms per block and certificate.
@@ -62,6 +61,17 @@ fn only_slow_standby_fills_every_slot_among_six_mute_ones() -> TestResult {
     let cluster = run_only_slow_standby(2)?;
     assert_slots_filled(&cluster, &list_nodes(0..0, 0..6, 0..0));
     assert_max_latency(&cluster, 10 * SECOND);
+    Ok(())
+}
+
+#[test]
+fn only_slow_standby_keeps_its_term_although_its_certificates_are_late() -> TestResult {
+    let cluster = run_only_slow_standby(50)?;
+    let last_term = cluster.final_blocks().last().unwrap().term;
+    for entry in cluster.final_blocks().iter().filter(|entry| entry.finalized_at > 10 * SECOND) {
+        assert_eq!((entry.term, entry.block.header().is_fallback()), (last_term, false));
+    }
+    assert_max_latency(&cluster, 11 * SECOND);
     Ok(())
 }
 
@@ -110,8 +120,8 @@ fn first_attempt_succeeds_although_a_needed_validator_starts_it_late() -> TestRe
     Ok(())
 }
 
-/// Every certificate needs all 67 votes, so it usually waits for a retransmission.
-pub fn run_bare_quorum_with_packet_loss(seed: u64) -> Result<Cluster, Violation> {
+/// Every certificate needs all 67 votes, of which one is usually lost.
+fn run_bare_quorum_with_packet_loss(seed: u64) -> Result<Cluster, Violation> {
     let link = LinkQuality { packet_loss_probability: 0.01, ..LinkQuality::with_delay_ms(5, 10) };
     let region_delay = Duration::from_millis(40);
     let config = ClusterConfig {
@@ -129,7 +139,6 @@ pub fn run_bare_quorum_with_packet_loss(seed: u64) -> Result<Cluster, Violation>
 }
 
 #[test]
-#[should_panic(expected = "the longest gap")]
 fn gap_stays_under_5_s_with_33_validators_down_nine_mute_leaders_and_retransmissions() {
     (0..16).into_par_iter().panic_fuse().for_each(|seed| {
         assert_promised_gap(&run_bare_quorum_with_packet_loss(seed).unwrap(), Duration::ZERO)
