@@ -5,9 +5,11 @@ stated that it held those blocks.
 
 **Cause.** The pruned height was not stored. A start took every absent block below the oldest stored one and outside `retention_blocks` for pruned.
 
-**Fix.** The file `pruned` holds the height. It is written before a segment is deleted, and when the height rises over an absent block. A directory without an intact file, as
-earlier releases leave it, gets the old estimate once. Starting from 0 instead would make every node fetch its pruned blocks until the archives had finished their first scrub.
+**Fix.** The file `pruned` holds the height. It is written before a segment is deleted, and when the height rises over an absent block.
 
-**Cost.** Two more syncs per deleted segment.
+A first fix gave a directory without an intact file, as earlier releases leave it, the old estimate once. A backfill that was unfinished at the upgrade then passed the health checks. Now those blocks are missing until the archives
+state them. The estimate only keeps their reads at 410, which sends clients to the archives.
 
-**Test.** `pruning::tests::restart_marks_as_pruned_only_blocks_that_the_archives_have_stated`.
+**Cost.** Two more syncs per deleted segment. After the upgrade, a node that has pruned fails the health checks, and fetches old blocks onto at most half of its disk, until the archives have finished their first scrub.
+
+**Tests.** `restart_marks_as_pruned_only_blocks_that_the_archives_have_stated` and `start_without_a_stored_pruned_height_continues_the_backfill`.

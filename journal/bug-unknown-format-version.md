@@ -6,6 +6,6 @@
 
 **Fix.** The inspection covers the journal, the index and the segments' summaries, and the manifest's error has the path and the versions.
 
-**Cost.** A start reads the end of each file of the journal. An archive's journal grows without a limit and is never rewritten, so only its last 1,024 files are read, which hold whatever a newer program has written last.
+**Cost.** A start reads the end of each file of the journal. An archive gains about 1,300 a day at 3,000 trades/s, against 800 segments, whose headers a start reads too. A first fix read only its last 1,024.
 
-**Tests.** `inspection_names_the_file_and_the_unknown_version_of_a_manifest_journal_or_index` and `summary_of_an_unknown_version_is_refused_without_a_change`.
+**Tests.** `inspection_names_the_file_and_the_unknown_version_of_a_manifest_journal_or_index`, `inspection_covers_the_whole_journal_of_an_archive` and `summary_of_an_unknown_version_is_refused_without_a_change`.

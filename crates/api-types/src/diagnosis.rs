@@ -2,8 +2,17 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
-use hinterland_types::NodeId;
+use hinterland_types::{Chain, NodeId, Role};
 use serde::{Deserialize, Serialize};
+
+/// The history must survive the loss of one archive. With fewer archives, every node keeps it.
+pub const MIN_ARCHIVE_COUNT: usize = 2;
+
+/// Returns whether the history depends on the nodes of `role` after the loss of a disk, so that
+/// the health checks wait for their first scrub.
+pub fn is_first_scrub_required(chain: &Chain, role: Role) -> bool {
+    role == Role::Archive || chain.count_nodes(Role::Archive) < MIN_ARCHIVE_COUNT
+}
 
 /// The response of `GET /v1/diagnosis`, which is public and always has status 200.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -109,7 +109,7 @@ pub struct BlockSource {
 }
 
 pub fn create_missing_error(height: Height, store: &StoreReader) -> ApiError {
-    if height <= store.get_pruned_height() {
+    if store.may_be_pruned(height) {
         let message = "is pruned; ask one of the archives that the genesis file lists";
         ApiError::new(ErrorCode::Pruned, format_args!("the block at height {height} {message}"))
     } else {

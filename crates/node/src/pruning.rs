@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use hinterland_api_types::MIN_ARCHIVE_COUNT;
 use hinterland_storage::{StorageError, Store, StoreContents};
 use hinterland_types::{EpochRegistry, Height, NodeId, Role};
 
@@ -13,8 +14,6 @@ use crate::HistoryConfig;
 
 /// Bounds the time for which one deletion round can delay a vote.
 const MAX_SEGMENTS_PER_ROUND: usize = 4;
-/// The history must survive the loss of one archive.
-const MIN_ARCHIVE_COUNT: usize = 2;
 /// An archive makes a statement every 2 s. After this time without one it may have lost its disk.
 const STATEMENT_LIFETIME: Duration = Duration::from_secs(5);
 
@@ -51,12 +50,14 @@ impl Pruner {
             statements: BTreeMap::new(),
             covered_height,
         };
-        // In a directory without a stored height, only the absence of blocks shows what was pruned.
-        let pruned_height = store.get_stored_pruned_height().unwrap_or_else(|| {
-            let expired_height = contents.greatest_height.0.saturating_sub(config.retention_blocks);
-            Height(expired_height.min(contents.least_height.0.saturating_sub(1)))
-        });
-        store.store_pruned_height(pruner.select_archives().map_or(Height(0), |_| pruned_height))?;
+        let expired_height = contents.greatest_height.0.saturating_sub(config.retention_blocks);
+        let absent_height = Height(expired_height.min(contents.least_height.0.saturating_sub(1)));
+        match store.get_stored_pruned_height() {
+            // These blocks may never have been fetched, so they are missing until the archives state them.
+            None if absent_height > Height(0) => store.set_estimated_pruned_height(absent_height),
+            stored_height => store.store_pruned_height(stored_height.unwrap_or_default())?,
+        }
+        pruner.follow_epoch(store)?;
         Ok(pruner)
     }
 
@@ -72,7 +73,11 @@ impl Pruner {
 
     /// Makes the pruned blocks missing, so that they are fetched, if the epoch has too few archives.
     pub fn follow_epoch(&self, store: &mut Store) -> Result<(), StorageError> {
-        if self.select_archives().is_some() { Ok(()) } else { store.store_pruned_height(Height(0)) }
+        if self.select_archives().is_some() {
+            return Ok(());
+        }
+        store.set_estimated_pruned_height(Height(0));
+        store.store_pruned_height(Height(0))
     }
 
     /// Returns the parts of `gaps` to fetch. A pruning node's disk need not hold the whole chain, so

@@ -14,8 +14,9 @@ use crate::metrics::Metrics;
 /// The interval between statements. Each follows a check of the segments' files.
 const STATUS_INTERVAL: Duration = Duration::from_secs(2);
 const PASS_INTERVAL: Duration = Duration::from_secs(3_600);
-/// The time of each interval that an archive spends on reads. Pruning waits for its first pass.
+/// The time of each interval that the first pass reads. Pruning and the health checks wait for it.
 const FIRST_PASS_READ_TIME: Duration = Duration::from_secs(1);
+/// The same for an archive's later passes.
 const READ_TIME: Duration = Duration::from_millis(200);
 /// The same for any other node, whose votes and blocks wait for the same disk.
 const NON_ARCHIVE_READ_TIME: Duration = Duration::from_millis(40);
@@ -32,6 +33,7 @@ pub(crate) struct ScrubThread {
 impl ScrubThread {
     pub fn run_passes(mut self) {
         hinterland_storage::lower_thread_priority();
+        self.scrubber.rotate_first_pass(rand::random());
         let mut next_pass_at = Instant::now() + PASS_INTERVAL;
         loop {
             if next_pass_at <= Instant::now() {
@@ -61,9 +63,9 @@ impl ScrubThread {
     fn verify_blocks(&mut self) -> Duration {
         let start = Instant::now();
         let limit = match (self.is_archive, self.scrubber.is_first_pass()) {
-            (true, true) => FIRST_PASS_READ_TIME,
+            (_, true) => FIRST_PASS_READ_TIME,
             (true, false) => READ_TIME,
-            (false, _) => NON_ARCHIVE_READ_TIME,
+            (false, false) => NON_ARCHIVE_READ_TIME,
         };
         while start.elapsed() < limit {
             let result = self.scrubber.verify_next_block();

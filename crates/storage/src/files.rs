@@ -12,6 +12,8 @@ use crate::error::{IoContext, Result, StorageError};
 pub const SYNC_INTERVAL_BYTES: u64 = 4 << 20;
 const PAGE_LENGTH: usize = 4_096;
 const EIO: i32 = 5;
+const ENFILE: i32 = 23;
+const EMFILE: i32 = 24;
 
 pub struct DirectoryLock(File);
 
@@ -102,6 +104,12 @@ pub fn evict_cached_pages(file: &File, length: u64) {
 pub fn is_data_loss(error: &io::Error) -> bool {
     use io::ErrorKind::{NotFound, UnexpectedEof};
     matches!(error.kind(), NotFound | UnexpectedEof) || error.raw_os_error() == Some(EIO)
+}
+
+/// Returns whether `error` is a lack of memory or descriptors, which says nothing about the file.
+pub fn is_resource_exhaustion(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::OutOfMemory
+        || matches!(error.raw_os_error(), Some(ENFILE | EMFILE))
 }
 
 /// Maps the errors that mean that data is lost to `None`.

@@ -379,3 +379,35 @@ fn scrubber_finds_damage_to_a_block_that_is_several_segments_before_its_finaliza
         assert_eq!(store.create_reader().list_gaps(), [Height(1)..=Height(1)]);
     }
 }
+
+#[test]
+fn rotated_first_pass_starts_within_the_log_and_reads_every_block_once() {
+    let log = TestLog::new(3, 10, 1_000);
+    for (offset, expected_heights) in [(3, [1, 2, 3]), (1, [0, 0, 1]), (5, [0, 1, 2])] {
+        let mut scrubber = Scrubber::new(open_store(&log.directory).0.create_reader());
+        scrubber.rotate_first_pass(offset);
+        assert_eq!(run_scrubber(&mut scrubber), expected_heights);
+        assert_eq!((scrubber.is_first_pass(), scrubber.get_verified_height()), (false, Height(3)));
+        scrubber.start_pass();
+        assert_eq!(run_scrubber(&mut scrubber), [3, 3, 3]);
+    }
+}
+
+#[test]
+fn segment_that_cannot_be_opened_becomes_a_gap_and_the_pass_continues() {
+    for (segment_length, last_lost_height) in [(1_000, 1), (ONE_SEGMENT, 3)] {
+        let log = TestLog::new(3, 10, segment_length);
+        let path = &log.restore()[0];
+        let (mut store, _) = open_store(&log.directory);
+        let mut scrubber = Scrubber::new(store.create_reader());
+        // This gives ELOOP. No file mode gives EACCES to root.
+        fs::remove_file(path).and_then(|()| std::os::unix::fs::symlink(path, path)).unwrap();
+        run_scrubber(&mut scrubber);
+        assert!(!scrubber.is_first_pass());
+        assert_eq!(store.create_reader().list_gaps(), [Height(1)..=Height(last_lost_height)]);
+        for finalized in &log.chain {
+            store.append_finalized(finalized).and_then(|()| store.sync()).unwrap();
+        }
+        assert_eq!(log.list_lost_heights(&store), [0; 0]);
+    }
+}

@@ -456,3 +456,18 @@ fn inspection_names_the_file_and_the_unknown_version_of_a_manifest_journal_or_in
         fs::remove_file(path).unwrap();
     }
 }
+
+#[test]
+fn inspection_covers_the_whole_journal_of_an_archive() {
+    let node = start_node(&FIXTURE, &create_chain(&FIXTURE, 1), 1, true);
+    let generation = list_paths(node.state.path.clone(), "").remove(0);
+    let first_path = list_paths(generation.clone(), ".entries").remove(0);
+    for height in 2..1_100 {
+        let name = format!("{height:012}-{height:012}-000000.entries");
+        fs::copy(&first_path, generation.join(name)).unwrap();
+    }
+    let footer = create_envelope(99, &());
+    fs::write(first_path, [&footer[..], &(footer.len() as u32).to_le_bytes()].concat()).unwrap();
+    let result = node.state.inspect_checkpoints(&FIXTURE.chain);
+    assert!(matches!(result, Err(StorageError::UnsupportedVersion { .. })), "{result:?}");
+}

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use hinterland_api_types::{Diagnosis, ErrorCode, OverviewResponse};
+use hinterland_api_types::{Diagnosis, ErrorCode, OverviewResponse, is_first_scrub_required};
 use hinterland_types::{Height, NodeState, NodeStatus, Role};
 
 use super::SharedState;
@@ -16,10 +16,13 @@ pub async fn check_liveness(State(state): SharedState) -> Json<NodeStatus> {
 }
 
 /// Answers with status 503 unless the node is active, lacks no block, and has finalized a block
-/// since the latest change of the nodes.
+/// since the latest change of the nodes. An archive, or any node of a chain with fewer than two,
+/// must also have checked its blocks since its start.
 #[utoipa::path(get, path = "/health/ready", responses((status = 200, body = NodeStatus)))]
 pub async fn check_readiness(State(state): SharedState) -> ApiResult<Json<NodeStatus>> {
     let status = state.get_status();
+    // In this order, the count includes what a finished scrub has found.
+    let is_first_scrub_pending = state.node.is_first_scrub_pending();
     let missing_block_count = state.blocks.count_missing_blocks();
     if missing_block_count > 0 {
         let message =
@@ -32,6 +35,13 @@ pub async fn check_readiness(State(state): SharedState) -> ApiResult<Json<NodeSt
             let message =
                 format_args!("{} has no final block of epoch {}", status.name, chain.epoch());
             return Err(state.explain_refusal(ErrorCode::Syncing, message));
+        }
+        NodeState::Active
+            if is_first_scrub_pending && is_first_scrub_required(&chain, status.role) =>
+        {
+            let message =
+                format_args!("{} has not checked all its blocks since its start", status.name);
+            return Err(ApiError::new(ErrorCode::StorageUnavailable, message));
         }
         NodeState::Active => return Ok(Json(status)),
         NodeState::Stalled => ErrorCode::Stalled,

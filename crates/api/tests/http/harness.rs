@@ -40,6 +40,7 @@ pub struct MockNode {
     pub corrected_time: Mutex<Option<Timestamp>>,
     /// Makes `encode_metrics` panic.
     pub has_defect: AtomicBool,
+    pub is_first_scrub_pending: AtomicBool,
     accepted_batches: mpsc::UnboundedSender<Arc<Batch>>,
 }
 
@@ -59,6 +60,10 @@ impl NodeHandle for MockNode {
     fn encode_metrics(&self) -> String {
         assert!(!self.has_defect.load(Ordering::Relaxed), "has_defect is set");
         METRICS.to_owned()
+    }
+
+    fn is_first_scrub_pending(&self) -> bool {
+        self.is_first_scrub_pending.load(Ordering::Relaxed)
     }
 
     fn read_time(&self) -> Timestamp {
@@ -123,6 +128,7 @@ impl TestServer {
             refusal: Mutex::default(),
             corrected_time: Mutex::default(),
             has_defect: false.into(),
+            is_first_scrub_pending: false.into(),
             accepted_batches: sender,
         });
         let api = Api::new(EpochRegistry::new(chain.clone()), node.clone(), config).unwrap();

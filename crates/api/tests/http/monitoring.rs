@@ -1,5 +1,5 @@
 use hinterland_api_types::*;
-use hinterland_types::testing::Fixture;
+use hinterland_types::testing::{Fixture, FixtureConfig};
 use hinterland_types::*;
 
 use crate::harness::*;
@@ -60,4 +60,24 @@ async fn node_is_not_ready_until_the_new_epoch_has_a_final_block() {
         "syncing",
         "no final block of epoch 1",
     );
+}
+
+#[tokio::test]
+async fn node_that_holds_the_history_is_not_ready_before_its_first_scrub() {
+    for (archive_count, role, expected_status) in [
+        (0, Role::Validator, 503),
+        (1, Role::Validator, 503),
+        (2, Role::Archive, 503),
+        (2, Role::Validator, 200),
+    ] {
+        let fixture = Fixture::new(&FixtureConfig { archive_count, ..Default::default() });
+        let server = TestServer::start_on_fixture(fixture, create_config(|_| {})).await;
+        server.api.restore(server.store.create_reader(), server.ledger.get_view());
+        server.set_state(NodeState::Active);
+        server.node.status.lock().unwrap().role = role;
+        assert_eq!(server.get("/health/ready", "").await.status, 200);
+        server.node.is_first_scrub_pending.store(true, std::sync::atomic::Ordering::Relaxed);
+        let status = server.get("/health/ready", "").await.status;
+        assert_eq!(status, expected_status, "{role} with archive_count {archive_count}");
+    }
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
-use hinterland_api_types::{Problem, ProblemKind};
+use hinterland_api_types::{Problem, ProblemKind, is_first_scrub_required};
 use hinterland_client::{ChainReader, Credentials};
 use hinterland_types::{Chain, Epoch, NodeId, NodeState, NodeStatus, Role};
 use serde::Serialize;
@@ -23,7 +23,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The problems that the nodes diagnose, such as the cause of a stall, follow on standard error.
 /// The exit status is 1 unless every node is active, lags by at most --max-lag blocks, lacks no
 /// older block and has finalized a block since the latest change of the nodes, every archive has
-/// checked its blocks since its start, and no problem stops the chain.
+/// checked its blocks since its start, and no problem stops the chain. With fewer than two archives,
+/// f + 1 validators, and at least two, or else all nodes must have checked theirs too.
 #[derive(clap::Args)]
 pub struct Args {
     /// The genesis file, which lists the endpoints
@@ -59,7 +60,12 @@ struct Row {
 
 impl Row {
     /// Returns what is wrong with the node, as the predicate of a sentence about several nodes.
-    fn find_failure(&self, chain: &Chain, max_lag: u64) -> Option<String> {
+    fn find_failure(
+        &self,
+        chain: &Chain,
+        max_lag: u64,
+        scrubbed_validator_count: usize,
+    ) -> Option<String> {
         if self.epoch > Some(chain.epoch()) {
             return Some(format!(
                 "know an epoch after {}, whose proof has not arrived",
@@ -79,6 +85,13 @@ impl Row {
             return Some(
                 "are archives that have not checked all their blocks since their start".into(),
             );
+        }
+        // The operator may erase f validators next, or one if f is 0.
+        if self.is_first_scrub_pending
+            && is_first_scrub_required(chain, self.node.role)
+            && scrubbed_validator_count <= chain.fault_threshold().max(1)
+        {
+            return Some("have not checked all their blocks since their start".into());
         }
         status
             .precedes_epoch(chain)
@@ -152,7 +165,10 @@ pub(super) async fn fetch_latest_epoch(reader: &ChainReader) -> Arc<Chain> {
 
 fn describe_failures(chain: &Chain, rows: &[Row], max_lag: u64) -> Vec<String> {
     let mut node_counts = BTreeMap::<String, usize>::new();
-    for failure in rows.iter().filter_map(|row| row.find_failure(chain, max_lag)) {
+    let validators = rows.iter().filter(|row| row.node.role == Role::Validator);
+    let scrubbed_count =
+        validators.filter(|row| row.status.is_some() && !row.is_first_scrub_pending).count();
+    for failure in rows.iter().filter_map(|row| row.find_failure(chain, max_lag, scrubbed_count)) {
         *node_counts.entry(failure).or_default() += 1;
     }
     let describe_failure =

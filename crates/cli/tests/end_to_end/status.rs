@@ -75,12 +75,19 @@ fn status_fails_until_every_archive_has_scrubbed_its_log() {
     );
 }
 
-/// An open defect. These nodes scrub too slowly for a rolling restart to wait for them.
 #[test]
-#[should_panic(expected = "status passes although no node has checked its blocks")]
-fn status_fails_until_a_node_of_a_chain_without_archives_has_scrubbed_its_log() {
-    let workspace = Workspace::with_devnet("");
-    serve_statuses(&workspace, |status| status["is_first_scrub_pending"] = true.into());
-    let has_passed = workspace.create_command(STATUS).output().unwrap().status.success();
-    assert!(!has_passed, "status passes although no node has checked its blocks");
+fn status_fails_until_f_plus_1_validators_of_a_chain_without_two_archives_have_scrubbed() {
+    let workspace = Workspace::with_devnet("--archives 1");
+    for (scrubbed_nodes, expected_status) in [
+        (&["archive-0"][..], 1),
+        (&["archive-0", "producer-0", "validator-0"], 1),
+        (&["archive-0", "validator-0", "validator-3"], 0),
+    ] {
+        serve_statuses(&workspace, |status| {
+            let has_scrubbed = scrubbed_nodes.contains(&status["name"].as_str().unwrap());
+            status["is_first_scrub_pending"] = (!has_scrubbed).into();
+        });
+        let stderr = workspace.run_command(STATUS, expected_status).stderr;
+        assert_eq!(stderr.contains("nodes have not checked all"), expected_status == 1, "{stderr}");
+    }
 }

@@ -61,15 +61,21 @@ fn restart_marks_as_pruned_only_blocks_that_the_archives_have_stated() {
     );
 }
 
-/// An open defect. An earlier release stored no pruned height.
+/// An earlier release stored no pruned height.
 #[test]
-#[should_panic(expected = "blocks that were never fetched count as pruned")]
 fn start_without_a_stored_pruned_height_continues_the_backfill() {
     let directory = TempDir::new().unwrap();
     drop(open_pruner(&directory));
     std::fs::remove_file(directory.path().join("pruned")).unwrap();
-    let pruned_height = open_pruner(&directory).1.create_reader().get_pruned_height();
-    assert_eq!(pruned_height, Height(0), "blocks that were never fetched count as pruned");
+    drop(open_pruner(&directory));
+    let mut node = open_pruner(&directory);
+    let reader = node.1.create_reader();
+    assert_eq!(reader.list_gaps(), [Height(1)..=GREATEST_HEIGHT]);
+    assert!(reader.may_be_pruned(Height(90)) && !reader.may_be_pruned(Height(91)));
+    let now = Instant::now();
+    record_statement(&mut node, 0, now);
+    record_statement(&mut node, 1, now);
+    assert_eq!(reader.list_gaps(), [Height(51)..=GREATEST_HEIGHT]);
 }
 
 #[test]

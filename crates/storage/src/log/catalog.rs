@@ -19,6 +19,8 @@ pub struct Catalog {
     pub greatest_height: Height,
     /// The heights up to this one need not be stored.
     pub pruned_height: Height,
+    /// An earlier run may have pruned up to this height without storing it.
+    pub estimated_pruned_height: Height,
     /// The greatest sequence of a segment in which a read has found damage, or 0.
     pub last_damaged_sequence: u32,
     /// The end of the durable records.

@@ -12,6 +12,7 @@ use super::compression::decode_payload;
 use super::record::{Position, RecordKey};
 use super::segment::Segment;
 use crate::error::{Result, StorageError};
+use crate::files::is_resource_exhaustion;
 
 /// The reading half: cheap to clone, `Send` and `Sync`. It sees a record once `sync` has returned.
 #[derive(Clone)]
@@ -43,8 +44,16 @@ impl StoreReader {
     }
 
     /// Reads the records of `height` like [`Self::read_finalized`], but checks only their checksums.
+    /// A file that the node may not open, or that the file system refuses, counts as corrupt.
     pub(super) fn verify_height(&self, height: Height) -> Result<()> {
-        let read_key = |position| self.decode_record(position, |key, _| Some(key));
+        let read_key = |position: Position| match self.decode_record(position, |key, _| Some(key)) {
+            Err(StorageError::Io { path, cause, .. }) if !is_resource_exhaustion(&cause) => {
+                tracing::warn!(path = %path.display(), %cause, "unreadable log record");
+                self.record_damaged_sequence(position.sequence);
+                Ok(None)
+            }
+            result => result,
+        };
         let result = self.read_height(height, |position| match read_key(position)? {
             Some(RecordKey::Finalization { block, .. }) => read_key(block),
             _ => Ok(None),
@@ -76,6 +85,12 @@ impl StoreReader {
     /// Returns the height up to which blocks may have been deleted on purpose.
     pub fn get_pruned_height(&self) -> Height {
         self.read_catalog().pruned_height
+    }
+
+    /// Returns whether a client should ask an archive for `height` if it is absent.
+    pub fn may_be_pruned(&self, height: Height) -> bool {
+        let catalog = self.read_catalog();
+        height <= catalog.pruned_height.max(catalog.estimated_pruned_height)
     }
 
     /// Returns the greatest height that has been stored, or 0.
@@ -130,8 +145,12 @@ impl StoreReader {
         // Without the summary the next open scans the segment and reports the gap. If the removal
         // fails, the next read discovers the damage again.
         fs::remove_file(segment.get_summary_path()).ok();
-        let sequence = &mut self.write_catalog().last_damaged_sequence;
-        *sequence = segment.sequence().max(*sequence);
+        self.record_damaged_sequence(segment.sequence());
+    }
+
+    fn record_damaged_sequence(&self, sequence: u32) {
+        let last_sequence = &mut self.write_catalog().last_damaged_sequence;
+        *last_sequence = sequence.max(*last_sequence);
     }
 
     pub(super) fn read_catalog(&self) -> RwLockReadGuard<'_, Catalog> {

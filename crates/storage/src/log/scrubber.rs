@@ -37,6 +37,9 @@ pub struct Scrubber {
     /// The last height that the running pass has read.
     pass_height: Option<Height>,
     is_first_pass: bool,
+    /// The first pass reads the blocks above this height, and then wraps around to the others.
+    rotation_height: Height,
+    has_wrapped: bool,
     /// The segment of the latest read.
     cached_sequence: Option<u32>,
 }
@@ -50,8 +53,23 @@ impl Scrubber {
             suspect_heights: RangeSet::new(),
             pass_height: Some(Height(0)),
             is_first_pass: true,
+            rotation_height: Height(0),
+            has_wrapped: false,
             cached_sequence: None,
         }
+    }
+
+    /// Starts the first pass `offset` blocks into the log, modulo its length. With a random `offset`, a node
+    /// whose restarts interrupt every pass still reads every block. Call it before the first read.
+    pub fn rotate_first_pass(&mut self, offset: u64) {
+        let base = self.reader.read_catalog().get_least_height().0.saturating_sub(1);
+        let height_count = self.reader.get_greatest_height().0 - base;
+        self.rotation_height = Height(base + offset % height_count.max(1));
+        self.pass_height = Some(self.rotation_height);
+    }
+
+    fn is_wrap_pending(&self) -> bool {
+        self.rotation_height > Height(0) && !self.has_wrapped
     }
 
     /// Does nothing while a pass is running.
@@ -66,6 +84,9 @@ impl Scrubber {
     /// Returns the height up to which the log has no gap, and this process has written or read
     /// every block since its file last changed.
     pub fn get_verified_height(&self) -> Height {
+        if self.is_wrap_pending() {
+            return Height(0);
+        }
         let below_suspects = self.suspect_heights.first().map(|range| Height(range.start - 1));
         let limits = [below_suspects, self.pass_height.filter(|_| self.is_first_pass)];
         limits.into_iter().flatten().fold(self.reader.get_contiguous_height(Height(0)), Height::min)
@@ -128,6 +149,13 @@ impl Scrubber {
 
     fn advance_pass(&mut self) -> Option<Height> {
         self.pass_height = self.reader.find_next_height(self.pass_height?);
+        if self.pass_height.is_none() && self.is_wrap_pending() {
+            self.has_wrapped = true;
+            self.pass_height = self.reader.find_next_height(Height(0));
+        }
+        if self.is_first_pass && self.has_wrapped {
+            self.pass_height.take_if(|height| *height > self.rotation_height);
+        }
         self.is_first_pass &= self.pass_height.is_some();
         self.pass_height
     }

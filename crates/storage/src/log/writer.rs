@@ -212,6 +212,11 @@ impl Store {
         catalog.pruned_height = catalog.pruned_height.max(height);
     }
 
+    /// Declares that the heights up to `height` may have been pruned. They still count as missing.
+    pub fn set_estimated_pruned_height(&mut self, height: Height) {
+        self.reader.write_catalog().estimated_pruned_height = height;
+    }
+
     /// Returns the height of the last [`Self::store_pruned_height`], also of an earlier process.
     pub fn get_stored_pruned_height(&self) -> Option<Height> {
         self.stored_pruned_height

@@ -31,9 +31,6 @@ use crate::files;
 use crate::index::{IndexLoader, check_index_versions};
 use crate::table::check_table_version;
 
-/// An archive's journal grows with the chain and is never rewritten, so a start inspects only its end.
-const MAX_INSPECTED_ARCHIVE_FILES: usize = 1_024;
-
 /// The directory of a node's generations.
 #[derive(Clone)]
 pub struct StateDirectory {
@@ -83,8 +80,7 @@ impl StateDirectory {
     /// Checks the format versions of the journal and the index.
     fn check_entry_versions(&self, generation: &Generation) -> Result<()> {
         let journal = generation.get_journal();
-        let max_count = if self.keeps_expired { MAX_INSPECTED_ARCHIVE_FILES } else { usize::MAX };
-        for file in journal.list_files()?.into_iter().rev().take(max_count) {
+        for file in journal.list_files()? {
             check_table_version(&journal.get_path(file))?;
         }
         check_index_versions(&generation.get_index_directory())
