@@ -6,8 +6,6 @@ The ledger refuses a suspension, a limit and a closed gate before it looks at th
 
 `refusals.py` now asks f + 1 validators. The signer's own confirmation with the same terms gives `pending`. Otherwise the refusal is held until the feed has reached the current height, because the trade may have settled before the lookup. Over 20 trades are checked in the open items, or one by one if a counterparty has made that list too long. This replaced the client's copy of the ledger's rule for expiry holds.
 
-If another process replaces the terms again in the same block and then repeats the first ones, the first replacement still reports `mismatch`. Its leaves equal those of an overtaken replacement, and other terms are indeed pending. Confirming again would undo the later correction.
-
 A party's refusal costs a lookup and a round of statuses, and stays `unknown` without a quorum.
 
 Tests: `test_resubmission_during_a_suspension_reports_pending_confirmations`, and the tests of refusals in `test_mocked_nodes.py`.

@@ -6,13 +6,14 @@ status 0.
 **Cause.** Each trade has a proof, and the sums are checked against the positions. Trades whose energy cancels, and all trades of a day that is 7 days
 old, escape both.
 
-**Fix.** f + 1 validators confirm the number of trades through `format=count`, or all of at least two archives if the validators cannot tell. Without
+**Fix.** f + 1 validators confirm the number of trades through `format=count`. Without
 that, the statement is built from the member's feed, which proves completeness.
 
 **What failed or was rejected.** Downloading the statement from f + 1 validators would transfer it 34 times. In the first fix auditors could not read
-a feed, and a reviewing tester (a model) showed that they got no statement while one archive was down.
+a feed, and a reviewing tester (a model) showed that they got no statement while one archive was down. That fix also accepted the count
+of all archives, so two that lied alike still gave a net cash of 0. The proven balance cannot show that, because it has no share per delivery day.
 
 **Cost.** f + 1 more nodes scan their member index after the download. The feed takes up to nine days of blocks. The command needs upgraded nodes.
-Archives that all lie alike about a pruned day stay undetected.
+Every statement whose blocks the validators have pruned is read from the feed, which is up to nine times its size.
 
-**Test.** `statement_has_the_trades_that_its_first_source_omits` fails without the fix.
+**Test.** `statement_has_the_trades_that_all_archives_omit` fails without the fix.

@@ -2,6 +2,7 @@
 
 import copy
 import dataclasses
+import time
 from datetime import timedelta
 from unittest.mock import Mock, patch
 
@@ -50,14 +51,15 @@ TRADE = Trade.from_json(SIGNING["batch"]["content"]["trades"][0])
 OTHER_TRADE = dataclasses.replace(TRADE, trade_id="other")
 
 
-def start_submission(trades, height=10, chain=None):
+def start_submission(trades, height=10, chain=None, intent=Intent.CONFIRM):
     """Returns a submission of the buyer, whose batches have the id `own`, with its reader and its router."""
     router = create_router()
     reader = Mock(**{"list_open_items.return_value": [], "find_pending.return_value": None})
     reader.synchronize_height.return_value = 0
     signer = Mock(**{"sign_batch.return_value": Mock(id="own", expiry_slot=height + 60)})
     signer.name = TRADE.buyer
-    return Submission(chain or Chain(GENESIS), signer, reader, router, create_header(height), trades), reader, router
+    submission = Submission(chain or Chain(GENESIS), signer, reader, router, create_header(height), trades, intent)
+    return submission, reader, router
 
 
 def create_leaves(outcomes):
@@ -101,6 +103,23 @@ def test_mismatch_of_a_later_batch_does_not_resolve_a_pending_trade():
     submission, reader, _ = start_submission([TRADE])
     reader.find_pending.return_value = Confirmation(TRADE.buyer, TRADE)
     assert apply_block(submission, reader, create_leaves(["mismatch"]), ["own", "foreign"]) == ["pending"]
+
+
+@pytest.mark.parametrize(("submitter", "expected"), [(TRADE.buyer, "superseded"), (TRADE.seller, "mismatch")])
+def test_replacement_that_a_later_one_overtakes_is_superseded(submitter, expected):
+    submission, reader, _ = start_submission([TRADE], intent=Intent.REPLACE)
+    reader.find_pending.return_value = Confirmation(submitter, dataclasses.replace(TRADE, zone="other"))
+    apply_block(submission, reader)
+    assert apply_block(submission, reader, create_leaves(["mismatch"]), ["own", "foreign", "foreign"]) == [expected]
+
+
+def test_validators_that_lack_the_start_of_their_epoch_do_not_give_the_current_height():
+    chain = Chain(GENESIS)
+    chain.add_epoch_proof(RECEIPTS["valid"]["epoch_2"]["epoch_proofs"][0])
+    status = {"chain_id": chain.id.hex(), "state": "stalled", "finalized_height": 0, "time_ms": 0}
+    transport = Mock(get_url=str, list_urls=list, request_json=lambda node, *_, **__: status | {"name": node})
+    with pytest.raises(UnavailableError, match="the current height is unknown"):
+        Reader(chain, transport, 0).synchronize_height(time.monotonic() + 1)
 
 
 def test_refusals_are_reported_although_the_open_items_are_too_long_to_read():

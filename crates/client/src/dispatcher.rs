@@ -203,6 +203,7 @@ impl Dispatcher {
         let batch_ids: HashSet<&BatchId> = summary.batch_ids.iter().collect();
         let is_foreign = |id| self.session.find_batch(id).is_none();
         let follows_foreign_batch = !summary.batch_ids.iter().map(is_foreign).is_sorted();
+        let has_foreign_batch = summary.batch_ids.iter().any(is_foreign);
         let mut executed = Vec::new();
         let mut expired = Vec::new();
         let mut last_executed = None;
@@ -240,7 +241,13 @@ impl Dispatcher {
         self.tracker.restore_unsigned(&expired);
         self.is_flushing |= !expired.is_empty();
         self.queue_omitted_batches(now, header, last_executed, suspects);
-        self.tracker.apply_block(block, &executed, follows_foreign_batch, delivery);
+        self.tracker.apply_block(
+            block,
+            &executed,
+            follows_foreign_batch,
+            has_foreign_batch,
+            delivery,
+        );
     }
 
     /// Signs a batch only when it can leave, so that a backlog neither expires nor fragments.

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use hinterland_api_types::{FeedCursor, StatusResponse};
 use hinterland_types::{
-    CompactResults, Height, Name, NodeId, ProofError, Role, Timestamp, VerifiedResults,
+    CompactResults, Height, Name, NodeId, Outcome, ProofError, Role, Timestamp, VerifiedResults,
 };
 use rand::seq::IndexedRandom;
 use tokio::sync::{mpsc, watch};
@@ -307,7 +307,9 @@ impl Feed {
         // After a refusal the node does not know this, so its next frame makes the feed reopen.
         self.needs_other_results = self.needs_other_results
             || has_pending
-            || results.results().iter().any(|result| may_hide_pending(result, self.participant));
+            || results.results().iter().any(|result| {
+                result.outcome == Outcome::Mismatch || may_hide_pending(result, self.participant)
+            });
         self.next_height = header.height.next();
         self.next_slot_time = get_slot_time(&self.reader.chain(), header.slot.next());
         self.lag_tolerance = MIN_LAG_TOLERANCE.max(self.lag_tolerance * 3 / 4);

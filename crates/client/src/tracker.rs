@@ -49,7 +49,8 @@ pub(crate) struct Duplicate {
     pub queued: QueuedTrade,
 }
 
-/// A refusal that the ledger gives before it looks at the signer's pending confirmation.
+/// A refusal whose terms may be pending: the ledger gives it before it looks at the signer's pending
+/// confirmation, or it may be another process's.
 pub(crate) struct Refusal {
     key: EntryKey,
     pub result: ResultHandle,
@@ -197,12 +198,14 @@ impl Tracker {
     }
 
     /// Resolves what `block` decides, given the submissions in the batches that it executed.
-    /// `follows_foreign_batch` states that one of those followed a batch of another process.
+    /// `follows_foreign_batch` states that one of those followed a batch of another process, and
+    /// `has_foreign_batch` that the block has such a batch.
     pub fn apply_block(
         &mut self,
         block: &Arc<VerifiedResults>,
         executed: &[EntryKey],
         follows_foreign_batch: bool,
+        has_foreign_batch: bool,
         delivery: &mut Delivery,
     ) {
         self.has_second_block = self.latest_height > Height(0);
@@ -216,7 +219,7 @@ impl Tracker {
         if follows_foreign_batch {
             self.retry_ambiguous_entries(block.results());
         }
-        self.apply_other_results(block, delivery);
+        self.apply_other_results(block, has_foreign_batch, delivery);
         for (key, result) in superseded {
             if self.entries.contains_key(key) {
                 delivery.add_resolution(self.remove_entry(key), Resolution::Conflict(result));
@@ -319,14 +322,20 @@ impl Tracker {
     }
 
     /// Matches each refusal, conflict and duplicate to one confirmation that the block executed.
-    fn apply_other_results(&mut self, block: &Arc<VerifiedResults>, delivery: &mut Delivery) {
+    fn apply_other_results(
+        &mut self,
+        block: &Arc<VerifiedResults>,
+        has_foreign_batch: bool,
+        delivery: &mut Delivery,
+    ) {
         for (index, result) in block.results().iter().enumerate() {
             let candidates = self.iter_candidates(result);
             let Some((key, entry)) = candidates.min_by_key(|(_, entry)| entry.sequence) else {
                 continue;
             };
-            let may_be_pending =
-                entry.queued.intent != Intent::Withdraw && may_hide_pending(result, self.signer);
+            let may_be_foreign = has_foreign_batch && result.outcome == Outcome::Mismatch;
+            let may_be_pending = entry.queued.intent != Intent::Withdraw
+                && (may_be_foreign || may_hide_pending(result, self.signer));
             let result = ResultHandle { results: block.clone(), index };
             match result.outcome() {
                 Outcome::Duplicate(location) => {

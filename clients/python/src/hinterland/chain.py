@@ -120,6 +120,10 @@ class Chain:
         interval_ms: int = self.parameters["block_interval_ms"]
         return (self._genesis_time_ms + slot * interval_ms) / 1000
 
+    def get_start_height(self) -> int:
+        """Returns the height of the block after which the latest known epoch starts."""
+        return int(self._epoch_ends[-1].header["height"]) if self._epoch_ends else 0
+
     def verify_finality(self, proof: Json) -> FinalBlock:
         block = self._verify_finality_cached(json.dumps(proof))
         self._check_epoch_end(block)

@@ -165,6 +165,8 @@ class HeightSynchronizer:
         while len(validators.serving) >= quorum_size and time.monotonic() < deadline:
             validators.collect_answers(_EXTRA_ANSWER_TIMEOUT_S)
             height = sorted(status.certified_height for status in validators.serving.values())[quorum_size - 1]
+            # The previous epoch's quorum finalized the start block, so this epoch's quorum may lack it.
+            height = max(height, self.chain.get_start_height())
             if self._call_until_success(list(validators.serving), partial(self.verify_height, height)):
                 return height
             if self.chain.node_sets[-1] is not node_set:

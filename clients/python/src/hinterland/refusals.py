@@ -15,6 +15,7 @@ from hinterland.errors import UnavailableError
 from hinterland.read_queue import ReadQueue
 from hinterland.reader import Reader, is_retained
 from hinterland.results import Confirmation, FinalResult, ResultLeaf
+from hinterland.signing import Intent
 from hinterland.trade import Trade
 
 # More trades are checked together, in the open items or the feed.
@@ -27,6 +28,7 @@ _DAY_S = 86_400
 class RefusalChecker:
     chain: Chain
     signer_name: str
+    intent: Intent
     reader: Reader
     reads: ReadQueue
     resolve_outcome: Callable[[Trade, str], None]
@@ -34,23 +36,23 @@ class RefusalChecker:
     held_refusals: list[tuple[int, list[ResultLeaf]]] = field(default_factory=list)
     """Refusals whose trades were not pending at some height up to the given one, so the feed may have their results."""
 
-    def add_refusals(self, leaves: list[ResultLeaf], header: Json, *, may_be_pending: bool) -> None:
+    def add_refusals(self, leaves: list[ResultLeaf], header: Json) -> None:
         """`leaves` are from the block of `header`."""
         own_leaves: list[ResultLeaf] = []
         other_leaves: list[ResultLeaf] = []
         for leaf in leaves:
             is_party = self.signer_name in (leaf.trade.buyer, leaf.trade.seller)
-            (own_leaves if is_party and may_be_pending else other_leaves).append(leaf)
+            (own_leaves if is_party and self.intent is not Intent.WITHDRAW else other_leaves).append(leaf)
         self._accept_refusals(other_leaves, header)
         for group in [own_leaves] if len(own_leaves) > _MAX_LOOKUP_COUNT else [[leaf] for leaf in own_leaves]:
-            self.reads.add_read(partial(self._check_pending, group), header["height"])
+            self.reads.add_read(partial(self._check_pending, group, header), header["height"])
 
     def release_refusals(self, header: Json) -> None:
         """`header` is the latest that the submission has applied."""
         while self.held_refusals and self.held_refusals[0][0] <= header["height"]:
             self._accept_refusals(self.held_refusals.pop(0)[1], header)
 
-    def _check_pending(self, leaves: list[ResultLeaf], deadline: float) -> None:
+    def _check_pending(self, leaves: list[ResultLeaf], header: Json, deadline: float) -> None:
         if len(leaves) == 1:
             pending = {self.reader.find_pending(leaves[0].trade.identity, deadline)}
         else:
@@ -59,17 +61,32 @@ class RefusalChecker:
             except UnavailableError:
                 # Any counterparty can make the list too long to read.
                 for leaf in leaves:
-                    self.reads.add_read(partial(self._check_pending, [leaf]))
+                    self.reads.add_read(partial(self._check_pending, [leaf], header))
                 return
             pending = {Confirmation(item.submitter, item.trade) for item in items}
         refusals = []
+        own_trades = {
+            item.trade.identity: item.trade for item in pending if item and item.submitter == self.signer_name
+        }
         for leaf in leaves:
-            if Confirmation(self.signer_name, leaf.trade) in pending:
+            own_trade = own_trades.get(leaf.trade.identity)
+            if own_trade == leaf.trade:
                 self.resolve_outcome(leaf.trade, "pending")
+            elif own_trade and self._is_overtaken(leaf, own_trade, header):
+                self.resolve_outcome(leaf.trade, "superseded")
             else:
                 refusals.append(leaf)
         if refusals:
             self.held_refusals.append((self.reader.synchronize_height(deadline), refusals))
+
+    def _is_overtaken(self, leaf: ResultLeaf, pending_trade: Trade, header: Json) -> bool:
+        """Returns whether the signer's `pending_trade` is from a replacement that is later than this one.
+
+        This one may have executed first, in which case `leaf` is for another batch.
+        """
+        gate_closure_s = pending_trade.delivery_start.timestamp() - 60 * self.chain.parameters["gate_closure_min"]
+        is_open: bool = self.chain.get_slot_time_s(header["slot"]) < gate_closure_s
+        return self.intent is Intent.REPLACE and leaf.outcome == "mismatch" and is_open
 
     def _accept_refusals(self, leaves: list[ResultLeaf], header: Json) -> None:
         old_trades = []

@@ -106,7 +106,7 @@ class Submission:
         self._batches: list[_OutstandingBatch] = []
         self._reads = ReadQueue()
         self._refusals = RefusalChecker(
-            chain, signer.name, reader, self._reads, self._resolve_outcome, self._resolve_final
+            chain, signer.name, intent, reader, self._reads, self._resolve_outcome, self._resolve_final
         )
         # The trades that were confirmed again after a `mismatch` that may have been for another submission.
         self._repeated_mismatches: set[Identity] = set()
@@ -310,7 +310,7 @@ class Submission:
             for index in range(0, len(items), _MAX_LEAF_INDEXES):
                 trades = dict(items[index : index + _MAX_LEAF_INDEXES])
                 self._reads.add_read(partial(self._resolve_duplicates, height, trades), height)
-        self._refusals.add_refusals(inconclusive, self._header, may_be_pending=self.intent is not Intent.WITHDRAW)
+        self._refusals.add_refusals(inconclusive, self._header)
         # The block's results are complete, so an executed confirmation without a result is pending.
         for trade in executed_trades.values():
             self._resolve_outcome(trade, "pending")

@@ -1,4 +1,4 @@
-//! A node that omits trades from a statement.
+//! Archives that omit trades from a statement.
 
 use std::fs;
 use std::io::{self, BufRead, BufReader, Write};
@@ -24,8 +24,8 @@ fn serve_connection(mut client: &TcpStream, target: SocketAddr) -> io::Result<()
 }
 
 #[test]
-fn statement_has_the_trades_that_its_first_source_omits() {
-    let workspace = Workspace::with_devnet("--archives 1");
+fn statement_has_the_trades_that_all_archives_omit() {
+    let workspace = Workspace::with_devnet("--archives 2");
     // The energy of the two trades cancels, so the proven positions do not show their absence.
     workspace.submit_as_agent("out", &[("a", "50")], 0);
     let text = fs::read_to_string(workspace.resolve_path("trades.csv")).unwrap();
@@ -39,15 +39,17 @@ fn statement_has_the_trades_that_its_first_source_omits() {
     let get_address = |node| -> SocketAddr {
         workspace.get_node(node).api_url.trim_start_matches("http://").parse().unwrap()
     };
-    workspace.signal_node("archive-0", Signal::SIGKILL);
-    let bind = || TcpListener::bind(get_address("archive-0")).ok();
-    let listener = crate::harness::wait_for_value("the port of the archive", bind);
     let target = get_address("validator-0");
-    thread::spawn(move || {
-        for client in listener.incoming().map_while(Result::ok) {
-            thread::spawn(move || serve_connection(&client, target));
-        }
-    });
+    for archive in ["archive-0", "archive-1"] {
+        workspace.signal_node(archive, Signal::SIGKILL);
+        let bind = || TcpListener::bind(get_address(archive)).ok();
+        let listener = crate::harness::wait_for_value("the port of the archive", bind);
+        thread::spawn(move || {
+            for client in listener.incoming().map_while(Result::ok) {
+                thread::spawn(move || serve_connection(&client, target));
+            }
+        });
+    }
     let check_statements = |options: &str| {
         for member in ["utility-000", "auditor --participant utility-000"] {
             let arguments = format!("statement --dir net --as {member} --day {day} {options}");

@@ -1,10 +1,12 @@
 use hinterland_types::testing::{Fixture, FixtureConfig, get_utility_name};
-use hinterland_types::{Epoch, Height, Role, Timestamp, Token};
+use hinterland_types::{Epoch, Height, Role, Slot, Timestamp, Token};
 
 use super::*;
 use crate::ClientOptions;
-use crate::dispatcher::tests::epochs::replace_producers;
-use crate::mock_node::connect_to_nodes;
+use crate::dispatcher::tests::epochs::{change_nodes, replace_producers};
+use crate::dispatcher::tests::harness::{create_ledger, finalize_results};
+use crate::mock_node::{connect_to_nodes, encode_block, encode_status};
+use crate::session::Session;
 
 /// Returns a reader in epoch 0 of a chain in epoch 1. Only `live_node` answers, and only with that.
 async fn connect_to_live_node(fixture: &Fixture, live_node: NodeId) -> ChainReader {
@@ -41,4 +43,28 @@ async fn a_removed_node_gets_no_token() {
     assert!(send_token().await.is_ok());
     reader.fetch_epochs(node).await.unwrap();
     assert!(send_token().await.is_err());
+}
+
+#[tokio::test]
+async fn validators_that_lack_the_start_of_their_epoch_do_not_give_the_current_height() {
+    let fixture = Fixture::new(&FixtureConfig { validator_count: 10, ..Default::default() });
+    let mut ledger = create_ledger(&fixture);
+    let session = (get_utility_name(0), Session::new().id, false);
+    let first_block = finalize_results(&fixture, &mut ledger, (Slot(1), 0, 0), &[], session);
+    // Validators 3 to 9 finalize the change at height 2. The other three are a quorum of epoch 1.
+    let removals = fixture.chain.iter_node_ids(Role::Validator).skip(4).collect();
+    let next_chain = change_nodes(&fixture, &mut ledger, removals, NodeId::new(Role::Archive, 0));
+    let status = String::from_utf8(encode_status(&fixture.chain, Height(1))).unwrap();
+    let respond = move |node: NodeId, path: &str| match path {
+        "/v1/status" if node.index < 3 => {
+            (200, status.replace("producer-0", &node.to_string()).into())
+        }
+        "/v1/blocks/1?min_height=1" => (200, encode_block(&first_block.finality_proof)),
+        _ => (502, Vec::new()),
+    };
+    let options = ClientOptions { read_timeout: Duration::from_secs(2), ..Default::default() };
+    let reader = connect_to_nodes(fixture.chain.clone(), Duration::ZERO, options, respond).await;
+    reader.epochs().advance_to(next_chain);
+    let error = reader.synchronize_height().await.unwrap_err();
+    assert!(error.reason.contains("the current height is unknown"), "{error}");
 }

@@ -54,8 +54,8 @@ impl OriginalFetcher {
         for (QueuedTrade { trade, .. }, _) in &submissions {
             if can_ask_archives {
                 let identity = trade.to_identity();
-                let lookup =
-                    timeout(self.reader.get_status_timeout(), self.reader.find_trade(&identity));
+                let lookup = self.reader.find_trade_or_terms(&identity, Some(trade));
+                let lookup = timeout(self.reader.get_status_timeout(), lookup);
                 match lookup.await.ok().and_then(Result::ok) {
                     Some(TradeLookup::Unknown) => continue,
                     // A later trade with the identity has a later delivery.

@@ -151,6 +151,8 @@ impl ChainReader {
     async fn verify_quorum_height(&self, status_timeout: Duration) -> Answer<Height> {
         let chain = self.chain();
         let quorum_size = chain.quorum_threshold();
+        // The previous epoch's quorum finalized the start block, so this epoch's quorum may lack it.
+        let min_height = chain.start_block().height.max(Height(1));
         let mut requests = std::pin::pin!(self.request_statuses(status_timeout).fuse());
         let mut failure = (
             NodeId::new(Role::Validator, 0),
@@ -165,7 +167,7 @@ impl ChainReader {
                     && let Some((node, result)) = requests.next().await
                 {
                     match result {
-                        Ok(status) => heights.push((status.certified_height.max(Height(1)), node)),
+                        Ok(status) => heights.push((status.certified_height.max(min_height), node)),
                         Err(error) => failure = (node, error.to_string()),
                     }
                     heights.sort_unstable();

@@ -8,7 +8,8 @@ use std::sync::Mutex;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use hinterland_api_types::{ErrorCode, TradeResponse};
 use hinterland_types::{
     Height, Name, NodeId, ProofError, QuarterHour, Receipt, Role, Timestamp, Trade, TradeIdentity,
@@ -58,17 +59,28 @@ fn format_trade_path(identity: &TradeIdentity, min_height: Height) -> String {
 }
 
 impl ChainReader {
-    /// Fails if an archive that does not answer may be the only node that knows the trade.
+    /// Fails if an archive that does not answer may be the only node that knows the latest trade.
     pub async fn find_trade(&self, identity: &TradeIdentity) -> Result<TradeLookup, ReadError> {
+        self.find_trade_or_terms(identity, None).await
+    }
+
+    /// Like [`ChainReader::find_trade`], but an archive's result of `terms` needs no other archive,
+    /// because the same terms become final only once.
+    pub(crate) async fn find_trade_or_terms(
+        &self,
+        identity: &TradeIdentity,
+        terms: Option<&Trade>,
+    ) -> Result<TradeLookup, ReadError> {
         let min_height = self.refresh_height().await;
         // A retained result is the latest at any height.
         if !self.has_min_height()
-            && let Ok(TradeLookup::Final(receipt)) = self.query_trade(identity, min_height).await
+            && let Ok(TradeLookup::Final(receipt)) =
+                self.query_trade(identity, terms, min_height).await
             && self.is_retained(&receipt.trade)
         {
             return Ok(TradeLookup::Final(receipt));
         }
-        self.query_trade(identity, self.select_min_height().await?).await
+        self.query_trade(identity, terms, self.select_min_height().await?).await
     }
 
     /// Returns the terms of the pending confirmation of `identity` if `signer` has signed it. The
@@ -113,6 +125,7 @@ impl ChainReader {
     async fn query_trade(
         &self,
         identity: &TradeIdentity,
+        terms: Option<&Trade>,
         min_height: Height,
     ) -> Result<TradeLookup, ReadError> {
         let path = format_trade_path(identity, min_height);
@@ -156,7 +169,11 @@ impl ChainReader {
                 }
                 Ok(())
             };
-            let has_result = || lock_results().latest.is_some();
+            let has_result = || {
+                lock_results().latest.as_ref().is_some_and(|latest| {
+                    self.is_retained(&latest.trade) || Some(&latest.trade) == terms
+                })
+            };
             if let Some(answer) = self.query_archives(deadline, query_archive, has_result).await {
                 convert_answer(&path, answer)?;
             }
@@ -208,8 +225,8 @@ impl ChainReader {
         self.transport().list_nodes(&[Role::Archive], 0)
     }
 
-    /// Repeats `query` until every archive has answered, or one has and `has_result` holds. Any
-    /// number of archives may be faulty, so the absence of a result needs all. Returns a failure if
+    /// Repeats `query` until every archive has answered, or `has_result` holds. Any number of
+    /// archives may be faulty, so the absence of a later result needs all. Returns a failure if
     /// `deadline` passes.
     async fn query_archives<F: Future<Output = Result<(), NodeError>>>(
         &self,
@@ -222,16 +239,19 @@ impl ChainReader {
             let mut archives = self.list_archives();
             archives.retain(|node| !answered.contains(node));
             let request_timeout = REQUEST_TIMEOUT.min(self.read_timeout());
-            let requests =
-                archives.clone().into_iter().map(|node| timeout(request_timeout, query(node)));
+            let query = &query;
+            let request = |node| async move { (node, timeout(request_timeout, query(node)).await) };
+            let mut requests = FuturesUnordered::from_iter(archives.into_iter().map(request));
             let mut failure = None;
-            for (result, node) in join_all(requests).await.into_iter().zip(archives) {
+            while !has_result()
+                && let Some((node, result)) = requests.next().await
+            {
                 match result.unwrap_or(Err(NodeError::Timeout)) {
                     Ok(()) => _ = answered.insert(node),
                     Err(error) => failure = Some((node, Err(NodeError::Unconfirmed(error.into())))),
                 }
             }
-            if failure.is_none() || (!answered.is_empty() && has_result()) {
+            if failure.is_none() || has_result() {
                 return None;
             }
             if Instant::now() >= deadline {

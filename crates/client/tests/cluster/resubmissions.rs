@@ -37,6 +37,33 @@ async fn pending_terms_stay_pending_in_a_suspension() {
 }
 
 #[tokio::test]
+async fn refused_terms_that_settle_before_their_lookup_are_settled() {
+    let cluster = Cluster::start();
+    let trade = cluster.create_trade("a");
+    let [first, second] = [(); 2].map(|()| cluster.create_client("utility-000"));
+    assert!(wait_for(first.submit(trade.clone()).unwrap().wait_until_pending()).await);
+    let participant = trade.seller;
+    apply_action(&cluster, first.reader(), AdminAction::SuspendParticipant { participant }).await;
+    // A final result opens the feed of `second` without the other party's results.
+    let unrelated = cluster.fixture.create_trade("b", 0, 2);
+    resolve_trade(&cluster.create_client("exchange"), unrelated.clone()).await;
+    resolve_trade(&second, unrelated).await;
+
+    cluster.resume_chain(Duration::ZERO);
+    cluster.stall_chain();
+    let submission = second.submit(trade.clone()).unwrap();
+    cluster.wait_until(|cluster| cluster.count_queued_batches() > 0).await;
+    let slot = cluster.fixture.chain.get_slot_at(Timestamp::now());
+    let expiry_slot = Slot(slot.0 + 600);
+    let signed =
+        cluster.fixture.sign_transaction(AdminAction::ReinstateParticipant { participant }, slot);
+    cluster.resume_chain_with(Batch::from_transaction(signed, expiry_slot).unwrap());
+    let confirmation = cluster.fixture.sign_batch(participant, expiry_slot, vec![trade]);
+    cluster.resume_chain_with(std::sync::Arc::into_inner(confirmation).unwrap());
+    assert_eq!(wait_for(submission).await.unwrap().outcome(), Outcome::Settled);
+}
+
+#[tokio::test]
 async fn a_result_beyond_its_retention_is_returned_even_if_its_identity_is_reused() {
     for archive_count in [0, 1] {
         let age = Duration::from_hours(5);

@@ -62,7 +62,7 @@ fn measure_cost_per_trade() {
         let verify_time = start.elapsed() / TRADE_COUNT;
         let start = Instant::now();
         let mut delivery = Delivery::new(start);
-        tracker.apply_block(&results, &keys, false, &mut delivery);
+        tracker.apply_block(&results, &keys, false, false, &mut delivery);
         delivery.send_updates(&AtomicUsize::new(usize::MAX));
         let match_time = start.elapsed() / TRADE_COUNT;
         assert_eq!(updates.try_recv().unwrap().resolutions.len(), TRADE_COUNT as usize);

@@ -255,3 +255,18 @@ fn a_replacement_is_not_signed_with_the_time_of_the_first_block() {
     harness.execute_sent_batches(42, &[]);
     assert_eq!(harness.pending_tags, [0]);
 }
+
+#[test]
+fn the_mismatch_of_a_later_batch_does_not_resolve_pending_terms() {
+    let mut harness = Harness::new();
+    harness.submit_trades(0..1);
+    harness.run_until(1_000);
+    let mut batches = vec![harness.sent.remove(0).batch];
+    for (price, intent) in [(200, Intent::Replace), (100, Intent::Confirm), (100, Intent::Replace)]
+    {
+        batches.push(sign_as_other_process(&harness, harness.create_trade("0", price), intent));
+    }
+    harness.finalize_block(2, &batches);
+    harness.execute_sent_batches(3, &[confirm_as_seller(&harness, "0")]);
+    assert_eq!(harness.list_outcomes(), [(0, Settled)]);
+}

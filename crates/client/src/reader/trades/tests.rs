@@ -136,7 +136,7 @@ async fn returns_the_latest_result_of_all_archives() {
         ([Settled(0), Settled(1)], Settled(1)),
         ([Settled(1), Settled(0)], Settled(1)),
         ([UNKNOWN, Settled(1)], Settled(1)),
-        ([UNAVAILABLE, Settled(1)], Settled(1)),
+        ([UNAVAILABLE, Settled(2)], Settled(2)),
         ([UNKNOWN, UNKNOWN], UNKNOWN),
     ] {
         assert_eq!(find_trade(&chain, [UNKNOWN; 4], &archives).await, Some(expected));
@@ -161,4 +161,10 @@ async fn asks_an_archive_that_was_added_after_genesis() {
 async fn trade_is_not_unknown_on_the_word_of_one_of_two_archives() {
     let validators = [UNKNOWN, UNKNOWN, UNKNOWN, UNAVAILABLE];
     assert_eq!(find_trade(&create_receipts(2), validators, &[UNAVAILABLE, UNKNOWN]).await, None);
+}
+
+#[tokio::test]
+async fn old_result_is_not_the_latest_on_the_word_of_one_of_two_archives() {
+    let validators = [UNKNOWN, UNKNOWN, UNKNOWN, UNAVAILABLE];
+    assert_eq!(find_trade(&create_receipts(2), validators, &[UNAVAILABLE, Settled(0)]).await, None);
 }
