@@ -6,15 +6,19 @@
 but the first.
 
 **Fix.** An open quote at the end is an error. So is a cell of several lines that holds a row's separators and a name, or whose record is longer than
-the header, and a `trade_id` with an unescaped quote. A last row without a line ending is refused if it lacks cells, or if its last cell is unquoted
-and shorter than one above it (for a number: has fewer decimals), or starts a longer name.
+the header, and a `trade_id` with an unescaped quote. A last row without a line ending is refused if it lacks cells, or if its last cell
+is the start of another valid value. That includes `1,23`, the start of `1,234.50`, unless something else shows the decimal mark.
 
 **What failed or was rejected.** The first version missed a stray quote at the end of the header, which hid the first row of a quoted file; the
 property test found it. It also reported a possible truncation in place of the row's other errors. A reviewing tester (a model) showed that one whole price disabled the comparison of decimals, and that rows appended in another encoding were skipped as notes.
 
-**Cost.** A typed file whose last price has fewer decimals than another needs a final line ending. Some damage cannot be detected: a file that is
-cut between rows, or within an unquoted last cell that still resembles the others or is in the only row, is byte for byte a valid file, since CSV
-makes the last line ending optional. Requiring that line ending would refuse what many editors and programs write.
+The second version compared the last cell's length with the cells above it, which missed a file of one row and a price of 105 below prices of two digits.
 
-**Test.** `truncation_at_any_byte_changes_no_trade` and `stray_quotes_change_or_hide_no_trade`, which puts one or two quotes at every cell boundary of
-18 layouts, fail without the fix.
+**Cost.** A file that ends with a price such as `84.2`, an id or a local time needs a final line ending.
+
+**What stays open.** A file that is cut between rows is byte for byte a valid file. So is one that is cut just before the minus of `84.20-`; it is refused only
+if an earlier price has a trailing minus. Closing that would refuse every file that ends with a positive price and no line ending, which CSV
+allows and many programs write. `truncation_of_the_only_trailing_minus_changes_no_trade` is an expected failure.
+
+**Tests.** `truncation_at_any_byte_changes_no_trade`, `truncation_of_the_only_row_changes_no_trade` and `stray_quotes_change_or_hide_no_trade`, which puts one or two
+quotes at every cell boundary of 18 layouts, fail without the fix.

@@ -3,7 +3,9 @@
 use csv::StringRecord;
 
 use super::names::Names;
+use super::number::{DecimalMark, NumberFormat};
 use super::table::{COLUMNS, Cells, Header, Row, create_reader};
+use super::time::has_complete_offset;
 
 /// `text` is the part of the file that `record` was read from.
 pub fn find_quote_defect(
@@ -39,22 +41,37 @@ pub fn find_stray_quote([trade_id, ..]: &Cells, text: &str) -> Option<String> {
         .then(|| format!("trade_id {trade_id:?} has a quotation mark that is not escaped"))
 }
 
-/// Returns whether `cell`, which ends the file without a line ending or a closing quotation mark,
-/// may be the start of a longer value of the column `COLUMNS[column_index]`.
+/// Returns whether `cells[column_index]`, which ends the file without a line ending, may be the start
+/// of another valid value.
 pub fn may_be_truncated(
-    cell: &str,
+    cells: &Cells,
     column_index: usize,
     earlier_rows: &[Row],
     names: &Names,
+    declared_mark: Option<DecimalMark>,
+    separator: u8,
 ) -> bool {
-    let count_decimals = |text: &str| text.rfind(['.', ',']).map_or(0, |index| text.len() - index);
-    let mut earlier_cells = earlier_rows.iter().map(|row| &*row.cells[column_index]);
+    let cell = &*cells[column_index];
+    let [.., quantity, price] = cells;
+    let may_have_more_digits = |decimal_count, other_number: &str| {
+        let numbers =
+            earlier_rows.iter().filter(|row| row.defect.is_none()).flat_map(Row::list_numbers);
+        let numbers = numbers.chain([(0, other_number)]);
+        !NumberFormat::select(declared_mark, separator, numbers).has_all_digits(cell, decimal_count)
+    };
     match COLUMNS[column_index] {
         "buyer" | "seller" | "zone" => names.is_name_prefix(cell, cell.len() + 1),
-        "quantity_mwh" | "price_per_mwh" if count_decimals(cell) > 0 => {
-            cell.ends_with(['.', ','])
-                || earlier_cells.any(|other| count_decimals(cell) < count_decimals(other))
+        "delivery_start" => !has_complete_offset(cell),
+        "duration_min" => false,
+        "quantity_mwh" => may_have_more_digits(3, price),
+        "price_per_mwh" => {
+            let has_trailing_minus = |row: &Row| {
+                let magnitude = row.cells[column_index].strip_suffix('-');
+                magnitude.is_some_and(|text| !text.ends_with(['.', ',', '-']))
+            };
+            may_have_more_digits(2, quantity)
+                || (!cell.contains('-') && earlier_rows.iter().any(has_trailing_minus))
         }
-        _ => earlier_cells.any(|other| cell.len() < other.len()),
+        _ => true,
     }
 }

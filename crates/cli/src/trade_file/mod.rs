@@ -79,13 +79,9 @@ pub fn parse_trades(
     window: Option<RangeInclusive<QuarterHour>>,
 ) -> Result<TradeFile> {
     let names = &Names::new(directory);
-    let Table { separator, rows, skipped_row_numbers } =
-        Table::parse(bytes, names, options.hash_rows)?;
+    let Table { separator, rows, skipped_row_numbers } = Table::parse(bytes, names, options)?;
     let intact_rows = rows.iter().filter(|row| row.defect.is_none());
-    let numbers = intact_rows.clone().flat_map(|row| {
-        let [.., quantity, price] = &row.cells;
-        [(row.number, &**quantity), (row.number, &**price)]
-    });
+    let numbers = intact_rows.clone().flat_map(Row::list_numbers);
     let mut distinct_times = HashSet::new();
     let times = intact_rows.map(|row| (row.number, &*row.cells[4]));
     let times = times.filter(|&(_, text)| distinct_times.insert(text)).take(MAX_SAMPLED_TIMES);

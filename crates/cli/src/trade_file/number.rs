@@ -45,6 +45,28 @@ impl NumberFormat {
         }
     }
 
+    fn get_mark(&self) -> Option<DecimalMark> {
+        match self.convention {
+            Convention::Declared(style) | Convention::Inferred { style, .. } => Some(style),
+            Convention::Unknown => self.default_mark,
+        }
+    }
+
+    /// Returns whether every number of at most `decimal_count` decimals that starts with `text` has
+    /// its magnitude. Without a known mark, `1,23` may be the start of `1,234.50`.
+    pub fn has_all_digits(&self, text: &str, decimal_count: usize) -> bool {
+        let has_all_decimals = |(mark, other_mark): (DecimalMark, DecimalMark)| {
+            let is_grouped = |suffix| other_mark.normalize(&format!("{text}{suffix}")).is_some();
+            text.rsplit_once(mark.to_char())
+                .is_some_and(|(_, fraction)| is_digits(fraction) && fraction.len() >= decimal_count)
+                && (self.get_mark() == Some(mark) || !["", "0"].into_iter().any(is_grouped))
+        };
+        text.ends_with(DASHES)
+            || text.ends_with(')')
+            || has_all_decimals((DecimalMark::Point, DecimalMark::Comma))
+            || has_all_decimals((DecimalMark::Comma, DecimalMark::Point))
+    }
+
     pub fn parse_number<T: FromStr<Err = ParseError>>(&self, text: &str) -> Result<T> {
         if text.strip_prefix(DASHES).is_some_and(|rest| rest.starts_with(['.', ','])) {
             bail!("{text:?} is ambiguous: the dash is a minus sign or a zero; write the 0");
@@ -54,10 +76,7 @@ impl NumberFormat {
                 "{text:?} is in scientific notation, so it may be rounded; export all its digits"
             );
         }
-        let mark = match self.convention {
-            Convention::Declared(style) | Convention::Inferred { style, .. } => Some(style),
-            Convention::Unknown => self.default_mark,
-        };
+        let mark = self.get_mark();
         // `1,250` beside `84.20` may be a decimal comma that was typed by mistake.
         let interpretations = interpret_number(text);
         let normalized = if interpretations.len() > 1

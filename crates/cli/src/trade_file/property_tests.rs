@@ -208,14 +208,17 @@ fn truncation_at_any_byte_changes_no_trade() {
     let chain = Fixture::default().chain;
     for text in list_layouts() {
         let expected = parse_or_name_row(chain.genesis_directory(), &text).unwrap();
-        // Only an earlier row shows that an unquoted last cell is too short.
-        let line_count = if text.starts_with('"') { 1 } else { 2 };
-        let start = text.split_inclusive('\n').take(line_count).map(str::len).sum();
+        let start = text.find('\n').unwrap() + 1;
         for text in (start..text.len()).map(|length| &text[..length]) {
             let actual = parse_or_name_row(chain.genesis_directory(), text);
             assert!(actual.is_none_or(|actual| expected.starts_with(&actual)), "{text}");
         }
-        assert_eq!(parse_or_name_row(chain.genesis_directory(), text.trim_end()), Some(expected));
+        // An id, and an unquoted quantity with one decimal, can continue.
+        let is_complete = !["trade_id\n", "trade_id\"\n", "quantity_mwh\n"]
+            .iter()
+            .any(|end| text[..start].ends_with(end));
+        let actual = parse_or_name_row(chain.genesis_directory(), text.trim_end());
+        assert_eq!(actual, is_complete.then_some(expected), "{text}");
     }
 }
 

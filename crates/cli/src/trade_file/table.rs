@@ -3,13 +3,13 @@
 use anyhow::{Result, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
 
-use super::MAX_ROW_COUNT;
 use super::damage::{find_quote_defect, find_stray_quote, may_be_truncated};
 use super::names::Names;
 use super::row_kind::{
-    HashRows, has_comment_mark, has_terms, is_certain_comment, is_decoration, is_header,
-    is_misplaced_trade, is_trailer,
+    has_comment_mark, has_terms, is_certain_comment, is_decoration, is_header, is_misplaced_trade,
+    is_trailer,
 };
+use super::{MAX_ROW_COUNT, ReadOptions};
 
 pub const COLUMNS: [&str; 8] = [
     "trade_id",
@@ -48,6 +48,14 @@ pub struct Row {
     pub ambiguity: Option<&'static str>,
 }
 
+impl Row {
+    /// Returns the quantity and the price, each with the row number.
+    pub fn list_numbers(&self) -> [(u64, &str); 2] {
+        let [.., quantity, price] = &self.cells;
+        [(self.number, quantity), (self.number, price)]
+    }
+}
+
 pub struct Header {
     line_index: usize,
     byte_offset: usize,
@@ -56,7 +64,8 @@ pub struct Header {
 }
 
 impl Table {
-    pub fn parse(bytes: &[u8], names: &Names, hash_rows: Option<HashRows>) -> Result<Self> {
+    pub fn parse(bytes: &[u8], names: &Names, options: &ReadOptions) -> Result<Self> {
+        let &ReadOptions { hash_rows, decimal_mark, .. } = options;
         // Invalid bytes become U+FFFD, which matters only in a cell that is used.
         let (text, encoding, has_errors) = encoding_rs::UTF_8.decode(bytes);
         let text = text.replace("\r\n", "\n").replace('\r', "\n");
@@ -112,9 +121,20 @@ impl Table {
             }
             let is_truncated = || {
                 let last_index = column_indexes.iter().position(|&index| index + 1 == record.len());
-                let open_index = last_index.filter(|_| !text.ends_with('"'));
+                // In a `trade_id`, the quotation mark may be the first of an escaped pair.
+                let open_index = last_index
+                    .filter(|&index| COLUMNS[index] == "trade_id" || !text.ends_with('"'));
                 header.names.iter().skip(record.len()).any(|name| !name.is_empty())
-                    || open_index.is_some_and(|i| may_be_truncated(&cells[i], i, &rows, names))
+                    || open_index.is_some_and(|index| {
+                        may_be_truncated(
+                            &cells,
+                            index,
+                            &rows,
+                            names,
+                            decimal_mark,
+                            header.separator,
+                        )
+                    })
             };
             defect = (defect.or_else(|| find_encoding_defect(&cells)))
                 .or_else(|| find_stray_quote(&cells, text));

@@ -326,10 +326,67 @@ fn takes_no_row_in_another_encoding_and_no_truncated_row_for_a_note() {
     }
 }
 
-/// The truncated file equals a complete one with the price -5.
+/// Returns the prefixes of the last cell that settle another trade, and whether the complete file is
+/// read without a line ending. `value` is that cell, in the column `COLUMNS[column_index]`.
+fn truncate_last_cell(column_index: usize, value: &str, separator: &str) -> (Vec<String>, bool) {
+    let format_line = |line: &str, last_cell| {
+        let mut cells = Vec::from_iter(line.split(','));
+        cells.remove(column_index);
+        cells.join(separator) + separator + last_cell
+    };
+    let header = format_line(HEADER, COLUMNS[column_index]);
+    let start = format!("{header}\n{}", format_line(&ROW.replace(".5", "").replace(".25", ""), ""));
+    let options = ReadOptions { time_zone: Some(TimeZone::UTC), ..ReadOptions::default() };
+    let parse_cell = |cell: &str| parse_file(format!("{start}{cell}"), &options);
+    let expected = parse_cell(&format!("{value}\n")).unwrap();
+    let prefixes = (0..value.len()).map(|length| value[..length].to_owned());
+    let misread = prefixes.filter(|cell| parse_cell(cell).is_ok_and(|actual| actual != expected));
+    (misread.collect(), parse_cell(value).is_ok())
+}
+
+#[test]
+fn truncation_of_the_only_row_changes_no_trade() {
+    for (column_index, value, separator, is_complete) in [
+        (0, "T-12", ",", false),
+        (0, "\"5\"\" pipe\"", ",", false),
+        (2, "utility-001", ",", true),
+        (4, "2030-01-31T14:15:00Z", ",", true),
+        (4, "2030-01-31T14:15:00+05:30", ",", true),
+        (4, "2030-01-31 14:15:00 -0330", ",", true),
+        (4, "2030-01-31T14:15:00+05", ",", false),
+        (4, "1/31/2030 2:15 PM", ",", false),
+        (5, "15", ",", true),
+        (6, "12.125", ",", true),
+        (6, "1.234,125", ";", true),
+        (6, "12.5", ",", false),
+        (7, "-50.25", ",", true),
+        (7, "84.20", ",", true),
+        (7, "\"84\"", ",", true),
+        (7, "(84)", ",", true),
+        (7, "84,-", ";", true),
+        (7, "1,234.50", ";", true),
+        (7, "1.234,50", ";", true),
+        (7, "1 234,50", ";", true),
+        (7, "842", ",", false),
+    ] {
+        let actual = truncate_last_cell(column_index, value, separator);
+        assert_eq!(actual, (vec![], is_complete), "{value}");
+    }
+}
+
+#[test]
+fn earlier_rows_show_only_the_conventions_of_the_last_cell() {
+    let format_file = |prices| create_file("-50.25", prices).replace('"', "").trim_end().to_owned();
+    for prices in [&["84", "10"], &["84.2", "84.2"], &["5.00-", "84.20"]] {
+        assert_refused(&format_file(prices), "row 3: the file may be cut off");
+    }
+    let text = format_file(&["5.1", "84.20"]).replace(".5,", ",").replace(',', ";");
+    assert_eq!(parse_file(text.replace('.', ","), &ReadOptions::default()).unwrap().len(), 2);
+}
+
+/// A known defect: the truncated file is the most common form of a complete one.
 #[test]
 #[should_panic(expected = "the truncated row is accepted")]
-fn truncation_of_the_only_row_changes_no_trade() {
-    let text = format!("{HEADER}\n{}", ROW.trim_end_matches("0.25"));
-    assert!(parse_file(text, &ReadOptions::default()).is_err(), "the truncated row is accepted");
+fn truncation_of_the_only_trailing_minus_changes_no_trade() {
+    assert!(truncate_last_cell(7, "84.20-", ",").0.is_empty(), "the truncated row is accepted");
 }
