@@ -2,6 +2,7 @@
 //! so a change affects confirmations and signatures from the next block. Only a gate extension also
 //! covers its own block.
 
+use foldhash::HashSet;
 use hinterland_types::TransactionOutcome as Outcome;
 use hinterland_types::{
     AdminAction, Amount, DirectoryEntry, GateExtension, MAX_AGENT_COUNT, MAX_PARTICIPANT_COUNT,
@@ -11,6 +12,7 @@ use hinterland_types::{
 use crate::cutoffs::is_in_retention;
 use crate::governance::ReaderRole;
 use crate::markers::create_credit_limit_marker;
+use crate::payment_reference::list_combinations;
 use crate::records::{Record, get_retirement_key, list_duplicate_keys};
 use crate::transition::Transition;
 
@@ -163,8 +165,10 @@ impl Transition<'_> {
     ) -> ActionResult {
         let index = self.find_participant_index(participant)?;
         let keys = list_duplicate_keys(reference, self.rules_version);
-        let is_recorded = keys.into_iter().any(|key| self.has_record(key));
-        require(!is_recorded, Outcome::DuplicateReference)?;
+        require(!self.has_any_record(keys), Outcome::DuplicateReference)?;
+        let is_within_limit = self.rules_version < RulesVersion::V3
+            || list_combinations(reference.as_str()).is_some();
+        require(is_within_limit, Outcome::LimitReached)?;
         let balance_change = match direction {
             PaymentDirection::FromParticipant => amount.0,
             PaymentDirection::ToParticipant => {
@@ -179,9 +183,10 @@ impl Transition<'_> {
         Ok(())
     }
 
-    fn has_record(&self, key: u128) -> bool {
-        self.parent.records.find_entry(key).is_some()
-            || self.records.iter().any(|record| record.key == key)
+    fn has_any_record(&self, keys: impl IntoIterator<Item = u128>) -> bool {
+        let keys = HashSet::from_iter(keys);
+        keys.iter().any(|&key| self.parent.records.find_entry(key).is_some())
+            || self.records.iter().any(|record| keys.contains(&record.key))
     }
 
     /// Keeps `public_key` from being used again, which would revive its tokens and signatures.
@@ -230,7 +235,7 @@ impl Transition<'_> {
     pub fn require_unused_key(&self, name: Name, public_key: PublicKey) -> ActionResult {
         if self.rules_version >= RulesVersion::V3 {
             let genesis = self.chain.genesis();
-            let was_used = self.has_record(get_retirement_key(public_key))
+            let was_used = self.has_any_record([get_retirement_key(public_key)])
                 || genesis.iter_readers().any(|reader| reader.public_key == public_key)
                 || genesis.participants.iter().any(|entry| entry.public_key == public_key);
             require(!was_used, Outcome::KeyInUse)?;

@@ -54,7 +54,9 @@ impl State {
 impl Transition<'_> {
     /// Ignores a reference that is not that of an unrevealed payment.
     pub fn reveal_reference(&mut self, reference: &PaymentReference) {
-        if let Some(marker) = self.parent.find_payment_marker(reference) {
+        if let Some(marker) = self.parent.find_payment_marker(reference)
+            && !self.removed_marker_keys.contains(&marker.key)
+        {
             self.removed_marker_keys.push(marker.key);
             self.records.extend(Record::list_for_payment(
                 reference,

@@ -7,7 +7,9 @@ use hinterland_types::{
     TransactionId,
 };
 
-use crate::payment_reference::{canonicalize_reference, list_appearances, list_common_spellings};
+use crate::payment_reference::{
+    canonicalize_reference, list_appearances, list_combinations, list_common_spellings,
+};
 use crate::trie::Entry;
 
 const PERMANENT: Timestamp = Timestamp(u64::MAX);
@@ -64,11 +66,14 @@ fn get_canonical_key(reference: &PaymentReference) -> u128 {
 }
 
 fn list_appearance_keys(reference: &PaymentReference, rules_version: RulesVersion) -> Vec<u128> {
-    let appearances =
-        (rules_version >= RulesVersion::V3).then(|| list_appearances(reference.as_str()));
+    if rules_version < RulesVersion::V3 {
+        return Vec::new();
+    }
+    let mut appearances = list_combinations(reference.as_str()).unwrap_or_default();
+    appearances.extend(list_appearances(reference.as_str()));
     let get_key =
         |appearance| Hash::of_value("hinterland/payment-appearance", &appearance).truncate();
-    appearances.into_iter().flatten().map(get_key).collect()
+    appearances.into_iter().map(get_key).collect()
 }
 
 /// Returns the keys of the records that make `reference` a duplicate.

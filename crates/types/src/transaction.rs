@@ -427,7 +427,8 @@ pub enum TransactionOutcome {
     NameInUse,
     /// A participant, an auditor or an operator has the key.
     KeyInUse,
-    /// The limit on participants, auditors, operators or zones, or on one participant's agents, is reached.
+    /// The limit on participants, auditors, operators or zones, on one participant's agents, or on the
+    /// combinations of a payment reference's look-alikes is reached.
     LimitReached,
     /// A payment with the reference has been recorded.
     DuplicateReference,

@@ -153,10 +153,48 @@ fn wrap_unsigned_action(harness: &Harness, slot: u64, action: AdminAction) -> Ar
     Arc::new(Batch::wrap_transaction(&unsigned, signed.signatures[0].signer, Slot(slot)))
 }
 
-/// A known defect: one nu must equal `N` and the other `V`.
+/// One nu must equal `N` and the other `V`.
+#[test]
+fn a_reference_with_one_letter_as_a_case_variant_and_as_a_look_alike_is_a_duplicate() {
+    for [first, second] in
+        [["ΑΘΗΝΑ-inv", "αθηνα-in\u{3bd}"], ["ΑΘΗΝΑ", "αθηvα"], ["ГОРОД-ref", "город-\u{433}ef"]]
+    {
+        for references in [[first, second], [second, first]] {
+            let outcomes = submit_payments(&mut Harness::default(), 1, &references);
+            assert_eq!(outcomes, [Applied, DuplicateReference], "{references:?}");
+        }
+    }
+}
+
+#[test]
+fn references_with_ambiguous_letters_stay_distinct_up_to_the_limit_on_combinations() {
+    let mut harness = Harness::default();
+    let references = [
+        "Πληρωμή τιμολογίου Ιανουαρίου N-10",
+        "Πληρωμή τιμολογίου Ιανουαρίου V-10",
+        "Оплата электроэнергии по договору поставки за декабрь, без НДС, счёт 10",
+        "Оплата электроэнергии по договору поставки за декабрь, без НДС, счёт 16",
+        &"\u{3bd}".repeat(10),
+    ];
+    assert_eq!(submit_payments(&mut harness, 1, &references), [Applied; 5]);
+    let references = ["NVNVVNNVNV", &"\u{3bd}".repeat(11), &"\u{3bd}".repeat(70)];
+    let outcomes = submit_payments(&mut harness, 2, &references);
+    assert_eq!(outcomes, [DuplicateReference, LimitReached, LimitReached]);
+    assert_eq!(harness.get_balance(0), 5);
+}
+
+/// A known defect: an earlier version has accepted a reference whose combinations cannot be recorded.
 #[test]
 #[should_panic(expected = "the payment is credited twice")]
-fn a_reference_with_one_letter_as_a_case_variant_and_as_a_look_alike_is_a_duplicate() {
-    let outcomes = submit_payments(&mut Harness::default(), 1, &["ΑΘΗΝΑ-inv", "αθηνα-in\u{3bd}"]);
-    assert_eq!(outcomes, [Applied, DuplicateReference], "the payment is credited twice");
+fn a_combination_of_a_revealed_reference_beyond_the_limit_is_a_duplicate() {
+    let mut harness = Harness::default();
+    let reference = "\u{3bd}".repeat(11);
+    harness.producer.set_build_version(RulesVersion::V2);
+    assert_eq!(submit_payments(&mut harness, 1, &[&reference]), [Applied]);
+    harness.producer.set_build_version(RulesVersion::LATEST);
+    harness.append_block(2, &[]);
+    harness.append_block(3, &[wrap_unsigned_reference(&harness, 3, &reference)]);
+    let outcomes = submit_payments(&mut harness, 4, &["VVVVVVVVVVV", "NVNVNVNVNVN"]);
+    assert_eq!(outcomes[0], DuplicateReference);
+    assert_eq!(outcomes[1], DuplicateReference, "the payment is credited twice");
 }
