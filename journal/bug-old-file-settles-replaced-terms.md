@@ -6,16 +6,28 @@ their old files again, and it settled again.
 **Cause.** A result was retained by the delivery of its own terms only. The replaced terms were still within their window when the identity
 became free.
 
-**Fix.** Under rules version 3 the ledger keeps the latest delivery of all terms that were replaced or overridden under a pending identity,
-and retains the result by that delivery. Retaining every result for the whole horizon was rejected: it ends the daily reuse of ids and
-multiplies the index. The first version also counted terms that got `mismatch`. A tester (a model) showed that the next day's trade under a
-reused id, if sent early, could then never settle.
+**First fix.** The result was retained by the latest delivery of all terms that had been pending. That blocked the id for all terms, which
+hurt members who reuse ids daily, and missed terms that only got `mismatch` or `conflict`. Counting a mismatch too blocked the id for
+another day whenever a trade came early, as a tester (a model) showed. A node that applies a write set reads no index, so it cannot extend a result for a `conflict`.
 
-**Cost.** One more entry in the trie of mismatches per corrected confirmation, and such an identity is free later, for all terms:
-`a_replaced_later_delivery_does_not_delay_the_reuse_of_the_identity_with_other_terms` is expected to fail. Barring only the replaced terms
-needs a second index lookup per confirmation, or state that no quota bounds. Terms that were never pending, because they got `mismatch`, or
-`conflict` after the result, or were refused for another reason, look like a new trade with a reused id. A node that applies a write set
-reads no index, so it cannot extend a result afterwards. That case stays open.
+**Fix.** Under rules version 3 the exact terms leave a tombstone in the trie of mismatches, and get `conflict` until their own gate has closed.
+Other terms use the id as before. A tombstone is provisional while the identity is pending, so a party can return to earlier terms, a
+rotation leaves none of a thief's making, and the correction of a price leaves nothing behind.
 
-**Test.** `superseded_terms_with_a_later_delivery_never_settle_as_a_new_trade`;
-`terms_that_first_arrive_after_the_result_never_settle_as_a_new_trade` is expected to fail.
+A refused row that comes again is either an old file or the next day's trade that first came too early. Both give the ledger the same
+confirmations, so it refuses, and the signer states the second meaning with `replace`. Terms that were pending and replaced stay refused with any intent.
+
+**Rejected.** Retaining every result for the whole horizon ends the daily reuse of ids and multiplies the index. Tombstones in the index need no
+limit, but double its lookups, and replaced terms have no leaf to give an entry its location. A check in `submit` would cover neither a
+second machine nor the libraries, and cannot tell the two meanings apart either.
+
+**Cost.** A program that repeats an early trade until its id is free now needs `replace`. The state holds up to 1,000,000 tombstones, in equal shares. Beyond its share a signer gets the
+first fix, also for a mismatch.
+
+**What stays open.** A `conflict` beyond the share, which is 25,000 rows with 40 participants, leaves no trace: any member can cause them at
+the rate of the blocks, so memory cannot hold all. Nor do rows that were refused without regard to their identity, such as `outside_window` or
+`quota_exceeded`, which members are meant to send again.
+
+**Tests.** `terms_that_first_arrive_after_the_result_never_settle_as_a_new_trade`, `terms_that_got_mismatch_and_were_corrected_never_settle_as_a_new_trade` and
+`a_replaced_later_delivery_does_not_delay_the_reuse_of_the_identity_with_other_terms` failed before the fix.
+`terms_that_get_conflict_beyond_the_share_of_tombstones_never_settle_as_a_new_trade` is an expected failure.

@@ -1,6 +1,8 @@
 //! The terms that got `mismatch` against a pending confirmation, kept so that both parties can read
 //! them. No rule reads them. The same trie holds what the rules need to know of corrections.
 
+mod tombstones;
+
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,6 +11,8 @@ use hinterland_types::{
     Directory, Hash, IdentityDigest, Price, Quantity, QuarterHour, Slot, Trade,
 };
 
+use self::tombstones::ACTIVE_TAG;
+pub(crate) use self::tombstones::Tombstone;
 use crate::request::Request;
 use crate::trie::{Entry, Trie};
 
@@ -35,10 +39,11 @@ impl MismatchEntry {
 }
 
 /// What has happened under an identity while it had a pending confirmation. It is stored as a
-/// [`MismatchEntry`] under the complement of the identity's key.
+/// [`MismatchEntry`] under the complement of the identity's key. Every identity with a provisional
+/// tombstone has one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct CorrectionHistory {
-    /// The latest `delivery_start` of the terms that were replaced.
+    /// The latest `delivery_start` of the replaced or refused terms that have no tombstone.
     pub latest_delivery: QuarterHour,
     /// The greatest `expiry_slot` of the batches that stored a confirmation with the intent `replace`.
     pub replacement_expiry: Slot,
@@ -55,9 +60,9 @@ impl Entry for MismatchEntry {
         self.identity
     }
 
-    /// An entry leaves the state with its pending confirmation.
+    /// Only an active tombstone leaves the state by age.
     fn get_expiry(&self) -> u64 {
-        u64::MAX
+        if self.duration_min == ACTIVE_TAG { self.delivery_start.0.into() } else { u64::MAX }
     }
 
     fn hash_bucket(hasher: &mut LeafHasher, entries: &[Self]) -> Hash {
@@ -91,10 +96,13 @@ impl<'a> MismatchDraft<'a> {
     }
 
     #[inline]
+    fn find_entry(&self, key: u128) -> Option<&MismatchEntry> {
+        self.changes.get(&key).map_or_else(|| self.parent.find_entry(key), Option::as_ref)
+    }
+
+    #[inline]
     pub fn get_history(&self, IdentityDigest(key): IdentityDigest) -> CorrectionHistory {
-        let entry =
-            self.changes.get(&!key).map_or_else(|| self.parent.find_entry(!key), Option::as_ref);
-        entry.map_or(CorrectionHistory::EMPTY, |entry| CorrectionHistory {
+        self.find_entry(!key).map_or(CorrectionHistory::EMPTY, |entry| CorrectionHistory {
             latest_delivery: entry.delivery_start,
             replacement_expiry: Slot(entry.price_per_mwh.0.cast_unsigned()),
         })
@@ -119,19 +127,25 @@ impl<'a> MismatchDraft<'a> {
         self.changes.insert(entry.identity, Some(entry));
     }
 
-    /// Removes the refused terms and the history.
+    /// Removes the refused terms and the history, and resolves the provisional tombstones.
+    /// `result_delivery` is the delivery by which the identity's result is retained, if it has one.
     #[inline]
-    pub fn remove_entry(&mut self, IdentityDigest(key): IdentityDigest) {
-        for key in [key, !key] {
+    pub fn remove_entry(&mut self, identity: IdentityDigest, result_delivery: Option<QuarterHour>) {
+        for key in [identity.0, !identity.0] {
             if self.parent.find_entry(key).is_some() || self.changes.contains_key(&key) {
                 self.changes.insert(key, None);
+                if key != identity.0 {
+                    self.resolve_tombstones(identity, result_delivery);
+                }
             }
         }
     }
 
-    /// Removes the entries whose signer's participant index satisfies `is_removed`.
+    /// Removes the refused terms and histories whose signer's participant index satisfies `is_removed`.
     pub fn remove_submitters(&mut self, is_removed: impl Fn(usize) -> bool) {
-        let is_removed = |entry: &MismatchEntry| is_removed(entry.submitter as usize);
+        let is_removed = |entry: &MismatchEntry| {
+            !entry.is_tombstone_or_counter() && is_removed(entry.submitter as usize)
+        };
         for entry in self.parent.iter_from(0).filter(|entry| is_removed(entry)) {
             self.changes.entry(entry.identity).or_insert(None);
         }

@@ -49,7 +49,14 @@ pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outc
         };
     }
 
-    // 5. No participant and no zone is suspended, and the terms are within the current limits.
+    // 5. Terms that an earlier result has superseded start no new trade.
+    if pending.as_ref().is_none_or(|pending| pending.trade_digest != request.trade_digest)
+        && transition.is_superseded(request)
+    {
+        return Outcome::Conflict;
+    }
+
+    // 6. No participant and no zone is suspended, and the terms are within the current limits.
     if buyer.is_suspended
         || seller.is_suspended
         || signer.is_suspended
@@ -61,7 +68,7 @@ pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outc
         return Outcome::OutsideLimits;
     }
 
-    // 6. Both parties agree.
+    // 7. Both parties agree.
     match pending {
         // Its gate has closed, so it can only expire.
         Some(pending) if pending.delivery_start < cutoffs.first_open => Outcome::Mismatch,
@@ -85,7 +92,7 @@ pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outc
     }
 }
 
-/// 7. The payer, who is the seller at a negative price, stays within its credit limit.
+/// 8. The payer, who is the seller at a negative price, stays within its credit limit.
 fn check_credit(transition: &Transition, request: &Request) -> Outcome {
     let Amount(amount) = request.trade.compute_amount();
     let payer = if amount < 0 { request.indexes.seller } else { request.indexes.buyer };

@@ -77,7 +77,8 @@ pub enum Outcome {
     /// The same trade has a final result at this location.
     #[display("duplicate")]
     Duplicate(ResultLocation),
-    /// The identity has a final result with other terms, or another participant has withdrawn it.
+    /// The identity has a final result with other terms, or another participant has withdrawn it. Terms
+    /// that were replaced or refused under it also get this outcome after the result's retention.
     Conflict,
     /// The pending confirmation has other terms. It is the other party's or the signer's own.
     Mismatch,

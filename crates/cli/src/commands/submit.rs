@@ -332,7 +332,8 @@ fn explain_outcome(outcome: Option<Outcome>) -> &'static str {
         Some(Outcome::CreditRejected) => ": the payer would exceed its credit limit",
         Some(Outcome::Expired) => ": the gate closed before the other party confirmed",
         Some(Outcome::Conflict) => {
-            ": the trade_id has a final result with other terms, or was withdrawn; see `hinterland trade`"
+            ": the trade_id has a final result with other terms, or was withdrawn; see `hinterland trade`. \
+             If the row is a new trade, give it a new trade_id, or pass --replace from 1 h after that result's gate"
         }
         Some(Outcome::Mismatch) => ": the pending confirmation has other terms",
         Some(Outcome::Withdrawn) => {

@@ -124,6 +124,7 @@ impl<'a> Transition<'a> {
             removed_marker_keys: Vec::new(),
             transaction_outcomes: Vec::new(),
         };
+        transition.mismatches.remove_expired_tombstones(cutoffs.oldest_result);
         let identities: Vec<_> = expired.iter().map(|(record, _)| record.identity).collect();
         transition.pending.add_identities(&parent.pending.find_indexes(&identities));
         transition.entries.add_identities(identities.len());
@@ -216,6 +217,7 @@ impl<'a> Transition<'a> {
             self.settle_side(indexes.seller, request, amount, -trade.quantity_mwh.0);
         }
         if outcome.is_final() {
+            self.record_replaced_terms(request);
             let terms_digest = match outcome {
                 Outcome::Withdrawn => request.get_withdrawal_digest(),
                 _ => trade_digest.truncate(),
@@ -224,6 +226,9 @@ impl<'a> Transition<'a> {
         }
         if outcome == Outcome::Mismatch {
             self.record_mismatch(request);
+        }
+        if matches!(outcome, Outcome::Mismatch | Outcome::Conflict) {
+            self.record_refused_terms(request, outcome == Outcome::Conflict);
         }
         self.next_location.leaf_index += 1;
     }
@@ -294,9 +299,10 @@ impl<'a> Transition<'a> {
         terms_digest: u128,
         delivery_start: QuarterHour,
     ) {
-        let delivery_start = delivery_start.max(self.get_latest_delivery(identity_index, identity));
+        let delivery_start =
+            delivery_start.max(self.mismatches.get_history(identity).latest_delivery);
         self.remove_pending(identity_index);
-        self.mismatches.remove_entry(identity);
+        self.mismatches.remove_entry(identity, Some(delivery_start));
         let location = self.next_location;
         let entry = IndexEntry { identity, terms_digest, delivery_start, location };
         self.entries.add_entry(identity_index, entry);

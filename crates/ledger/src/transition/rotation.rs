@@ -33,7 +33,7 @@ impl Transition<'_> {
         }
         self.mismatches.remove_submitters(|index| is_rotated[index]);
         for identity in self.pending.remove_submitters(|index| is_rotated[index]) {
-            self.mismatches.remove_entry(identity);
+            self.mismatches.remove_entry(identity, None);
         }
     }
 }

@@ -258,11 +258,13 @@ fn create_late_and_corrected(harness: &Harness) -> (Trade, Trade) {
     (Trade { delivery_start: QuarterHour(trade.delivery_start.0 + 192), ..trade.clone() }, trade)
 }
 
-/// Returns the outcome of the agent's confirmation of `trade` two hours after the corrected gate.
+/// Two hours after the corrected gate.
+const REUSE_SLOT: u64 = GATE_SLOT + 8 * QUARTER_HOUR;
+
+/// Returns the outcome of the agent's confirmation of `trade` in `REUSE_SLOT`.
 fn submit_after_retention(harness: &mut Harness, trade: &Trade) -> Outcome {
-    let slot = GATE_SLOT + 8 * QUARTER_HOUR;
-    harness.run_until(slot);
-    harness.submit_confirmations(slot, &[(AGENT, trade)])[0]
+    harness.run_until(REUSE_SLOT);
+    harness.submit_confirmations(REUSE_SLOT, &[(AGENT, trade)])[0]
 }
 
 #[test]
@@ -285,7 +287,6 @@ fn superseded_terms_with_a_later_delivery_never_settle_as_a_new_trade() {
 }
 
 #[test]
-#[should_panic(expected = "the refused terms have settled as a new trade")]
 fn terms_that_first_arrive_after_the_result_never_settle_as_a_new_trade() {
     let mut harness = Harness::default();
     let (old, new) = &create_late_and_corrected(&harness);
@@ -312,13 +313,15 @@ fn a_later_delivery_that_only_got_mismatch_does_not_delay_the_reuse_of_the_ident
         let mut harness = Harness::default();
         let entries = [(0, first), (early_signer, later), (1, first)];
         assert_eq!(harness.submit_confirmations(1, &entries), [Pending, Mismatch, Settled]);
-        assert_eq!(submit_after_retention(&mut harness, later), Settled);
+        assert_eq!(submit_after_retention(&mut harness, later), Conflict);
+        let entries = [(0, Confirm), (0, Replace), (0, Confirm), (1, Confirm)];
+        let entries = entries.map(|(signer, intent)| (signer, intent, later));
+        let outcomes = harness.submit_intents(REUSE_SLOT + 1, &entries);
+        assert_eq!(outcomes, [Conflict, Pending, Pending, Settled]);
     }
 }
 
-/// A known defect: the index has one entry per identity, which bars all terms or none.
 #[test]
-#[should_panic(expected = "the identity is not free")]
 fn a_replaced_later_delivery_does_not_delay_the_reuse_of_the_identity_with_other_terms() {
     let mut harness = Harness::default();
     let (old, new) = &create_late_and_corrected(&harness);
@@ -327,12 +330,98 @@ fn a_replaced_later_delivery_does_not_delay_the_reuse_of_the_identity_with_other
     assert_eq!(submit_after_retention(&mut harness, &next), Settled, "the identity is not free");
 }
 
-/// A known defect: only terms that were pending prolong the retention of a result.
 #[test]
-#[should_panic(expected = "the old terms settle")]
 fn terms_that_got_mismatch_and_were_corrected_never_settle_as_a_new_trade() {
     let mut harness = Harness::default();
     let (old, new) = &create_late_and_corrected(&harness);
     harness.submit_intents(1, &[(0, Confirm, new), (1, Confirm, old), (1, Replace, new)]);
     assert_ne!(submit_after_retention(&mut harness, old), Settled, "the old terms settle");
+}
+
+#[test]
+fn all_superseded_terms_of_an_identity_stay_refused_after_a_rotation_and_a_snapshot() {
+    let mut harness = Harness::default();
+    let (late, new) = &create_late_and_corrected(&harness);
+    let [a, b, c, d, next] =
+        &[1, 2, 3, 4, 5].map(|price| Trade { price_per_mwh: Price(price), ..late.clone() });
+    let entries = [(0, Confirm, a), (0, Confirm, b), (1, Confirm, c), (0, Replace, d)];
+    assert_eq!(harness.submit_intents(1, &entries), [Pending, Mismatch, Mismatch, Pending]);
+    let entries = [(0, Replace, new), (0, Withdraw, next), (0, Withdraw, new), (0, Withdraw, next)];
+    assert_eq!(harness.submit_intents(2, &entries), [Pending, Mismatch, Withdrawn, Conflict]);
+    assert_eq!(submit_after_retention(&mut harness, a), Conflict);
+    let outcomes = harness.submit_intents(REUSE_SLOT + 1, &[(0, Confirm, next), (0, Replace, d)]);
+    assert_eq!(outcomes, [Pending, Conflict]);
+
+    let rotation = harness.rotate_key(REUSE_SLOT + 2, 0);
+    let Finalization { block, view, .. } = harness.append_block(REUSE_SLOT + 2, &rotation);
+    let snapshot = export_snapshot(&harness, (&view, block.header()), Height(0));
+    harness.validator = import_snapshot(&harness, block.header(), &snapshot).unwrap();
+    let entries = [a, b, c, d, next].map(|trade| (1, trade));
+    let outcomes = harness.submit_confirmations(REUSE_SLOT + 3, &entries);
+    assert_eq!(outcomes, [Conflict, Conflict, Conflict, Conflict, Pending]);
+}
+
+#[test]
+fn a_confirmation_that_a_rotation_cancels_supersedes_no_terms() {
+    let (genuine, forged) = &create_late_and_corrected(&Harness::default());
+    let entries = [(0, Confirm, genuine), (0, Replace, forged), (1, Confirm, genuine)];
+    for entries in [&entries[..], &entries[1..]] {
+        let mut harness = Harness::default();
+        harness.submit_intents(1, entries);
+        let rotation = harness.rotate_key(2, 0);
+        harness.append_block(2, &rotation);
+        let outcomes = harness.submit_confirmations(3, &[(1, genuine), (0, genuine)]);
+        assert_eq!(outcomes, [Pending, Settled]);
+    }
+}
+
+/// Returns a chain of 100 participants on which utility 0 has its 10,000 tombstones, all for the
+/// delivery at `GATE_SLOT`.
+fn fill_tombstone_share() -> Harness {
+    let parameters = Parameters { base_block_size: 100_000, ..Parameters::default() };
+    let config = testing::FixtureConfig { parameters, participant_count: 99, ..Default::default() };
+    let mut harness = Harness::from_config(&config);
+    let trade = harness.fixture.create_trade("filler", 0, 1);
+    let create_variant = |index: i64| Trade { price_per_mwh: Price(-index), ..trade.clone() };
+    let variants = Vec::from_iter((0..10_000).map(create_variant));
+    let batches = [harness.sign_batches(AGENT, 1, &[trade]), harness.sign_batches(0, 1, &variants)];
+    harness.append_block(1, &batches.concat());
+    harness
+}
+
+#[test]
+fn beyond_the_share_of_tombstones_a_result_is_retained_until_the_latest_gate() {
+    let (old, new) = &create_late_and_corrected(&Harness::default());
+    let next = &Trade { price_per_mwh: Price(1), ..old.clone() };
+    for entries in [
+        [(0, Confirm, old), (0, Replace, new), (1, Confirm, new)],
+        [(1, Confirm, new), (0, Confirm, old), (0, Confirm, new)],
+    ] {
+        let mut harness = fill_tombstone_share();
+        harness.submit_intents(2, &entries);
+        assert_eq!(submit_after_retention(&mut harness, old), Conflict);
+        assert_eq!(harness.submit_confirmations(REUSE_SLOT + 1, &[(AGENT, next)]), [Conflict]);
+    }
+}
+
+#[test]
+fn expired_tombstones_return_to_the_share() {
+    let mut harness = fill_tombstone_share();
+    let (old, _) = &create_late_and_corrected(&harness);
+    let new = &Trade { delivery_start: QuarterHour(old.delivery_start.0 - 96), ..old.clone() };
+    assert_eq!(submit_after_retention(&mut harness, new), Settled);
+    assert_eq!(harness.submit_confirmations(REUSE_SLOT + 1, &[(0, old)]), [Conflict]);
+    harness.run_until(REUSE_SLOT + GATE_SLOT);
+    assert_eq!(harness.submit_confirmations(REUSE_SLOT + GATE_SLOT, &[(0, old)]), [Conflict]);
+}
+
+/// A known defect: no quota bounds the conflicts of a signer, so the state cannot keep them all.
+#[test]
+#[should_panic(expected = "the refused terms have settled as a new trade")]
+fn terms_that_get_conflict_beyond_the_share_of_tombstones_never_settle_as_a_new_trade() {
+    let mut harness = fill_tombstone_share();
+    let (old, new) = &create_late_and_corrected(&harness);
+    assert_eq!(harness.submit_confirmations(2, &[(AGENT, new), (0, old)]), [Settled, Conflict]);
+    let outcome = submit_after_retention(&mut harness, old);
+    assert_eq!(outcome, Conflict, "the refused terms have settled as a new trade");
 }

@@ -1,6 +1,6 @@
 //! Seeded random traffic, checked against a naive model of the rules.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::process::Command;
 use std::sync::Arc;
 
@@ -60,10 +60,12 @@ struct Model {
     /// The party that withdrew the trade of the latest result.
     withdrawers: BTreeMap<ResultLocation, Name>,
     refused: BTreeMap<TradeIdentity, Trade>,
-    /// Since an identity became pending: its latest gate closure, and a replacement's latest expiry.
-    corrections: BTreeMap<TradeIdentity, (u64, Slot)>,
-    /// The gate closure by which a result is retained.
-    last_gates: BTreeMap<ResultLocation, u64>,
+    /// A replacement's latest expiry since an identity became pending.
+    corrections: BTreeMap<TradeIdentity, Slot>,
+    /// The terms that were stored (true) or got `mismatch` (false) since an identity became pending.
+    candidates: BTreeMap<TradeIdentity, HashMap<Trade, bool>>,
+    /// The candidates of all results, and the terms that got `conflict`.
+    superseded: HashMap<Trade, bool>,
 }
 
 fn get_gate_closure(trade: &Trade) -> u64 {
@@ -80,7 +82,7 @@ impl Model {
     ) -> Outcome {
         let identity = trade.to_identity();
         if let Some((earlier, location)) = self.results.get(&identity)
-            && self.expiry_clock.time < self.last_gates[location] + HOUR_MS
+            && self.expiry_clock.time < get_gate_closure(earlier) + HOUR_MS
         {
             let withdrawer = self.withdrawers.get(location);
             return if earlier == trade && withdrawer.is_none_or(|&name| name == submitter) {
@@ -106,8 +108,14 @@ impl Model {
             return Outcome::Withdrawn;
         }
         let pending = self.pending.get(&identity);
+        let was_pending = self.superseded.get(trade);
+        if was_pending.is_some_and(|&was_pending| was_pending || intent == Intent::Confirm)
+            && pending.is_none_or(|pending| pending.trade != *trade)
+        {
+            return Outcome::Conflict;
+        }
         let is_held = pending.is_some_and(|pending| now >= get_gate_closure(&pending.trade));
-        let is_overtaken = self.corrections.get(&identity).is_some_and(|c| expiry_slot < c.1);
+        let is_overtaken = self.corrections.get(&identity).is_some_and(|&c| expiry_slot < c);
         if is_held || ((intent == Intent::Confirm || is_overtaken) && differs_from_own) {
             if own.is_none() && trade.has_party(submitter) {
                 self.refused.insert(identity, trade.clone());
@@ -136,8 +144,10 @@ impl Model {
         let identity = trade.to_identity();
         self.pending.remove(&identity);
         self.refused.remove(&identity);
-        let last_gate = self.corrections.remove(&identity).map_or(0, |(gate, _)| gate);
-        self.last_gates.insert(location, last_gate.max(get_gate_closure(trade)));
+        self.corrections.remove(&identity);
+        for (terms, was_pending) in self.candidates.remove(&identity).unwrap_or_default() {
+            self.superseded.entry(terms).or_insert(was_pending);
+        }
         self.results.insert(identity, (trade.clone(), location));
     }
 
@@ -185,14 +195,19 @@ impl Model {
                 self.execute(now, submitter, &trade.to_trade(), location),
                 "{trade:?}"
             );
-            if outcome == Outcome::Pending {
-                let trade = trade.to_trade();
-                let (gate, expiry) =
-                    self.corrections.entry(trade.to_identity()).or_insert((0, Slot(0)));
-                *gate = get_gate_closure(&trade).max(*gate);
-                if (outcome, batch.intent()) == (Outcome::Pending, Intent::Replace) {
-                    *expiry = batch.expiry_slot().max(*expiry);
+            let trade = trade.to_trade();
+            if (outcome, batch.intent()) == (Outcome::Pending, Intent::Replace) {
+                let expiry = self.corrections.entry(trade.to_identity()).or_insert(Slot(0));
+                *expiry = batch.expiry_slot().max(*expiry);
+            }
+            match outcome {
+                _ if batch.intent() == Intent::Withdraw => {}
+                Outcome::Pending | Outcome::Mismatch => {
+                    let candidates = self.candidates.entry(trade.to_identity()).or_default();
+                    *candidates.entry(trade).or_default() |= outcome == Outcome::Pending;
                 }
+                Outcome::Conflict => _ = self.superseded.entry(trade).or_default(),
+                _ => {}
             }
             location.leaf_index += u32::from(outcome != Outcome::Pending);
         }

@@ -140,7 +140,9 @@ fn final_result_is_retained_until_one_hour_after_gate_closure() {
             harness.submit_confirmations(end_slot - 1, &retries),
             [Duplicate(ResultLocation { height, ..FIRST_RESULT }), Conflict]
         );
-        assert_eq!(harness.submit_confirmations(end_slot, &retries), [OutsideWindow, Settled]);
+        let entries = [(AGENT, trade), (AGENT, reused), (AGENT, &shift_delivery(trade, 97))];
+        let outcomes = harness.submit_confirmations(end_slot, &entries);
+        assert_eq!(outcomes, [OutsideWindow, Conflict, Settled]);
     }
 }
 
