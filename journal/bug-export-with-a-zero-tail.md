@@ -6,7 +6,7 @@ record whose last bytes were zeros still decoded and was kept.
 **Cause.** Only a short file counted as torn.
 
 **Fix.** A record that reaches into the zeros at the end of the file is kept only if it decodes and its signatures verify. Damage before other data is
-still an error that changes nothing.
+still an error that changes nothing. A header that ends early or in zeros is completed if its other bytes are those of this chain's header.
 
 **Cost.** None.
 

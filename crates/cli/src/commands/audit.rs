@@ -138,12 +138,7 @@ fn open_export(epochs: &EpochRegistry, path: &Path) -> Result<(File, BlockRef)> 
         .open(path)?;
     file.try_lock().context("another export is writing to it")?;
     let zero_offset = find_trailing_zeros(&file)?;
-    if zero_offset == 0 {
-        let mut header = Vec::new();
-        write_export_header(&mut header, chain)?;
-        file.write_all(&header)?;
-        file.rewind()?;
-    }
+    complete_header(&file, zero_offset, chain)?;
     let mut reader = BufReader::new(&file);
     let mut last_block = chain.genesis_block();
     read_export_header(&mut reader, chain)?;
@@ -166,6 +161,20 @@ fn open_export(epochs: &EpochRegistry, path: &Path) -> Result<(File, BlockRef)> 
     file.set_len(length)?;
     file.seek(SeekFrom::Start(length))?;
     Ok((file, last_block))
+}
+
+/// Writes the header if the bytes of `file` before `zero_offset` are a proper prefix of it.
+fn complete_header(file: &File, zero_offset: u64, chain: &Chain) -> Result<()> {
+    let mut header = Vec::new();
+    write_export_header(&mut header, chain)?;
+    if zero_offset < header.len() as u64 {
+        let mut prefix = vec![0; zero_offset as usize];
+        file.read_exact_at(&mut prefix, 0)?;
+        if header.starts_with(&prefix) {
+            file.write_all_at(&header, 0)?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns the offset from which `file` holds only zeros.

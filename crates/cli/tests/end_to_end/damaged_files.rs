@@ -76,12 +76,15 @@ fn export_several_blocks(workspace: &Workspace) -> Vec<u8> {
 fn export_continues_after_a_tail_of_zeros() {
     let workspace = Workspace::with_devnet("--block-interval-ms 100");
     let bytes = export_several_blocks(&workspace);
-    for zero_count in [8, 200, 1_000, 2_500, bytes.len()] {
+    for zero_count in [8, 200, 1_000, 2_500, bytes.len() - 40, bytes.len() - 5, bytes.len()] {
         let torn = [&bytes[..bytes.len() - zero_count], &vec![0; zero_count]].concat();
         fs::write(workspace.resolve_path("chain.bin"), torn).unwrap();
         workspace.run_command(EXPORT, 0);
         workspace.run_command(REPLAY, 0);
     }
+    workspace.write_file("chain.bin", "another file");
+    workspace.run_command(EXPORT, 1);
+    assert_eq!(fs::read(workspace.resolve_path("chain.bin")).unwrap(), b"another file");
 }
 
 #[test]
