@@ -16,6 +16,8 @@ use crate::identity::{TlsArgs, load_chain};
 use crate::terminal::{format_cell, print_line};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// A change of a node reaches every diagnosis after two heartbeats.
+const MAX_DIAGNOSIS_AGE: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Prints the state, finalized height and lag of every node of the current epoch.
@@ -113,13 +115,17 @@ pub fn run(args: Args) -> Result<()> {
     let options = args.tls.create_options()?;
     let reader = ChainReader::new(chain, Credentials::Anonymous, &options)?;
     let deadline = Instant::now() + Duration::from_secs(args.wait_s.into());
-    let Report { chain, rows, problems, failures } =
-        tokio::runtime::Runtime::new()?.block_on(poll_nodes(&reader, args.max_lag, deadline));
+    let runtime = tokio::runtime::Runtime::new()?;
+    let Report { chain, rows, mut problems, failures } =
+        runtime.block_on(poll_nodes(&reader, args.max_lag, deadline));
     if args.json {
         rows.iter().try_for_each(|row| print_line(serde_json::to_string(row)?))?;
     } else {
         print_table(&chain, &rows)?;
         eprintln!("Epoch {}", chain.epoch());
+    }
+    if failures.is_empty() {
+        runtime.block_on(remove_stale_warnings(&reader, &rows, &mut problems));
     }
     problems.iter().for_each(print_problem);
     ensure!(failures.is_empty(), "{}", failures.join("; "));
@@ -149,6 +155,23 @@ async fn poll_nodes(reader: &ChainReader, max_lag: u64, deadline: Instant) -> Re
             }
         }
         sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Waits for up to `MAX_DIAGNOSIS_AGE` until the nodes withdraw the warnings that the healthy `rows`
+/// contradict, and removes those from `problems`.
+async fn remove_stale_warnings(reader: &ChainReader, rows: &[Row], problems: &mut Vec<Problem>) {
+    use ProblemKind::{MissingBlocks, NoQuorumMargin, NodesUnavailable};
+    let is_contradicted = |problem: &Problem| {
+        matches!(problem.kind, MissingBlocks | NoQuorumMargin | NodesUnavailable)
+    };
+    let deadline = Instant::now() + MAX_DIAGNOSIS_AGE;
+    while problems.iter().any(is_contradicted) && Instant::now() < deadline {
+        sleep(POLL_INTERVAL).await;
+        let nodes = rows.iter().map(|row| row.node).collect();
+        let latest = fetch_problems(reader, nodes, REQUEST_TIMEOUT).await;
+        problems.retain(|problem| !is_contradicted(problem));
+        problems.extend(latest.into_iter().filter(is_contradicted));
     }
 }
 

@@ -173,11 +173,20 @@ fn a_rolling_restart_under_load_misses_no_slot() {
         workspace.create_command("bench --dir net --rate 100 --duration-s 10 --report report.json");
     let mut bench = bench.stdout(Stdio::piped()).spawn().unwrap();
     BufReader::new(bench.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
+    let mut status_commands = Vec::new();
     for node in workspace.list_running_nodes() {
         stop_node(&workspace, &node.to_string());
         workspace.run_command(&format!("devnet start --dir net {node}"), 0);
-        workspace.run_command("status --genesis net/genesis.json --wait-s 60", 0);
+        // The table appears once the nodes are healthy, and the exit may wait for stale warnings.
+        let mut status = workspace.create_command("status --genesis net/genesis.json --wait-s 60");
+        let mut status = status.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        BufReader::new(status.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+        status_commands.push(status);
         thread::sleep(Duration::from_millis(500));
+    }
+    for status in status_commands {
+        let output = status.wait_with_output().unwrap();
+        assert!(output.status.success(), "{output:?}");
     }
     assert!(bench.wait().unwrap().success());
     let report = workspace.read_json("report.json");

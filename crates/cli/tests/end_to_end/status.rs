@@ -8,15 +8,23 @@ use serde_json::{Value, json};
 
 use crate::harness::Workspace;
 
-/// Returns the URL of a server that answers every request with `body`.
-fn serve_body(body: Value) -> String {
+/// Returns the URL of a server that answers every request with `body`. After the first diagnosis, the
+/// field `later_problems` replaces `problems`.
+fn serve_body(mut body: Value) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let response = format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{body}");
+    let later_problems = body.as_object_mut().unwrap().remove("later_problems");
     thread::spawn(move || {
         for mut stream in listener.incoming().flatten() {
-            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+            let request = String::from_iter(lines.take_while(|line| !line.is_empty()));
+            let response = format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{body}");
             stream.write_all(response.as_bytes()).ok();
+            if let Some(problems) =
+                later_problems.as_ref().filter(|_| request.contains("/v1/diagnosis"))
+            {
+                body["problems"] = problems.clone();
+            }
         }
     });
     url
@@ -89,5 +97,22 @@ fn status_fails_until_f_plus_1_validators_of_a_chain_without_two_archives_have_s
         });
         let stderr = workspace.run_command(STATUS, expected_status).stderr;
         assert_eq!(stderr.contains("nodes have not checked all"), expected_status == 1, "{stderr}");
+    }
+}
+
+#[test]
+fn status_prints_a_warning_about_a_healthy_node_only_if_it_persists() {
+    let workspace = Workspace::with_devnet("");
+    let warnings = json!([
+        {"kind": "nodes_unavailable", "is_critical": false, "nodes": [], "message": "disconnected"}
+    ]);
+    for is_persistent in [false, true] {
+        serve_statuses(&workspace, |body| {
+            body["unavailable_nodes"] = json!([]);
+            body["problems"] = warnings.clone();
+            body["later_problems"] = if is_persistent { warnings.clone() } else { json!([]) };
+        });
+        let stderr = workspace.run_command(STATUS, 0).stderr;
+        assert_eq!(stderr.contains("warning: disconnected"), is_persistent, "{stderr}");
     }
 }
