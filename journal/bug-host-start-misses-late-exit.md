@@ -5,6 +5,10 @@ the command skipped processes that still held their locks.
 
 It now watches the started nodes for 3 s. Beforehand it waits for up to 10 s until each process that holds its lock has responded or exited.
 
-Cost: 3 s for each start, and 10 s if a node is paused. `devnet start` does not watch, because fault tests depend on its timing.
+Cost: 3 s for each start, and 10 s if a node is paused.
 
-Tests: `host_start_replaces_a_process_that_is_still_exiting` and `host_start_fails_for_a_node_that_exits_just_after_it_has_responded`.
+`devnet start` missed such an exit too, and now watches likewise. Fault tests pass `--observe-s 0`, which keeps their timing.
+
+The check of the peer ports made one occupied port keep all nodes of the host from starting. `host start` now starts the others, and then fails.
+
+Tests: `start_fails_for_a_node_that_exits_at_its_first_write`, `host_start_fails_if_another_process_has_the_peer_address`, `host_start_replaces_a_process_that_is_still_exiting` and `host_start_fails_for_a_node_that_exits_just_after_it_has_responded`.

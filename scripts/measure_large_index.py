@@ -73,7 +73,7 @@ class Devnet:
 def distribute_state(devnet: Devnet) -> None:
     """Lets the source build its index from the journal, and links its state into every node."""
     state_directory = devnet.get_data_directory(SOURCE) / "state"
-    devnet.run_command("start", SOURCE)
+    devnet.run_command("start", "--observe-s=0", SOURCE)
     wait_until(lambda: list(state_directory.glob("*/index/filter")))
     devnet.run_command("down")
     for name in set(devnet.names) - {SOURCE}:
@@ -86,7 +86,7 @@ def measure_restart(devnet: Devnet) -> None:
         devnet.signal_node(name, signal.SIGKILL)
     time.sleep(1)
     start = time.monotonic()
-    devnet.run_command("start", *devnet.names)
+    devnet.run_command("start", "--observe-s=0", *devnet.names)
     devnet.wait_until_active(SOURCE)
     devnet.wait_for_blocks(1)
     print(f"restart_s={time.monotonic() - start:.1f} load={os.getloadavg()[0]:.0f}", flush=True)
@@ -102,7 +102,7 @@ def measure_join(devnet: Devnet, joiner_directory: Path) -> None:
     joiner_directory.mkdir()
     data_directory.symlink_to(joiner_directory.resolve())
     start = time.monotonic()
-    devnet.run_command("start", JOINER)
+    devnet.run_command("start", "--observe-s=0", JOINER)
     devnet.wait_until_active(JOINER)
     # A quorum of 4 validators now needs the votes of the joiner.
     devnet.signal_node(PAUSED, signal.SIGSTOP)
@@ -123,7 +123,7 @@ def main() -> None:
     try:
         if not (devnet.get_data_directory(PAUSED) / "state").exists():
             distribute_state(devnet)
-        devnet.run_command("start", *devnet.names)
+        devnet.run_command("start", "--observe-s=0", *devnet.names)
         devnet.wait_until_active(*devnet.names)
         options = ["--dir", arguments.directory, "--rate=3000", f"--duration-s={arguments.duration_s}"]
         with subprocess.Popen([arguments.executable, "bench", *options]) as bench:

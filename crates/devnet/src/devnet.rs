@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use hinterland_node::{Fault, NodeConfig};
@@ -17,7 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Placement;
 use crate::process::{
-    EXIT_TIMEOUT, check_startup, is_running, send_signal, spawn_node, stop_nodes, wait_for_exit,
+    EXIT_TIMEOUT, check_startup, is_running, observe_nodes, send_signal, spawn_node, stop_nodes,
+    wait_for_exit,
 };
 
 /// The content of `devnet.json`.
@@ -165,6 +167,11 @@ impl Devnet {
             Ok((node.name, NodeConfig::load(&node.config_file)?.peer_listen_address))
         };
         check_startup(&self.layout, &started_nodes.map(get_listener).collect::<Result<Vec<_>>>()?)
+    }
+
+    /// Fails with the end of its log if one of `nodes` exits within `duration`.
+    pub fn observe_nodes(&self, nodes: &[NodeId], duration: Duration) -> Result<()> {
+        observe_nodes(&self.layout, nodes, duration)
     }
 
     /// Spawns in the order of `devnet.json`, so that a validator finds its leaders and producers

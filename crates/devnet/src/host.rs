@@ -6,21 +6,17 @@ use std::fs::File;
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use hinterland_node::{NodeConfig, init_node_with_chain};
 use hinterland_provisioning::files::{acquire_lock, read_json};
 use hinterland_provisioning::layout::{Layout, list_configured_nodes};
 use hinterland_types::{Chain, NodeId};
 
 use crate::process::{
-    check_running, check_startup, is_running, spawn_node, stop_nodes, wait_for_exit,
+    STARTUP_OBSERVATION_TIME, check_startup, is_running, observe_nodes, spawn_node, stop_nodes,
     wait_for_responses,
 };
-
-/// How long a started node has to keep running. A validator first writes 500 ms after it responds.
-const STARTUP_OBSERVATION_TIME: Duration = Duration::from_secs(3);
 
 /// A selection of the nodes in a host directory. Dropping it leaves the nodes running.
 pub struct Host {
@@ -55,7 +51,8 @@ impl Host {
         self.configs.values().try_for_each(|config| Ok(init_node_with_chain(config, &chain)?))
     }
 
-    /// Launches the stopped nodes as `executable run`, and returns them.
+    /// Launches the stopped nodes as `executable run`, and returns them. If one cannot start, it
+    /// launches the others and then fails.
     pub fn start_nodes(&self, executable: &Path) -> Result<Vec<NodeId>> {
         let _lock = self.lock_processes()?;
         // A process that has been killed holds its lock until it has exited, and does not respond.
@@ -63,14 +60,17 @@ impl Host {
             self.configs.iter().map(|(&node, config)| (node, config.peer_listen_address));
         wait_for_responses(&self.layout, &Vec::from_iter(addresses))?;
         let mut listeners = Vec::new();
+        let mut failures = Vec::new();
         for (&node, config) in &self.configs {
             if !is_running(&self.layout, node)? {
                 // Another process on this address would respond in place of the node.
                 let address = config.peer_listen_address;
-                TcpListener::bind(address).with_context(|| {
-                    format!("{node} cannot listen on peer_listen_address {address}")
-                })?;
-                listeners.push((node, address));
+                match TcpListener::bind(address) {
+                    Ok(_) => listeners.push((node, address)),
+                    Err(error) => failures.push(format!(
+                        "{node} cannot listen on peer_listen_address {address}: {error}"
+                    )),
+                }
             }
         }
         for &(node, _) in &listeners {
@@ -78,10 +78,11 @@ impl Host {
             option.push(&self.configs[&node].data_directory);
             spawn_node(&self.layout, Command::new(executable), node, Some(option))?;
         }
-        check_startup(&self.layout, &listeners)?;
-        let nodes = Vec::from_iter(listeners.into_iter().map(|(node, _)| node));
-        wait_for_exit(&self.layout, &nodes, STARTUP_OBSERVATION_TIME)?;
-        nodes.iter().try_for_each(|&node| check_running(&self.layout, node))?;
+        let nodes = Vec::from_iter(listeners.iter().map(|&(node, _)| node));
+        let result = check_startup(&self.layout, &listeners)
+            .and_then(|()| observe_nodes(&self.layout, &nodes, STARTUP_OBSERVATION_TIME));
+        failures.extend(result.err().map(|error| format!("{error:#}")));
+        ensure!(failures.is_empty(), "{}", failures.join("; "));
         Ok(nodes)
     }
 

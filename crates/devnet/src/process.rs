@@ -27,6 +27,8 @@ use nix::unistd::Pid;
 pub(crate) const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a new process may take to accept peers or to exit.
 const LISTEN_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a started node has to keep running. A validator first writes 500 ms after it responds.
+pub const STARTUP_OBSERVATION_TIME: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const QUOTED_LOG_LINE_COUNT: usize = 3;
 
@@ -137,6 +139,12 @@ fn wait_for_response(peer_address: &SocketAddr, timeout: Duration) -> io::Result
 pub(crate) fn check_startup(layout: &Layout, nodes: &[(NodeId, SocketAddr)]) -> Result<()> {
     wait_for_responses(layout, nodes)?;
     nodes.iter().try_for_each(|&(node, _)| check_running(layout, node))
+}
+
+/// Fails if one of `nodes` exits within `duration`.
+pub(crate) fn observe_nodes(layout: &Layout, nodes: &[NodeId], duration: Duration) -> Result<()> {
+    wait_for_exit(layout, nodes, duration)?;
+    nodes.iter().try_for_each(|&node| check_running(layout, node))
 }
 
 /// Waits for up to `LISTEN_TIMEOUT` until each node has responded on its peer address or exited.

@@ -44,6 +44,10 @@ enum Command {
         directory: DirectoryArg,
         #[command(flatten)]
         faults: FaultArgs,
+        /// Fails if a node exits within this time after it has opened its data directory
+        #[arg(long, value_name = "SECONDS")]
+        #[arg(default_value_t = hinterland_devnet::STARTUP_OBSERVATION_TIME.as_secs() as u32)]
+        observe_s: u32,
         /// The nodes to start, such as validator-0
         #[arg(value_name = "NODE", required = true)]
         nodes: Vec<NodeId>,
@@ -116,7 +120,9 @@ struct UpArgs {
 pub fn run(args: Args) -> Result<()> {
     match args.command {
         Command::Up(args) => create_and_launch(args),
-        Command::Start { directory, faults, nodes } => start_nodes(&directory.dir, &faults, &nodes),
+        Command::Start { directory, faults, observe_s, nodes } => {
+            start_nodes(&directory.dir, &faults, &nodes, Duration::from_secs(observe_s.into()))
+        }
         Command::Change(args) => super::devnet_change::run(args),
         Command::Status(directory) => print_status(&Devnet::open(&directory.dir)?),
         Command::Down(directory) => {
@@ -169,7 +175,12 @@ fn create_and_launch(args: UpArgs) -> Result<()> {
     ))
 }
 
-fn start_nodes(directory: &Path, faults: &FaultArgs, names: &[NodeId]) -> Result<()> {
+fn start_nodes(
+    directory: &Path,
+    faults: &FaultArgs,
+    names: &[NodeId],
+    observation_time: Duration,
+) -> Result<()> {
     let faults = faults.assign_to_nodes(names)?;
     let mut devnet = Devnet::open(directory)?;
     if let Some(name) = names.iter().find(|&&name| devnet.find_node(name).is_none()) {
@@ -177,6 +188,7 @@ fn start_nodes(directory: &Path, faults: &FaultArgs, names: &[NodeId]) -> Result
     }
     let nodes: Vec<_> = names.iter().map(|name| (*name, faults.get(name).copied())).collect();
     devnet.start_nodes(&env::current_exe()?, &nodes)?;
+    devnet.observe_nodes(names, observation_time)?;
     for node in devnet.nodes().iter().filter(|node| names.contains(&node.name)) {
         print_line(format_args!("Started {} with pid {}.", node.name, format_cell(node.pid)))?;
     }

@@ -262,10 +262,14 @@ const START_VALIDATOR: &str = "host start --dir out/hosts/b --data-root data val
 #[test]
 fn host_start_fails_if_another_process_has_the_peer_address() {
     let TestNetwork(workspace) = &TestNetwork::start();
-    workspace.run_command("host stop --dir out/hosts/b validator-3", 0);
-    let config = NodeConfig::load(&workspace.resolve_path("out/hosts/b/config/validator-3.toml"));
-    let _listener = TcpListener::bind(config.unwrap().peer_listen_address).unwrap();
-    let output = workspace.run_command(START_VALIDATOR, 1);
+    workspace.run_command("host stop --dir out/hosts/b validator-2 validator-3", 0);
+    let [other_address, address] = ["validator-2", "validator-3"].map(|node| {
+        let path = workspace.resolve_path(&format!("out/hosts/b/config/{node}.toml"));
+        NodeConfig::load(&path).unwrap().peer_listen_address
+    });
+    let _listener = TcpListener::bind(address).unwrap();
+    let output = workspace.run_command(&format!("{START_VALIDATOR} validator-2"), 1);
+    std::net::TcpStream::connect(other_address).expect("validator-2 has started");
     assert!(
         output.stderr.contains("validator-3 cannot listen on peer_listen_address"),
         "{output:?}"

@@ -67,6 +67,8 @@ impl Workspace {
     }
 
     pub fn create_command(&self, arguments: &str) -> Command {
+        // A fault test continues while the started nodes are still recovering.
+        let arguments = arguments.replace("devnet start --dir", "devnet start --observe-s 0 --dir");
         let mut command = Command::new(env!("CARGO_BIN_EXE_hinterland"));
         command
             .args(arguments.split_whitespace())

@@ -53,3 +53,27 @@ fn node_blames_no_producer_for_its_own_pause() {
     );
     assert!(resumed_at.elapsed() > Duration::from_secs(1), "a heartbeat is sent once a second");
 }
+
+#[test]
+fn start_fails_for_a_node_that_exits_at_its_first_write() {
+    let workspace = Workspace::with_devnet("--block-interval-ms 100");
+    workspace.wait_for_blocks(5);
+    workspace.signal_node("validator-1", Signal::SIGKILL);
+    let node = workspace.get_node("validator-1");
+    wait_for_value("an exit", || {
+        (!workspace.list_running_nodes().contains(&node.name)).then_some(())
+    });
+    fs::write(&node.log_file, "").unwrap();
+    let segment = crate::history::find_files(&node.data_directory, "log").pop().unwrap();
+    // The limit leaves room for the sync marker of the start, but not for a block.
+    let limit = fs::metadata(segment).unwrap().len() + 100;
+    let script =
+        format!("trap '' XFSZ; exec prlimit --fsize={limit} \"$0\" devnet start --dir \"$@\"");
+    let mut command = Command::new("sh");
+    command.args(["-c", &script, env!("CARGO_BIN_EXE_hinterland")]);
+    // The command returns at the exit, so the long time only tolerates a busy machine.
+    command.arg(workspace.resolve_path("net")).args(["--observe-s=60", "validator-1"]);
+    let output = command.output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.code() == Some(1) && stderr.contains("File too large"), "{stderr}");
+}
