@@ -1,5 +1,7 @@
 //! Repairing the stored blocks below the finalized height.
 
+use std::sync::Arc;
+
 use super::harness::*;
 
 /// Returns a validator that has lost its only final block, that block, and the peer that it asked.
@@ -73,4 +75,44 @@ fn repaired_block_or_snapshot_with_too_many_proof_headers_is_refused() {
         let directory = FIXTURE.chain.genesis_directory();
         assert_eq!(verify_finalized_block(&FIXTURE.chain, directory, &finalized).err(), expected);
     }
+}
+
+#[test]
+fn snapshot_download_restarts_if_one_peer_falsifies_a_chunk_that_the_others_lack() {
+    let mut node = TestNode::start(VALIDATOR, |setup| setup.snapshot_threshold = Some(2));
+    let finalized = build_chain(3, 0).pop().unwrap();
+    let progress = create_progress(finalized.proof.certificate.clone());
+    node.deliver_message(LEADER, Message::Progress(progress.into()));
+    let end = ResultLocation { height: Height(4), leaf_index: 0 };
+    let chunk_id = hinterland_ledger::ChunkId::Index { delivery_start: QuarterHour(0), end };
+    let (mut manifest_count, mut false_count) = (0, 0);
+    for _ in 0..1_000 {
+        node.advance_time_ms(10);
+        for (recipients, message) in std::mem::take(&mut node.sent_messages) {
+            let Message::SnapshotRequest(request) = message else { continue };
+            let answer = match request {
+                SnapshotRequest::Manifest { .. } => {
+                    manifest_count += 1;
+                    let part = SnapshotPart::Manifest {
+                        finalized: finalized.clone(),
+                        manifest: Vec::new(),
+                    };
+                    Some((Arc::new(part), Ok(vec![chunk_id])))
+                }
+                _ if recipients == [PRODUCER] => {
+                    false_count += 1;
+                    let error = hinterland_ledger::SnapshotError::WrongChunk { chunk_id };
+                    Some((Arc::new(SnapshotPart::Chunk(Vec::new())), Err(error.into())))
+                }
+                _ => None,
+            };
+            let (part, result) = answer.unzip();
+            node.deliver_message(recipients[0], Message::Snapshot { request, part });
+            result
+                .into_iter()
+                .for_each(|result| node.deliver_event(Event::Imported(request, result)));
+        }
+    }
+    assert!(manifest_count > 1, "manifest_count is {manifest_count}, false_count {false_count}");
+    assert!((1..=manifest_count).contains(&false_count), "false_count is {false_count}");
 }

@@ -77,6 +77,8 @@ pub struct Downloader {
     /// The near peers that have supplied their latest item. They are asked however many others have
     /// refused, because few peers share a snapshot.
     near_sources: BTreeSet<NodeId>,
+    /// The peers whose answer for a part of the current snapshot was false. They count as refusers.
+    false_answers: Vec<(SnapshotRequest, NodeId)>,
     /// When the node first needed an item.
     first_demand_at: Option<Instant>,
 }
@@ -93,6 +95,16 @@ impl Downloader {
 
     pub fn suspect_peer(&mut self, context: &Context, peer: NodeId) {
         self.transfers.suspect_peer(context, peer);
+    }
+
+    pub fn record_false_answer(&mut self, request: SnapshotRequest, peer: NodeId) {
+        self.false_answers.push((request, peer));
+    }
+
+    /// Forgets the false answers that the verified answer to `request` makes obsolete.
+    pub fn record_verified_answer(&mut self, request: SnapshotRequest) {
+        let is_chunk = matches!(request, SnapshotRequest::Chunk { .. });
+        self.false_answers.retain(|&(other, _)| is_chunk && other != request);
     }
 
     pub fn handle_status(
@@ -196,6 +208,10 @@ impl Downloader {
     }
 
     fn request_item(&mut self, context: &mut Context, demand: &Demand, download: &mut Download) {
+        let false_answers = self.false_answers.iter();
+        let false_answers =
+            false_answers.filter(|&&(request, _)| SyncItem::Snapshot(request) == demand.item);
+        download.refusers.extend(false_answers.map(|&(_, peer)| peer));
         let selection = match demand.source {
             Source::Only(peer) => self.select_sole_source(context, peer, download),
             Source::Any | Source::Archives => self.select_peer(context, demand, download),

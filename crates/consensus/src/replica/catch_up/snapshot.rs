@@ -154,6 +154,7 @@ impl SnapshotSync {
         let Some((block, peer)) = part.and_then(|part| part.verifying.take()) else { return };
         match result {
             Ok(chunk_ids) => {
+                downloader.record_verified_answer(request);
                 attempt.manifest.get_or_insert((block, peer));
                 attempt.set_next_chunks(block.height, chunk_ids);
                 attempt.progress_at = context.now.monotonic;
@@ -161,8 +162,13 @@ impl SnapshotSync {
             Err(error) => {
                 tracing::warn!(%peer, %error, "a peer sent a false snapshot part");
                 downloader.suspect_peer(context, peer);
-                if let SnapshotRequest::Chunk { chunk_id: ChunkId::State { .. }, .. } = request {
-                    attempt.has_false_state = true;
+                match request {
+                    SnapshotRequest::Manifest { .. } => {}
+                    SnapshotRequest::Chunk { chunk_id: ChunkId::State { .. }, .. } => {
+                        attempt.has_false_state = true;
+                    }
+                    // A peer that has lost a file of its journal repeats its answer.
+                    SnapshotRequest::Chunk { .. } => downloader.record_false_answer(request, peer),
                 }
             }
         }
