@@ -16,7 +16,5 @@ No fix was built for these. Each has a test that is expected to fail.
 
 - **Relays have no rate limit** (`relay_limits_the_rate_of_a_stream…`). A relay cannot tell a flood of valid batches from an honest burst, so a fixed limit either allows the flood or caps the chain.
   The streams take turns on each connection, which keeps an equal share for the honest ones. A limit on unexecuted bytes needs every validator to track which batches have executed, as producers do.
-- **Any peer can send a frame of 96 MiB** (`does_not_decode_an_unrequested_frame…`), one at a time. Honest answers to catch-up requests and evidence of an invalid block can hold a whole block, so a limit
-  by kind of message leaves the attack. The transport would have to know what the node has requested, and evidence would have to be fetched instead of pushed.
 - **A member holds its counterparty to 1/64 of the blocks in an overload** (`counterparty_that_withholds_does_not_throttle…`). It looks like a slow counterparty, for which the pacing exists.
   Counting each pair separately fails against one that confirms a few of the trades, and a signed batch cannot be split by counterparty.

@@ -49,6 +49,7 @@ impl ReceiveWindow {
     pub async fn read_frames(
         &self,
         mut reader: impl AsyncRead + Unpin,
+        admit_frame: impl Fn(u32) -> bool,
         handle_frame: impl Fn(Vec<u8>, Credit),
     ) -> Result<Infallible, ConnectionError> {
         let lane = self.lane;
@@ -57,6 +58,11 @@ impl ReceiveWindow {
             let length = reader.read_u32_le().await?;
             if length > limit {
                 return Err(ConnectionError::FrameTooLarge { lane, length, limit });
+            }
+            if !admit_frame(length) {
+                let mut body = (&mut reader).take(length.into());
+                tokio::io::copy(&mut body, &mut tokio::io::sink()).await?;
+                continue;
             }
             let credit = self.acquire_credit(length).await;
             handle_frame(read_body(&mut reader, length as usize).await?, credit);

@@ -122,6 +122,11 @@ pub struct NetworkConfig {
 pub trait Handler: Send + Sync + 'static {
     fn handle_connection(&self, peer: NodeId, credit: Credit);
 
+    /// Returns whether to read a frame of `length` bytes. If not, its bytes are discarded as they arrive.
+    fn admit_frame(&self, _peer: NodeId, _length: u32) -> bool {
+        true
+    }
+
     /// Runs on the runtime of `lane`.
     fn handle_frame(&self, peer: NodeId, lane: Lane, frame: Vec<u8>, credit: Credit);
 

@@ -141,10 +141,11 @@ impl Peer {
         let handler = self.handler.clone();
         let (reader, writer) = tokio::io::split(stream);
         async move {
+            let admit_frame = |length| handler.admit_frame(peer, length);
             let handle_frame = |frame, credit| handler.handle_frame(peer, lane, frame, credit);
             let Err(error) = tokio::select! {
                 result = write_frames(writer, queue) => result,
-                result = window.read_frames(reader, handle_frame) => result,
+                result = window.read_frames(reader, admit_frame, handle_frame) => result,
             };
             error
         }

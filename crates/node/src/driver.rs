@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::NodeError;
 use crate::epochs::EpochFollower;
 use crate::execution::Job;
+use crate::frame_admission::FrameAdmission;
 use crate::handle::{Reply, SharedHandle, Submission};
 use crate::health::LocalHealth;
 use crate::inbox::{Input, Inputs};
@@ -50,6 +51,7 @@ impl Clock {
 /// Starts the protocol's actions on the other threads.
 pub(crate) struct Dispatcher {
     pub sender: MessageSender,
+    pub admission: FrameAdmission,
     pub sync_server: SyncServer,
     pub repairer: Repairer,
     pub epochs: EpochFollower,
@@ -151,6 +153,7 @@ impl Dispatcher {
     fn start_action(&mut self, action: Action) {
         match action {
             Action::Send { recipients, message } => {
+                self.admission.record_message(&recipients, &message);
                 self.sender.send_message(&recipients, &message);
                 self.block_timer.record_message(&message);
             }

@@ -10,6 +10,7 @@ use tokio::sync::mpsc;
 
 use crate::NodeError;
 use crate::epoch_files::EpochFloor;
+use crate::frame_admission::FrameAdmission;
 use crate::handle::SharedHandle;
 use crate::health::{Heartbeat, PeerEvent};
 use crate::key_rotation::KeyFiles;
@@ -76,6 +77,7 @@ pub(crate) struct PeerHandler {
     /// The queue of the health monitor. An event is discarded if the node is stopping.
     pub monitor: mpsc::UnboundedSender<(NodeId, PeerEvent)>,
     pub metrics: Arc<Metrics>,
+    pub admission: FrameAdmission,
     pub references: ReceivedReferences,
     /// The keys with which the node started.
     pub keys: NodeKeys,
@@ -91,6 +93,15 @@ impl Handler for PeerHandler {
         self.metrics.connected_peers.inc();
         let _ = self.monitor.send((peer, PeerEvent::Connected));
         self.inbox.push_input(Input::Event(Event::PeerConnected(peer), Some(credit)));
+    }
+
+    fn admit_frame(&self, sender: NodeId, length: u32) -> bool {
+        let is_admitted = self.admission.admit_frame(sender, length);
+        if !is_admitted {
+            self.metrics.dropped_messages.inc();
+            tracing::debug!(%sender, length, "dropped an unrequested frame");
+        }
+        is_admitted
     }
 
     fn handle_frame(&self, sender: NodeId, lane: Lane, frame: Vec<u8>, credit: Credit) {

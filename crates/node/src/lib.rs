@@ -24,6 +24,7 @@ mod epoch_files;
 mod epochs;
 mod error;
 mod execution;
+mod frame_admission;
 mod handle;
 mod health;
 mod history;

@@ -24,6 +24,7 @@ use crate::driver::{Clock, Dispatcher, Driver};
 use crate::epoch_files::{EpochFloor, EpochWrite};
 use crate::epochs::{EpochFollower, KeyLookup, poll_epoch_proofs};
 use crate::execution::{Execution, StopSignal, run_verifications};
+use crate::frame_admission::FrameAdmission;
 use crate::handle::SharedHandle;
 use crate::health::Monitor;
 use crate::inbox::{Inbox, PeerHandler};
@@ -135,6 +136,7 @@ impl<'a> Startup<'a> {
         (self.chain, self.keys) = (adopted.map_or(chain, Arc::new), keys);
         let (inbox, inputs) = Inbox::new();
         let (monitor, peer_events) = tokio::sync::mpsc::unbounded_channel();
+        let admission = FrameAdmission::default();
         let references = ReceivedReferences::default();
         let floor = EpochFloor::open(self.config, contents.safety_record.is_some(), &inbox)?;
         floor.store_epoch(&self.chain, &inbox);
@@ -142,6 +144,7 @@ impl<'a> Startup<'a> {
             inbox: inbox.clone(),
             monitor,
             metrics: self.metrics.clone(),
+            admission: admission.clone(),
             references: references.clone(),
             keys: self.keys.clone(),
             key_files: self.config.get_key_files(),
@@ -239,6 +242,7 @@ impl<'a> Startup<'a> {
         spawn_thread(scope, "member-index", move || indexing.run_indexer())?;
 
         let storage = StorageThread {
+            node: config.node,
             store,
             api: api.clone(),
             checkpoint_jobs,
@@ -293,6 +297,7 @@ impl<'a> Startup<'a> {
         let (block_timer, replies) = Default::default();
         let dispatcher = Dispatcher {
             sender,
+            admission,
             sync_server,
             repairer,
             epochs,

@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use hinterland_api::Api;
 use hinterland_api_types::BlockTiming;
-use hinterland_consensus::{Event, GapSelector, Publication};
-use hinterland_storage::{CheckpointWriter, StorageError, Store};
-use hinterland_types::{Block, Evidence, FinalizedBlock, SafetyRecord};
+use hinterland_consensus::{Event, GapSelector, Message, Publication};
+use hinterland_storage::{CheckpointWriter, StorageError, Store, ignore_corruption};
+use hinterland_types::{Block, Evidence, FinalizedBlock, NodeId, SafetyRecord};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::checkpoints::CheckpointJob;
@@ -67,6 +67,7 @@ impl WriteQueue {
 }
 
 pub(crate) struct StorageThread {
+    pub node: NodeId,
     pub store: Store,
     pub api: Api,
     pub checkpoint_jobs: SyncSender<CheckpointJob>,
@@ -138,6 +139,7 @@ impl StorageThread {
         }
         // The gap must be visible before a block of the epoch is.
         self.pruner.follow_epoch(&mut self.store)?;
+        self.supply_next_block(&group)?;
         for write in group {
             match write {
                 Write::Publication(publication, timing) => self.publish_block(*publication, timing),
@@ -155,6 +157,23 @@ impl StorageThread {
                 | Write::Repair { .. }
                 | Write::Evidence(_) => {}
             }
+        }
+        Ok(())
+    }
+
+    /// Passes the block after the publications of `group` to the protocol if the log holds it already.
+    /// A start applies the log only up to its first gap, and no peer may have the later blocks.
+    fn supply_next_block(&self, group: &[Write]) -> Result<(), StorageError> {
+        let last_height = group.iter().rev().find_map(|write| match write {
+            Write::Publication(publication, _) => Some(publication.finalized.block.header().height),
+            _ => None,
+        });
+        if let Some(height) = last_height
+            && let Some(next) =
+                ignore_corruption(self.store.create_reader().read_finalized(height.next()))?
+        {
+            let message = Message::FinalizedBlocks(vec![next]);
+            self.inbox.push_event(Event::MessageReceived { sender: self.node, message });
         }
         Ok(())
     }

@@ -111,3 +111,25 @@ fn pruning_continues_after_an_archive_is_replaced() {
         workspace.send_read("validator-0", &path).filter(|(status, _)| *status == 410)
     });
 }
+
+#[test]
+fn archive_applies_the_blocks_above_its_gap_from_its_own_log() {
+    let (workspace, receipt) = start_devnet("--archives 1");
+    workspace.wait_for_blocks(80);
+    workspace.restart_network(|| {
+        for node in workspace.open_devnet().nodes() {
+            let segments = find_files(&node.data_directory, "log");
+            if node.role == Role::Archive {
+                fs::remove_dir_all(node.data_directory.join("state")).unwrap();
+                let mut bytes = fs::read(&segments[0]).unwrap();
+                bytes[100..1_000].fill(0);
+                fs::write(&segments[0], bytes).unwrap();
+            } else {
+                // Only the archive holds the blocks that all these ranges have in common.
+                segments[1..segments.len() - 3].iter().for_each(|path| corrupt_file(path));
+            }
+        }
+    });
+    workspace.wait_until_status_passes();
+    workspace.assert_serves_old_trade("archive-0", &receipt);
+}

@@ -52,16 +52,3 @@ fn drops_every_truncated_or_extended_frame() {
         assert!(matches!(result, Err(FrameError::Malformed(_))), "length {length}: {result:?}");
     }
 }
-
-/// An open defect: the limit is that of the largest block, whatever the node has requested.
-#[test]
-#[should_panic(expected = "an unrequested frame")]
-fn does_not_decode_an_unrequested_frame_beyond_the_receive_window() {
-    let Message::Data(DataMessage::Batches(item, batches)) = create_bulk_message() else {
-        unreachable!("the bulk message holds batches")
-    };
-    let frame =
-        encode(&Message::Data(DataMessage::Batches(item, vec![batches[0].clone(); 100_000])));
-    let is_decoded = decode_message(Lane::Bulk, &frame).is_ok();
-    assert!(!is_decoded, "an unrequested frame of {} bytes was decoded", frame.len());
-}

@@ -3,8 +3,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use hinterland_consensus::{
-    Action, Event, ExecutionReport, Fault, Message, Progress, Task, create_node,
+    Action, Event, ExecutionReport, Fault, Message, Progress, SnapshotPart, SnapshotRequest, Task,
+    create_node,
 };
+use hinterland_dissemination::{DataMessage, Item};
 use hinterland_ledger::BlockTemplate;
 use hinterland_node::{NodeConfig, NodeError, init_node};
 use hinterland_types::testing::{Fixture, parse_name};
@@ -250,5 +252,34 @@ fn exports_the_documented_metrics_and_the_timing_of_own_blocks() {
     for line in metrics.lines().filter_map(|line| line.strip_prefix("# TYPE hinterland_")) {
         let name = line.split(' ').next().unwrap();
         assert!(document.contains(&format!("`{name}")), "{name} is not documented");
+    }
+}
+
+#[test]
+fn reads_one_large_frame_for_each_request_and_discards_the_others() {
+    let network = TestNetwork::new();
+    let (producer, validator) = start_pair(&network, network.create_config(VALIDATOR));
+    let request = SnapshotRequest::Manifest { min_height: Height(1) };
+    let is_large_frame_delivered = || {
+        for part in [Some(Arc::new(SnapshotPart::Chunk(vec![0; 2 << 20]))), None] {
+            let message = Message::Snapshot { request, part };
+            producer.output_action(Action::Send { recipients: vec![VALIDATOR], message });
+        }
+        let receive_part = || {
+            expect_event!(validator,
+                Event::MessageReceived { message: Message::Snapshot { part, .. }, .. } => part)
+        };
+        std::iter::from_fn(receive_part).count() == 1
+    };
+    assert!(!is_large_frame_delivered());
+    let key = (Height(1), network.fixture.chain.genesis_block().id);
+    for message in [
+        Message::SyncRequest { first_height: Height(1), max_count: 1 },
+        Message::SnapshotRequest(request),
+        Message::Data(DataMessage::Request(Item::PayloadIndex(key))),
+    ] {
+        validator.output_action(Action::Send { recipients: vec![PRODUCER], message });
+        expect_event!(producer, Event::MessageReceived { sender: VALIDATOR, .. } => ());
+        assert_eq!([is_large_frame_delivered(), is_large_frame_delivered()], [true, false]);
     }
 }

@@ -74,6 +74,18 @@ impl BlockWindow {
         }
     }
 
+    /// Like [`Self::insert_blocks`], but `blocks` take precedence over the buffered ones.
+    pub fn replace_blocks(&mut self, sender: NodeId, blocks: Vec<FinalizedBlock>) {
+        for finalized in &blocks {
+            self.blocks.remove(&finalized.block.header().height);
+        }
+        self.insert_blocks(sender, blocks);
+    }
+
+    pub fn has_block_from(&self, sender: NodeId) -> bool {
+        self.blocks.values().any(|block| block.sender == sender)
+    }
+
     /// Forgets the blocks of `sender` that have not been applied.
     pub fn discard_blocks(&mut self, sender: NodeId, finalized_height: Height) {
         self.blocks.retain(|&height, block| block.sender != sender || height <= finalized_height);

@@ -113,6 +113,10 @@ impl CatchUp {
                 downloader.handle_progress(context, sender, item, progress);
             }
             Message::SyncStatus(status) => downloader.handle_status(context, sender, status),
+            // The driver supplies a block that the log holds above a gap.
+            Message::FinalizedBlocks(blocks) if sender == context.node => {
+                self.window.replace_blocks(sender, blocks)
+            }
             Message::FinalizedBlocks(blocks) => {
                 self.handle_blocks(context, directory, sender, blocks)
             }
@@ -276,7 +280,9 @@ impl CatchUp {
         self.window.last_height = last_height;
         self.window.remove_published_blocks(position.published_height);
         let mut demands = self.snapshot.list_demands();
-        demands.extend(self.window.list_demands(position, &self.downloader));
+        if !self.window.has_block_from(context.node) {
+            demands.extend(self.window.list_demands(position, &self.downloader));
+        }
         demands.extend(self.repair.get_demand(context));
         let buffered_heights = self.window.list_heights();
         self.downloader.request_items(
