@@ -46,8 +46,7 @@ settles once and the earlier receipt stands. The API does not show a single vote
 
 - A quorum of retired keys can forge any height of its own epoch, and anything for a verifier that knows no later epoch. Only
   key erasure prevents that. The generated systemd units blocked it until `b95832e`.
-- A crash between the rename of a key file and the overwrite leaves the old keys in free blocks. So does a copy-on-write file
-  system or flash storage.
+- A copy-on-write file system or flash storage keeps overwritten keys in free blocks.
 - The identity and terms digests in the index have 128 bits. To hit another member's trade costs 2¹²⁸ divided by the number of
   targets. A member that spends 2⁶⁴ hashes can make two trades of its own collide, and so have the second one
   answered as `Duplicate` or `Conflict`. Matching and result leaves use all 256 bits, so no money moves on a collision.

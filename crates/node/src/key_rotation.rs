@@ -3,7 +3,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use hinterland_types::{Chain, NodeId, NodeKeys, NodePublicKeys};
@@ -52,6 +52,7 @@ impl KeyFiles {
     }
 
     fn replace_key_file(&self, chain: &Chain, loaded_keys: &NodeKeys) -> io::Result<()> {
+        erase_previous_file(&self.key_file)?;
         if self.read_listed_keys(chain, &self.get_staged_path()).is_some() {
             return replace_and_erase(&self.key_file, &self.get_staged_path());
         }
@@ -99,8 +100,32 @@ fn is_retired<K: PartialEq>(
 
 /// Durably renames `source` to `path`, and then overwrites the previous content of `path`.
 fn replace_and_erase(path: &Path, source: &Path) -> io::Result<()> {
-    let mut previous = File::options().write(true).open(path)?;
+    // A file that the node may not overwrite stays in place.
+    File::options().write(true).open(path)?;
+    // The link keeps the content reachable after a crash.
+    fs::hard_link(path, get_previous_path(path))?;
     hinterland_storage::commit_file(&File::open(source)?, source, path)?;
-    previous.write_all(&vec![0; previous.metadata()?.len() as usize])?;
-    previous.sync_all()
+    erase_previous_file(path)
+}
+
+fn get_previous_path(path: &Path) -> PathBuf {
+    path.with_added_extension("erasing")
+}
+
+/// Overwrites and deletes the file that [`replace_and_erase`] has replaced at `path`, if there is one.
+fn erase_previous_file(path: &Path) -> io::Result<()> {
+    let previous_path = get_previous_path(path);
+    if !previous_path.try_exists()? {
+        return Ok(());
+    }
+    let mut previous = File::options().write(true).open(&previous_path)?;
+    let [metadata, current] = [previous.metadata()?, fs::metadata(path)?];
+    // After a crash before the rename, both names refer to the current keys.
+    if (metadata.dev(), metadata.ino()) != (current.dev(), current.ino()) {
+        // A killed process may not have synced its rename.
+        hinterland_storage::sync_parent(path)?;
+        previous.write_all(&vec![0; metadata.len() as usize])?;
+        previous.sync_all()?;
+    }
+    fs::remove_file(previous_path)
 }

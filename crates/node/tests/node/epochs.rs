@@ -186,3 +186,24 @@ fn validator_without_a_safety_record_is_not_ready_for_a_change() {
         running.stop_node();
     }
 }
+
+#[test]
+fn start_completes_an_interrupted_erasure_and_keeps_the_current_keys() {
+    let network = TestNetwork::new();
+    let config = network.create_config(PRODUCER);
+    let [previous_path, observed_path, staged_path] =
+        ["erasing", "observed", "staged"].map(|name| config.key_file.with_added_extension(name));
+    let content = fs::read(&config.key_file).unwrap();
+    fs::hard_link(&config.key_file, &observed_path).unwrap();
+    for was_renamed in [false, true] {
+        fs::hard_link(&config.key_file, &previous_path).unwrap();
+        if was_renamed {
+            fs::copy(&config.key_file, &staged_path).unwrap();
+            fs::rename(&staged_path, &config.key_file).unwrap();
+        }
+        ScriptedNode::start(&network, config.clone()).running.stop_node();
+        assert!(!previous_path.exists());
+        assert_eq!(fs::read(&config.key_file).unwrap(), content);
+    }
+    assert_eq!(fs::read(observed_path).unwrap(), vec![0; content.len()]);
+}
