@@ -73,6 +73,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="ChainStalled"}', value: 1}
 
+  - name: a diagnosed stall raises its alert at once
+    interval: 15s
+    input_series:
+      - {series: 'up{job="hinterland", node="producer-0", role="producer"}', values: 1x21}
+      - {series: 'hinterland_finalized_height{node="producer-0", role="producer"}', values: 0+30x20 600}
+      - {series: 'hinterland_problem{node="producer-0", role="producer", kind="chain_stalled"}', values: 0x20 1}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m15s
+        exp_samples:
+          - {labels: '{alertname="ChainStalled"}', value: 1}
+
   - name: the loss of every node is reported
     interval: 15s
     input_series:

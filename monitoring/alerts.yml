@@ -46,6 +46,16 @@ groups:
           summary: "The chain is stalled, because the clocks are behind its latest block"
           runbook: docs/monitoring.md#clockbehindchain
 
+      - alert: ChainStalled
+        # The second condition needs no diagnosis. Its offset skips the first scrapes.
+        expr: |
+          max(hinterland:problem{kind="chain_stalled"})
+          or (max(changes(hinterland_finalized_height[90s])) == 0 and count(hinterland_finalized_height offset 30s))
+        labels: {severity: page}
+        annotations:
+          summary: No block becomes final
+          runbook: docs/monitoring.md#chainstalled
+
       - alert: NoQuorumMargin
         expr: hinterland:problem{kind="no_quorum_margin"}
         for: 1s
@@ -88,14 +98,6 @@ groups:
 
   - name: hinterland
     rules:
-      - alert: ChainStalled
-        expr: max(changes(hinterland_finalized_height[1m])) == 0
-        for: 30s
-        labels: {severity: page}
-        annotations:
-          summary: No node has finalized a block for over 1 min
-          runbook: docs/monitoring.md#chainstalled
-
       - alert: NoNodeScraped
         expr: absent(up{job="hinterland"} == 1)
         for: 1m
