@@ -15,7 +15,7 @@ def restart_with_copy(devnet, source, destination):
     shutil.rmtree(devnet.directory / destination, ignore_errors=True)
     shutil.copytree(devnet.directory / source, devnet.directory / destination)
     names = [node["name"] for node in devnet.read_json("devnet.json")["nodes"]]
-    run_command("devnet", "start", "--dir", devnet.directory, *names)
+    run_command("devnet", "start", "--observe-s=0", "--dir", devnet.directory, *names)
 
 
 def list_trades(blocks):

@@ -64,6 +64,7 @@ def replaced_devnet():
         run_command(
             "devnet",
             "start",
+            "--observe-s=0",
             "--dir",
             devnet.directory,
             *(node["name"] for node in devnet.read_json("devnet.json")["nodes"]),

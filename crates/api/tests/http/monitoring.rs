@@ -81,3 +81,16 @@ async fn node_that_holds_the_history_is_not_ready_before_its_first_scrub() {
         assert_eq!(status, expected_status, "{role} with archive_count {archive_count}");
     }
 }
+
+/// An open defect. An archive stays `syncing` for ever if no node has its next block.
+#[tokio::test]
+#[should_panic(expected = "a syncing archive refuses a block that it holds")]
+async fn archive_that_cannot_catch_up_serves_its_blocks() {
+    let mut server = TestServer::start().await;
+    server.confirm_trade("exchange", "a");
+    server.node.status.lock().unwrap().role = Role::Archive;
+    assert_eq!(server.get("/v1/blocks/1", "").await.status, 200);
+    server.set_state(NodeState::Syncing);
+    let status = server.get("/v1/blocks/1", "").await.status;
+    assert_eq!(status, 200, "a syncing archive refuses a block that it holds");
+}

@@ -115,7 +115,8 @@ fn pruning_continues_after_an_archive_is_replaced() {
 #[test]
 fn archive_applies_the_blocks_above_its_gap_from_its_own_log() {
     let (workspace, receipt) = start_devnet("--archives 1");
-    workspace.wait_for_blocks(80);
+    // The loss must extend beyond height 63, up to which one answer of the archive repairs a peer.
+    workspace.wait_for_blocks(120);
     workspace.restart_network(|| {
         for node in workspace.open_devnet().nodes() {
             let segments = find_files(&node.data_directory, "log");
