@@ -111,3 +111,24 @@ fn member_without_its_keys_is_syncing_and_refuses_batches() {
         assert!(node.get_status().state.may_answer_reads(), "{id}");
     }
 }
+
+/// A backup with a lock on blocks that no backup holds would halt a restored network.
+#[test]
+fn validator_stores_the_recovered_lock_only_with_its_blocks() {
+    let chain = build_chain(5, 0);
+    let high_qc = chain[4].proof.certificate.clone();
+    let mut validator = TestNode::start(VALIDATOR, |setup| setup.safety_record = None);
+    let progress = create_progress(high_qc.clone());
+    let certificate =
+        RecoveryCertificate { progress, ..create_recovery_certificate(VALIDATOR, NONCE, &[1, 2]) };
+    validator.deliver_message(LEADER, Message::RecoveryCertificate(certificate.into()));
+    let has_durable_record = |validator: &mut TestNode| {
+        let request = Message::StatusRequest { nonce_root: Hash::ZERO, high_view: high_qc.view() };
+        validator.deliver_message(LEADER, request);
+        validator.count_sent(|message| matches!(message, Message::Status(_))) > 0
+    };
+    assert!(!has_durable_record(&mut validator));
+    validator.advance_time_ms(1_000);
+    validator.serve_blocks(&chain);
+    assert!(has_durable_record(&mut validator));
+}

@@ -10,8 +10,8 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use hinterland_types::{
-    Block, Chain, QuorumCertificate, SafetyRecord, SignatureShare, Term, TimeoutData, View, Vote,
-    VoteData, VotingKey,
+    Block, BlockRef, Chain, QuorumCertificate, SafetyRecord, SignatureShare, Term, TimeoutData,
+    View, Vote, VoteData, VotingKey,
 };
 
 use self::safety_rules::SafetyRules;
@@ -31,6 +31,8 @@ pub(crate) struct Voter {
     safety_rules: SafetyRules,
     /// Whether recovery has raised the lock since the node started.
     is_lock_recovered: bool,
+    /// The block of the recovered lock, until a record is persisted.
+    unstored_lock: Option<BlockRef>,
     /// The sequence number of the last `Action::Persist`.
     requested_sequence: u64,
     /// The sequence number of the last completed `Action::Persist`.
@@ -57,6 +59,7 @@ impl Voter {
             record_sequence: sequence + u64::from(record.is_none()),
             safety_rules: SafetyRules::new(voting_key, record),
             is_lock_recovered: false,
+            unstored_lock: None,
             requested_sequence: sequence,
             durable_sequence: sequence,
             pending_vote: None,
@@ -87,8 +90,16 @@ impl Voter {
     pub fn recover_lock(&mut self, context: &mut Context, replica: &Replica) -> bool {
         if !self.is_lock_recovered && replica.has_statuses() {
             self.safety_rules.raise_lock(context.chain, replica.certificates().high_qc());
-            self.persist_record(context, replica, Vec::new());
+            self.unstored_lock = self.locked_qc().map(QuorumCertificate::block);
             self.is_lock_recovered = true;
+        }
+        // A backup with a lock on blocks that no backup holds would halt a restored network.
+        let tree = replica.tree();
+        if let Some(block) = self.unstored_lock
+            && (block.height <= tree.finalized().height || tree.is_executed(block))
+            && tree.finalized().height.min(block.height) <= replica.published_height()
+        {
+            self.persist_record(context, replica, tree.list_unstored_blocks(block));
         }
         self.is_lock_recovered
     }
@@ -153,6 +164,7 @@ impl Voter {
         let certificate = replica.certificates().find_timeout_certificate(lock);
         self.safety_rules.set_timeout_certificate(certificate);
         let record = self.safety_rules.record().expect("recovery has created the record").clone();
+        self.unstored_lock = None;
         self.requested_sequence += 1;
         context.emit(Action::Persist { sequence: self.requested_sequence, blocks, record });
     }
