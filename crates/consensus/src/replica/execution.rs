@@ -8,6 +8,7 @@ use hinterland_types::{Batch, Block, BlockRef, Evidence, FinalityProof, QuorumCe
 use super::Replica;
 use super::block_tree::{BlockState, Branch, Entry, get_key};
 use crate::context::Context;
+use crate::snapshot::MAX_PROOF_HEADERS;
 use crate::{Action, ExecutionReport, Task};
 
 /// Execution pauses while this many final blocks await the disk.
@@ -30,6 +31,7 @@ impl Replica {
         while let Some(certificate) = self.find_finalizing_qc(context)
             && let Some(final_block) = certificate.get_finalized_block()
             && let Branch::Complete(branch) = self.tree.get_branch(final_block)
+            && branch.len() <= MAX_PROOF_HEADERS
             && let Some(Entry { block, state: BlockState::Executed, .. }) = branch.last()
         {
             let proof = FinalityProof {

@@ -78,6 +78,10 @@ impl Replica {
         let finalized = self.tree.finalized();
         let is_replay_slow = self.catch_up.is_replay_slow();
         match self.tree.get_branch(final_block) {
+            // Nodes and clients would refuse the proofs that this node could form.
+            Branch::Complete(branch) if branch.len() > MAX_PROOF_HEADERS => {
+                Some(final_block.height)
+            }
             Branch::Complete(branch) => {
                 let oldest_start = context.chain.get_slot_start(branch.last()?.block.header().slot);
                 let is_lagging =

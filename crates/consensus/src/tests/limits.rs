@@ -208,3 +208,17 @@ fn outcomes_without_confirmations_do_not_inflate_a_decoded_frame() {
         assert!(peak_bytes < frame.len() as u64, "{} bytes took {peak_bytes}", frame.len());
     }
 }
+
+#[test]
+fn node_fetches_a_block_whose_own_proof_would_have_too_many_headers() {
+    let chain = build_chain(1_025, 0);
+    let mut node = TestNode::start(VALIDATOR, |setup| {
+        setup.unfinalized_blocks = chain.iter().map(|finalized| finalized.block.clone()).collect();
+    });
+    let progress = create_progress(chain[1_024].proof.certificate.clone());
+    node.deliver_message(LEADER, Message::Progress(progress.into()));
+    node.advance_time_ms(300);
+    assert_eq!(node.get_status().finalized_height, Height(0));
+    node.serve_blocks(&chain);
+    assert_eq!(node.get_status().finalized_height, Height(1_025));
+}
