@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use hinterland_api::Api;
 use hinterland_api_types::BlockTiming;
 use hinterland_consensus::{Event, GapSelector, Message, Publication};
-use hinterland_storage::{CheckpointWriter, StorageError, Store, ignore_corruption};
-use hinterland_types::{Block, Evidence, FinalizedBlock, NodeId, SafetyRecord};
+use hinterland_storage::{CheckpointWriter, StorageError, Store, StoreReader, ignore_corruption};
+use hinterland_types::{Block, Evidence, FinalizedBlock, Height, NodeId, SafetyRecord};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::checkpoints::CheckpointJob;
@@ -87,12 +87,18 @@ impl StorageThread {
         let mut gap_check_at = Instant::now();
         let mut space_check_at = Instant::now();
         let mut has_gap = true;
+        let mut unlinked_height = find_unlinked_height(&reader);
         let health = self.health.clone();
         loop {
             let wake_at = if has_gap { gap_check_at } else { space_check_at };
             match writes.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
                 Ok(first) => {
                     let group: Vec<_> = iter::once(first).chain(writes.try_iter()).collect();
+                    let has_snapshot =
+                        group.iter().any(|write| matches!(write, Write::Snapshot(_)));
+                    if has_snapshot && unlinked_height.is_none() {
+                        unlinked_height = Some(reader.get_greatest_height());
+                    }
                     if let Err(error) = health.time_write(|| self.commit_group(group)) {
                         return self.inbox.push_failure(error);
                     }
@@ -115,8 +121,15 @@ impl StorageThread {
                 }
                 let disk = health.get_disk();
                 let is_half_full = disk.available_bytes < disk.capacity_bytes / 2;
-                let gaps =
+                let mut gaps =
                     self.pruner.limit_backfill(gaps, reader.get_greatest_height(), is_half_full);
+                // Only its child shows whether the last block before a snapshot is of an abandoned branch.
+                unlinked_height.take_if(|height| !lacks_child(&reader, *height));
+                if let Some(child) = unlinked_height.map(Height::next)
+                    && gaps.first().is_none_or(|gap| child < *gap.start())
+                {
+                    gaps.insert(0, child..=child);
+                }
                 if let Some(heights) = gap_selector.select_heights(now, &gaps) {
                     self.inbox.push_event(Event::BlocksMissing { heights });
                 }
@@ -220,4 +233,15 @@ impl StorageThread {
     fn push_checkpoint_job(&self, job: CheckpointJob) {
         let _ = self.checkpoint_jobs.send(job);
     }
+}
+
+/// Returns the last height of the lowest range of stored blocks, unless it is the only range.
+fn find_unlinked_height(reader: &StoreReader) -> Option<Height> {
+    let height = reader.get_contiguous_height(reader.find_next_height(Height(0))?);
+    (height < reader.get_greatest_height()).then_some(height)
+}
+
+/// Returns whether the block at `height` is stored, and the next one is not.
+fn lacks_child(reader: &StoreReader, height: Height) -> bool {
+    height > Height(0) && reader.get_contiguous_height(Height(height.0 - 1)) == height
 }

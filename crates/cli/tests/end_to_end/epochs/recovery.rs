@@ -207,14 +207,15 @@ fn validator_neither_votes_nor_answers_until_it_can_write_its_floor() {
 }
 
 /// Returns a running network that was restored without validator-3, which holds later blocks.
-fn restore_all_but_one_validator() -> Workspace {
-    let (workspace, _) = start_devnet("");
+fn restore_all_but_one_validator(archives: &str) -> Workspace {
+    let (workspace, _) =
+        start_devnet(&format!("--archives {}", archives.split_whitespace().count()));
     back_up_network(&workspace);
     workspace.submit_as_agent("lost", &[("a", "50")], 0);
     let height = &workspace.read_json(&workspace.list_files("lost")[0])["height"];
     workspace.read_buyer_balance("validator-3", height);
     workspace.run_command("devnet down --dir net", 0);
-    let restored_nodes = format!("{COORDINATORS} validator-0 validator-1 validator-2");
+    let restored_nodes = format!("{COORDINATORS} validator-0 validator-1 validator-2{archives}");
     restore_backups(&workspace, &restored_nodes);
     start_nodes(&workspace, &restored_nodes);
     workspace
@@ -235,14 +236,24 @@ fn assert_forked_validator_exits_at_every_start(workspace: &Workspace) {
 
 #[test]
 fn node_of_an_abandoned_branch_exits_although_it_loads_a_snapshot() {
-    let workspace = restore_all_but_one_validator();
+    let workspace = restore_all_but_one_validator("");
     workspace.wait_for_blocks(100);
     assert_forked_validator_exits_at_every_start(&workspace);
 }
 
 #[test]
+fn node_of_an_abandoned_branch_exits_although_the_next_block_is_beyond_its_retention() {
+    let workspace = restore_all_but_one_validator(" archive-0 archive-1");
+    let mut config = load_config(&workspace, "validator-3");
+    config.history.segment_bytes = 64 << 20;
+    config.save(&workspace.get_node("validator-3").config_file).unwrap();
+    workspace.wait_for_blocks(config.history.retention_blocks + 100);
+    assert_forked_validator_exits_at_every_start(&workspace);
+}
+
+#[test]
 fn node_of_an_abandoned_branch_exits_at_every_start_and_keeps_its_keys() {
-    let workspace = restore_all_but_one_validator();
+    let workspace = restore_all_but_one_validator("");
     change_nodes(&workspace, "--add leader-2");
     assert_forked_validator_exits_at_every_start(&workspace);
     assert!(workspace.read_json("net/keys/validator-3.secret.json")["voting_key"].is_string());
