@@ -54,6 +54,11 @@ impl KeyFiles {
     fn replace_key_file(&self, chain: &Chain, loaded_keys: &NodeKeys) -> io::Result<()> {
         erase_previous_file(&self.key_file)?;
         if self.read_listed_keys(chain, &self.get_staged_path()).is_some() {
+            let get_inode = |path| fs::metadata(path).map(|file| (file.dev(), file.ino()));
+            // The erasure would destroy the listed keys if one path is a link to the other.
+            if get_inode(self.key_file.clone())? == get_inode(self.get_staged_path())? {
+                return Ok(());
+            }
             return replace_and_erase(&self.key_file, &self.get_staged_path());
         }
         let stored_keys: NodeKeys = read_json(&self.key_file).map_err(io::Error::other)?;

@@ -207,3 +207,16 @@ fn start_completes_an_interrupted_erasure_and_keeps_the_current_keys() {
     }
     assert_eq!(fs::read(observed_path).unwrap(), vec![0; content.len()]);
 }
+
+#[test]
+fn staged_link_to_the_key_file_does_not_erase_the_keys() {
+    let network = TestNetwork::new();
+    for (node, is_symbolic) in [(PRODUCER, false), (NodeId::new(Role::Producer, 1), true)] {
+        let config = network.create_config(node);
+        let create_link = if is_symbolic { std::os::unix::fs::symlink } else { fs::hard_link };
+        create_link(config.key_file.clone(), config.key_file.with_added_extension("next")).unwrap();
+        ScriptedNode::start(&network, config).running.stop_node();
+        let expected = network.fixture.node_keys[&node].public_keys();
+        assert_eq!(read_keys(&network, node).public_keys(), expected);
+    }
+}
