@@ -8,7 +8,9 @@ The removed nodes of all epochs are now peers of a node while its log has a gap 
 a removed node got manifests, and answers to its requests for chunks and blocks. Every message to a node outside the epoch now passes one filter, and that node's
 chunks and acknowledgements are dropped. A recent block is served only under its own height, so the filter cannot be passed with a false one.
 
-Cost: each change makes every member dial the former addresses until it has a block of the new epoch. Not covered: a node that is rekeyed onto another machine keeps its name, so the old
-process is nobody's peer, and its data directory has to be copied.
+A node that is rekeyed onto another machine keeps its name, so at first the old process was nobody's peer. No block was lost, because `status` failed, but moving every node
+or both archives needed a copy of the data by hand. The members now link to the previous machine under an alias with an index above 9,999. No epoch can list that, so the same filter applies.
 
-Tests: the last two of `epochs::recovery::`, `former_node_obtains_no_later_block_or_snapshot` and `removed_nodes_that_stay_connected_get_no_chunk_or_block`.
+Cost: each change makes every member dial the former addresses until it has a block of the new epoch.
+
+Tests: the last three of `epochs::recovery::`, `previous_machine_of_a_moved_node…`, `former_node_obtains_no_later_block_or_snapshot` and `removed_nodes_that_stay_connected_get_no_chunk_or_block`.

@@ -1,12 +1,15 @@
 //! Turns a TCP connection into an authenticated lane: TLS, then one [`Hello`] in each direction.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_types::{ChainId, Epoch, NodeId, PublicKey, Role, Topology, encode};
+use hinterland_types::{
+    Chain, ChainId, Epoch, GenesisNode, MAX_INDEX_IN_ROLE, NodeId, PublicKey, Role, Topology,
+    encode,
+};
 use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -50,6 +53,8 @@ pub(crate) struct Link {
     own_key: PublicKey,
     peer_key: PublicKey,
     address: String,
+    /// Whether the peer dials. It is the same in every epoch.
+    pub is_inbound: bool,
 }
 
 /// One accepted lane of a session.
@@ -85,19 +90,30 @@ impl Endpoint {
         // Any member may need the blocks of a former node.
         let is_former =
             |node| chain.get_node(node).is_none() && chain.find_removal_height(node).is_some();
-        let links_to_all = is_former(config.node);
+        let previous_machines = list_previous_machines(&epochs);
+        let links_to_all = is_former(config.node)
+            || previous_machines.iter().any(|(.., entry)| entry.keys.network_key == own_key);
+        let previous_machines = previous_machines.into_iter().filter(|&(id, ..)| id != config.node);
+        let member_keys =
+            BTreeSet::from_iter(chain.nodes().iter().map(|(_, node)| node.keys.network_key.0));
         // The entry of a later epoch replaces that of an earlier one.
         let links: BTreeMap<_, _> = (epochs.iter().flat_map(|epoch| epoch.nodes().iter()))
             .filter(|&(id, _)| id != config.node)
             .filter(|&(id, _)| links_to_all || is_former(id) || topology.are_peers(config.node, id))
-            .map(|(id, node)| {
+            .map(|(id, node)| (id, id, node))
+            .chain(previous_machines.filter(|_| !links_to_all))
+            // A key identifies one dialler.
+            .filter(|&(_, peer, node)| {
+                chain.get_node(peer).is_some() || !member_keys.contains(&node.keys.network_key.0)
+            })
+            .map(|(id, peer, node)| {
                 let peer_key = node.keys.network_key;
                 let address = node.address.clone();
-                (id, Link { own_key, peer_key, address })
+                (peer, Link { own_key, peer_key, address, is_inbound: config.is_dialled_by(id) })
             })
             .collect();
         let identity = Identity::new(&config.network_key);
-        let diallers = links.iter().filter(|&(&peer, _)| config.is_dialled_by(peer));
+        let diallers = links.iter().filter(|(_, link)| link.is_inbound);
         let diallers =
             Arc::new(PinnedKeys::new(diallers.map(|(&peer, link)| (peer, link.peer_key))));
         let acceptor = identity.create_acceptor(diallers.clone());
@@ -142,7 +158,7 @@ impl Endpoint {
         Ok(self.adopt_stream(stream, peer, lane)?)
     }
 
-    /// Returns `None` if the connection was about epoch proofs or keys.
+    /// Returns `None` if the connection was about epoch proofs or keys, or the node has no peers yet.
     pub async fn accept_lane(
         &self,
         mut socket: TcpStream,
@@ -153,6 +169,8 @@ impl Endpoint {
             if epoch_query::answer_query(&mut socket, &self.config.chain).await?
                 || push_receiver.receive_push(&mut socket, &self.config).await?
                 || key_server.answer_query(&mut socket, &self.config).await?
+                // The dialler would report a refused handshake as a wrong key.
+                || self.config.peer_scope == PeerScope::Empty
             {
                 return Ok(None);
             }
@@ -236,6 +254,20 @@ impl Endpoint {
     fn get_network_delay(&self) -> Duration {
         self.config.chain.parameters().network_delay()
     }
+}
+
+/// Lists the entries that a later one of `epochs` replaced with another address and key, each with its node
+/// and an alias. No epoch can list an alias, so the protocol treats that peer as a former node.
+fn list_previous_machines(epochs: &[Chain]) -> Vec<(NodeId, NodeId, &GenesisNode)> {
+    let mut latest_entries = BTreeMap::new();
+    let entries = epochs.iter().flat_map(|epoch| epoch.nodes().iter());
+    let replaced = entries.filter_map(|(id, entry)| {
+        let previous = latest_entries.insert(id, entry)?;
+        (previous.address != entry.address && previous.keys.network_key != entry.keys.network_key)
+            .then_some((id, previous))
+    });
+    let indexed = replaced.zip(MAX_INDEX_IN_ROLE + 1..=u16::MAX);
+    indexed.map(|((id, entry), index)| (id, NodeId::new(id.role, index), entry)).collect()
 }
 
 /// The reader has no buffer, so [`Endpoint::adopt_stream`] loses no bytes when it replaces it.

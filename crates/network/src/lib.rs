@@ -216,13 +216,13 @@ impl Network {
     fn spawn_peers(&self, Endpoint { config, links, .. }: &Endpoint) {
         let mut tasks = self.lock_tasks();
         let mut handles = self.peers.handles.write().unwrap_or_else(PoisonError::into_inner);
-        for &id in links.keys() {
+        for (&id, link) in links {
             handles.entry(id).or_insert_with(|| {
                 let outbox = Arc::new(Outbox::new(config.limits));
                 let endpoint = self.peers.endpoint.subscribe();
                 let peer = Peer::new(id, endpoint, outbox.clone(), self.handler.clone());
                 let (connections, receiver) = mpsc::channel(Lane::ALL.len());
-                if config.is_dialled_by(id) {
+                if link.is_inbound {
                     tasks.spawn_on(peer.accept_sessions(receiver), &config.runtimes.control);
                 } else {
                     tasks.spawn_on(peer.dial_sessions(), &config.runtimes.control);

@@ -119,24 +119,28 @@ impl Chain {
         self.nodes().apply_change(self.genesis(), self.scheme(), change)
     }
 
-    /// Checks that `change` sets no key that only earlier epochs list. Its node may have erased it.
+    /// Checks that `change` sets no key that only earlier epochs list, which its node may have erased, and
+    /// none of another node, whose name its data directory and the genesis file are bound to.
     pub fn check_retired_keys(&self, change: &NodeChange) -> Result<(), NodeChangeError> {
-        let find_last_epoch = |has_key: &dyn Fn(&NodePublicKeys) -> bool| {
-            let lists_key =
-                |state: &&Arc<EpochState>| state.nodes.iter().any(|(_, node)| has_key(&node.keys));
-            self.list_states().iter().rfind(lists_key).map(|state| state.epoch)
+        let find_last_owner = |has_key: &dyn Fn(&NodePublicKeys) -> bool| {
+            self.list_states().iter().rev().find_map(|state| {
+                let (owner, _) = state.nodes.iter().find(|(_, node)| has_key(&node.keys))?;
+                Some((state.epoch, owner))
+            })
         };
         for &NodeUpdate { node, ref keys, .. } in &change.updates {
-            let voting_epoch = keys
+            let voting_owner = keys
                 .voting_key
-                .and_then(|key| find_last_epoch(&|other| other.voting_key == Some(key)));
-            let signing_epochs = keys.iter_signing_keys().filter_map(|key| {
-                find_last_epoch(&|other| other.iter_signing_keys().any(|other| other == key))
+                .and_then(|key| find_last_owner(&|other| other.voting_key == Some(key)));
+            let signing_owners = keys.iter_signing_keys().filter_map(|key| {
+                find_last_owner(&|other| other.iter_signing_keys().any(|other| other == key))
             });
-            if let Some(epoch) =
-                signing_epochs.chain(voting_epoch).find(|&epoch| epoch < self.epoch())
-            {
-                return Err(NodeChangeError::RetiredKey { node, epoch });
+            for (epoch, owner) in signing_owners.chain(voting_owner) {
+                if epoch < self.epoch() {
+                    return Err(NodeChangeError::RetiredKey { node, epoch });
+                } else if owner != node {
+                    return Err(NodeChangeError::ForeignKey { node, owner });
+                }
             }
         }
         Ok(())

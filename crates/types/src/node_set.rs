@@ -69,6 +69,8 @@ pub enum NodeChangeError {
     AddressTooLong { node: NodeId },
     #[error("a key of {node} was retired after epoch {epoch}; generate new keys")]
     RetiredKey { node: NodeId, epoch: Epoch },
+    #[error("a key of {node} belongs to {owner}; generate new keys")]
+    ForeignKey { node: NodeId, owner: NodeId },
     #[error(transparent)]
     InvalidNodes(#[from] GenesisError),
 }

@@ -1,5 +1,8 @@
 //! Nodes in different epochs, and former nodes.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
 use hinterland_network::PeerScope;
 use hinterland_types::testing::Fixture;
 use hinterland_types::{Epoch, Hash, NodeId, NodeKeys, NodeUpdate, Role};
@@ -71,23 +74,49 @@ fn former_node_of_any_epoch_is_a_peer_only_within_the_scope() {
     member.expect_event(Event::Disconnected(former_id));
 }
 
-/// An open defect. A name has one link, so the blocks on the previous machine have to be copied.
 #[test]
-#[should_panic(expected = "the previous machine is no peer")]
 fn previous_machine_of_a_moved_node_is_a_peer_like_a_former_node() {
+    for (member_id, moved_id) in [(OTHER_DIALLER, DIALLER), (ACCEPTOR, DIALLER)] {
+        let network = TestNetwork::new();
+        let keys = NodeKeys::generate(moved_id.role).public_keys();
+        let update =
+            NodeUpdate { node: moved_id, address: String::new(), api_url: String::new(), keys };
+        let chain = network.fixture.change_nodes(vec![], vec![update]).chain;
+        let [member, previous] = [member_id, moved_id].map(|id| {
+            network.start_modified_node(id, |config| {
+                (config.chain, config.peer_scope) =
+                    (chain.clone(), PeerScope::MembersAndFormerNodes);
+            })
+        });
+        member.expect_event(Event::Connected(NodeId::new(moved_id.role, 10_000)));
+        previous.expect_event(Event::Connected(member_id));
+    }
+}
+
+/// Rules version 2 allowed such a change.
+#[test]
+fn member_with_the_keys_of_a_former_node_connects_under_its_own_name() {
     let network = TestNetwork::new();
-    let keys = NodeKeys::generate(Role::Producer).public_keys();
-    let update =
-        NodeUpdate { node: ACCEPTOR, address: String::new(), api_url: String::new(), keys };
-    let chain = network.fixture.change_nodes(vec![], vec![update]).chain;
-    let [member, _previous] = [DIALLER, ACCEPTOR].map(|id| {
-        network.start_modified_node(id, |config| {
-            (config.chain, config.peer_scope) = (chain.clone(), PeerScope::MembersAndFormerNodes);
-        })
+    let keys = &network.fixture.node_keys[&OTHER_DIALLER];
+    let (address, api_url) = Default::default();
+    let update = NodeUpdate { node: DIALLER, address, api_url, keys: keys.public_keys() };
+    let chain = network.fixture.change_nodes(vec![OTHER_DIALLER], vec![update]).chain;
+    let acceptor = network.start_modified_node(ACCEPTOR, |config| {
+        (config.chain, config.peer_scope) = (chain.clone(), PeerScope::MembersAndFormerNodes);
     });
-    assert_eq!(
-        member.poll_event(),
-        Some(Event::Connected(ACCEPTOR)),
-        "the previous machine is no peer"
-    );
+    let _renamed = network.start_modified_node(DIALLER, |config| {
+        (config.chain, config.network_key) = (chain, keys.network_key.clone());
+    });
+    acceptor.expect_event(Event::Connected(DIALLER));
+}
+
+/// A dialler logs a TLS alert as a wrong key.
+#[test]
+fn starting_node_closes_connections_without_a_tls_alert() {
+    let network = TestNetwork::new();
+    let _node =
+        network.start_modified_node(ACCEPTOR, |config| config.peer_scope = PeerScope::Empty);
+    let mut socket = TcpStream::connect(network.get_address(ACCEPTOR)).unwrap();
+    socket.write_all(&[0x16, 3, 1, 0, 4, 1, 0, 0, 0]).unwrap();
+    assert_eq!(socket.read(&mut [0; 8]).unwrap_or(0), 0);
 }

@@ -38,3 +38,15 @@ fn ended_epoch_finalizes_no_conflicting_or_later_block() {
         assert_eq!(proof.verify(&fixture.chain), Ok(proof.header()));
     }
 }
+
+#[test]
+fn change_cannot_give_a_node_the_keys_of_another() {
+    let chain = Fixture::default().chain;
+    let [owner, other] = [3, 4].map(|index| NodeId::new(Role::Validator, index));
+    for (node, removals, expected) in [(owner, vec![], true), (other, vec![owner], false)] {
+        let GenesisNode { address, api_url, keys } = chain.get_node(owner).unwrap().clone();
+        let updates = vec![NodeUpdate { node, address, api_url, keys }];
+        let change = NodeChange { epoch: Epoch(0), removals, updates };
+        assert_eq!(chain.check_retired_keys(&change).is_ok(), expected, "{node}");
+    }
+}
