@@ -9,8 +9,19 @@ a removed validator was added again with its old keys, which it then erased.
 keys, and needs a quorum and one producer. It otherwise answers 503, not 400: the same file can still execute, so a definite refusal would
 be false. From rules version 3 the ledger refuses a retired key.
 
-**Cost and limits.** The producers must reach every peer port, and `submit` names the missing nodes only at its timeout. The ledger cannot
-observe liveness, so a Byzantine producer that holds the signed file can skip the query, and a node can fail after it.
+The check ignored `api_url` (found by reading, by a model). A wrong one for the only producer was applied, and clients could then not even
+send the correction. `transaction submit` now asks each new URL for its node's name first, since it has the clients' view and TLS roots.
 
-**Tests.** `a_change_waits_until_a_quorum_and_a_producer_hold_their_new_keys` and `a_removed_node_returns_only_with_new_keys` failed before
-the fix.
+**Cost.** The producers must reach every peer port, and `submit` names the missing nodes only at its timeout.
+
+**What cannot be fixed.** A Byzantine producer that holds the signed file can skip the query, and a node can fail after it. The new epoch
+then has over f validators down, so it stalls as P5 allows, and resumes when they run with their keys. Three designs were examined, and none was built:
+
+| Design | Why it fails |
+|---|---|
+| The ledger checks that the nodes run | Replay must give the same outcome for ever. A signed statement of readiness shows only that the keys once existed, as the proof of possession does |
+| Validators query before they vote | They need not reach each other's ports, and the query can take 2 s. They would refuse honest blocks, which breaks P6 in plain use, and nodes could still fail after the vote |
+| The old epoch resumes after a timeout | It cannot tell a dead successor from one beyond a partition, so the chain forks |
+
+**Tests.** `a_change_waits_until_a_quorum_and_a_producer_hold_their_new_keys`, `a_removed_node_returns_only_with_new_keys` and
+`a_change_is_not_sent_while_no_producer_answers_at_its_api_url` failed before their fixes. `validators_refuse_a_change_whose_quorum…` is an expected failure.

@@ -75,6 +75,13 @@ pub fn acquire_lock(path: &Path) -> Result<File> {
     Ok(file)
 }
 
+/// Like [`acquire_lock`], for the directory of `path`. It leaves no lock file.
+pub fn lock_parent(path: &Path) -> Result<File> {
+    let directory = File::open(path.with_file_name("."));
+    let locked = directory.and_then(|directory| directory.lock().map(|()| directory));
+    locked.with_context(|| format!("cannot lock the directory of {}", path.display()))
+}
+
 fn format_json(value: &impl Serialize) -> Result<String> {
     Ok(serde_json::to_string_pretty(value)? + "\n")
 }

@@ -60,3 +60,77 @@ fn a_transaction_executes_after_the_producer_of_the_genesis_file_is_replaced() {
     workspace.run_command("devnet change --dir net --remove producer-0", 0);
     workspace.run_command("transaction apply --dir net add-zone north", 0);
 }
+
+#[test]
+fn a_change_is_not_sent_while_no_producer_answers_at_its_api_url() {
+    let workspace = start_devnet();
+    propose_rekeying(&workspace, &["producer-0"]);
+    let paths = ["producer-0.secret.json", "net/keys/producer-0.secret.json.next"];
+    fs::rename(workspace.resolve_path(paths[0]), workspace.resolve_path(paths[1])).unwrap();
+    let mut proposal = workspace.read_json("change.json");
+    proposal["transaction"]["action"]["updates"][0]["api_url"] =
+        workspace.get_node("validator-0").api_url.into();
+    proposal["signatures"] = serde_json::json!([]);
+    workspace.write_file("wrong.json", &proposal.to_string());
+    for operator in ["operator-0", "operator-1"] {
+        workspace.run_command(&format!("transaction sign --dir net --as {operator} wrong.json"), 0);
+    }
+    let submission = "transaction submit --dir net --receipts receipts";
+    let error = workspace.run_command(&format!("{submission} --timeout-s 2 wrong.json"), 1).stderr;
+    assert!(error.contains("api_url of producer-0"), "{error}");
+    workspace.run_command(&format!("{submission} change.json"), 0);
+}
+
+#[test]
+fn concurrent_signers_of_one_file_keep_both_signatures() {
+    let workspace = Workspace::new();
+    workspace.write_file(
+        "inventory.toml",
+        "[[hosts]]\nname = 'a'\nleaders = 1\nproducers = 1\nvalidators = 1",
+    );
+    workspace.run_command("deploy --inventory inventory.toml --output out --generate-test-keys", 0);
+    let mut files = Vec::from_iter((0..50).map(|index| format!("{index}.json")));
+    let genesis = "--genesis out/genesis.json";
+    workspace
+        .run_command(&format!("transaction propose {genesis} --output a.json add-zone north"), 0);
+    let proposal = workspace.read_json("a.json").to_string();
+    files.iter().for_each(|file| workspace.write_file(file, &proposal));
+    std::thread::scope(|scope| {
+        for name in ["operator-0", "operator-1"] {
+            let identity = format!("{genesis} --key out/keys/{name}.secret.json --as {name}");
+            let (command, workspace) =
+                (format!("transaction sign {identity} {}", files.join(" ")), &workspace);
+            scope.spawn(move || workspace.run_command(&command, 0));
+            files.reverse();
+        }
+    });
+    for file in &files {
+        assert_eq!(workspace.read_json(file)["signatures"].as_array().unwrap().len(), 2, "{file}");
+    }
+}
+
+#[test]
+fn deploy_renews_an_expired_proposal_of_the_given_epoch() {
+    let workspace = Workspace::new();
+    let mut inventory =
+        "[[hosts]]\nname = 'a'\nleaders = 1\nproducers = 1\nvalidators = 1\n".to_owned();
+    let mut deploy = |host: Option<&str>, options: &str, expected_status| {
+        inventory.extend(host.map(|name| format!("[[hosts]]\nname = '{name}'\nvalidators = 1\n")));
+        workspace.write_file("inventory.toml", &inventory);
+        let command = "deploy --inventory inventory.toml --output out --generate-test-keys";
+        workspace.run_command(&format!("{command}{options}"), expected_status)
+    };
+    let path = "out/node-changes/epoch-0.json";
+    deploy(None, "", 0);
+    deploy(Some("b"), "", 0);
+    deploy(None, " --epoch 0", 1);
+    for (host, expected_count) in [(None, 1), (Some("c"), 2)] {
+        let mut expired = workspace.read_json(path);
+        expired["transaction"]["expires_at"] = "2020-01-01T00:00:00Z".into();
+        workspace.write_file(path, &expired.to_string());
+        deploy(host, " --epoch 0", 0);
+        let renewed = &workspace.read_json(path)["transaction"];
+        assert_ne!(renewed["expires_at"], expired["transaction"]["expires_at"]);
+        assert_eq!(renewed["action"]["updates"].as_array().unwrap().len(), expected_count);
+    }
+}

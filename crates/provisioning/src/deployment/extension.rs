@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hinterland_node::NodeConfig;
-use hinterland_types::{AdminAction, Chain, Epoch, NodeChange, NodeId, NodeUpdate, Role};
+use hinterland_types::{
+    AdminAction, Chain, Epoch, NodeChange, NodeId, NodeUpdate, Role, SignedTransaction, Timestamp,
+};
 
 use super::inventory::{HostEntry, Inventory, Placement, place_nodes};
 use super::{
@@ -15,7 +17,9 @@ use super::{
     write_hosts,
 };
 use crate::credit_limits::{create_proposal, get_proposal_expiry};
-use crate::files::{SECRET_MODE, create_json, create_private_directory, read_json, read_toml};
+use crate::files::{
+    SECRET_MODE, create_json, create_private_directory, read_json, read_toml, replace_json,
+};
 use crate::layout::{Layout, list_configured_nodes};
 use crate::manifest::{NodeEntry, check_node_addresses};
 
@@ -58,12 +62,13 @@ pub(super) fn extend_deployment(
     }
 
     let regions = collect_regions(&placements);
+    let expired_change = epoch.and_then(|epoch| read_expired_change(output, epoch));
     let write_additions = || {
         let key_directory = inventory.public_key_directory.as_deref();
         let entries = prepare_hosts(output, key_directory, key_source, &new)?;
         let change = create_change(&chain, base_directory, &new, entries)?;
         write_hosts(output, &chain, &inventory.installation, &regions, &new)?;
-        write_proposal(output, &chain, change, epoch)
+        write_proposal(output, &chain, change, epoch, expired_change.as_ref())
     };
     let mut instructions = Vec::new();
     if !new.is_empty() {
@@ -72,6 +77,9 @@ pub(super) fn extend_deployment(
                 fs::remove_dir_all(get_host_layout(output, host).directory).ok();
             }
         })?);
+    } else if let Some(expired) = &expired_change {
+        let change = NodeChange { updates: Vec::new(), ..expired.clone() };
+        instructions.push(write_proposal(output, &chain, change, epoch, Some(expired))?);
     }
     let mut have_regions_changed = false;
     for Placement { node, host, .. } in old {
@@ -87,7 +95,7 @@ pub(super) fn extend_deployment(
     }
     ensure!(
         !instructions.is_empty(),
-        "{} exists and has every host and region of the inventory",
+        "{} exists and has every host and region of the inventory; --epoch renews an expired proposal",
         output.directory.display()
     );
     let mut warnings = failure_domains::list_warnings(&placements);
@@ -170,13 +178,33 @@ fn create_change(
     Ok(change)
 }
 
-/// Returns what the operators have to do with the proposal.
+fn get_proposal_path(output: &Layout, epoch: Epoch) -> PathBuf {
+    output.directory.join(PROPOSAL_DIRECTORY).join(format!("epoch-{epoch}.json"))
+}
+
+/// Returns the change that an expired proposal for the current `epoch` has failed to make.
+fn read_expired_change(output: &Layout, epoch: Epoch) -> Option<NodeChange> {
+    let SignedTransaction { transaction, .. } =
+        read_json(&get_proposal_path(output, epoch)).ok()?;
+    let AdminAction::ChangeNodes(change) = transaction.action else { return None };
+    (transaction.expires_at.0 <= Timestamp::now()).then_some(change)
+}
+
+/// Returns what the operators have to do with the proposal, which includes and replaces `expired_change`.
 fn write_proposal(
     output: &Layout,
     chain: &Chain,
-    change: NodeChange,
+    mut change: NodeChange,
     epoch: Option<Epoch>,
+    expired_change: Option<&NodeChange>,
 ) -> Result<String> {
+    // A host whose directory was deleted has given up its names.
+    let deployed = Vec::from_iter(list_deployed_hosts(output)?.into_values().flatten());
+    let mut renewed = expired_change.map(|expired| expired.updates.clone()).unwrap_or_default();
+    renewed.retain(|NodeUpdate { node, .. }| {
+        deployed.contains(node) && change.updates.iter().all(|update| update.node != *node)
+    });
+    change.updates.splice(..0, renewed);
     let directory = output.directory.join(PROPOSAL_DIRECTORY);
     create_private_directory(&directory)?;
     let parse_epoch = |(name, _): (String, _)| {
@@ -190,8 +218,11 @@ fn write_proposal(
         AdminAction::ChangeNodes(NodeChange { epoch, ..change }),
         get_proposal_expiry(chain),
     );
-    let path = directory.join(format!("epoch-{epoch}.json"));
-    create_json(&path, &signed, SECRET_MODE)?;
+    let path = get_proposal_path(output, epoch);
+    match expired_change {
+        Some(_) => replace_json(&path, &signed)?,
+        None => create_json(&path, &signed, SECRET_MODE)?,
+    }
     Ok(format!(
         "Start the new nodes ({}). They join when the operators sign and submit {} with \
          `hinterland transaction`, in epoch {epoch} and before {}.",

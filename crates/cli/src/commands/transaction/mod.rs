@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use hinterland_client::{ChainReader, ClientOptions, Credentials};
 use hinterland_devnet::Devnet;
 use hinterland_provisioning::files::{
-    SECRET_MODE, create_json, create_private_directory, read_json, replace_json,
+    SECRET_MODE, create_json, create_private_directory, lock_parent, read_json, replace_json,
 };
 use hinterland_types::{
     AdminAction, Authority, Chain, DateTime, Nonce, SignedTransaction, Timestamp, Transaction,
@@ -133,6 +133,7 @@ fn create_transaction(
 }
 
 fn sign_file(Identity { chain, name, key }: &Identity, path: &Path) -> Result<()> {
+    let lock = lock_parent(path)?;
     let mut signed: SignedTransaction = read_json(path)?;
     let actual = signed.transaction.chain_id;
     let expected = chain.id();
@@ -151,6 +152,7 @@ fn sign_file(Identity { chain, name, key }: &Identity, path: &Path) -> Result<()
     ensure!(may_sign, TransactionError::ForeignSigner { signer, authority });
     signed.add_signature(chain, signer, key);
     replace_json(path, &signed)?;
+    drop(lock);
     print_progress(chain, path, &signed)
 }
 
@@ -210,10 +212,17 @@ async fn submit_transactions(
     let reader = ChainReader::new(chain, Credentials::Anonymous, options)?;
     for signed in transactions {
         let transaction_id = signed.transaction.compute_id();
+        if let AdminAction::ChangeNodes(change) = &signed.transaction.action {
+            let result = node_change::wait_for_api_urls(&reader, options, change).await;
+            result
+                .with_context(|| format!("this run did not send transaction {transaction_id}"))?;
+        }
         let receipt = reader.submit_transaction(signed).await;
         let receipt = receipt.with_context(|| format!("transaction {transaction_id}"))?;
         if let Some(directory) = output_directory {
-            replace_json(&directory.join(format!("{transaction_id}.json")), &receipt)?;
+            let path = directory.join(format!("{transaction_id}.json"));
+            let _lock = lock_parent(&path)?;
+            replace_json(&path, &receipt)?;
         }
         print_line(format_args!("{transaction_id}\t{}", describe_receipt(&receipt)))?;
         let outcome = receipt.result.outcome;

@@ -1,13 +1,20 @@
-//! The command-line form of a change of the node set.
+//! The command-line form of a change of the node set, and the check of its URLs.
 
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use futures_util::future::join_all;
+use hinterland_client::{ChainReader, ClientOptions, Credentials};
 use hinterland_provisioning::files::read_json;
 use hinterland_provisioning::manifest::check_node_addresses;
-use hinterland_types::{Epoch, NodeChange, NodeId, NodeUpdate};
+use hinterland_types::{Epoch, NodeChange, NodeId, NodeUpdate, Role, compute_fault_threshold};
+use tokio::time::{sleep, timeout};
 
 use crate::commands::UsageError;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct NodeChangeArgs {
@@ -35,5 +42,59 @@ impl NodeChangeArgs {
         let updates = self.updates.as_chunks().0.iter().cloned().map(read_update);
         let updates = updates.collect::<Result<_>>()?;
         Ok(NodeChange { epoch: Epoch(self.epoch), removals: self.removals, updates })
+    }
+}
+
+/// Waits until the new `api_url`s leave clients a quorum of the validators and a producer, without which
+/// they could not even submit a correction. The producers check only the peer addresses.
+pub async fn wait_for_api_urls(
+    reader: &ChainReader,
+    options: &ClientOptions,
+    change: &NodeChange,
+) -> Result<()> {
+    let endpoints = change.updates.iter().map(|update| (update.node, update.api_url.clone()));
+    let options = ClientOptions { endpoints: endpoints.collect(), ..options.clone() };
+    let next_reader = ChainReader::new(reader.chain(), Credentials::Anonymous, &options)?;
+    let deadline = Instant::now() + options.read_timeout;
+    let mut request_timeout = MIN_REQUEST_TIMEOUT;
+    loop {
+        let requests = change.updates.iter().map(async |update| {
+            match timeout(request_timeout, next_reader.get_status_response(update.node)).await {
+                Ok(result) => result.err().map(|error| (update, error.to_string())),
+                Err(_) => Some((update, "the request timed out".to_owned())),
+            }
+        });
+        let mut failures = Vec::from_iter(join_all(requests).await.into_iter().flatten());
+        if failures.is_empty() {
+            return Ok(());
+        }
+        reader.refresh_epochs(MIN_REQUEST_TIMEOUT).await;
+        let chain = reader.chain();
+        // The ledger refuses such a change, or has applied it.
+        let Ok(nodes) = chain.apply_node_change(change) else { return Ok(()) };
+        failures.retain(|(update, _)| {
+            chain.get_node(update.node).is_none_or(|current| current.api_url != update.api_url)
+        });
+        let count_failures =
+            |role| failures.iter().filter(|(update, _)| update.node.role == role).count();
+        let fault_threshold = compute_fault_threshold(nodes.get_role(Role::Validator).len());
+        if count_failures(Role::Validator) <= fault_threshold
+            && count_failures(Role::Producer) < nodes.get_role(Role::Producer).len()
+        {
+            return Ok(());
+        }
+        if Instant::now() >= deadline {
+            let causes = failures.iter().map(|(NodeUpdate { node, api_url, .. }, error)| {
+                format!("api_url of {node}, {api_url}: {error}")
+            });
+            bail!(
+                "after the change, clients would reach no quorum of the validators or no producer; {}",
+                Vec::from_iter(causes).join("; ")
+            );
+        }
+        sleep(RETRY_INTERVAL).await;
+        request_timeout = deadline
+            .saturating_duration_since(Instant::now())
+            .clamp(MIN_REQUEST_TIMEOUT, 2 * request_timeout);
     }
 }

@@ -1,0 +1,7 @@
+# `deploy` could not replace an expired proposal
+
+Found by reading, by a model. After 30 days a rerun said that the output had every host, so the new host could join only through a proposal written by hand.
+
+**Fix.** `deploy` cannot know offline whether the proposal executed. If `--epoch` says that its epoch is still current, it is renewed, together with any further hosts.
+
+**Test.** `deploy_renews_an_expired_proposal_of_the_given_epoch` failed before the fix.
