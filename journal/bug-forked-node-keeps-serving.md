@@ -13,7 +13,8 @@ proposed to itself without end. Views cannot tell the branches apart, because th
 earlier slot, and exits only for a later one. The check also ends the loop of an event.
 
 A third tester (a model) found that a pruning node never backfilled as far as its old blocks, so it stayed `active` and served both branches. A node now always
-fetches the child of its last block before a snapshot, even beyond its retention.
+fetches the child of its last block before a snapshot, even beyond its retention, and prunes nothing until then. Waiting for that block before the snapshot was rejected:
+no node that lags beyond the retention could then catch up while the archives are down.
 
 ## Epoch proofs of another branch
 
@@ -24,7 +25,7 @@ An epoch proof of the abandoned branch stopped the live nodes, and proofs are pu
 proof is what ends [an accidental fork](bug-fork-in-earlier-epoch.md). Only the operator knows which branch is meant, and says so with an empty floor file. The node records the time at which it found one, and
 ignores an epoch that ended before that time and before its own last final block, and every message of a peer that sends its proof.
 
-Not covered: a forked node that loads a snapshot serves its old blocks until the backfill reaches them. A node on an empty disk can still follow a running node into the abandoned epoch.
+Not covered: a forked node that loads a snapshot serves its old blocks until a peer supplies that child. A node on an empty disk can still follow a running node into the abandoned epoch.
 
 No fix is possible for a block of another branch whose height and slot both precede the end. A receipt of that time has only a certificate of the epoch's keys, as the other branch's has, and must
 keep verifying offline. The end's header depends on the true block only through the hashes of the headers in between, which an offline verifier lacks. An accumulator in the header would not help, because

@@ -24,6 +24,8 @@ use crate::timing::read_unix_us;
 
 /// It also paces the backfill: one response of at most 4 MiB and one block per interval.
 const GAP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The backfill yields one second in this many to the child of the last block before a snapshot.
+const LINK_PERIOD_S: u64 = 4;
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) enum Write {
@@ -87,21 +89,22 @@ impl StorageThread {
         let mut gap_check_at = Instant::now();
         let mut space_check_at = Instant::now();
         let mut has_gap = true;
-        let mut unlinked_height = find_unlinked_height(&reader);
+        let mut unlinked_height =
+            reader.find_next_height(Height(0)).and_then(|base| find_unlinked_height(&reader, base));
         let health = self.health.clone();
         loop {
             let wake_at = if has_gap { gap_check_at } else { space_check_at };
             match writes.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
                 Ok(first) => {
                     let group: Vec<_> = iter::once(first).chain(writes.try_iter()).collect();
-                    let has_snapshot =
-                        group.iter().any(|write| matches!(write, Write::Snapshot(_)));
-                    if has_snapshot && unlinked_height.is_none() {
-                        unlinked_height = Some(reader.get_greatest_height());
-                    }
-                    if let Err(error) = health.time_write(|| self.commit_group(group)) {
+                    let previous_height = reader.get_greatest_height();
+                    // The blocks of an abandoned branch are on no archive.
+                    let may_prune = unlinked_height.is_none();
+                    if let Err(error) = health.time_write(|| self.commit_group(group, may_prune)) {
                         return self.inbox.push_failure(error);
                     }
+                    unlinked_height =
+                        unlinked_height.or_else(|| find_unlinked_height(&reader, previous_height));
                 }
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
@@ -121,23 +124,21 @@ impl StorageThread {
                 }
                 let disk = health.get_disk();
                 let is_half_full = disk.available_bytes < disk.capacity_bytes / 2;
-                let mut gaps =
+                let gaps =
                     self.pruner.limit_backfill(gaps, reader.get_greatest_height(), is_half_full);
                 // Only its child shows whether the last block before a snapshot is of an abandoned branch.
                 unlinked_height.take_if(|height| !lacks_child(&reader, *height));
-                if let Some(child) = unlinked_height.map(Height::next)
-                    && gaps.first().is_none_or(|gap| child < *gap.start())
-                {
-                    gaps.insert(0, child..=child);
-                }
-                if let Some(heights) = gap_selector.select_heights(now, &gaps) {
+                let is_link_due = gaps.is_empty() || now.0.as_secs().is_multiple_of(LINK_PERIOD_S);
+                let child = unlinked_height.filter(|_| is_link_due).map(Height::next);
+                let link = child.map(|child| child..=child);
+                if let Some(heights) = link.or_else(|| gap_selector.select_heights(now, &gaps)) {
                     self.inbox.push_event(Event::BlocksMissing { heights });
                 }
             }
         }
     }
 
-    fn commit_group(&mut self, group: Vec<Write>) -> Result<(), StorageError> {
+    fn commit_group(&mut self, group: Vec<Write>, may_prune: bool) -> Result<(), StorageError> {
         self.metrics.storage_queue_length.dec_by(group.len() as u64);
         group.iter().try_for_each(|write| self.append_write(write))?;
         let start = Instant::now();
@@ -157,7 +158,7 @@ impl StorageThread {
             match write {
                 Write::Publication(publication, timing) => self.publish_block(*publication, timing),
                 Write::Snapshot(writer) => self.push_checkpoint_job(CheckpointJob::Writer(writer)),
-                Write::Archived(statement) => {
+                Write::Archived(statement) if may_prune => {
                     self.pruner.record_archived_height(
                         &mut self.store,
                         statement,
@@ -165,6 +166,7 @@ impl StorageThread {
                     )?;
                 }
                 Write::Persist { .. }
+                | Write::Archived(_)
                 | Write::Block(_)
                 | Write::Epoch(_)
                 | Write::Repair { .. }
@@ -235,9 +237,9 @@ impl StorageThread {
     }
 }
 
-/// Returns the last height of the lowest range of stored blocks, unless it is the only range.
-fn find_unlinked_height(reader: &StoreReader) -> Option<Height> {
-    let height = reader.get_contiguous_height(reader.find_next_height(Height(0))?);
+/// Returns the last height of the stored range that starts at `base`, if a gap follows it.
+fn find_unlinked_height(reader: &StoreReader, base: Height) -> Option<Height> {
+    let height = reader.get_contiguous_height(base);
     (height < reader.get_greatest_height()).then_some(height)
 }
 
