@@ -5,16 +5,20 @@ Found by reading, by a model. Each exemption was wider than its reason.
 | Before | Now |
 |---|---|
 | After a change of the nodes, the simulator checked P5 only while every honest host ran, and never P6 | Both are checked. Until its first block, an epoch also needs a quorum of the previous one, and P6 starts 3 s after the change |
-| One complaint excused a fallback block at every later change of term | Only at the next, within 2 s |
+| One complaint excused a fallback block at every later change of term | Never. That exemption hid [a bug](bug-new-leader-restarts-producer-timeout.md) |
+| P6 needed a dedicated leader, every other leader, all producers but one, and 500 ms blocks | It needs the nodes that lead and one producer |
 | P6 needed every validator, and P5 did not count a producer of 450 ms | A quorum suffices, and that producer counts |
 | Four tests turned P6 off | Two exempt the one slot whose blocks they withhold, and two need nothing |
-| CI's scenarios on real processes accepted any violation of P5 | They fail on finality or accepted writes without a quorum, and include `quorum-killed`. Gaps and slots depend on the host's speed, so CI checks them in the simulator only |
+| CI's scenarios on real processes accepted any violation of P5 | They fail on finality or accepted writes without a quorum, and include `quorum-killed`. They include `producer-killed`, and fail on a gap or a missed slot unless a probe has seen the host itself stall for 500 or 50 ms |
 | Six scenarios checked P6 | So do `producer-mute`, `overload-killed`, `rolling-restart`, and two each of `worst-case` and `partition-minority` |
 
 The stricter checker passed 1,500 random schedules on the unchanged protocol, and reported the known gap of a slow collector under attack. `partition-minority-inbound` missed one slot when P6 was
 tried on it: its leader sends heartbeats and receives nothing, so only a stall replaces it. It does not check P6.
 
-The simulator still does not check P6 under a standby, with a faulty leader or a second faulty producer, or with short blocks, and one late packet restarts its 5 s. `time_bounds.rs` tests such cases.
+The simulator still does not check P6 while a faulty node leads, which can always omit a block. It allows skipped slots where the chain must fall behind: with short blocks, whose failure timeouts
+are those of 500 ms, and with several late producers. One late packet restarts its 5 s. `time_bounds.rs` tests such cases.
+
+The variant `no-size-reduction` of `scripts/check_liveness_variants.py` survived, because its test did not look at the size of the blocks. `blocks_shrink_to_what_a_slow_quorum_replays_in_400_ms` does.
 
 | Deleted test | Successor |
 |---|---|
@@ -24,4 +28,4 @@ The simulator still does not check P6 under a standby, with a faulty leader or a
 | `a_slow_request_succeeds_after_repeated_timeouts` | `opens_the_feed_when_every_node_answers_after_600_ms` |
 | `block_that_is_far_larger_than_its_header_states…` | None: it tested the leader's size limit, which no longer exists |
 
-**Tests.** `checker_reports_a_gap_in_a_later_epoch…`, `checker_reports_a_missed_slot_in_a_later_epoch…`, `complaint_excuses_no_fallback_block_in_a_later_term_change` and `late_report_and_late_refusal_in_a_stall_depend_on_speed`.
+**Tests.** `checker_reports_a_gap_in_a_later_epoch…`, `checker_reports_a_missed_slot_in_a_later_epoch…`, `checker_reports_a_missed_slot_under_a_standby…`, `complaint_excuses_no_fallback_block_in_a_later_term_change` and `late_report_and_late_refusal_in_a_stall_depend_on_speed`.

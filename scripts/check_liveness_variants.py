@@ -242,6 +242,13 @@ VARIANTS = [
         "OLD if WEAK { return false; }",
         "time_bounds::gap_stays_under_5_s_with_33_validators_down_nine_mute_leaders_and_retransmissions",
     ),
+    Variant(
+        "term-restarts-producer-timeout",
+        "leader/scheduler.rs",
+        "context.is_due(fallback_at)",
+        "OLD || WEAK",
+        "time_bounds::backup_fills_the_slot_of_a_silent_primary_although_the_leader_changes",
+    ),
 ]
 
 

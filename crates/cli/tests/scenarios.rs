@@ -1,13 +1,42 @@
 //! Runs a few fault scenarios on small devnets. They are here and not in `hinterland-scenarios`
 //! because Cargo builds the `hinterland` binary only for the tests of this package.
 
+use std::os::unix::fs::FileExt;
+use std::thread;
+use std::time::{Duration, Instant};
+
 use hinterland_devnet::DevnetOptions;
 use hinterland_scenarios::catalog::list_scenarios;
+use hinterland_scenarios::check::Check;
 use hinterland_scenarios::run::{Options, run_scenario};
 use hinterland_scenarios::scenario::Topology;
 use hinterland_scenarios::soak::{SoakOptions, run_soak};
 
-/// Asserts the promises that hold at any speed, which include that every trade gets a result.
+const PROBE_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Returns the result of `run_task`, and the longest time that a wake-up and a synced write took meanwhile.
+fn measure_host_delay<T: Send>(run_task: impl FnOnce() -> T + Send) -> (T, Duration) {
+    let file = tempfile::tempfile().unwrap();
+    thread::scope(|scope| {
+        let task = scope.spawn(run_task);
+        let mut host_delay = Duration::ZERO;
+        while !task.is_finished() {
+            let due_at = Instant::now() + PROBE_INTERVAL;
+            thread::sleep(PROBE_INTERVAL);
+            file.write_all_at(&[0], 0).and_then(|()| file.sync_all()).unwrap();
+            host_delay = host_delay.max(due_at.elapsed());
+        }
+        (task.join().unwrap(), host_delay)
+    })
+}
+
+/// Returns whether `check` must pass on a host that has delayed its processes by `host_delay`. A slot
+/// allows for the default network delay, and the 5 s have about a second to spare.
+fn is_required(check: Check, host_delay: Duration) -> bool {
+    let max_delay_ms = if check == Check::FinalityGap { 500 } else { 50 };
+    !check.depends_on_speed() || host_delay.as_millis() <= max_delay_ms
+}
+
 fn assert_promises_hold(name: &str) {
     let devnet = DevnetOptions {
         validator_count: 4,
@@ -28,9 +57,19 @@ fn assert_promises_hold(name: &str) {
     let catalog = list_scenarios(&Topology::new(&options.devnet, options.seed));
     let scenario = catalog.iter().find(|scenario| scenario.name == name).unwrap();
     let directory = tempfile::tempdir().unwrap();
-    let report = run_scenario(scenario, &options, directory.path()).unwrap();
+    let (report, host_delay) =
+        measure_host_delay(|| run_scenario(scenario, &options, directory.path()).unwrap());
+    println!("{name}: host_delay is {host_delay:?}\n{report}");
     let failed_checks = report.violations.list_checks();
-    assert!(failed_checks.iter().all(|check| check.depends_on_speed()), "{report}");
+    assert!(
+        !failed_checks.iter().any(|&check| is_required(check, host_delay)),
+        "{failed_checks:?}"
+    );
+}
+
+#[test]
+fn backup_fills_the_slots_of_a_killed_producer() {
+    assert_promises_hold("producer-killed");
 }
 
 #[test]

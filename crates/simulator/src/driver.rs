@@ -181,7 +181,7 @@ impl Cluster {
         for action in output.actions {
             self.trace.record_action(now, id, &action);
             if is_honest {
-                self.checker.check_action(now, &self.hosts[index], &action)?;
+                self.checker.check_action(&self.hosts[index], &action)?;
             }
             self.perform_action(index, action);
         }

@@ -76,7 +76,7 @@ impl Scheduler {
         self.assignment.take_if(|assignment| assignment.parent != parent);
         let assignment = self.assignment.get_or_insert_with(|| {
             let slot = choose_slot(context, parent);
-            let deadline = get_deadline(context, slot);
+            let deadline = get_first_deadline(context, replica, parent, slot);
             Assignment { parent, slot, prefers_own, deadline, asked_producers: BTreeSet::new() }
         });
         let slot = assignment.slot;
@@ -171,4 +171,21 @@ fn choose_slot(context: &Context, parent: BlockRef) -> Slot {
 
 fn get_deadline(context: &Context, slot: Slot) -> Instant {
     context.get_slot_deadline(slot, Duration::ZERO) + context.timing.producer_timeout
+}
+
+/// A leader whose term starts during `slot` must still ask the backups before it proposes a fallback block.
+fn get_first_deadline(
+    context: &Context,
+    replica: &Replica,
+    parent: BlockRef,
+    slot: Slot,
+) -> Instant {
+    let Context { chain, timing, .. } = *context;
+    let deadline = get_deadline(context, slot);
+    let fallback_at = replica.progress_at() + timing.fallback_proposal_delay;
+    if parent != replica.certificates().final_block() || context.is_due(fallback_at) {
+        return deadline;
+    }
+    let earliest = context.convert_to_instant(chain.get_slot_start(slot) + timing.producer_timeout);
+    deadline.min(earliest.max(fallback_at - timing.reply_timeout))
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hinterland_consensus::{Fault, Message};
 use hinterland_types::testing::FIXTURE_GENESIS_TIME;
-use hinterland_types::{BlockHeader, Chain, Epoch, Height, Parameters, Role, Slot, TradeId};
+use hinterland_types::{BlockHeader, Chain, Epoch, Height, Parameters, Role, Slot, Term, TradeId};
 
 use super::{Checker, FinalBlock, Violation};
 use crate::host::Host;
@@ -12,8 +12,6 @@ use crate::host::Host;
 pub const MAX_FINALITY_GAP: Duration = Duration::from_secs(5);
 /// How long after the last other disruption every slot must have a block.
 const SLOT_SETTLING_TIME: Duration = Duration::from_secs(3);
-/// The time from a timeout on a complaint to the first block of the term that it starts.
-const COMPLAINT_EFFECT_TIME: Duration = Duration::from_secs(2);
 /// The time per block up to which a producer keeps its slots.
 pub(crate) const MAX_BLOCK_TIME: Duration = Duration::from_millis(450);
 /// The time within which P5 assumes that a certified block replays.
@@ -92,7 +90,7 @@ impl Checker {
         certified.map(|&(_, finished_at)| finished_at).max().unwrap_or_default()
     }
 
-    /// Records the certificate in a `message` that any node has sent.
+    /// Records the certificates in a `message` that any node has sent.
     pub fn record_certificate(&mut self, message: &Message) {
         let certificate = match message {
             Message::Progress(progress) => &progress.high_qc,
@@ -100,6 +98,31 @@ impl Checker {
             _ => return,
         };
         self.certified_blocks.insert(certificate.block().id);
+        if let Message::Progress(progress) = message
+            && let Some(tc) = &progress.timeout_certificate
+        {
+            self.record_term(tc.data.epoch, tc.data.term);
+        }
+    }
+
+    /// Records that `term` of `epoch` has started.
+    pub(super) fn record_term(&mut self, epoch: Epoch, term: Term) {
+        if !term.is_attempt()
+            && (epoch, term) > self.regular_term
+            && let Some(chain) = self.chain.find_epoch(epoch)
+        {
+            self.regular_term = (epoch, term);
+            self.recent_leaders.push(chain.get_leader(term));
+        }
+    }
+
+    /// Raises `faultless_leaders_since` by the leaders since the previous block.
+    fn update_leaders(&mut self, now: Duration, hosts: &[Host]) {
+        let leaders = hosts.iter().filter(|host| self.recent_leaders.contains(&host.id.node));
+        let starts = leaders
+            .map(|host| find_faultless_since(host).map_or(now, |at| at + SLOT_SETTLING_TIME));
+        self.faultless_leaders_since = starts.fold(self.faultless_leaders_since, Ord::max);
+        self.recent_leaders.drain(..self.recent_leaders.len() - 1);
     }
 
     /// Returns whether the primary of `slot` may have sent a block that only some nodes can use in time:
@@ -115,17 +138,6 @@ impl Checker {
                 || matches!(host.fault, Some(Fault::Withhold | Fault::Equivocate | Fault::Invalid))
                 || (is_disrupted && self.late_slot == Some(slot))
         })
-    }
-
-    /// Returns whether a standby led from before the start of `slot` until after it.
-    fn is_led_by_standby(&self, slot: Slot) -> bool {
-        let start = self.chain.get_slot_start(slot).duration_since(FIXTURE_GENESIS_TIME);
-        let index = self.final_blocks.partition_point(|entry| entry.finalized_at < start);
-        let is_by_standby = |entry: &FinalBlock| {
-            !entry.term.is_attempt() && self.chain.get_leader(entry.term).role == Role::Producer
-        };
-        let adjacent_blocks = self.final_blocks.get(index.saturating_sub(1)..=index);
-        adjacent_blocks.is_some_and(|entries| entries.iter().all(is_by_standby))
     }
 
     pub(super) fn record_build(&mut self, now: Duration, header: &BlockHeader) {
@@ -147,26 +159,21 @@ impl Checker {
         let block = reference.block.clone();
         let term = reference.proof.certificate.view().term;
         let settled = std::mem::take(settled);
-        // After a faulty producer's complaint, the new leader has to detect its fault again.
-        let is_new_term = self.final_blocks.last().is_some_and(|parent| parent.term != term);
-        let complained_at = self.complained_at.take_if(|_| is_new_term);
-        let may_fall_back = complained_at.is_some_and(|at| now < at + COMPLAINT_EFFECT_TIME)
-            || self.is_primary_exempt(hosts, block.header().slot);
         let epoch = block.header().epoch;
         let chain = &self.chain.find_epoch(epoch).expect("an honest node has entered the epoch");
+        let may_fall_back = self.is_primary_exempt(hosts, block.header().slot);
+        self.update_leaders(now, hosts);
         if let Some(parent) = self.final_blocks.last()
             && let slot = parent.block.header().slot.next()
-            && (block.header().slot != slot
+            && let start = get_slot_time(chain, slot)
+            && ((block.header().slot != slot && !may_skip_slot(chain, hosts, start))
                 || (block.header().is_fallback() && !may_fall_back))
             && self.exempt_slot != Some(slot)
             // The nodes that a change adds have to catch up first.
-            && (epoch == Epoch(0) || chain.get_slot_start(chain.start_block().slot) + SLOT_SETTLING_TIME <= chain.get_slot_start(slot))
-            && self.chain.parameters().block_interval_ms >= Parameters::default().block_interval_ms
-            && !parent.term.is_attempt()
-            && chain.get_leader(parent.term).role == Role::Leader
-            && !self.is_led_by_standby(slot)
-            && let Some(since) = find_healthy_since(chain, hosts, timely_since)
-            && FIXTURE_GENESIS_TIME + since + SLOT_SETTLING_TIME <= self.chain.get_slot_start(slot)
+            && (epoch == Epoch(0) || get_slot_time(chain, chain.start_block().slot) + SLOT_SETTLING_TIME <= start)
+            && self.faultless_leaders_since <= start
+            && timely_since.is_some_and(|since| since + SLOT_SETTLING_TIME <= start)
+            && can_fill_slot(chain, hosts, start)
         {
             return Err(Violation::MissedSlot { slot });
         }
@@ -175,20 +182,35 @@ impl Checker {
     }
 }
 
-/// Returns since when a quorum, the leaders and all but one producer have been faultless on a timely network.
-fn find_healthy_since(
-    chain: &Chain,
-    hosts: &[Host],
-    timely_since: Option<Duration>,
-) -> Option<Duration> {
-    let required_counts = [
-        (Role::Validator, chain.quorum_threshold()),
-        (Role::Leader, chain.count_nodes(Role::Leader)),
-        (Role::Producer, (chain.count_nodes(Role::Producer) - 1).max(1)),
-    ];
-    required_counts.into_iter().try_fold(timely_since?, |since, (role, required_count)| {
-        let faultless = iter_role(chain, hosts, role).filter(|host| host.fault.is_none());
-        let starts = faultless.filter_map(Host::get_available_since);
-        Some(since.max(find_overlap_start(starts, required_count)?))
-    })
+fn get_slot_time(chain: &Chain, slot: Slot) -> Duration {
+    chain.get_slot_start(slot).duration_since(FIXTURE_GENESIS_TIME)
+}
+
+fn find_faultless_since(host: &Host) -> Option<Duration> {
+    host.get_available_since().filter(|_| host.fault.is_none())
+}
+
+/// Returns whether `host` has been faultless since `SLOT_SETTLING_TIME` before `time`.
+fn is_settled(host: &Host, time: Duration) -> bool {
+    find_faultless_since(host).is_some_and(|since| since + SLOT_SETTLING_TIME <= time)
+}
+
+/// Returns whether the producer on `host` sends no block. A Byzantine one may have a twin.
+fn is_silent(host: &Host) -> bool {
+    host.fault == Some(Fault::Mute) || (host.is_honest && !host.is_responsive())
+}
+
+/// Returns whether a quorum and a producer are settled at `start`.
+fn can_fill_slot(chain: &Chain, hosts: &[Host], start: Duration) -> bool {
+    let count_settled =
+        |role| iter_role(chain, hosts, role).filter(|host| is_settled(host, start)).count();
+    count_settled(Role::Validator) >= chain.quorum_threshold() && count_settled(Role::Producer) > 0
+}
+
+/// Returns whether the chain can be over two slots behind at `start`: several producers send late blocks,
+/// or the slots are shorter than those for which the failure timeouts are sized.
+fn may_skip_slot(chain: &Chain, hosts: &[Host], start: Duration) -> bool {
+    let producers = iter_role(chain, hosts, Role::Producer);
+    producers.filter(|host| !is_settled(host, start) && !is_silent(host)).count() > 1
+        || chain.parameters().block_interval_ms < Parameters::default().block_interval_ms
 }

@@ -9,9 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use hinterland_consensus::{
-    Action, Decision, ExecutionReport, Message, Task, TimeoutReason, select_verified_blocks,
-};
+use hinterland_consensus::{Action, ExecutionReport, Message, Task, select_verified_blocks};
 use hinterland_ledger::{Ledger, MemoryIndex};
 use hinterland_types::{
     Block, BlockId, Chain, Epoch, Evidence, FinalizedBlock, Height, NodeId, NodeStatus, Slot, Term,
@@ -70,10 +68,13 @@ pub struct Checker {
     pub snapshot_count: usize,
     /// The slot whose blocks a test withholds.
     pub exempt_slot: Option<Slot>,
-    /// When a validator last timed out on a producer's complaint, unless the term has changed since.
-    complained_at: Option<Duration>,
     /// The latest slot whose primary has built its block later than P6 allows.
     late_slot: Option<Slot>,
+    regular_term: (Epoch, Term),
+    /// The leaders since the last publication of a block. The last is that of `regular_term`.
+    recent_leaders: Vec<NodeId>,
+    /// Since when every node that has led was faultless and settled.
+    faultless_leaders_since: Duration,
 }
 
 impl Checker {
@@ -83,6 +84,7 @@ impl Checker {
         };
         Self {
             reference_ledger: Ledger::new(chain.clone(), Arc::new(MemoryIndex::default())),
+            recent_leaders: vec![chain.get_leader(Term(0))],
             chain,
             histories: hosts.iter().map(create_history).collect(),
             honest_voters: HashMap::default(),
@@ -95,8 +97,9 @@ impl Checker {
             evidence: BTreeMap::new(),
             snapshot_count: 0,
             exempt_slot: None,
-            complained_at: None,
             late_slot: None,
+            regular_term: (Epoch(0), Term(0)),
+            faultless_leaders_since: Duration::ZERO,
         }
     }
 
@@ -156,12 +159,7 @@ impl Checker {
         Ok(())
     }
 
-    pub fn check_action(
-        &mut self,
-        now: Duration,
-        host: &Host,
-        action: &Action,
-    ) -> Result<(), Violation> {
+    pub fn check_action(&mut self, host: &Host, action: &Action) -> Result<(), Violation> {
         match action {
             Action::Send { message: Message::Vote(vote), .. } => self.check_vote(host, vote.data),
             Action::Execute(Task::Finalize(proof)) => {
@@ -185,10 +183,7 @@ impl Checker {
                 self.chain =
                     result.map_err(|error| Violation::FalseEpochProof { node, error })?.into();
                 self.reference_ledger.set_chain(self.chain.clone());
-                Ok(())
-            }
-            Action::CountDecision(Decision::Timeout(TimeoutReason::ProducerComplaint)) => {
-                self.complained_at = Some(now);
+                self.record_term(chain.epoch(), Term(0));
                 Ok(())
             }
             &Action::ReportFork { height, .. } => {

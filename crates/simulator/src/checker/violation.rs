@@ -46,7 +46,9 @@ pub enum Violation {
     UnsettledTrades { unsettled_count: usize },
     #[error("P5: expected height {expected} after healing; stored {stored_height}, {status:?}")]
     NotConverged { status: NodeStatus, stored_height: Height, expected: Height },
-    #[error("P6: slot {slot} has no block, although at most one producer is faulty")]
+    #[error(
+        "P6: slot {slot} has no block, although the leader, a producer and a quorum are faultless"
+    )]
     MissedSlot { slot: Slot },
     #[error("{node} stores evidence that is invalid or accuses the honest node {offender}")]
     FalseEvidence { node: NodeId, offender: NodeId },

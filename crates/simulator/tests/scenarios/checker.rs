@@ -217,3 +217,26 @@ fn complaint_excuses_no_fallback_block_in_a_later_term_change() -> TestResult {
     assert!(matches!(result, Err(Violation::MissedSlot { .. })), "result is {result:?}");
     Ok(())
 }
+
+#[test]
+fn checker_reports_a_missed_slot_under_a_standby_beside_other_faults_and_with_short_blocks()
+-> TestResult {
+    let cases = [
+        (create_config(4), list_nodes(0..3, 0..0, 0..0)),
+        (create_config(4), list_nodes(0..0, 0..6, 0..0)),
+        (create_config(4).with_fault([leader(2)], Fault::Equivocate), vec![]),
+        (create_config(4).with_fault((5..7).map(producer), Fault::Censor), vec![]),
+        (ClusterConfig { block_interval_ms: 100, ..create_config(4) }, vec![]),
+    ];
+    for (index, (config, dead_nodes)) in cases.into_iter().enumerate() {
+        let mut cluster = start_cluster(config)?;
+        dead_nodes.into_iter().for_each(|node| cluster.kill_process(node));
+        cluster.run_for_ms(1_400)?;
+        cluster.set_interceptor(|Envelope { message, .. }| {
+            message.find_block_header().is_none().then_some(Duration::ZERO)
+        });
+        let result = cluster.run_for_ms(2_500);
+        assert!(matches!(result, Err(Violation::MissedSlot { .. })), "case {index}: {result:?}");
+    }
+    Ok(())
+}

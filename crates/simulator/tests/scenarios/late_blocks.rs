@@ -62,11 +62,17 @@ fn at_most_one_backup_builds_after_a_slot_in_which_every_producer_was_late() -> 
 
 #[test]
 fn backups_of_an_overdue_slot_together_build_no_more_than_a_quorum_replays_in_time() -> TestResult {
-    let mut cluster = start_busy_cluster(create_config(4).with_fault([producer(0)], Fault::Mute))?;
-    let blocks = record_built_blocks(&mut cluster, |_| Duration::ZERO);
-    cluster.run_for_ms(3_000)?;
-    let siblings = blocks.take().into_values().max_by_key(BTreeMap::len).unwrap();
-    assert!(siblings.len() == 6 && siblings.values().sum::<u32>() <= 10_000, "{siblings:?}");
+    // Each backup checks the age of the slot on its own clock.
+    for skew_ms in [0, 100] {
+        let mut cluster =
+            start_busy_cluster(create_config(4).with_fault([producer(0)], Fault::Mute))?;
+        cluster.set_clock_offset(leader(0), skew_ms);
+        (0..7).for_each(|index| cluster.set_clock_offset(producer(index), -skew_ms));
+        let blocks = record_built_blocks(&mut cluster, |_| Duration::ZERO);
+        cluster.run_for_ms(3_000)?;
+        let siblings = blocks.take().into_values().max_by_key(BTreeMap::len).unwrap();
+        assert!(siblings.len() == 6 && siblings.values().sum::<u32>() <= 10_000, "{siblings:?}");
+    }
     Ok(())
 }
 

@@ -293,3 +293,61 @@ fn block_is_final_within_5_s_of_the_long_catch_up_of_a_paused_validator() -> Tes
     }
     Ok(())
 }
+
+/// Its heartbeats still arrive on the bulk connection, so the leader does not count it as dead.
+#[test]
+fn slot_is_filled_while_the_control_connection_of_its_primary_is_stalled() -> TestResult {
+    for (delay_ms, is_sending_stalled, is_receiving_stalled) in
+        [2, 50].into_iter().flat_map(|ms| [(ms, true, false), (ms, false, true), (ms, true, true)])
+    {
+        let link = LinkQuality::with_delay_ms(delay_ms, delay_ms);
+        let mut cluster = start_cluster(ClusterConfig { link, ..create_config(4) })?;
+        cluster.set_interceptor(move |Envelope { sender, recipient, message, .. }| {
+            let is_stalled = (is_sending_stalled && sender == producer(1))
+                || (is_receiving_stalled && recipient == producer(1));
+            (!is_stalled || message.get_class() != TrafficClass::Control).then_some(Duration::ZERO)
+        });
+        cluster.run_for_ms(10_000)?;
+        assert_slots_filled(&cluster, &[producer(1)]);
+    }
+    Ok(())
+}
+
+#[test]
+fn backup_fills_each_slot_of_a_producer_that_sends_headers_without_batches() -> TestResult {
+    for delay_ms in [2, 50] {
+        let link = LinkQuality::with_delay_ms(delay_ms, delay_ms);
+        let load = Load { trade_count: 2, ..FULL_LOAD };
+        let scripted_nodes = vec![producer(6)];
+        let mut cluster =
+            start_cluster(ClusterConfig { link, load, scripted_nodes, ..create_config(4) })?;
+        cluster.set_interceptor(|Envelope { sender, message, .. }| {
+            let has_batches =
+                matches!(message, Message::Data(data) if data.get_class() != TrafficClass::Control);
+            (sender != producer(6) || !has_batches).then_some(Duration::ZERO)
+        });
+        cluster.run_for_ms(20_000)?;
+        assert_slots_filled(&cluster, &[producer(6)]);
+        assert!(list_irregular_slots(&cluster).len() >= 5, "the attack has failed");
+    }
+    Ok(())
+}
+
+/// The primary builds nothing, because its clock is behind.
+#[test]
+fn backup_fills_the_slot_of_a_silent_primary_although_the_leader_changes() -> TestResult {
+    for delay_ms in [2, 50] {
+        for offset_ms in (0..900).step_by(60) {
+            let link = LinkQuality::with_delay_ms(delay_ms, delay_ms);
+            let mut cluster = start_cluster(ClusterConfig { link, ..create_config(4) })?;
+            cluster.set_clock_offset(producer(1), -19_000);
+            // Slot 8 of producer-1 starts at 4,000 ms.
+            cluster.run_for_ms(1_000 + offset_ms)?;
+            cluster.kill_process(leader(0));
+            cluster.run_for_ms(2_000)?;
+            assert_ne!(cluster.get_leader(), leader(0));
+            assert_slots_filled(&cluster, &[producer(1)]);
+        }
+    }
+    Ok(())
+}
