@@ -5,6 +5,7 @@ mod indexer;
 mod member_reader;
 mod pool;
 
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -37,6 +38,10 @@ const MAX_UNREAD_BLOCK_COUNT: u64 = 8;
 /// Blocks can become final in a burst. While a feed is open the cache holds this many whatever their
 /// size, so that the feed does not have to rebuild one.
 const FEED_BLOCK_COUNT: usize = 4;
+/// A participant keeps its share of the cache until this many blocks follow its feed's last old block.
+const CACHE_SHARE_BLOCK_COUNT: u32 = 20;
+/// Bounds the sum of those shares.
+const MAX_REBUILT_BYTES: usize = 256 * 1024 * 1024;
 /// Estimates of the memory that a block takes in addition to its encoded batches.
 const BYTES_PER_CONFIRMATION: usize = 256;
 const BYTES_PER_LEAF: usize = 128;
@@ -94,6 +99,11 @@ pub struct BlockSource {
     unread_block_count: AtomicU64,
     /// Separate from `published`, so that a scan of old blocks evicts none that a live feed needs.
     rebuilt: BlockCache,
+    /// The size of `published`, and of each share of `rebuilt`.
+    cache_share_bytes: usize,
+    /// The number of blocks for which each participant index keeps a share of `rebuilt`. Feeds that lag
+    /// at different heights would otherwise evict each other's blocks, and each rebuild every block.
+    cache_shares: Mutex<HashMap<usize, u32>>,
     /// Selected by height, so that concurrent reads of one block rebuild it once.
     rebuild_locks: [Mutex<()>; REBUILD_LOCK_COUNT],
     member_index: OnceLock<Arc<MemberIndex>>,
@@ -133,9 +143,11 @@ impl BlockSource {
             directory: Mutex::new(epochs.get_chain().genesis_directory().clone()),
             epochs,
             store: OnceLock::new(),
-            published: BlockCache::new(limits.max_cache_bytes / 2),
+            published: BlockCache::default(),
             unread_block_count: AtomicU64::new(0),
-            rebuilt: BlockCache::new(limits.max_cache_bytes / 2),
+            rebuilt: BlockCache::default(),
+            cache_share_bytes: limits.max_cache_bytes / 2,
+            cache_shares: Mutex::default(),
             rebuild_locks: Default::default(),
             member_index: OnceLock::new(),
             latest_block: Mutex::default(),
@@ -177,12 +189,23 @@ impl BlockSource {
     pub fn evict_published(&self, has_open_feed: bool) {
         let unread_block_count = self.unread_block_count.fetch_add(1, Ordering::Relaxed);
         if has_open_feed {
-            self.published.evict_blocks(FEED_BLOCK_COUNT);
+            self.published.evict_blocks(self.cache_share_bytes, FEED_BLOCK_COUNT);
         } else if unread_block_count < MAX_UNREAD_BLOCK_COUNT {
-            self.published.evict_blocks(1);
+            self.published.evict_blocks(self.cache_share_bytes, 1);
         } else {
             self.published.clear_blocks();
         }
+        self.cache_shares.lock().retain(|_, block_count| {
+            *block_count -= 1;
+            *block_count > 0
+        });
+        self.evict_rebuilt();
+    }
+
+    fn evict_rebuilt(&self) {
+        let share_count = self.cache_shares.lock().len().max(1);
+        let max_bytes = MAX_REBUILT_BYTES.min(share_count * self.cache_share_bytes);
+        self.rebuilt.evict_blocks(max_bytes, MAX_CONCURRENT_REBUILDS);
     }
 
     pub fn find_cached(&self, height: Height) -> Option<Arc<ProvableBlock>> {
@@ -215,6 +238,18 @@ impl BlockSource {
         self.rebuilds.run_task(move || blocks.rebuild_block(height)).await
     }
 
+    /// Like [`Self::load_block`], for the feed of the participant at `participant_index`.
+    pub async fn load_feed_block(
+        self: &Arc<Self>,
+        height: Height,
+        participant_index: usize,
+    ) -> ApiResult<Arc<ProvableBlock>> {
+        if self.published.find_block(height).is_none() {
+            self.cache_shares.lock().insert(participant_index, CACHE_SHARE_BLOCK_COUNT);
+        }
+        self.load_block(height).await
+    }
+
     fn rebuild_block(&self, height: Height) -> ApiResult<Arc<ProvableBlock>> {
         let _lock = self.rebuild_locks[height.0 as usize % REBUILD_LOCK_COUNT].lock();
         if let Some(block) = self.find_cached(height) {
@@ -226,7 +261,7 @@ impl BlockSource {
         let tree = Arc::new(ResultTree::new(&self.get_directory(), batches, results));
         let block = Arc::new(ProvableBlock::new(finalized, tree));
         self.rebuilt.insert_block(block.clone());
-        self.rebuilt.evict_blocks(MAX_CONCURRENT_REBUILDS);
+        self.evict_rebuilt();
         Ok(block)
     }
 

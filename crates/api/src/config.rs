@@ -49,7 +49,8 @@ pub struct Limits {
     pub max_scans: usize,
     pub max_scans_per_member: usize,
     /// Bounds the cache of result trees, which holds the latest few blocks whatever their size.
-    /// A node without readers caches no new block.
+    /// A node without readers caches no new block. Each further participant whose feed lags adds half
+    /// as much.
     pub max_cache_bytes: usize,
     /// Bounds the TLS handshake, the reading of request headers, and so an idle connection.
     pub header_timeout: Duration,

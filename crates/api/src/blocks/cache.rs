@@ -8,8 +8,8 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::ProvableBlock;
 
+#[derive(Default)]
 pub struct BlockCache {
-    max_bytes: usize,
     entries: Mutex<CacheEntries>,
 }
 
@@ -21,10 +21,6 @@ struct CacheEntries {
 }
 
 impl BlockCache {
-    pub fn new(max_bytes: usize) -> Self {
-        Self { max_bytes, entries: Mutex::default() }
-    }
-
     fn lock_entries(&self) -> MutexGuard<'_, CacheEntries> {
         self.entries.lock()
     }
@@ -42,10 +38,10 @@ impl BlockCache {
         }
     }
 
-    /// Evicts blocks until the cache is within its limit or only `min_count` remain.
-    pub fn evict_blocks(&self, min_count: usize) {
+    /// Evicts blocks until the cache is within `max_bytes` or only `min_count` remain.
+    pub fn evict_blocks(&self, max_bytes: usize, min_count: usize) {
         // Each block is freed after the lock has been released.
-        while self.pop_excess_block(min_count).is_some() {}
+        while self.pop_excess_block(max_bytes, min_count).is_some() {}
     }
 
     pub fn clear_blocks(&self) {
@@ -53,9 +49,9 @@ impl BlockCache {
         let _entries = std::mem::take(&mut *self.lock_entries());
     }
 
-    fn pop_excess_block(&self, min_count: usize) -> Option<Arc<ProvableBlock>> {
+    fn pop_excess_block(&self, max_bytes: usize, min_count: usize) -> Option<Arc<ProvableBlock>> {
         let mut entries = self.lock_entries();
-        if entries.byte_count <= self.max_bytes || entries.blocks.len() <= min_count {
+        if entries.byte_count <= max_bytes || entries.blocks.len() <= min_count {
             return None;
         }
         let height = entries.insertion_order.pop_front()?;

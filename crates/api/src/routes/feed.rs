@@ -54,8 +54,9 @@ pub async fn open_feed(
     let from_height = resolve_from_height(&state, &query).await?;
     let first_height = from_height.unwrap_or(latest_height).max(admission_height.next());
     if first_height <= latest_height {
-        // Once the response has started, a missing block can no longer be reported.
-        state.blocks.load_block(first_height).await?;
+        // Once the response has started, a missing block can no longer be reported. The block itself
+        // is not loaded yet, because a client asks further nodes while it waits for the response.
+        state.blocks.load_proof(first_height).await?;
     }
     let prover = Prover {
         state: state.clone(),
@@ -141,7 +142,7 @@ impl Prover {
             return blocks.rebuilds.run_task(read_frame).await.ok();
         }
         self.reader = MemberReader::new(self.participant_index);
-        let block = blocks.load_block(height).await.ok()?;
+        let block = blocks.load_feed_block(height, self.participant_index).await.ok()?;
         let is_small = block.tree.leaf_count() <= MAX_INLINE_LEAF_COUNT;
         let prove = move || (self.create_frame(&block).encode_prefixed(), self);
         if is_small {

@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::{Response, request};
+use hinterland_api::Rate;
 use hinterland_api_types::*;
 use hinterland_types::*;
 use http_body_util::BodyExt;
@@ -113,6 +114,34 @@ async fn feed_of_a_session_has_other_results_from_its_first_pending_confirmation
         }
         assert_eq!(counts, expected, "{query}");
     }
+}
+
+#[tokio::test]
+async fn feeds_that_lag_at_different_heights_share_their_rebuilt_blocks_for_a_time() {
+    // A share of the cache holds one block, and each participant's budget allows one rebuild.
+    let mut server = TestServer::start_with(create_config(|limits| {
+        limits.max_cache_bytes = 4_000;
+        limits.disk_read_bytes = Rate { per_second: 1, burst: 1 };
+        limits.read_timeout = SHORT_TIMEOUT;
+    }))
+    .await;
+    let is_served = async |server: &TestServer, index: u64, height: u64| {
+        let query = format!("?from_height={height}&session=0000000000000000");
+        let mut feed = FeedReader::open(server, &query, &format!("utility-00{index}")).await;
+        loop {
+            match feed.read_frame().await {
+                Some(FeedFrame::KeepAlive) => {}
+                frame => return frame.is_some(),
+            }
+        }
+    };
+    (0..10).for_each(|_| drop(server.finalize_block(&[])));
+    for (index, height) in [(0, 1), (1, 2), (2, 3), (0, 1), (0, 2), (0, 3)] {
+        assert!(is_served(&server, index, height).await, "utility {index}, height {height}");
+    }
+    (0..20).for_each(|_| drop(server.finalize_block(&[])));
+    let answer = server.get("/v1/blocks/1", "utility-000").await;
+    answer.assert_error(429, "overloaded", "read from storage");
 }
 
 #[tokio::test]
