@@ -118,6 +118,13 @@ fn restore_quorum_of_first_epoch() -> Workspace {
     workspace
 }
 
+fn start_with_empty_floors(workspace: &Workspace, names: &str) {
+    for name in names.split(' ') {
+        fs::write(load_config(workspace, name).get_epoch_floor_path(), "").unwrap();
+    }
+    start_nodes(workspace, names);
+}
+
 fn assert_trade_does_not_settle_again(workspace: &Workspace, options: &str) {
     workspace.write_trades("second.csv", &[("a", "70")]);
     let submit = &format!("submit --dir net --as exchange {options} --receipts second second.csv");
@@ -153,10 +160,7 @@ fn isolated_quorum_of_an_earlier_epoch_with_rolled_back_floors_does_not_fork() {
 #[test]
 fn network_that_was_restored_with_empty_floors_ignores_a_node_of_an_abandoned_epoch() {
     let workspace = restore_quorum_of_first_epoch();
-    for name in list_roles(0).split(' ') {
-        fs::write(load_config(&workspace, name).get_epoch_floor_path(), "").unwrap();
-    }
-    start_nodes(&workspace, &list_roles(0));
+    start_with_empty_floors(&workspace, &list_roles(0));
     workspace.submit_as_agent("second", &[("b", "50")], 0);
     workspace.wait_for_blocks(1);
     kill_nodes(&workspace, "validator-0");
@@ -166,6 +170,19 @@ fn network_that_was_restored_with_empty_floors_ignores_a_node_of_an_abandoned_ep
         log.contains("a node of an abandoned epoch is running").then_some(())
     });
     workspace.submit_as_agent("third", &[("c", "50")], 0);
+}
+
+/// An open defect. A node that catches up stores an epoch proof before the blocks up to it.
+#[test]
+#[should_panic(expected = "waits for blocks that no backup has")]
+fn stored_epoch_proof_without_its_blocks_does_not_stall_a_restored_network() {
+    let workspace = restore_quorum_of_first_epoch();
+    let [source, destination] = ["validator-1", "validator-0"]
+        .map(|name| load_config(&workspace, name).data_directory.join("epochs"));
+    fs::copy(source, destination).unwrap();
+    start_with_empty_floors(&workspace, &list_roles(0));
+    let (_, body) = wait_for_value("an epoch", || workspace.send_read("validator-0", "/v1/epochs"));
+    assert_eq!(body["epoch"], 0, "the network waits for blocks that no backup has");
 }
 
 #[test]
