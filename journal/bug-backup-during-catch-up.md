@@ -10,4 +10,4 @@ counts as faulty until it is `active`, which is later.
 **Cost and limits.** A validator on an empty disk signs statuses only once it has caught up. An epoch proof must be stored before its blocks, so a backup of a node that is catching up
 across a change of the nodes still needs another backup with the blocks up to that change.
 
-**Tests.** `validator_stores_the_recovered_lock_only_with_its_blocks` failed before the fix.
+**Tests.** `validator_stores_the_recovered_lock_only_with_its_blocks` failed before the fix. `stored_epoch_proof_without_its_blocks…` is an expected failure.

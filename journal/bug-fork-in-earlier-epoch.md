@@ -33,7 +33,7 @@ them apart. A backup from before the node's first start with a marker counts as 
 later epoch, and whoever knows that epoch refuses their blocks.
 
 Cost: a validator starts 750 ms later. After a change, a node needs a writable floor file to vote. The only validator of a chain needs a backup or `init` after the loss of its disk.
-A network in which fewer than n − f − 1 validators keep their floors waits until the operator creates empty ones. Once over f validators of an epoch have left, each node of the other roles dials up to 64 of their
+A network in which fewer than n − f − 1 validators keep their floors waits until the operator declares a restore. Once over f validators of an epoch have left, each node of the other roles dials up to 64 of their
 addresses a second, for good.
 
 Tests: `epochs::recovery::` in the end-to-end tests, `epochs::` in the tests of `hinterland-node` and `hinterland-network`, the mutation `recovery-without-status`, and

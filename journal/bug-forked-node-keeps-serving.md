@@ -22,8 +22,11 @@ Heights alone missed a branch that is shorter but later, which is what a restore
 next epoch and erased their keys. Every height has a later slot than the one below, so nodes and both clients now also require at least as many slots as heights between a block and the end.
 
 An epoch proof of the abandoned branch stopped the live nodes, and proofs are public, so one faulty peer could do that again and again. Ignoring every proof of an earlier slot was rejected: the same
-proof is what ends [an accidental fork](bug-fork-in-earlier-epoch.md). Only the operator knows which branch is meant, and says so with an empty floor file. The node records the time at which it found one, and
+proof is what ends [an accidental fork](bug-fork-in-earlier-epoch.md). Only the operator knows which branch is meant, and says so with `abandon-epochs` in the floor file. The node records the time at which it found that, and
 ignores an epoch that ended before that time and before its own last final block, and every message of a peer that sends its proof.
+
+At first an empty floor file declared both that and a plain loss of the floors. A tester (a model) then restored backups of two epochs in the wrong order, and both branches ran for good.
+A truncated file did the same. Each declaration now has its own word, and an empty file is a lost one. `only_an_explicit_declaration_abandons_epochs` failed before.
 
 Not covered: a forked node that loads a snapshot serves its old blocks until a peer supplies that child. A node on an empty disk can still follow a running node into the abandoned epoch.
 

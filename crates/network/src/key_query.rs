@@ -30,7 +30,7 @@ enum Refusal {
     #[error("the node there is {0}")]
     OtherNode(NodeId),
     #[error(
-        "neither key_file nor its .next file holds the keys, epoch_floor_file is not writable, \
+        "neither key_file nor its .next file holds the keys, epoch_floor_file is lost or not writable, \
          or the validator has no safety record because init was not run"
     )]
     MissingKeys,

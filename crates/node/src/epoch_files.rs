@@ -3,6 +3,7 @@
 //! Validators that are at most f of their epoch can be a quorum of an earlier, smaller one. So the proofs
 //! also go to the *epoch floor*, a file that outlives the loss or restore of the data directory.
 
+use std::fs;
 use std::path::{PathBuf, absolute};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -17,6 +18,11 @@ use nix::unistd::{AccessFlags, access};
 use crate::inbox::Inbox;
 use crate::key_rotation::KeyFiles;
 use crate::{NodeConfig, NodeError};
+
+/// In place of a floor, it declares a restore of the whole network, so that no other node has one.
+const RESTORE_DECLARATION: &str = "restored";
+/// It also declares that the epochs after the backup are void, whose proofs otherwise show a fork.
+const ABANDON_DECLARATION: &str = "abandon-epochs";
 
 #[derive(Clone)]
 pub(crate) struct EpochFloor {
@@ -43,20 +49,21 @@ impl EpochFloor {
             configured_path: configured_path.map(|path| path.display().to_string()),
             restored_at: stored.as_ref().and_then(|marker| marker.restored_at),
         };
-        let is_empty = path.metadata().is_ok_and(|metadata| metadata.len() == 0);
-        if is_empty {
+        let content = fs::read_to_string(&path).unwrap_or_default();
+        let is_declared = [RESTORE_DECLARATION, ABANDON_DECLARATION].contains(&content.trim());
+        if content.trim() == ABANDON_DECLARATION {
             marker.restored_at = Some(Timestamp::now());
             marker.store(&data_directory)?;
         }
         let is_missing =
-            config.node.role == Role::Validator && !is_empty && !has_epoch_file(&path)?;
+            config.node.role == Role::Validator && !is_declared && !has_epoch_file(&path)?;
         let is_lost = is_missing && stored.as_ref() == Some(&marker);
         if is_lost {
             inbox.push_event(Event::KeysWithheld(true));
             tracing::error!(
                 epoch_floor_file = %path.display(),
                 "epoch_floor_file is lost, so the node uses no keys until other validators confirm its \
-                 epoch; if the whole network has lost it, create it as an empty file and start again"
+                 epoch; if the whole network has lost it, write `{RESTORE_DECLARATION}` to it and start again"
             );
         }
         let awaits_recovery = Arc::new((is_lost || is_missing && !has_safety_record).into());

@@ -37,7 +37,7 @@ pub fn has_epoch_file(path: &Path) -> Result<bool> {
 pub struct FloorMarker {
     /// The value of `epoch_floor_file`. Another value names a new floor, not a lost one.
     pub configured_path: Option<String>,
-    /// When the node last found its floor empty, which declares a restore of the whole network.
+    /// When the node last found the declaration that the later epochs are abandoned.
     pub restored_at: Option<Timestamp>,
 }
 

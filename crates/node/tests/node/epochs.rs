@@ -220,3 +220,15 @@ fn staged_link_to_the_key_file_does_not_erase_the_keys() {
         assert_eq!(read_keys(&network, node).public_keys(), expected);
     }
 }
+
+#[test]
+fn only_an_explicit_declaration_abandons_epochs() {
+    let network = TestNetwork::new();
+    for (content, expected) in [("", false), ("restored\n", false), ("abandon-epochs\n", true)] {
+        let config = network.create_config(PRODUCER);
+        fs::write(config.get_epoch_floor_path(), content).unwrap();
+        let node = ScriptedNode::start(&network, config);
+        assert_eq!(node.setup.restored_at.is_some(), expected, "{content:?}");
+        node.running.stop_node();
+    }
+}

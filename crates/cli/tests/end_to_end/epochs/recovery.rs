@@ -118,9 +118,9 @@ fn restore_quorum_of_first_epoch() -> Workspace {
     workspace
 }
 
-fn start_with_empty_floors(workspace: &Workspace, names: &str) {
+fn start_abandoning_epochs(workspace: &Workspace, names: &str) {
     for name in names.split(' ') {
-        fs::write(load_config(workspace, name).get_epoch_floor_path(), "").unwrap();
+        fs::write(load_config(workspace, name).get_epoch_floor_path(), "abandon-epochs").unwrap();
     }
     start_nodes(workspace, names);
 }
@@ -158,9 +158,9 @@ fn isolated_quorum_of_an_earlier_epoch_with_rolled_back_floors_does_not_fork() {
 }
 
 #[test]
-fn network_that_was_restored_with_empty_floors_ignores_a_node_of_an_abandoned_epoch() {
+fn restored_network_ignores_a_node_of_an_abandoned_epoch() {
     let workspace = restore_quorum_of_first_epoch();
-    start_with_empty_floors(&workspace, &list_roles(0));
+    start_abandoning_epochs(&workspace, &list_roles(0));
     workspace.submit_as_agent("second", &[("b", "50")], 0);
     workspace.wait_for_blocks(1);
     kill_nodes(&workspace, "validator-0");
@@ -172,6 +172,17 @@ fn network_that_was_restored_with_empty_floors_ignores_a_node_of_an_abandoned_ep
     workspace.submit_as_agent("third", &[("c", "50")], 0);
 }
 
+#[test]
+fn declared_restore_resumes_without_floors_and_halts_at_a_proof_of_a_later_epoch() {
+    let workspace = restore_quorum_of_first_epoch();
+    fs::write(load_config(&workspace, "validator-0").get_epoch_floor_path(), "restored").unwrap();
+    start_nodes(&workspace, &list_roles(0));
+    workspace.submit_as_agent("second", &[("b", "50")], 0);
+    start_nodes(&workspace, "validator-1");
+    let name = workspace.get_node("validator-0").name;
+    wait_for_value("an exit", || (!workspace.list_running_nodes().contains(&name)).then_some(()));
+}
+
 /// An open defect. A node that catches up stores an epoch proof before the blocks up to it.
 #[test]
 #[should_panic(expected = "waits for blocks that no backup has")]
@@ -180,7 +191,7 @@ fn stored_epoch_proof_without_its_blocks_does_not_stall_a_restored_network() {
     let [source, destination] = ["validator-1", "validator-0"]
         .map(|name| load_config(&workspace, name).data_directory.join("epochs"));
     fs::copy(source, destination).unwrap();
-    start_with_empty_floors(&workspace, &list_roles(0));
+    start_abandoning_epochs(&workspace, &list_roles(0));
     let (_, body) = wait_for_value("an epoch", || workspace.send_read("validator-0", "/v1/epochs"));
     assert_eq!(body["epoch"], 0, "the network waits for blocks that no backup has");
 }
