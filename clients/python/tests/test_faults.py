@@ -1,6 +1,8 @@
 """The client against a devnet behind a proxy that drops batches and alters responses."""
 
 import itertools
+import time
+from unittest.mock import patch
 
 import pytest
 
@@ -217,4 +219,25 @@ def test_node_that_sends_one_block_per_page_does_not_stay_preferred(create_clien
     next(block for block in create_client("utility-006").read_feed(follow=True) if block.height == 5)
     proxy.intercept = shorten_pages
     next(block for block in create_client("utility-006", endpoints=proxy.endpoints).read_feed() if block.height == 3)
+    assert len(set(nodes)) > 1
+
+
+def test_node_that_serves_only_old_blocks_does_not_hold_a_followed_feed(create_client, proxy):
+    client = create_client("utility-006", endpoints=proxy.endpoints)
+    feed = client.read_feed(client.get_account().height, follow=True)
+    next(block for block in feed if block.height == client.verified_height)
+    nodes = []
+
+    def delay_pages(node, path, forward):
+        status, value = forward()
+        if status == 200 and path.startswith("/v1/feed"):
+            nodes.append(node)
+            del value["blocks"][1:]
+        return status, value
+
+    time.sleep(3)
+    proxy.intercept = delay_pages
+    with patch("hinterland.reader.Hedging.first_delay_s", 60):
+        next(feed)
+        next(feed)
     assert len(set(nodes)) > 1

@@ -74,6 +74,7 @@ def test_one_faulty_validator_does_not_change_a_lookup(honest, archive):
         (["old", "older"], "old"),
         (["unknown", "old"], "old"),
         (["unknown", "unknown"], "unknown"),
+        (["syncing", "retained"], "retained"),
         ([], "unknown"),
     ],
 )

@@ -181,6 +181,57 @@ def test_resubmission_after_the_retention_gets_the_result_of_the_archives(lookup
     assert apply_block(submission, reader) == [expected]
 
 
+def resubmit_late(refusal, create_block):
+    """Returns the outcome of `TRADE`, and the number of blocks that were scanned. `create_block` takes a height."""
+    chain = Chain(GENESIS | {"parameters": GENESIS["parameters"] | {"block_interval_ms": 60_000}})
+    submission, reader, _ = start_submission([TRADE], height=100_000, chain=chain)
+    heights = []
+
+    def get_feed_page(name, from_height, deadline, max_block_count):
+        page_heights = range(from_height, from_height + max_block_count)
+        heights.extend(page_heights)
+        return [(create_block(page_height), []) for page_height in page_heights]
+
+    submission._refusals.reader = Mock(
+        get_feed_page=get_feed_page,
+        admission_heights={TRADE.buyer: 0},
+        find_pending=reader.find_pending,
+        synchronize_height=reader.synchronize_height,
+        find_trade=Mock(return_value=TradeStatus("unknown")),
+    )
+    reader.get_results.return_value = [Mock(trade=TRADE, outcome="settled")]
+    with patch("hinterland.read_queue._RUN_DURATION_S", 60):
+        apply_block(submission, reader, create_leaves([refusal]), ["own"])
+        return apply_block(submission, reader)[0], len(heights)
+
+
+EMPTY_BLOCK = Mock(leaves=[], list_final_results=list)
+
+
+@pytest.mark.parametrize(("original_height", "expected"), [(5, "settled"), (None, "conflict")])
+def test_resubmission_under_a_reused_id_gets_the_original_result(original_height, expected):
+    block = Mock(leaves=[], list_final_results=lambda: [Mock(trade=TRADE, outcome="settled")])
+    assert resubmit_late("conflict", lambda height: block if height == original_height else EMPTY_BLOCK)[0] == expected
+
+
+def test_late_resubmission_follows_an_earlier_duplicate_to_the_original_result():
+    """An agent's feed has only this leaf for a trade that the parties have settled."""
+    leaf = ResultLeaf(0, b"", TRADE.buyer, {"duplicate": {"height": 3, "leaf_index": 9}}, TRADE)
+    block = Mock(leaves=[leaf], list_final_results=list)
+    assert resubmit_late("outside_window", lambda height: block if height == 5 else EMPTY_BLOCK)[0] == "settled"
+
+
+def test_search_for_an_old_result_reads_only_its_delivery_window():
+    outcome, block_count = resubmit_late("outside_window", lambda _: EMPTY_BLOCK)
+    assert outcome == "outside_window"
+    assert 0 < block_count < 9 * 24 * 60
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only archives have an index of old results")
+def test_late_trade_is_refused_without_a_scan_on_a_chain_without_archives():
+    assert resubmit_late("outside_window", lambda _: EMPTY_BLOCK) == ("outside_window", 0)
+
+
 @pytest.mark.parametrize("height_offset", [-1, 0])
 def test_block_that_contradicts_the_known_end_of_its_epoch_is_refused(height_offset):
     """A quorum of retired keys can sign such a block."""

@@ -45,6 +45,15 @@ def test_valid_receipt_verifies_and_is_reproduced(name):
     assert verify_receipt(Chain(GENESIS), receipt).create_receipt() == receipt
 
 
+def test_receipt_omits_the_null_fields_that_a_node_adds():
+    receipt = copy.deepcopy(RECEIPTS["valid"]["epoch_2"])
+    receipt["finality_proof"]["headers"][0]["node_change"] = None
+    for proof in receipt["epoch_proofs"]:
+        for update in proof["change"]["updates"]:
+            update["keys"] = {"voting_key": None, "leader_key": None} | update["keys"]
+    assert verify_receipt(Chain(GENESIS), receipt).create_receipt() == RECEIPTS["valid"]["epoch_2"]
+
+
 @pytest.mark.parametrize("knows_epochs", [False, True])
 @pytest.mark.parametrize("vector", RECEIPTS["invalid"], ids=lambda vector: vector["description"])
 def test_altered_receipt_is_refused(vector, knows_epochs):

@@ -148,7 +148,7 @@ class Reader:
         def request_archive(node: str) -> None:
             if result := self._read_trade(node, identity).result:
                 old_results[node] = result
-                if result.trade == terms:
+                if result.trade == terms or self._is_retained_now(result.trade):
                     return
             answered_archives.add(node)
             if missing_archives := set(self._chain.node_sets[-1].list_names("archive")) - answered_archives:
@@ -245,7 +245,11 @@ class Reader:
                 blocks.append((proof, [_parse_confirmation(item) for item in block["awaiting"]]))
             if not blocks:
                 raise VerificationError(f"the page from height {from_height} is empty despite min_height")
-            if len(page["blocks"]) < min(self.verified_height + 1 - from_height, _MIN_PAGE_BLOCKS):
+            block_count = len(page["blocks"])
+            # A follower's `verified_height` comes from these pages, so only the clock shows that they lag.
+            is_lagging = self._transport.get_time_s() - self._header_time_s > _MAX_BLOCK_AGE_S
+            is_latest = from_height + block_count > self.verified_height
+            if block_count < _MIN_PAGE_BLOCKS and (is_lagging or not is_latest):
                 short_page_nodes.append(node)
             return blocks[::-1]
 
@@ -285,8 +289,7 @@ class Reader:
                     raise
                 status = TradeStatus("unknown")
             if status.result:
-                # The expiry of a new token is ahead of the chain's time, or else honest nodes refuse it.
-                if is_retained(self._chain, status.result.trade, self._transport.get_time_s() + TOKEN_LIFETIME_S):
+                if self._is_retained_now(status.result.trade):
                     return status
                 old_results[node] = status.result
             if not status.pending:
@@ -300,6 +303,10 @@ class Reader:
             return status if status.pending else None
 
         return self._call_nodes(request, deadline), old_results
+
+    def _is_retained_now(self, trade: Trade) -> bool:
+        # The expiry of a new token is ahead of the chain's time, or else honest nodes refuse it.
+        return is_retained(self._chain, trade, self._transport.get_time_s() + TOKEN_LIFETIME_S)
 
     def _get_agreement_count(self) -> int:
         return self._chain.node_sets[-1].get_fault_tolerance() + 1

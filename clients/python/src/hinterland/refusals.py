@@ -1,7 +1,7 @@
 """Checks the refusals that the ledger also gives to a trade that is pending or final.
 
 It refuses a suspension, a limit and a closed gate before it looks at the signer's pending confirmation, and it drops a
-final result 1 h after the gate has closed.
+final result 1 h after the gate has closed. That trade then gets `outside_window`, or `conflict` if its id is reused.
 """
 
 import math
@@ -14,7 +14,7 @@ from hinterland.encoding import Json
 from hinterland.errors import UnavailableError
 from hinterland.read_queue import ReadQueue
 from hinterland.reader import Reader, is_retained
-from hinterland.results import Confirmation, FinalResult, ResultLeaf
+from hinterland.results import Confirmation, FinalResult, ProvenResults, ResultLeaf
 from hinterland.signing import Intent
 from hinterland.trade import Trade
 
@@ -22,6 +22,8 @@ from hinterland.trade import Trade
 _MAX_LOOKUP_COUNT = 20
 _SCAN_BLOCK_COUNT = 1_000
 _DAY_S = 86_400
+# Exceeds the blocks for which a backlog or a hold delays an expiry.
+_MAX_EXPIRY_DELAY_BLOCKS = 1_000
 
 
 @dataclass
@@ -33,6 +35,7 @@ class RefusalChecker:
     reads: ReadQueue
     resolve_outcome: Callable[[Trade, str], None]
     resolve_final: Callable[[FinalResult], None]
+    queue_duplicates: Callable[[list[ResultLeaf]], None]
     held_refusals: list[tuple[int, list[ResultLeaf]]] = field(default_factory=list)
     """Refusals whose trades were not pending at some height up to the given one, so the feed may have their results."""
 
@@ -42,7 +45,8 @@ class RefusalChecker:
         other_leaves: list[ResultLeaf] = []
         for leaf in leaves:
             is_party = self.signer_name in (leaf.trade.buyer, leaf.trade.seller)
-            (own_leaves if is_party and self.intent is not Intent.WITHDRAW else other_leaves).append(leaf)
+            may_be_pending = is_party and self.intent is not Intent.WITHDRAW and leaf.outcome != "conflict"
+            (own_leaves if may_be_pending else other_leaves).append(leaf)
         self._accept_refusals(other_leaves, header)
         for group in [own_leaves] if len(own_leaves) > _MAX_LOOKUP_COUNT else [[leaf] for leaf in own_leaves]:
             self.reads.add_read(partial(self._check_pending, group, header), header["height"])
@@ -89,20 +93,20 @@ class RefusalChecker:
         return self.intent is Intent.REPLACE and leaf.outcome == "mismatch" and is_open
 
     def _accept_refusals(self, leaves: list[ResultLeaf], header: Json) -> None:
-        old_trades = []
+        old_trades: dict[Trade, str] = {}
         for leaf in leaves:
-            if leaf.outcome == "outside_window" and self._may_have_dropped_result(leaf.trade, header):
-                old_trades.append(leaf.trade)
+            if leaf.outcome in ("outside_window", "conflict") and self._may_have_dropped_result(leaf.trade, header):
+                old_trades[leaf.trade] = leaf.outcome
             else:
                 self.resolve_outcome(leaf.trade, leaf.outcome)
         if not old_trades:
             return
-        scan = _FeedScan(self, header)
+        scan = _FeedScan(self, header, old_trades)
         if self._has_archives() or len(old_trades) <= _MAX_LOOKUP_COUNT:
             for trade in old_trades:
                 self.reads.add_read(partial(self._find_original, trade, scan), height=1)
         else:
-            scan.add_trades(old_trades)
+            scan.add_trades(list(old_trades))
 
     def _may_have_dropped_result(self, trade: Trade, header: Json) -> bool:
         # A gate can be extended until a day after the delivery.
@@ -121,7 +125,7 @@ class RefusalChecker:
             else:
                 self.resolve_final(status.result)
         elif status.status == "unknown" and has_archives:
-            self.resolve_outcome(trade, "outside_window")
+            self.resolve_outcome(trade, scan.refusals[trade])
         else:
             scan.add_trades([trade])
 
@@ -129,31 +133,38 @@ class RefusalChecker:
 class _FeedScan:
     """Searches the signer's feed for the final results of trades, backward from `header`."""
 
-    def __init__(self, checker: RefusalChecker, header: Json) -> None:
+    def __init__(self, checker: RefusalChecker, header: Json, refusals: dict[Trade, str]) -> None:
+        self.refusals = refusals
+        """The outcome of each trade if it has no final result."""
         self._checker = checker
         self._header = header
-        self._trades: set[Trade] = set()
-        # The heights that remain, without `_end_height`.
-        self._first_height = self._end_height = header["height"]
+        # The heights at which each remaining trade can have a result.
+        self._trades: dict[Trade, range] = {}
+        # No trade remains to be searched at or above this height.
+        self._end_height = 0
         self._next_height: int | None = None
 
     def add_trades(self, trades: list[Trade]) -> None:
-        chain = self._checker.chain
         if not self._trades:
             self._checker.reads.add_read(self._scan_blocks)
-        self._trades.update(trades)
-        horizon_s = chain.parameters["delivery_horizon_days"] * _DAY_S
-        opened_at_s = min(trade.delivery_start for trade in trades).timestamp() - horizon_s
-        age_ms = (chain.get_slot_time_s(self._header["slot"]) - opened_at_s) * 1000
-        # A slot has at most one block.
-        block_count = math.ceil(age_ms / chain.parameters["block_interval_ms"])
-        self._end_height = self._header["height"]
+        self._trades.update((trade, self._compute_heights(trade)) for trade in trades)
+        self._end_height = max(self._end_height, *(self._trades[trade].stop for trade in trades))
         self._next_height = None
-        self._first_height = min(self._first_height, self._end_height - block_count)
+
+    def _compute_heights(self, trade: Trade) -> range:
+        """A slot has at most one block, which bounds the heights of the delivery window."""
+        checker = self._checker
+        interval_s = checker.chain.parameters["block_interval_ms"] / 1000
+        delivery_s = trade.delivery_start.timestamp() - checker.chain.get_slot_time_s(0)
+        first_slot = math.floor((delivery_s - checker.chain.parameters["delivery_horizon_days"] * _DAY_S) / interval_s)
+        first_height = self._header["height"] - (self._header["slot"] - first_slot)
+        end_height = math.ceil((delivery_s + _DAY_S) / interval_s) + _MAX_EXPIRY_DELAY_BLOCKS
+        admission_height = checker.reader.admission_heights[checker.signer_name]
+        return range(max(first_height, admission_height + 1), min(end_height, self._header["height"]))
 
     def _scan_blocks(self, deadline: float) -> None:
         checker = self._checker
-        first_height = max(self._first_height, checker.reader.admission_heights[checker.signer_name] + 1)
+        first_height = min((heights.start for heights in self._trades.values()), default=self._end_height)
         start_height = max(first_height, self._end_height - _SCAN_BLOCK_COUNT)
         height = self._next_height or start_height
         while height < self._end_height:
@@ -161,16 +172,23 @@ class _FeedScan:
                 checker.signer_name, height, deadline, max_block_count=self._end_height - height
             )
             height += len(page)
-            for result in (result for block, _ in page for result in block.list_final_results()):
-                if result.trade in self._trades:
-                    self._trades.remove(result.trade)
-                    checker.resolve_final(result)
+            for block, _ in page:
+                self._apply_block(block)
             # A repetition after a failure skips this page.
             self._next_height = height
-        self._end_height = start_height
         self._next_height = None
-        if self._trades and start_height > first_height:
+        for trade in [trade for trade, heights in self._trades.items() if heights.start >= start_height]:
+            del self._trades[trade]
+            checker.resolve_outcome(trade, self.refusals[trade])
+        if self._trades:
+            self._end_height = min(start_height, max(heights.stop for heights in self._trades.values()))
             checker.reads.add_read(self._scan_blocks)
-            return
-        while self._trades:
-            checker.resolve_outcome(self._trades.pop(), "outside_window")
+
+    def _apply_block(self, block: ProvenResults) -> None:
+        checker = self._checker
+        for result in block.list_final_results():
+            if self._trades.pop(result.trade, None) is not None:
+                checker.resolve_final(result)
+        # An agent's feed has only its own duplicate of a trade that the parties have settled.
+        duplicates = (leaf for leaf in block.leaves if isinstance(leaf.outcome, dict))
+        checker.queue_duplicates([leaf for leaf in duplicates if self._trades.pop(leaf.trade, None) is not None])

@@ -46,6 +46,11 @@ def _parse_result_trade(result: Json, parse_trade: TradeParser) -> Trade:
     return parse_trade(result["trade"])
 
 
+def _load_canonical_proof(text: str) -> Json:
+    """Omits null fields, which a node can add without changing a hash, and which `hinterland verify` refuses."""
+    return json.loads(text, object_pairs_hook=lambda pairs: {name: value for name, value in pairs if value is not None})
+
+
 class ProvenResults:
     """A verified `ProvenResults` object. The constructor raises `ValueError` unless the proofs are valid."""
 
@@ -128,10 +133,10 @@ class FinalResult:
             "leaf_index": self.leaf_index,
             "salt": self._leaf.salt.hex(),
             "merkle_path": [sibling.hex() for sibling in proof.tree.get_path(self.leaf_index)],
-            "finality_proof": json.loads(proof.block.proof_text),
+            "finality_proof": _load_canonical_proof(proof.block.proof_text),
         }
         if epoch := proof.header["epoch"]:
-            receipt["epoch_proofs"] = [json.loads(text) for text in proof.chain.epoch_proof_texts[:epoch]]
+            receipt["epoch_proofs"] = [_load_canonical_proof(text) for text in proof.chain.epoch_proof_texts[:epoch]]
         return receipt
 
 

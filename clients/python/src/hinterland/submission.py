@@ -36,7 +36,7 @@ _QUOTA_TIMEOUT_S = 10
 # This exceeds 1, because a trade that matches a counterparty's confirmation needs no quota.
 _RETRIES_PER_RELEASE = 20
 # The refusals that a pending or final trade can get too.
-_INCONCLUSIVE_REFUSALS = ("suspended", "outside_limits", "outside_window")
+_INCONCLUSIVE_REFUSALS = ("suspended", "outside_limits", "outside_window", "conflict")
 
 # The errors after which a submission cannot read its feed.
 TERMINAL_ERRORS = (AccessDeniedError, CursorMismatchError)
@@ -106,7 +106,14 @@ class Submission:
         self._batches: list[_OutstandingBatch] = []
         self._reads = ReadQueue()
         self._refusals = RefusalChecker(
-            chain, signer.name, intent, reader, self._reads, self._resolve_outcome, self._resolve_final
+            chain,
+            signer.name,
+            intent,
+            reader,
+            self._reads,
+            self._resolve_outcome,
+            self._resolve_final,
+            self._queue_duplicates,
         )
         # The trades that were confirmed again after a `mismatch` that may have been for another submission.
         self._repeated_mismatches: set[Identity] = set()
@@ -289,7 +296,7 @@ class Submission:
         self, leaves: list[ResultLeaf], executed_trades: dict[Identity, Trade], *, has_foreign_batch: bool
     ) -> None:
         """Resolves those of `executed_trades` that have no final result in the latest block, or queues their reads."""
-        duplicates: dict[int, list[tuple[int, Trade]]] = defaultdict(list)
+        duplicates = []
         inconclusive = []
         for leaf in leaves:
             if leaf.outcome in FINAL_OUTCOMES or executed_trades.get(leaf.trade.identity) != leaf.trade:
@@ -298,22 +305,29 @@ class Submission:
             if leaf.trade.identity not in self._unresolved:
                 continue
             if isinstance(leaf.outcome, dict):
-                location = leaf.outcome["duplicate"]
-                duplicates[location["height"]].append((location["leaf_index"], leaf.trade))
+                duplicates.append(leaf)
             elif leaf.outcome in _INCONCLUSIVE_REFUSALS or (leaf.outcome == "mismatch" and has_foreign_batch):
                 inconclusive.append(leaf)
             elif leaf.outcome == "quota_exceeded":
                 self._over_quota.append(leaf.trade)
             else:
                 self._resolve_outcome(leaf.trade, leaf.outcome)
-        for height, items in duplicates.items():
-            for index in range(0, len(items), _MAX_LEAF_INDEXES):
-                trades = dict(items[index : index + _MAX_LEAF_INDEXES])
-                self._reads.add_read(partial(self._resolve_duplicates, height, trades), height)
+        self._queue_duplicates(duplicates)
         self._refusals.add_refusals(inconclusive, self._header)
         # The block's results are complete, so an executed confirmation without a result is pending.
         for trade in executed_trades.values():
             self._resolve_outcome(trade, "pending")
+
+    def _queue_duplicates(self, leaves: list[ResultLeaf]) -> None:
+        """Queues the reads of the original results."""
+        duplicates: dict[int, list[tuple[int, Trade]]] = defaultdict(list)
+        for leaf in leaves:
+            location = leaf.outcome["duplicate"]
+            duplicates[location["height"]].append((location["leaf_index"], leaf.trade))
+        for height, items in duplicates.items():
+            for index in range(0, len(items), _MAX_LEAF_INDEXES):
+                trades = dict(items[index : index + _MAX_LEAF_INDEXES])
+                self._reads.add_read(partial(self._resolve_duplicates, height, trades), height)
 
     def _is_for_other_intent(self, leaf: ResultLeaf) -> bool:
         if self.intent is Intent.WITHDRAW:

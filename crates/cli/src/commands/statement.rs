@@ -66,11 +66,13 @@ pub fn run(args: Args) -> Result<()> {
         let are_sums_proven = writer.check_positions(&positions)?;
         anyhow::Ok((writer.finish()?, are_sums_proven))
     };
+    let mut attempt_count = 0;
     let (summary, are_sums_proven) = session.try_nodes(|node| {
+        attempt_count += 1;
         let (summary, are_sums_proven) = write_statement(&|writer| {
             let chain = session.reader.chain();
             let body = session.download(node, &proven_path)?;
-            let frames = FrameReader::new(body, &chain, height, session.timeout);
+            let frames = FrameReader::new(body, &chain, height, session.timeout, attempt_count - 1);
             add_proven_results(&chain, height, frames, writer)
         })?;
         let trade_count = summary.trade_count;

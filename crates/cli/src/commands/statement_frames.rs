@@ -15,10 +15,14 @@ const MAX_GROUP_BYTES: usize = 2 * 1024 * 1024;
 /// The time that each frame and each byte add to the timeout: 50 blocks/s and 100 kB/s.
 pub(super) const TIME_PER_FRAME: Duration = Duration::from_millis(20);
 const TIME_PER_BYTE: Duration = Duration::from_micros(10);
+/// A slow link looks like a slow node, so the time per byte grows with the first attempts.
+const SLOWDOWN_PER_ATTEMPT: u32 = 4;
+const MAX_SLOWDOWN_COUNT: u32 = 2;
 
 struct DeadlineReader<R> {
     source: R,
     deadline: Instant,
+    time_per_byte: Duration,
 }
 
 impl<R: Read> Read for DeadlineReader<R> {
@@ -27,7 +31,7 @@ impl<R: Read> Read for DeadlineReader<R> {
             return Err(io::Error::other("the statement arrives too slowly for --timeout-s"));
         }
         let length = self.source.read(buffer)?;
-        self.deadline += TIME_PER_BYTE * length as u32;
+        self.deadline += self.time_per_byte * length as u32;
         Ok(length)
     }
 }
@@ -40,9 +44,21 @@ pub(super) struct FrameReader<'a, R> {
 }
 
 impl<'a, R: Read> FrameReader<'a, R> {
-    pub fn new(source: R, chain: &'a Chain, last_height: Height, timeout: Duration) -> Self {
+    pub fn new(
+        source: R,
+        chain: &'a Chain,
+        last_height: Height,
+        timeout: Duration,
+        attempt_index: u32,
+    ) -> Self {
+        let time_per_byte =
+            TIME_PER_BYTE * SLOWDOWN_PER_ATTEMPT.pow(attempt_index.min(MAX_SLOWDOWN_COUNT));
         Self {
-            input: BufReader::new(DeadlineReader { source, deadline: Instant::now() + timeout }),
+            input: BufReader::new(DeadlineReader {
+                source,
+                deadline: Instant::now() + timeout,
+                time_per_byte,
+            }),
             chain,
             remaining_frame_count: last_height.0,
         }
@@ -94,7 +110,7 @@ mod tests {
 
     fn read_error(source: impl Read, last_height: u64, timeout: Duration) -> String {
         let chain = Fixture::default().chain;
-        let mut frames = FrameReader::new(source, &chain, Height(last_height), timeout);
+        let mut frames = FrameReader::new(source, &chain, Height(last_height), timeout, 0);
         frames.read_group().unwrap_err().to_string()
     }
 
@@ -122,6 +138,30 @@ mod tests {
             let error = read_error(&bytes[..], 1, Duration::from_secs(60));
             assert!(error.contains(expected), "error is {error:?}; expected {expected:?}");
         }
+    }
+
+    /// Delivers zeros at 40 kB/s.
+    struct SlowLink;
+
+    impl Read for SlowLink {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            std::thread::sleep(Duration::from_millis(200));
+            (&[0; 8_000][..]).read(buffer)
+        }
+    }
+
+    #[test]
+    fn a_later_attempt_accepts_a_slow_link() {
+        let chain = Fixture::default().chain;
+        let read_frame = |attempt_index| {
+            let source = io::Cursor::new(64_000_u32.to_le_bytes()).chain(SlowLink);
+            let timeout = Duration::from_millis(500);
+            let mut frames = FrameReader::new(source, &chain, Height(1), timeout, attempt_index);
+            frames.read_group().unwrap_err().to_string()
+        };
+        assert!(read_frame(0).contains("too slowly"));
+        // The whole frame arrives, and its zeros do not decode.
+        assert!(!read_frame(2).contains("too slowly"));
     }
 
     struct SlowKeepAlives;

@@ -1,12 +1,14 @@
 //! Locates the original results that the ledger no longer retains.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hinterland_api_types::MAX_PAGE_BLOCKS;
 use hinterland_types::{
-    BlockHeader, Height, MAX_GATE_EXTENSION, Outcome, ResultLocation, Timestamp, Trade,
+    BlockHeader, Chain, Height, MAX_GATE_EXTENSION, Outcome, ProvenResult, ResultLocation,
+    Timestamp, Trade,
 };
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -32,9 +34,7 @@ impl OriginalFetcher {
                     self.reader.chain().get_slot_start(answer.result().results.header().slot);
                 self.reader.is_retained_at(&queued.trade, refused_at)
             });
-        if !retained.is_empty() {
-            self.resolve_located(retained, &HashMap::new(), tasks);
-        }
+        self.resolve_located(retained, &HashMap::new(), tasks);
         while !others.is_empty() {
             let has_archives = !self.reader.list_archives().is_empty();
             let start =
@@ -46,21 +46,26 @@ impl OriginalFetcher {
     async fn search_originals(
         self: Arc<Self>,
         submissions: Vec<(QueuedTrade, Resolution)>,
-        mut can_ask_archives: bool,
+        has_archives: bool,
     ) {
+        // Validators keep an old result for a time, but their denial proves nothing.
+        let mut can_look_up = has_archives || submissions.len() <= LOOKUPS_PER_TASK;
         let permit = self.search_permits.acquire().await;
         let mut locations = HashMap::new();
-        let mut undecided = HashMap::new();
         for (QueuedTrade { trade, .. }, _) in &submissions {
-            if can_ask_archives {
+            if can_look_up {
                 let identity = trade.to_identity();
                 let lookup = self.reader.find_trade_or_terms(&identity, Some(trade));
                 let lookup = timeout(self.reader.get_status_timeout(), lookup);
                 match lookup.await.ok().and_then(Result::ok) {
-                    Some(TradeLookup::Unknown) => continue,
+                    Some(TradeLookup::Unknown) if has_archives => {
+                        _ = locations.insert(trade.clone(), None)
+                    }
                     // A later trade with the identity has a later delivery.
                     Some(TradeLookup::Final(receipt))
-                        if receipt.trade.delivery_start <= trade.delivery_start =>
+                        if receipt.trade == *trade
+                            || (has_archives
+                                && receipt.trade.delivery_start <= trade.delivery_start) =>
                     {
                         let is_own = receipt.trade == *trade
                             && (receipt.result != Outcome::Withdrawn
@@ -68,61 +73,60 @@ impl OriginalFetcher {
                         let (height, leaf_index) = (receipt.height, receipt.leaf_index);
                         let location = ResultLocation { height, leaf_index };
                         locations.insert(trade.clone(), is_own.then_some(location));
-                        continue;
                     }
-                    result => can_ask_archives = result.is_some(),
+                    result => can_look_up = result.is_some(),
                 }
             }
-            undecided.insert(trade.clone(), None);
         }
-        let headers = submissions.iter().map(|(_, answer)| answer.result().results.header());
-        let header = headers.max_by_key(|header| header.height).expect("a task has a submission");
-        self.scan_feed(&mut undecided, header).await;
-        locations.extend(undecided);
-        drop(permit);
         let mut fetches = JoinSet::new();
-        self.resolve_located(submissions, &locations, &mut fetches);
+        let (decided, undecided) =
+            submissions.into_iter().partition(|(queued, _)| locations.contains_key(&queued.trade));
+        self.resolve_located(decided, &locations, &mut fetches);
+        self.scan_feed(undecided, &mut fetches).await;
+        drop(permit);
         while fetches.join_next().await.is_some() {}
     }
 
-    /// Sets the `locations` of the trades that have a final result in the signer's feed up to
-    /// `header`. The latest blocks come first, because most trades are confirmed close to delivery.
+    /// Resolves each submission once the signer's feed has shown its result, or has none in its
+    /// delivery window. The latest blocks come first, because most trades are confirmed close to delivery.
     async fn scan_feed(
-        &self,
-        locations: &mut HashMap<Trade, Option<ResultLocation>>,
-        header: &BlockHeader,
+        self: &Arc<Self>,
+        mut submissions: Vec<(QueuedTrade, Resolution)>,
+        fetches: &mut JoinSet<()>,
     ) {
-        let deliveries = Vec::from_iter(locations.keys().map(|trade| trade.delivery_start));
-        let Some((first, last)) = deliveries.iter().min().zip(deliveries.iter().max()) else {
-            return;
-        };
-        // A slot has at most one block, which bounds the heights of the delivery window.
         let chain = self.reader.chain();
-        let horizon = Duration::from_hours(24) * chain.parameters().delivery_horizon_days;
-        let opened_at = Timestamp(first.start().0.saturating_sub(horizon.as_millis() as u64));
-        let slot_count = header.slot.0.saturating_sub(chain.get_slot_at(opened_at).0);
         let directory = self.reader.get_directory();
         let entry = directory.find_participant(self.signer).expect("the signer is a participant");
-        let start = header.height.0.saturating_sub(slot_count + 1).max(entry.admission_height.0);
-        // Only an expiry follows the last gate, and then only after an outage.
-        let last_slot = chain.get_slot_at(last.start() + MAX_GATE_EXTENSION);
-        let mut end = header.height.0.min(last_slot.0);
-        while end > start && locations.values().any(Option::is_none) {
-            let range_start = end.saturating_sub(MAX_PAGE_BLOCKS as u64).max(start);
-            let mut height = Height(range_start);
-            while height.0 < end {
+        let get_heights = |(queued, answer): &(QueuedTrade, Resolution)| {
+            let header = answer.result().results.header();
+            let heights = compute_result_heights(&chain, &queued.trade, header);
+            heights.start.max(entry.admission_height.0 + 1)..heights.end
+        };
+        let mut locations =
+            HashMap::from_iter(submissions.iter().map(|(queued, _)| (queued.trade.clone(), None)));
+        let mut end = u64::MAX;
+        while let Some(range) = select_next_range(submissions.iter().map(get_heights), end) {
+            let mut height = Height(range.start - 1);
+            while height.next().0 < range.end {
                 let cursor = height.into();
                 for block in repeat_read(|| self.reader.read_feed_page(self.signer, cursor)).await {
                     height = block.height;
-                    for result in block.results.iter().filter(|result| result.outcome.is_final()) {
-                        if let Some(location) = locations.get_mut(&result.trade) {
-                            *location =
-                                Some(ResultLocation { height, leaf_index: result.leaf_index });
-                        }
+                    for ProvenResult { trade, outcome, leaf_index, .. } in block.results {
+                        let location = match outcome {
+                            // An agent's feed has only this for a trade that the parties settled.
+                            Outcome::Duplicate(location) => location,
+                            _ if outcome.is_final() => ResultLocation { height, leaf_index },
+                            _ => continue,
+                        };
+                        locations.entry(trade).and_modify(|entry| *entry = Some(location));
                     }
                 }
             }
-            end = range_start;
+            end = range.start;
+            let decided = submissions.extract_if(.., |submission| {
+                locations[&submission.0.trade].is_some() || get_heights(submission).start >= end
+            });
+            self.resolve_located(decided.collect(), &locations, fetches);
         }
     }
 
@@ -132,6 +136,9 @@ impl OriginalFetcher {
         locations: &HashMap<Trade, Option<ResultLocation>>,
         tasks: &mut JoinSet<()>,
     ) {
+        if submissions.is_empty() {
+            return;
+        }
         let mut delivery = Delivery::new(Instant::now());
         let mut duplicates = Vec::new();
         for (queued, answer) in submissions {
@@ -142,5 +149,37 @@ impl OriginalFetcher {
         }
         delivery.send_updates(&self.inbox.queued_bytes);
         self.spawn_fetches(duplicates, tasks);
+    }
+}
+
+/// Returns the heights up to `header` at which `trade` can have a result. A slot has at most one
+/// block, which bounds the heights of the delivery window.
+fn compute_result_heights(chain: &Chain, trade: &Trade, header: &BlockHeader) -> Range<u64> {
+    let delivery = trade.delivery_start.start();
+    let horizon = Duration::from_hours(24) * chain.parameters().delivery_horizon_days;
+    let opened_at = Timestamp(delivery.0.saturating_sub(horizon.as_millis() as u64));
+    let slot_count = header.slot.0.saturating_sub(chain.get_slot_at(opened_at).0);
+    // Only an expiry follows the last gate, and then only after an outage.
+    let last_slot = chain.get_slot_at(delivery + MAX_GATE_EXTENSION);
+    header.height.0.saturating_sub(slot_count)..header.height.0.min(last_slot.0) + 1
+}
+
+/// Returns the latest page below `end` of any of `windows`, or `None` if there is no window.
+fn select_next_range(windows: impl Iterator<Item = Range<u64>>, end: u64) -> Option<Range<u64>> {
+    let windows = windows.map(|window| window.start..window.end.min(end));
+    let latest = windows.max_by_key(|window| (!window.is_empty(), window.end))?;
+    Some(latest.end.saturating_sub(MAX_PAGE_BLOCKS as u64).max(latest.start)..latest.end)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scan_skips_the_heights_between_two_delivery_windows() {
+        let select_range = |end| select_next_range([10..20, 50_000..51_500].into_iter(), end);
+        assert_eq!(select_range(u64::MAX), Some(50_500..51_500));
+        assert_eq!(select_range(50_500), Some(50_000..50_500));
+        assert_eq!(select_range(50_000), Some(10..20));
     }
 }

@@ -1,5 +1,6 @@
 //! A resubmission gets the state of its terms, even where the ledger answers with a refusal.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -59,25 +60,56 @@ async fn refused_terms_that_settle_before_their_lookup_are_settled() {
         cluster.fixture.sign_transaction(AdminAction::ReinstateParticipant { participant }, slot);
     cluster.resume_chain_with(Batch::from_transaction(signed, expiry_slot).unwrap());
     let confirmation = cluster.fixture.sign_batch(participant, expiry_slot, vec![trade]);
-    cluster.resume_chain_with(std::sync::Arc::into_inner(confirmation).unwrap());
+    cluster.resume_chain_with(Arc::into_inner(confirmation).unwrap());
     assert_eq!(wait_for(submission).await.unwrap().outcome(), Outcome::Settled);
+}
+
+const CHAIN_AGE: Duration = Duration::from_hours(5);
+
+/// Returns a chain whose clock is `CHAIN_AGE` behind, and a delivery that is over 1 h past its gate now.
+fn start_old_chain(archive_count: u16) -> (Arc<Cluster>, QuarterHour) {
+    let genesis_time = Timestamp(Timestamp::now().0 - CHAIN_AGE.as_millis() as u64);
+    let parameters = Parameters { block_interval_ms: 50, ..Default::default() };
+    let config = FixtureConfig {
+        genesis_time,
+        parameters,
+        archive_count,
+        has_operators: false,
+        ..Default::default()
+    };
+    let cluster = Cluster::start_chain(&config, |_| Default::default());
+    (cluster, QuarterHour::containing(genesis_time + Duration::from_hours(2)))
+}
+
+/// Returns the outcome that the agent gets, after the retention, for a trade that the parties settled.
+async fn submit_late_as_agent(is_resubmission: bool) -> Outcome {
+    let (cluster, delivery_start) = start_old_chain(0);
+    let trade = Trade { delivery_start, ..cluster.create_trade("a") };
+    let [buyer, seller, agent] =
+        ["utility-000", "utility-001", "exchange"].map(|name| cluster.create_client(name));
+    join_all([&buyer, &seller].map(|client| resolve_trade(client, trade.clone()))).await;
+    if is_resubmission {
+        resolve_trade(&agent, trade.clone()).await;
+    }
+    cluster.resume_chain(CHAIN_AGE);
+    resolve_trade(&agent, trade).await.outcome()
+}
+
+#[tokio::test]
+async fn late_resubmission_of_an_agent_gets_the_result_of_the_parties() {
+    assert_eq!(submit_late_as_agent(true).await, Outcome::Settled);
+}
+
+#[tokio::test]
+#[should_panic(expected = "left: OutsideWindow")]
+async fn late_first_submission_of_an_agent_gets_the_result_without_archives() {
+    assert_eq!(submit_late_as_agent(false).await, Outcome::Settled);
 }
 
 #[tokio::test]
 async fn a_result_beyond_its_retention_is_returned_even_if_its_identity_is_reused() {
     for archive_count in [0, 1] {
-        let age = Duration::from_hours(5);
-        let genesis_time = Timestamp(Timestamp::now().0 - age.as_millis() as u64);
-        let parameters = Parameters { block_interval_ms: 50, ..Default::default() };
-        let config = FixtureConfig {
-            genesis_time,
-            parameters,
-            archive_count,
-            has_operators: false,
-            ..Default::default()
-        };
-        let cluster = Cluster::start_chain(&config, |_| Default::default());
-        let delivery_start = QuarterHour::containing(genesis_time + Duration::from_hours(2));
+        let (cluster, delivery_start) = start_old_chain(archive_count);
         let [settled, reused, late] =
             ["a", "b", "c"].map(|id| Trade { delivery_start, ..cluster.create_trade(id) });
         let client = cluster.create_client("exchange");
@@ -85,7 +117,7 @@ async fn a_result_beyond_its_retention_is_returned_even_if_its_identity_is_reuse
             resolve_trade(&client, trade.clone()).await.result().create_receipt()
         };
         let originals = [get_receipt(&settled).await, get_receipt(&reused).await];
-        cluster.resume_chain(age);
+        cluster.resume_chain(CHAIN_AGE);
         assert_eq!(get_receipt(&cluster.create_trade("b")).await.result, Outcome::Settled);
         for original in originals {
             let receipt = get_receipt(&original.trade).await;
