@@ -4,10 +4,15 @@ A tester (a model) found it. Both parties submitted the same 1,000,000 rows in o
 
 **Cause.** The refusal was reported although quota was released a few blocks later.
 
-**Fix.** Once all rows have an answer, `submit` sends those without quota again, after one final result per 16 of them or once half
-of its pending rows have one. Testers (models) showed that retrying after any result floods the chain, and that retrying only 16 rows per
-result misses the other party's pending rows.
+**Fix.** `submit` sends two refused rows again for each row that is resolved. From the first refusal it also reads the feed's
+`awaiting`, and sends again the rows that the other party has confirmed, which need no quota. A node can invent those, so each
+counts once. A file therefore costs at most four confirmations per row, in any order.
 
-**Cost.** Refused rows take block space in each round. The library still returns the refusal of a single trade to its caller.
+**What failed.** Testers (models) showed that retrying all rows after any result floods the chain, and that retrying 16 rows per
+result misses the other party's pending rows. Retrying all once half of the pending rows had a result still cost 79,994 confirmations
+for 15 trades when earlier files held most of the quota.
 
-**Test.** `files_in_opposite_order_settle_although_they_exceed_the_quota`.
+**Cost.** After a refusal the command reads its feed twice. If that node hides `awaiting`, rows can still end as `quota_exceeded`. The
+library still returns the refusal of a single trade to its caller.
+
+**Tests.** `files_in_opposite_order_settle_although_they_exceed_the_quota` and `rows_without_quota_are_sent_again_only_when_they_can_execute`.

@@ -2,8 +2,8 @@
 
 A tester (a model) found it in the `submit` command, with two parties that send one large file in opposite order. Python had the same logic.
 
-Once its batches have executed, a submission sends up to 20 refused trades again per final result, if that covers them all or most of its pending trades have become final. It waits up to 10 s for that, so such a refusal can take 10 s longer to be reported.
+A submission now retries [as the command does](bug-large-files-exceed-quota.md). It reports the refusal after 10 s of blocks without a retry.
 
-The first fix resent every refused trade after any final result. A tester (a model) whose counterparty confirmed one trade per second got 297,000 confirmations for 5,000 trades. The second retried only the first refused trades, which stopped if the parties' orders were opposite. Retries now come from both ends. Lists of over 20 times the quota in unrelated orders can still end in `quota_exceeded`.
+The first fix resent every refused trade after any final result. A tester (a model) whose counterparty confirmed one trade per second got 297,000 confirmations for 5,000 trades. The second retried only the first refused trades, which stopped if the parties' orders were opposite. The third retried from both ends, which failed for unrelated orders.
 
-Tests: `test_trades_over_the_quota_are_confirmed_again_while_the_others_settle` and `test_slow_releases_of_quota_do_not_resend_the_backlog`.
+Tests: `test_trades_over_the_quota_are_confirmed_again_while_the_others_settle`, `test_slow_releases_of_quota_do_not_resend_the_backlog` and `test_trade_over_the_quota_is_sent_once_more_when_the_other_party_confirms_it`.

@@ -13,7 +13,7 @@ def create_header(height):
     return HEADER | {"height": height, "slot": height}
 
 
-def apply_block(submission, reader, leaves=(), batch_ids=(), results=()):
+def apply_block(submission, reader, leaves=(), batch_ids=(), results=(), awaiting=()):
     """Lets `submission` send its batches and read its next block. Returns its outcomes."""
     parent = submission._header
     header = create_header(parent["height"] + 1) | {"parent_id": compute_block_id(parent)}
@@ -21,7 +21,7 @@ def apply_block(submission, reader, leaves=(), batch_ids=(), results=()):
     block = Mock(header=header, summary=summary, leaves=leaves, list_final_results=lambda: results)
     block.block.id = compute_block_id(header)
     reader.verified_height = header["height"]
-    reader.get_feed_page.side_effect = [[(block, [])], InterruptedError]
+    reader.get_feed_page.side_effect = [[(block, awaiting)], InterruptedError]
     with contextlib.suppress(InterruptedError):
         submission.wait_until_resolved()
     return [resolution.outcome for resolution in submission.get_resolutions()]

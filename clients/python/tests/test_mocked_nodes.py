@@ -131,16 +131,41 @@ def test_refusals_are_reported_although_the_open_items_are_too_long_to_read():
         assert apply_block(submission, reader, leaves, ["own"]) == ["suspended"] * len(trades)
 
 
-def test_slow_releases_of_quota_do_not_resend_the_backlog():
+def exceed_quota():
+    """Returns 1,000 trades, their submission, in which the first 100 are pending, and its reader."""
     trades = [dataclasses.replace(TRADE, trade_id=str(index)) for index in range(1000)]
     chain = Chain(GENESIS | {"parameters": GENESIS["parameters"] | {"block_interval_ms": 500}})
-    submission, reader, router = start_submission(trades, chain=chain)
-    leaves = [ResultLeaf(index, b"", TRADE.buyer, "quota_exceeded", trade) for index, trade in enumerate(trades[100:])]
-    apply_block(submission, reader, leaves, ["own"])
-    for trade in trades[:21]:
-        outcomes = apply_block(submission, reader, results=[Mock(trade=trade, outcome="settled")])
+    submission, reader, _ = start_submission(trades, chain=chain)
+    apply_block(submission, reader, create_quota_refusals(trades[100:]), ["own"])
+    submission._signer.sign_batch.reset_mock()
+    return trades, submission, reader
+
+
+def create_quota_refusals(trades):
+    return [ResultLeaf(index, b"", TRADE.buyer, "quota_exceeded", trade) for index, trade in enumerate(trades)]
+
+
+def list_signed_trades(submission):
+    return [trade for call in submission._signer.sign_batch.call_args_list for trade in call.args[1].trades]
+
+
+def test_slow_releases_of_quota_do_not_resend_the_backlog():
+    """Another process takes each unit that is released."""
+    trades, submission, reader = exceed_quota()
+    for results in [[Mock(trade=trade, outcome="settled")] for trade in trades[:21]] + [[]] * 21:
+        leaves = create_quota_refusals(trade for batch in submission._batches for trade in batch.packed.trades)
+        outcomes = apply_block(submission, reader, leaves, ["own"], results)
     assert outcomes == ["settled"] * 21 + ["pending"] * 79 + ["quota_exceeded"] * 900
-    assert router.send_batches.call_count == 1
+    assert len(list_signed_trades(submission)) <= 2 * 21
+
+
+def test_trade_over_the_quota_is_sent_once_more_when_the_other_party_confirms_it():
+    trades, submission, reader = exceed_quota()
+    awaiting = [Confirmation(TRADE.seller, trades[500])]
+    for _ in range(2):
+        apply_block(submission, reader, awaiting=awaiting)
+        apply_block(submission, reader, create_quota_refusals([trades[500]]), ["own"])
+    assert list_signed_trades(submission) == [trades[500]]
 
 
 def test_replacement_is_not_signed_during_a_stall():

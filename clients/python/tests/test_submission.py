@@ -129,14 +129,17 @@ def test_confirmation_is_not_pending_after_the_rotation_of_its_key(devnet, creat
     assert list_outcomes(submission) == ["unknown"]
 
 
-@pytest.mark.parametrize(("trade_count", "quota"), [(12, 3), (90, 1)])
-def test_trades_over_the_quota_are_confirmed_again_while_the_others_settle(devnet, create_client, trade_count, quota):
-    """The seller's first trades exceed its quota, and its last ones match the buyer's pending confirmations."""
+@pytest.mark.parametrize(("trade_count", "quota", "is_reversed"), [(12, 3, True), (90, 1, True), (48, 1, False)])
+def test_trades_over_the_quota_are_confirmed_again_while_the_others_settle(
+    devnet, create_client, trade_count, quota, is_reversed
+):
+    """The trades that match the other party's pending confirmations are at the end or in the middle of each list."""
     trades = [create_trade(buyer="utility-004", seller="utility-005") for _ in range(trade_count)]
+    seller_trades = trades[::-1] if is_reversed else trades[trade_count // 2 :] + trades[: trade_count // 2]
     devnet.apply_transaction("set-pending-quota", quota)
     try:
         buyer = submit_without_feed(create_client("utility-004"), trades)
-        seller = submit_without_feed(create_client("utility-005"), trades[::-1])
+        seller = submit_without_feed(create_client("utility-005"), seller_trades)
         with ThreadPoolExecutor() as executor:
             list(executor.map(lambda submission: submission.wait_until_resolved(300), [buyer, seller]))
     finally:

@@ -16,7 +16,7 @@ from hinterland.open_items import OpenItem
 from hinterland.read_queue import ReadQueue
 from hinterland.reader import Reader
 from hinterland.refusals import RefusalChecker
-from hinterland.results import FinalResult, ProvenResults, ResultLeaf
+from hinterland.results import Confirmation, FinalResult, ProvenResults, ResultLeaf
 from hinterland.router import Router
 from hinterland.signing import Intent, PackedTrades, SignedBatch, Signer, generate_nonces, pack_trades
 from hinterland.trade import Identity, Trade
@@ -33,8 +33,8 @@ _MAX_FEED_TIMEOUT_S = 60.0
 _RESTORE_CHECK_TIMEOUT_S = 0.5
 # How long trades that got `quota_exceeded` wait for the counterparties to release quota.
 _QUOTA_TIMEOUT_S = 10
-# This exceeds 1, because a trade that matches a counterparty's confirmation needs no quota.
-_RETRIES_PER_RELEASE = 20
+# This exceeds 1, so that the retries grow until they fill the quota.
+_RETRIES_PER_RELEASE = 2
 # The refusals that a pending or final trade can get too.
 _INCONCLUSIVE_REFUSALS = ("suspended", "outside_limits", "outside_window", "conflict")
 
@@ -117,11 +117,12 @@ class Submission:
         )
         # The trades that were confirmed again after a `mismatch` that may have been for another submission.
         self._repeated_mismatches: set[Identity] = set()
-        # The trades that got `quota_exceeded`, and how many others have become final since the last retry.
-        self._over_quota: list[Trade] = []
-        self._release_count = 0
-        # The Unix time until which they wait for further releases.
-        self._quota_deadline_s: float | None = None
+        # The trades that got `quota_exceeded`, and the height until which they wait for a release.
+        self._over_quota: dict[Identity, Trade] = {}
+        self._quota_end_height = 0
+        self._unresolved_count = len(self._unresolved)
+        # A node can invent the other party's confirmation, so that repeats a trade only once.
+        self._repeated_matches: set[Identity] = set()
         self._feed_timeout_s = _MIN_FEED_TIMEOUT_S
         self._queue_trades(list(self._unresolved.values()))
 
@@ -152,7 +153,7 @@ class Submission:
 
     def list_unexecuted_trades(self) -> list[Trade]:
         """Returns the trades that may still execute."""
-        return [trade for batch in self._batches for trade in batch.packed.trades] + self._over_quota
+        return [trade for batch in self._batches for trade in batch.packed.trades] + list(self._over_quota.values())
 
     def supersede_trades(self, identities: set[Identity]) -> None:
         """Never signs or sends these trades again. A batch that is already signed may execute until it expires."""
@@ -164,14 +165,14 @@ class Submission:
                 self._queue_trades(batch.packed.trades)
             else:
                 self._batches.append(batch)
-        self._over_quota = self._drop_superseded(self._over_quota)
+        self._drop_superseded([self._over_quota.pop(identity) for identity in identities & self._over_quota.keys()])
 
     def wait_for_batches(self, identities: set[Identity], slot: int, deadline: float) -> Trade | None:
         """Waits until no trade of `identities` can execute after `slot`. At `deadline`, returns one that can."""
 
         def find_trade() -> Trade | None:
             batches = (batch for batch in self._batches if batch.may_execute_after(slot))
-            trades = itertools.chain(*(batch.packed.trades for batch in batches), self._over_quota)
+            trades = itertools.chain(*(batch.packed.trades for batch in batches), self._over_quota.values())
             return next((trade for trade in trades if trade.identity in identities), None)
 
         self._run_until(lambda: not find_trade(), deadline, may_send=not identities <= self._superseded)
@@ -210,8 +211,9 @@ class Submission:
             self._reader.check_cursor_height(self._cursor, max(deadline, time.monotonic() + _RESTORE_CHECK_TIMEOUT_S))
             raise
         self._feed_timeout_s = _MIN_FEED_TIMEOUT_S
-        for block, _ in page:
+        for block, awaiting in page:
             self._apply_block(block)
+            self._retry_over_quota(awaiting)
 
     def _queue_trades(self, trades: list[Trade]) -> None:
         self._batches += map(_OutstandingBatch, pack_trades(self._drop_superseded(trades), self.intent))
@@ -281,7 +283,6 @@ class Submission:
             was_pending = identity in self._resolutions
             has_executed = identity in executed_trades and result.outcome != "expired"
             if was_pending or has_executed or self._unresolved.get(identity) == result.trade:
-                self._release_count += identity in self._unresolved
                 self._resolve_final(result)
         leaves = [leaf for leaf in block.leaves if not self._is_for_other_intent(leaf)]
         ambiguous = self._find_ambiguous(leaves, executed_trades, is_foreign != sorted(is_foreign))
@@ -309,7 +310,7 @@ class Submission:
             elif leaf.outcome in _INCONCLUSIVE_REFUSALS or (leaf.outcome == "mismatch" and has_foreign_batch):
                 inconclusive.append(leaf)
             elif leaf.outcome == "quota_exceeded":
-                self._over_quota.append(leaf.trade)
+                self._over_quota[leaf.trade.identity] = leaf.trade
             else:
                 self._resolve_outcome(leaf.trade, leaf.outcome)
         self._queue_duplicates(duplicates)
@@ -373,28 +374,24 @@ class Submission:
                 self._router.avoid_producer(batch.producer)
                 batch.refusing_producers.add(batch.producer)
                 batch.producer = None
-        if self._over_quota and not self._batches:
-            self._retry_over_quota()
 
-    def _retry_over_quota(self) -> None:
-        """Confirms trades that got `quota_exceeded` again, in proportion to the other trades that have become final."""
-        time_s = self._chain.get_slot_time_s(self._header["slot"])
-        self._quota_deadline_s = self._quota_deadline_s or time_s + _QUOTA_TIMEOUT_S
-        pending_count = len(self._unresolved) - len(self._over_quota)
-        retry_count = _RETRIES_PER_RELEASE * self._release_count
-        if retry_count >= len(self._over_quota) or self._release_count > pending_count:
-            identities = {trade.identity for trade in self._over_quota}
-            trades = [trade for identity, trade in self._unresolved.items() if identity in identities]
-            # The counterparty may confirm in the same or the opposite order.
-            start = retry_count // 2
-            end = max(len(trades) - start, start)
-            self._queue_trades(trades[:start] + trades[end:])
-            self._over_quota = trades[start:end]
-            self._release_count = 0
-            self._quota_deadline_s = None
-        elif not pending_count or time_s >= self._quota_deadline_s:
+    def _retry_over_quota(self, awaiting: list[Confirmation]) -> None:
+        """Confirms again the trades without quota that match `awaiting`, and a few per trade that has been resolved."""
+        matches = (item.trade.identity for item in awaiting if self._over_quota.get(item.trade.identity) == item.trade)
+        identities = dict.fromkeys(identity for identity in matches if identity not in self._repeated_matches)
+        self._repeated_matches.update(identities)
+        trades = [self._over_quota.pop(identity) for identity in identities]
+        retry_count = _RETRIES_PER_RELEASE * (self._unresolved_count - len(self._unresolved))
+        self._unresolved_count = len(self._unresolved)
+        trades += map(self._over_quota.pop, list(itertools.islice(self._over_quota, retry_count)))
+        self._queue_trades(trades)
+        if self._batches or not self._quota_end_height:
+            block_count = _QUOTA_TIMEOUT_S * 1000 // self._chain.parameters["block_interval_ms"]
+            self._quota_end_height = self._header["height"] + max(block_count, _RESEND_AFTER_BLOCKS)
+        has_timed_out = self._header["height"] >= self._quota_end_height
+        if not self._batches and (has_timed_out or len(self._unresolved) == len(self._over_quota)):
             while self._over_quota:
-                self._resolve_outcome(self._over_quota.pop(), "quota_exceeded")
+                self._resolve_outcome(self._over_quota.popitem()[1], "quota_exceeded")
 
     def _resolve_duplicates(self, height: int, trades: dict[int, Trade], deadline: float) -> None:
         """`trades` maps the `leaf_index` of each original result to its trade."""
@@ -417,6 +414,7 @@ class Submission:
 
     def _resolve_final(self, result: FinalResult) -> None:
         identity = result.trade.identity
+        self._over_quota.pop(identity, None)
         if trade := self._unresolved.pop(identity, None):
             is_same = trade == result.trade
             self._resolutions[identity] = (

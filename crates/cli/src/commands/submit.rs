@@ -19,6 +19,7 @@ use super::UsageError;
 use crate::diagnosis::report_stalls;
 use crate::identity::{ConnectionArgs, DIRECTORY_TIMEOUT, Identity, IdentityArgs};
 use crate::mismatch_report::MismatchReporter;
+use crate::quota_retries::QuotaRetries;
 use crate::receipt_bundle::BundleWriter;
 use crate::receipt_files::ReceiptVerifier;
 use crate::terminal::{
@@ -30,9 +31,6 @@ use crate::trade_file::{ReadOptions, TradeFile, parse_trades, read_trade_bytes};
 /// The file system creates one file at a time in a directory, and further threads only spin on
 /// its lock (`journal/read-paths.md`).
 const WRITER_THREAD_COUNT: usize = 4;
-/// A trade that matches the other party's needs no quota, so all are retried. That waits for
-/// one final result per this many of them, or for as many results as trades remain pending.
-const MAX_RETRIES_PER_RELEASE: usize = 16;
 
 /// Confirms the trades in a CSV file, waits for their results and saves the receipts.
 ///
@@ -195,13 +193,22 @@ async fn submit_trades(
     let mut write_error = None;
     let mut reporter = MismatchReporter::new(client.reader(), name);
     let mut watch = Box::pin(reporter.watch_pending(trades));
-    // The final results since trades without quota were last sent.
-    let mut release_count = 0;
-    let mut unanswered_count = trades.len();
-    let mut tags_without_quota = Vec::new();
+    let mut quota_retries = QuotaRetries::new(client.reader(), name, trades);
+    let resend_rows = |tags: Vec<u64>, statuses: &mut [TradeStatus]| {
+        progress_bar.dec(tags.len() as u64);
+        for tag in tags {
+            // A stopped client fails here, and the next iteration reports the cause.
+            let _ = submitter.submit(trades[tag as usize].clone(), tag);
+            statuses[tag as usize].outcome = None;
+        }
+    };
     while progress_bar.position() < trades.len() as u64 {
         let Updates { resolutions, pending_tags, .. } = tokio::select! {
             Some(updates) = receiver.recv() => updates,
+            Some(tags) = quota_retries.wait_for_matches() => {
+                resend_rows(tags, &mut statuses);
+                continue;
+            }
             cause = client.wait_until_stopped() => match receiver.try_recv() {
                 Ok(updates) => updates,
                 Err(_) => {
@@ -221,16 +228,11 @@ async fn submit_trades(
         for tag in pending_tags {
             let outcome = &mut statuses[tag as usize].outcome;
             has_progress |= outcome.is_none();
-            unanswered_count -= usize::from(outcome.is_none());
             outcome.get_or_insert(Outcome::Pending);
         }
         let mut final_results = Vec::new();
         for (tag, resolution) in &resolutions {
-            let outcome = resolution.outcome();
-            let previous = statuses[*tag as usize].outcome.replace(outcome);
-            unanswered_count -= usize::from(previous.is_none());
-            release_count += usize::from(outcome.is_final());
-            tags_without_quota.extend((outcome == Outcome::QuotaExceeded).then_some(*tag));
+            statuses[*tag as usize].outcome = Some(resolution.outcome());
             // A refusal or a conflict gets no receipt.
             if let Resolution::Final(result) = resolution {
                 final_results.push((*tag as usize, result));
@@ -245,18 +247,7 @@ async fn submit_trades(
                 (Some(result.height()), Some(path));
         }
         progress_bar.inc(resolutions.len() as u64);
-        let pending_count = trades.len() - progress_bar.position() as usize;
-        let min_release_count =
-            pending_count.min(tags_without_quota.len() / MAX_RETRIES_PER_RELEASE);
-        if unanswered_count == 0 && release_count >= min_release_count.max(1) {
-            (release_count, unanswered_count) = (0, tags_without_quota.len());
-            progress_bar.dec(unanswered_count as u64);
-            for tag in tags_without_quota.drain(..) {
-                // A stopped client fails here, and the next iteration reports the cause.
-                let _ = submitter.submit(trades[tag as usize].clone(), tag);
-                statuses[tag as usize].outcome = None;
-            }
-        }
+        resend_rows(quota_retries.select_retries(&resolutions), &mut statuses);
         if has_progress {
             deadline = tokio::time::Instant::now() + timeout;
         }

@@ -101,6 +101,38 @@ fn files_in_opposite_order_settle_although_they_exceed_the_quota() {
 }
 
 #[test]
+fn rows_without_quota_are_sent_again_only_when_they_can_execute() {
+    let workspace = Workspace::with_devnet("--block-interval-ms 100");
+    workspace.apply_action("set-pending-quota 1");
+    let trade_ids = Vec::from_iter((0..200).map(|index| format!("T-{index}")));
+    let trades = Vec::from_iter(trade_ids.iter().map(|trade_id| (trade_id.as_str(), "50")));
+    workspace.write_trades("buyer.csv", &trades);
+    let mut command = workspace.create_command(&format!("{SUBMIT} utility-000 buyer.csv"));
+    let mut buyer = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let wait_for_pending = || {
+        let items = wait_for_value("a pending row", || {
+            let output = workspace.run_command("open-items --dir net --as utility-001", 0);
+            serde_json::from_str::<Value>(&output.stdout).ok()
+        });
+        items["trade"]["trade_id"].as_str().unwrap().to_owned()
+    };
+    let settle_trade = |trade_id: &str| {
+        workspace.write_trades("seller.csv", &[(trade_id, "50")]);
+        workspace.run_command(&format!("{SUBMIT} utility-001 seller.csv"), 0);
+    };
+    (0..4).for_each(|_| settle_trade(&wait_for_pending()));
+    wait_for_pending();
+    workspace.run_command("audit export --dir net --as auditor --output chain.bin", 0);
+    let summary = workspace.run_command("audit replay --genesis net/genesis.json chain.bin", 0);
+    let confirmation_count: usize = summary.stdout.split(' ').nth(1).unwrap().parse().unwrap();
+    assert!(confirmation_count < 2 * trades.len(), "{summary:?}");
+    // The buyer's quota is full, and this row needs none.
+    settle_trade("T-100");
+    buyer.kill().unwrap();
+    buyer.wait().unwrap();
+}
+
+#[test]
 fn in_a_stall_reads_need_a_height_and_withdraw_has_one_timeout() {
     let workspace = Workspace::with_devnet("");
     workspace.submit_as_agent("out", &[("a", "50")], 0);
