@@ -57,7 +57,14 @@ impl EpochFloor {
         }
         let is_missing =
             config.node.role == Role::Validator && !is_declared && !has_epoch_file(&path)?;
-        let is_lost = is_missing && stored.as_ref() == Some(&marker);
+        let is_lost = match stored.filter(|_| is_missing) {
+            Some(FloorMarker { configured_path, .. }) => {
+                let epoch_floor_file = configured_path.map(PathBuf::from);
+                let previous_config = NodeConfig { epoch_floor_file, ..config.clone() };
+                !has_epoch_file(&previous_config.get_epoch_floor_path())?
+            }
+            None => false,
+        };
         if is_lost {
             inbox.push_event(Event::KeysWithheld(true));
             tracing::error!(

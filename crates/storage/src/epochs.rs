@@ -35,7 +35,7 @@ pub fn has_epoch_file(path: &Path) -> Result<bool> {
 /// Records in the data directory that the node has an epoch floor, so that its loss shows.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FloorMarker {
-    /// The value of `epoch_floor_file`. Another value names a new floor, not a lost one.
+    /// The value of `epoch_floor_file`. After a change of that setting, the floor there is not lost.
     pub configured_path: Option<String>,
     /// When the node last found the declaration that the later epochs are abandoned.
     pub restored_at: Option<Timestamp>,

@@ -232,3 +232,16 @@ fn only_an_explicit_declaration_abandons_epochs() {
         node.running.stop_node();
     }
 }
+
+#[test]
+fn floor_is_lost_if_neither_its_new_nor_its_previous_path_has_it() {
+    let network = TestNetwork::new();
+    let mut config = network.create_config(VALIDATOR);
+    hinterland_node::init_node(&config).unwrap();
+    ScriptedNode::start(&network, config.clone()).running.stop_node();
+    fs::remove_file(config.get_epoch_floor_path()).unwrap();
+    config.epoch_floor_file = Some(network.get_path("floor"));
+    let node = ScriptedNode::start(&network, config);
+    assert!(expect_event!(node, Event::KeysWithheld(are_withheld) => are_withheld));
+    node.running.stop_node();
+}
