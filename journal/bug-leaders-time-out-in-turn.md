@@ -29,7 +29,8 @@ At a delay of 50 ms, nine paused leaders still cost a slot. The slow standby los
 
 **Fix.** A validator whose next leader is unresponsive also times out for the first responsive one, so one certificate skips them all. It does not replace a leader for late
 certificates while no other is responsive. At 50 ms, nine paused leaders then cost no slot at ten offsets, and trades under the slow standby waited 10.0 s instead of 25 s. They wait 9.1 s at 2 ms too,
-where no slot is missed, because a client may try each mute producer first. That standby [still misses slots](bug-remaining-time-bounds.md).
+where no slot is missed, because a client may try each mute producer first. At long delays that standby [still misses slots](bug-remaining-time-bounds.md).
+On real processes on loopback, with 4 validators at 300 trades/s for 45 s, it missed no slot instead of three, and the longest latency stayed at 15 s. Each was one run.
 
 **Cost.** Faulty nodes can keep a certificate that skips the honest standby from a time when that was down or cut off, and reveal it later. By reasoning, that gives them one more rotation
 in which to omit its trades. Blocks stay final. Repeating such timeouts until they take effect would not prevent it, because one honest signature lets f faulty validators make the others join.

@@ -13,6 +13,7 @@ None of these cases affects safety. Unless an attempt is named, the entry is an 
 - **A large `network_delay_ms`.** It declares that an honest leader may be silent for that long. Shorter timeouts would replace every leader on the network for which the value is meant.
 - **Clocks that are set back.** Timestamps decide gate closures, so they must rise and must not be in the future. Empty blocks ahead of the clocks would meet the 5 s, and make trades wait even longer.
 - **Seven producers of 450 ms.** Each block needs its parent, so a block takes 450 ms, one delay, a build and a replay. Beyond 500 ms the chain must skip slots or fall ever further behind.
+  At 3,000 trades/s it skipped none of 240 at a delay of 30 or 40 ms, three at 45 ms and six at 48 ms.
 - **One slow standby at long delays.** Each block needs its parent's certificate, which takes that standby 450 ms and a round trip. Beyond 500 ms it must skip slots too. Its first block takes 450 ms and two such
   certificates, which exceeds the stall timeout. [It now keeps its term](bug-leaders-time-out-in-turn.md#each-of-their-terms-still-took-a-round-trip) afterwards, and at 50 ms skips 3 of every 29 slots.
 
@@ -27,4 +28,5 @@ None of these cases affects safety. Unless an attempt is named, the entry is an 
 ## Could be improved
 
 - **A backlog with six Byzantine producers.** The random seed that showed it belongs to an old commit. In a scripted version, 47 of 48 seeds settled 16,000 trades within 30 s, and the other had 900 left.
-  The printed runs had no stall, and ended with one batch per block. The probable cause is that a client tries the faulty producers one after another.
+  We suspected that clients try the faulty producers in turn. Sending only to the honest one refuted that: four seeds took 28 to 32 s, against 22 to 39 s. In both, about a third of the blocks are empty, several slots
+  are skipped after each pair of those, and the others shrink to one batch. The probable cause, which was not traced, is that the Byzantine standbys lead in turn and producers take each stall for too large a block.

@@ -27,3 +27,5 @@ By computation, each of seven producers then receives 7% of the chunks twice.
 With the unnumbered batches of release 0.1.0, halved links missed the limit on shares or steady goodput on 4 of 12 seeds before these changes and on 3 after. The Zipf overload missed its p99 of 1.5 s
 by up to 7 ms on 1 and 2 seeds. Producers cannot order such batches within a slot, so their trades settle in bursts. [Five orders have been tried](saturation.md#order-across-producers).
 `overloads_of_unnumbered_batches_have_the_same_limits_on_12_seeds` is expected to fail, and stops at the first of these misses.
+Admitting every unnumbered batch of the same slot as an overtaken one was also tried: 8 of 12 seeds then missed. The misses are bursts and no loss. On four seeds without that change,
+halved links settled 48 to 51% of the earlier rate, and the seed that failed had a best 4 s of 60%.
