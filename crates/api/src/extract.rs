@@ -198,9 +198,14 @@ impl Caller {
         }
     }
 
-    pub fn authorise_parties(&self, buyer: Name, seller: Name) -> ApiResult<()> {
+    pub fn authorise_parties(
+        &self,
+        directory: &Directory,
+        buyer: Name,
+        seller: Name,
+    ) -> ApiResult<()> {
         let resource = format_args!("the trades of buyer {buyer} and seller {seller}");
-        self.authorise(resource, |subject| self.directory.may_confirm(subject, buyer, seller))
+        self.authorise(resource, |subject| directory.may_confirm(subject, buyer, seller))
     }
 }
 

@@ -207,6 +207,8 @@ impl ServerState {
         // One block wakes all waiting requests, which were admitted before they had cost anything.
         if has_to_wait {
             Connection::get_current().check_cpu_time().await?;
+            // A token is verified against the view, so it must be the latest one.
+            return Ok(self.wait_for_height(min_height).await);
         }
         Ok(view)
     }

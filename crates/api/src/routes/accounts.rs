@@ -58,7 +58,7 @@ async fn prove_account(
 ) -> ApiResult<(AccountResponse, LedgerView)> {
     caller.authorise(format!("the account of {participant}"), |subject| subject == participant)?;
     // Genesis has no header that a proof could lead to.
-    let view = state.get_readable_view(min_height.max(Height(1))).await?;
+    let view = caller.get_readable_view(state, min_height.max(Height(1))).await?;
     let (account, proof) = view.prove_account(participant).ok_or_else(|| {
         ApiError::new(
             ErrorCode::UnknownParticipant,

@@ -9,7 +9,9 @@ use axum::response::{IntoResponse, Response};
 use hinterland_api_types::{
     BatchAcknowledgement, BatchRequest, BatchResponse, ErrorCode, TradeOutcome,
 };
-use hinterland_types::{Batch, BatchError, Height, Name, Outcome, ResultLocation, SubmissionError};
+use hinterland_types::{
+    Batch, BatchError, BatchId, Height, Name, Outcome, ResultLocation, SubmissionError,
+};
 
 use super::SharedState;
 use crate::blocks::ProvableBlock;
@@ -21,6 +23,8 @@ use crate::state::ServerState;
 /// A new batch is almost always in one of this many next blocks. Only if it is not are the earlier
 /// blocks searched, which may have executed it before this request.
 const EXPECTED_BLOCK_COUNT: u64 = 3;
+/// An estimate of what a decoded batch holds per trade beside its encoding: a record and two digests.
+const DECODED_TRADE_BYTES: usize = 128;
 
 /// Submits a signed batch. With `wait=true` it returns the results.
 #[utoipa::path(
@@ -83,14 +87,21 @@ pub async fn submit_batch(
     let caller = Caller::authenticate(&state, &headers, query.min_height).await?;
     caller.authorise(format!("the results of signer {signer}"), |subject| subject == signer)?;
     let start_height = state.get_readable_view(query.min_height).await?.block().height;
+    drop(body);
+    let connection = Connection::get_current();
+    connection.check_memory()?;
+    let reservation = connection
+        .reserve_memory(batch.encoded_length() + batch.trade_count() * DECODED_TRADE_BYTES);
     state.submit_batch(batch.clone()).await.inspect_err(record_refusal)?;
     let timeout = state.limits.batch_timeout;
     let block = tokio::time::timeout(timeout, find_block(&state, &batch, start_height)).await.map_err(|_| {
         let message = format_args!("batch {batch_id} was not final within {timeout:?}; it may execute until its expiry_slot");
         ApiError::new(ErrorCode::WaitTimeout, message)
     })??;
-    let _permit = Connection::get_current().acquire_response_permit().await?;
-    let results = collect_results(&state, &block, &batch).await?;
+    // The response needs free memory, so requests that held theirs would block each other.
+    drop((batch, reservation));
+    let _permit = connection.acquire_response_permit().await?;
+    let results = collect_results(&state, &block, batch_id).await?;
     Ok(Json(BatchResponse { batch_id, height: block.height(), results }).into_response())
 }
 
@@ -163,11 +174,11 @@ fn contains_batch(block: &ProvableBlock, batch: &Batch) -> bool {
 async fn collect_results(
     state: &ServerState,
     block: &ProvableBlock,
-    batch: &Batch,
+    batch_id: BatchId,
 ) -> ApiResult<Vec<TradeOutcome>> {
     let mut batches = block.tree.results().iter_batch_leaves(block.block.batches());
-    let (_, outcomes, leaves) =
-        batches.find(|(other, ..)| other.id() == batch.id()).expect("block contains batch");
+    let (batch, outcomes, leaves) =
+        batches.find(|(other, ..)| other.id() == batch_id).expect("block contains batch");
     let mut leaf_index = leaves.start;
 
     let mut results = Vec::new();

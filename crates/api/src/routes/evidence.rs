@@ -32,7 +32,11 @@ pub async fn list_evidence(
         true => Some(Caller::authenticate(&state, &headers, query.min_height).await?),
         false => None,
     };
-    let height = state.get_readable_view(query.min_height).await?.block().height;
+    let view = match &caller {
+        Some(caller) => caller.get_readable_view(&state, query.min_height).await?,
+        None => state.get_readable_view(query.min_height).await?,
+    };
+    let height = view.block().height;
     if let Some(auditor @ Caller { reader: Reader::Auditor(_), .. }) = &caller {
         let write_output = move |state: &ServerState, output: &mut ScanOutput| {
             write_private_response(state, height, output)

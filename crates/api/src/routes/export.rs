@@ -24,7 +24,7 @@ pub async fn export_chain(
     query: QueryParameters,
 ) -> ApiResult<Response> {
     caller.authorise("the chain", |_| false)?;
-    let last_height = state.get_readable_view(query.min_height).await?.block().height;
+    let last_height = caller.get_readable_view(&state, query.min_height).await?.block().height;
     let first_height = query.from_height.unwrap_or_default().max(Height(1));
     let response = stream_scan(state, &caller, BINARY_MEDIA_TYPE, move |state, output| {
         write_export_header(output, &state.chain)?;

@@ -25,7 +25,7 @@ pub async fn list_open_items(
     let participant: Name = path.parse("participant")?;
     let resource = format!("the open items of {participant}");
     caller.authorise(resource, |subject| subject == participant)?;
-    let view = state.get_readable_view(query.min_height).await?;
+    let view = caller.get_readable_view(&state, query.min_height).await?;
     if view.directory().find_participant(participant).is_none() {
         let message = format_args!("participant {participant} does not exist");
         return Err(ApiError::new(ErrorCode::UnknownParticipant, message));

@@ -37,8 +37,7 @@ pub async fn get_trade(
     let seller = path.parse("seller")?;
     let trade_id = query.trade_id.map_or_else(|| path.parse("trade_id"), Ok)?;
     let identity = TradeIdentity { buyer, seller, trade_id };
-    caller.authorise_parties(buyer, seller)?;
-    let (view, status) = find_trade_status(&state, &identity, query.min_height).await?;
+    let (view, status) = find_trade_status(&state, &caller, &identity, query.min_height).await?;
     let height = view.block().height;
     let response = match status {
         TradeStatus::Unknown => {
@@ -79,11 +78,13 @@ pub async fn get_trade_by_query(
 /// published view and has only an identity's latest result, so this may wait for that result's block.
 async fn find_trade_status(
     state: &ServerState,
+    caller: &Caller,
     identity: &TradeIdentity,
     mut min_height: Height,
 ) -> ApiResult<(LedgerView, TradeStatus)> {
     loop {
-        let view = state.get_readable_view(min_height).await?;
+        let view = caller.get_readable_view(state, min_height).await?;
+        caller.authorise_parties(view.directory(), identity.buyer, identity.seller)?;
         let identity = identity.clone();
         let find_trade = move || {
             let status = view.find_trade(&identity);

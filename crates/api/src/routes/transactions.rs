@@ -183,11 +183,11 @@ async fn prove_result(
 )]
 pub async fn get_directory(
     State(state): SharedState,
-    _caller: Caller,
+    caller: Caller,
     query: QueryParameters,
 ) -> ApiResult<Json<DirectoryResponse>> {
     // Genesis has no header that a proof could lead to.
-    let view = state.get_readable_view(query.min_height.max(Height(1))).await?;
+    let view = caller.get_readable_view(&state, query.min_height.max(Height(1))).await?;
     let height = view.block().height;
     let (proof, settings) = view.prove_directory();
     Ok(Json(DirectoryResponse {
@@ -211,7 +211,7 @@ pub async fn get_clearing_account(
     query: QueryParameters,
 ) -> ApiResult<Json<ClearingResponse>> {
     caller.authorise("the clearing account", |_| false)?;
-    let view = state.get_readable_view(query.min_height).await?;
+    let view = caller.get_readable_view(&state, query.min_height).await?;
     Ok(Json(ClearingResponse {
         height: view.block().height,
         cash_balance: view.clearing_balance(),

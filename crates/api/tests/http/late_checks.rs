@@ -139,3 +139,38 @@ async fn only_an_auditor_reads_the_feed_page_of_another_member() {
     assert_eq!(server.get(path, "auditor").await.status, 200);
     server.get(path, "exchange").await.assert_error(403, "forbidden", "the feed of utility-000");
 }
+
+/// The token is verified at genesis, where these routes wait for the first block.
+#[tokio::test]
+async fn a_key_is_rotated_between_authentication_and_the_answer() {
+    let mut server = TestServer::start().await;
+    let answers =
+        ["/v1/accounts/utility-000", "/v1/directory"].map(|path| server.get(path, "utility-000"));
+    tokio::time::sleep(SHORT_TIMEOUT).await;
+    let (participant, public_key) =
+        (parse_name("utility-000"), SigningKey::generate().public_key());
+    server.apply_action(AdminAction::RotateKey { participant, public_key });
+    for answer in answers {
+        assert_eq!(answer.await.status, 401);
+    }
+}
+
+#[tokio::test]
+async fn a_waiting_submission_is_charged_for_its_decoded_batch() {
+    let config = create_config(|limits| {
+        limits.max_memory_bytes_per_client = 100_000;
+        limits.read_timeout = SHORT_TIMEOUT;
+    });
+    let mut server = TestServer::start_with(config).await;
+    let create_trade = |index: u32| server.fixture.create_trade(&index.to_string(), 0, 1);
+    let batch = server.sign_batch("exchange", (0..1_000).map(create_trade).collect());
+    let token = server.sign_token("exchange", server.get_token_expiry());
+    let request = Request::post("/v1/batches?wait=true")
+        .header(header::AUTHORIZATION, format!("Bearer {token}"))
+        .header(header::CONTENT_TYPE, hinterland_api_types::BINARY_MEDIA_TYPE);
+    let submission = server.send(request, Body::from(encode(&batch)));
+    server.accepted_batches.recv().await.unwrap();
+    server.get("/v1/status", "exchange").await.assert_error(429, "overloaded", "unfinished");
+    server.finalize_block(&[batch]);
+    assert_eq!(submission.await.status, 200);
+}

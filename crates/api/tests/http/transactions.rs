@@ -17,7 +17,7 @@ impl TestServer {
         Arc::new(Batch::from_transaction(signed, EXPIRY_SLOT).unwrap())
     }
 
-    fn apply_action(&mut self, action: AdminAction) {
+    pub fn apply_action(&mut self, action: AdminAction) {
         self.finalize_block(&[self.wrap_action(action)]);
     }
 }
