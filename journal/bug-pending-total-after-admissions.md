@@ -12,7 +12,7 @@ bound holds while the participants grow up to 2.7-fold within the life of a conf
 
 **What stays open.** The k-th participant is promised 250,000 / k units whatever the others hold. From 3 to 10,000 participants these shares
 sum to 2.2 million, so no pool keeps both promises without cancelling confirmations. A limit on the sum would refuse members within their
-shares. We kept the shares, because only the operators admit members.
+shares. Refusing the admission would let two members block it for as long as they keep confirmations pending. We kept the shares, because only the operators admit members.
 
 **Tests.** `admitted_participants_get_their_fair_shares_within_the_bound_on_the_sum` failed before the fix.
 `the_bound_on_the_sum_holds_while_the_participants_quadruple` is an expected failure.

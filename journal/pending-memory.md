@@ -110,3 +110,7 @@ These builds had no link-time optimization, so their counts are not comparable w
 
 [A shared pool](pending-pool.md) limits the sum over participants. The index keeps up to three removed records per live one, of about 90 bytes each,
 whatever the ids. The measurements above remove none.
+
+One member can still hold about 570 MB. The default quota promises it 500,000 confirmations, and the rules keep up to 256 bytes of batch for each, or
+128 MB, beside an index of 45 to 180 MB. A lower default would refuse large files, and changes no existing chain; the operators can lower the quota.
+`the_default_quota_of_one_member_fits_in_256_mib` is an expected failure.

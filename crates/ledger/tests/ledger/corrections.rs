@@ -425,3 +425,13 @@ fn terms_that_get_conflict_beyond_the_share_of_tombstones_never_settle_as_a_new_
     let outcome = submit_after_retention(&mut harness, old);
     assert_eq!(outcome, Conflict, "the refused terms have settled as a new trade");
 }
+
+#[test]
+fn a_stored_mismatch_does_not_extend_the_retention_of_a_withdrawal() {
+    let mut harness = Harness::default();
+    let (late, own) = &create_late_and_corrected(&harness);
+    let entries = [(0, Confirm, own), (1, Confirm, late), (0, Withdraw, own)];
+    assert_eq!(harness.submit_intents(1, &entries), [Pending, Mismatch, Withdrawn]);
+    let next = Trade { price_per_mwh: Price(1), ..late.clone() };
+    assert_eq!(submit_after_retention(&mut harness, &next), Settled);
+}

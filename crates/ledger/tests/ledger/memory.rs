@@ -113,3 +113,11 @@ fn last_pending_trades_of_a_full_batch_can_each_be_read_and_matched() {
         assert_eq!(outcomes, [Outcome::Settled]);
     }
 }
+
+/// A known defect: the default quota lets one member hold more than the API's budget for all clients.
+#[test]
+#[should_panic(expected = "one member holds")]
+fn the_default_quota_of_one_member_fits_in_256_mib() {
+    let bytes = measure_confirmation_bytes(5, 4) * i64::from(Parameters::default().pending_quota);
+    assert!(bytes <= 256 << 20, "one member holds {bytes} bytes");
+}
