@@ -12,17 +12,31 @@ use hinterland_scenarios::run::{Options, run_scenario};
 use hinterland_scenarios::scenario::Topology;
 use hinterland_scenarios::soak::{SoakOptions, run_soak};
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(20);
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// The scheduler prefers a thread that only sleeps, so such a probe would miss a saturated processor.
+const PROBE_PROCESSOR_TIME: Duration = Duration::from_millis(10);
 
-/// Returns the result of `run_task`, and the longest time that a wake-up and a synced write took meanwhile.
+/// Spins until this thread has run for `PROBE_PROCESSOR_TIME`. A preemption counts as 10 µs.
+fn consume_processor_time() {
+    let mut previous_at = Instant::now();
+    let mut processor_time = Duration::ZERO;
+    while processor_time < PROBE_PROCESSOR_TIME {
+        let now = Instant::now();
+        processor_time += (now - previous_at).min(Duration::from_micros(10));
+        previous_at = now;
+    }
+}
+
+/// Returns the result of `run_task`, and the longest delay of a wake-up, a computation and a synced write meanwhile.
 fn measure_host_delay<T: Send>(run_task: impl FnOnce() -> T + Send) -> (T, Duration) {
     let file = tempfile::tempfile().unwrap();
     thread::scope(|scope| {
         let task = scope.spawn(run_task);
         let mut host_delay = Duration::ZERO;
         while !task.is_finished() {
-            let due_at = Instant::now() + PROBE_INTERVAL;
+            let due_at = Instant::now() + PROBE_INTERVAL + PROBE_PROCESSOR_TIME;
             thread::sleep(PROBE_INTERVAL);
+            consume_processor_time();
             file.write_all_at(&[0], 0).and_then(|()| file.sync_all()).unwrap();
             host_delay = host_delay.max(due_at.elapsed());
         }
