@@ -113,6 +113,11 @@ impl Session {
         Ok(BufReader::new(BodyReader { session: self, download, chunk: Cursor::default() }))
     }
 
+    /// Lets [`Session::try_nodes`] return to the current node although its attempt fails.
+    pub fn record_interruption(&self) {
+        self.was_interrupted.store(true, Ordering::Relaxed);
+    }
+
     /// Calls `attempt` with one responsive node after another until it succeeds. A local I/O error ends the
     /// search, because another node would not cure it. Unavailable nodes are tried again until the timeout passes without progress.
     pub fn try_nodes<T>(&self, mut attempt: impl FnMut(NodeId) -> Result<T>) -> Result<T> {
@@ -176,7 +181,7 @@ impl Read for BodyReader<'_> {
         while self.chunk.fill_buf()?.is_empty() {
             let chunk = self.session.runtime.block_on(self.download.read_chunk());
             if chunk.as_ref().is_err_and(is_unavailable) {
-                self.session.was_interrupted.store(true, Ordering::Relaxed);
+                self.session.record_interruption();
             }
             let Some(chunk) = chunk.map_err(io::Error::other)? else { return Ok(0) };
             self.chunk = Cursor::new(chunk.into());

@@ -3,6 +3,7 @@
 mod tally;
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -169,14 +170,20 @@ impl OpenItemRead<'_> {
         let mut failure = (NodeId::new(Role::Validator, 0), NodeError::Timeout);
         let mut missing_count = required_count;
         let mut spare_count = 0;
+        let mut byte_counts = Vec::<Arc<AtomicUsize>>::new();
         loop {
             while requests.len() < missing_count + spare_count
                 && let Some(node) = unasked.pop_front()
             {
-                requests.push(async move { (node, self.fetch_list(node).await) });
+                let byte_count = Arc::<AtomicUsize>::default();
+                byte_counts.push(byte_count.clone());
+                requests.push(async move { (node, self.fetch_list(node, byte_count).await) });
             }
             // The delay grows, so that few spare lists compete with long ones.
             let delay = HEDGE_DELAY.max(started_at.elapsed());
+            let count_bytes =
+                || -> usize { byte_counts.iter().map(|count| count.load(Ordering::Relaxed)).sum() };
+            let earlier_byte_count = count_bytes();
             match timeout(delay, requests.next()).await {
                 Ok(Some((node, Ok(list)))) => {
                     let mut tally = self.lock_tally();
@@ -191,8 +198,9 @@ impl OpenItemRead<'_> {
                 }
                 Ok(Some((node, Err(error)))) => failure = (node, error),
                 Ok(None) => break,
-                // One of these validators is honest, so the link is the limit.
-                Err(_) if requests.len() >= required_count => {}
+                // One of these validators is honest, so the link is the limit unless all are silent.
+                Err(_)
+                    if requests.len() >= required_count && count_bytes() > earlier_byte_count => {}
                 // Only faulty validators may remain, so the next round asks the others again.
                 Err(_) if unasked.is_empty() && delay >= self.reader.get_status_timeout() => {
                     break;
@@ -208,14 +216,18 @@ impl OpenItemRead<'_> {
 
     /// Returns all pages of `node`. A replaced confirmation moves to the end, so only the last page
     /// shows that an item is absent.
-    async fn fetch_list(&self, node: NodeId) -> Result<ItemList, NodeError> {
+    async fn fetch_list(
+        &self,
+        node: NodeId,
+        byte_count: Arc<AtomicUsize>,
+    ) -> Result<ItemList, NodeError> {
         let pending_quota = self.reader.get_directory().settings().pending_quota;
         let max_item_count = MAX_SHARED_ITEM_COUNT.saturating_add(pending_quota as usize);
         let max_page_count = max_item_count / MIN_ITEMS_PER_PAGE;
         let mut list = ItemList::default();
         let mut cursor = OpenItemCursor::default();
         for _ in 0..max_page_count {
-            let page = run_until_silent(Arc::default(), self.fetch_page(node, cursor)).await?;
+            let page = run_until_silent(byte_count.clone(), self.fetch_page(node, cursor)).await?;
             self.lock_tally().extend_list(&mut list, page.open_items);
             match page.next_cursor {
                 None => return Ok(list),

@@ -6,7 +6,7 @@ mod history;
 mod monitoring;
 mod trades;
 
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -60,6 +60,10 @@ struct ReaderState {
     verified_height: AtomicU64,
     /// The timestamp of the highest verified header.
     latest_block_time_ms: AtomicU64,
+    /// By how much the system clock was ahead of the validators' median at the latest synchronization.
+    clock_lead_ms: AtomicU64,
+    /// The number of downloads that a status request's timeout has ended.
+    probe_failure_count: AtomicU32,
     has_min_height: AtomicBool,
     /// Whether an answer without a proof may have been above `verified_height`.
     has_unproven_height: AtomicBool,
@@ -99,6 +103,8 @@ impl ChainReader {
             read_timeout: options.read_timeout,
             verified_height: AtomicU64::new(0),
             latest_block_time_ms: AtomicU64::new(0),
+            clock_lead_ms: AtomicU64::new(0),
+            probe_failure_count: AtomicU32::new(0),
             has_min_height: AtomicBool::new(false),
             has_unproven_height: AtomicBool::new(false),
             is_synchronized: OnceCell::new(),
@@ -235,8 +241,10 @@ impl ChainReader {
     }
 
     fn get_token_expiry(&self) -> Timestamp {
+        let clock_lead_ms = self.0.clock_lead_ms.load(Ordering::Relaxed);
+        let system_time = Timestamp(Timestamp::now().0.saturating_sub(clock_lead_ms));
         // After an old block the estimate is behind, and so may the system clock be.
-        Timestamp::now().max(Timestamp(0) + self.read_clock().estimate) + TOKEN_LIFETIME
+        system_time.max(Timestamp(0) + self.read_clock().estimate) + TOKEN_LIFETIME
     }
 
     /// Returns the verified header of the block that `node` claims to be its latest.

@@ -3,8 +3,9 @@ use std::io::{BufReader, BufWriter, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use hinterland_api_types::FeedCursor;
 use hinterland_reports::{
     AuditSummary, ExportError, ExportRecord, read_export_header, write_export_header,
@@ -15,6 +16,10 @@ use super::replay::{replay_file, replay_from_checkpoint};
 use crate::identity::load_chain;
 use crate::session::SessionArgs;
 use crate::terminal::{create_progress_bar, print_line};
+
+/// An export leaves a slower node. A slow link looks the same, so this halves each time.
+const INITIAL_MIN_BYTES_PER_S: f64 = 100_000.0;
+const RATE_SAMPLES_PER_TIMEOUT: u32 = 6;
 
 /// Exports the chain, and replays an export offline.
 #[derive(clap::Args)]
@@ -88,7 +93,9 @@ fn export_chain(session: &SessionArgs, path: &Path) -> Result<()> {
     // A verified height keeps a node from ending the export early.
     let min_height = session.reader.get_verified_height();
     let progress_bar = create_progress_bar(min_height.0).with_message("blocks exported");
+    let mut min_bytes_per_s = INITIAL_MIN_BYTES_PER_S;
     let result = session.try_nodes(|node| {
+        let (mut sampled_at, mut sampled_length) = (Instant::now(), writer.stream_position()?);
         let from_height = last_block.height.next();
         let path = format!("/v1/chain?from_height={from_height}&min_height={min_height}");
         let mut records = session.download(node, &path)?;
@@ -99,6 +106,19 @@ fn export_chain(session: &SessionArgs, path: &Path) -> Result<()> {
             record.write_to(&mut writer)?;
             last_block = record.block.to_ref();
             progress_bar.set_position(last_block.height.0);
+            let elapsed = sampled_at.elapsed();
+            if elapsed > session.timeout / RATE_SAMPLES_PER_TIMEOUT
+                && last_block.height < min_height
+            {
+                let length = writer.stream_position()?;
+                let bytes_per_s = (length - sampled_length) as f64 / elapsed.as_secs_f64();
+                if bytes_per_s < min_bytes_per_s {
+                    min_bytes_per_s /= 2.0;
+                    session.record_interruption();
+                    bail!("the export arrives at only {bytes_per_s:.0} bytes/s");
+                }
+                (sampled_at, sampled_length) = (Instant::now(), length);
+            }
         }
         ensure!(last_block.height >= min_height, "the export ends below height {min_height}");
         Ok(())

@@ -27,6 +27,7 @@ pub(super) async fn confirm_trade_count(
     let fetch_count = async |node| -> Result<u64> {
         let path = format!("{path}&format=count");
         let mut download = session.reader.start_download(node, &path, session.timeout).await?;
+        download.set_time_per_byte(TIME_PER_FRAME);
         let start = Instant::now();
         let (mut digits, mut space_count) = (Vec::new(), 0);
         loop {

@@ -35,6 +35,20 @@ fn failed_receipt_write_still_prints_every_result() {
 }
 
 #[test]
+fn failed_receipt_write_still_prints_every_withdrawal() {
+    let workspace = Workspace::with_devnet("");
+    workspace.submit_as_agent("out", &[("a", "1"), ("b", "2")], 0);
+    for path in workspace.list_files("out").iter().map(|name| workspace.resolve_path(name)) {
+        fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink("/dev/full", path).unwrap();
+    }
+    let command = "withdraw --dir net --as utility-000 --receipts out --buyer utility-000 --seller utility-001 a b";
+    let output = workspace.run_command(command, 1);
+    assert_eq!(output.list_results(), ["settled", "settled"]);
+    assert!(output.stderr.contains("No space left on device"), "{output:?}");
+}
+
+#[test]
 fn interrupt_while_connecting_prints_unknown_and_leaves_no_receipt_file() {
     let workspace = Workspace::with_devnet("");
     workspace.write_trades("trades.csv", &[("a", "1")]);

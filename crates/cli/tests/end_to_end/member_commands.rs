@@ -1,9 +1,9 @@
 //! What the member commands report after a rotation, without quota, in a stall and behind a proxy.
 
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Command, Stdio};
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, Once, OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -25,23 +25,51 @@ fn start_proxies(
     workspace: &Workspace,
     allows_request: impl Fn(&str) -> bool + Send + Sync + 'static,
 ) {
-    let allows_request = Arc::new(allows_request);
+    start_export_proxies(workspace, allows_request, |_, _| true);
+}
+
+/// Like [`start_proxies`]. `allows_export` gets a node's address and the length of its response to
+/// `/v1/chain` after each read of up to 1,000 bytes.
+fn start_export_proxies(
+    workspace: &Workspace,
+    allows_request: impl Fn(&str) -> bool + Send + Sync + 'static,
+    allows_export: impl Fn(&str, usize) -> bool + Send + Sync + 'static,
+) {
+    let (allows_request, allows_export) = (Arc::new(allows_request), Arc::new(allows_export));
     let mut genesis = workspace.read_json("net/genesis.json");
     let lists = genesis.as_object_mut().unwrap().values_mut().filter_map(Value::as_array_mut);
     for api_url in lists.flatten().filter_map(|node| node.get_mut("api_url")) {
         let address = api_url.as_str().unwrap().replace("http://", "");
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         *api_url = format!("http://{}", listener.local_addr().unwrap()).into();
-        let allows_request = allows_request.clone();
+        let (allows_request, allows_export) = (allows_request.clone(), allows_export.clone());
         let forward = move |client: TcpStream| {
             let node = TcpStream::connect(&address)?;
+            let is_export = AtomicBool::new(false);
+            let check_request = |request: &str| {
+                is_export.store(request.contains("/v1/chain"), Ordering::Relaxed);
+                allows_request(request)
+            };
             thread::scope(|scope| {
                 scope.spawn(|| {
-                    io::copy(&mut &node, &mut &client).and(client.shutdown(Shutdown::Both))
+                    let (mut buffer, mut export_length) = ([0; 1_000], 0);
+                    while let Ok(length @ 1..) = (&node).read(&mut buffer) {
+                        export_length = if is_export.load(Ordering::Relaxed) {
+                            export_length + length
+                        } else {
+                            0
+                        };
+                        let is_refused =
+                            export_length > 0 && !allows_export(&address, export_length);
+                        if is_refused || (&client).write_all(&buffer[..length]).is_err() {
+                            break;
+                        }
+                    }
+                    client.shutdown(Shutdown::Both)
                 });
                 let mut buffer = [0; 65_536];
                 while let Ok(length @ 1..) = (&client).read(&mut buffer)
-                    && allows_request(&String::from_utf8_lossy(&buffer[..length]))
+                    && check_request(&String::from_utf8_lossy(&buffer[..length]))
                     && (&node).write_all(&buffer[..length]).is_ok()
                 {}
                 node.shutdown(Shutdown::Both)
@@ -193,6 +221,65 @@ fn an_export_asks_the_nodes_again_after_all_were_unavailable() {
     });
     let auditor = "--genesis proxied.json --as auditor --key net/keys/auditor.secret.json";
     workspace.run_command(&format!("audit export {auditor} --output chain.bin"), 0);
+}
+
+const PROXIED_EXPORT: &str = "audit export --genesis proxied.json --as auditor --key net/keys/auditor.secret.json --output chain.bin";
+
+/// Returns a devnet with one archive, whose export has about 20 blocks of several kB.
+fn start_chain_with_trades() -> Workspace {
+    let workspace = Workspace::with_devnet("--archives 1 --block-interval-ms 100");
+    workspace.run_command("bench --dir net --rate 1000 --duration-s 2", 0);
+    workspace
+}
+
+#[test]
+fn an_export_continues_after_every_node_has_failed_midway() {
+    let workspace = start_chain_with_trades();
+    let failed_addresses = Mutex::new(std::collections::HashSet::new());
+    start_export_proxies(
+        &workspace,
+        |_| true,
+        move |address, length| {
+            length < 2_000 || !failed_addresses.lock().unwrap().insert(address.to_owned())
+        },
+    );
+    let output = workspace.run_command(PROXIED_EXPORT, 0);
+    assert!(output.stderr.contains("warning: archive-0"), "{output:?}");
+    workspace.run_command("audit replay --genesis net/genesis.json chain.bin", 0);
+}
+
+#[test]
+fn an_export_leaves_a_slow_node() {
+    let workspace = start_chain_with_trades();
+    let slow_url = workspace.get_node("archive-0").api_url;
+    let slow_length = Arc::new(AtomicUsize::new(0));
+    let recorded_length = slow_length.clone();
+    start_export_proxies(
+        &workspace,
+        |_| true,
+        move |address, length| {
+            if slow_url.ends_with(address) {
+                recorded_length.fetch_max(length, Ordering::Relaxed);
+                thread::sleep(Duration::from_millis(80));
+            }
+            true
+        },
+    );
+    workspace.run_command(&format!("{PROXIED_EXPORT} --timeout-s 10"), 0);
+    let export_length = workspace.resolve_path("chain.bin").metadata().unwrap().len() as usize;
+    assert!(slow_length.load(Ordering::Relaxed) < export_length);
+    workspace.run_command("audit replay --genesis net/genesis.json chain.bin", 0);
+}
+
+#[test]
+fn submit_works_with_a_clock_that_is_two_days_ahead() {
+    let workspace = Workspace::with_devnet("");
+    compile_library(&workspace, "faulty_host");
+    workspace.write_trades("a.csv", &[("a", "50")]);
+    let mut command = workspace.create_command(&format!("{SUBMIT} exchange a.csv"));
+    command.env("LD_PRELOAD", workspace.resolve_path("faulty_host.so"));
+    let output = command.env("CLOCK_OFFSET_MS", "172800000").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
 }
 
 #[test]

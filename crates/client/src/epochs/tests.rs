@@ -46,6 +46,17 @@ async fn a_removed_node_gets_no_token() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the removed node got the token")]
+async fn a_removed_node_gets_no_token_before_the_client_learns_of_it() {
+    let (fixture, name) = (Fixture::default(), get_utility_name(0));
+    let node = NodeId::new(Role::Producer, 0);
+    let reader = connect_to_live_node(&fixture, node).await;
+    let token = Token::sign(&fixture.chain, &fixture.member_keys[&name], name, Timestamp::now());
+    let request = reader.transport().send_request(node, "/v1/epochs", Some(&token), Payload::None);
+    assert!(request.await.is_err(), "the removed node got the token");
+}
+
+#[tokio::test]
 async fn validators_that_lack_the_start_of_their_epoch_do_not_give_the_current_height() {
     let fixture = Fixture::new(&FixtureConfig { validator_count: 10, ..Default::default() });
     let mut ledger = create_ledger(&fixture);

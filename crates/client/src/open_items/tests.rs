@@ -74,6 +74,25 @@ async fn f_validators_and_all_producers_cannot_hide_or_invent_an_item() {
 }
 
 #[tokio::test]
+async fn spare_validators_are_asked_while_f_plus_one_are_silent() {
+    let chain = Fixture::default().chain;
+    let mock = connect_to_mock(chain.clone(), Duration::ZERO, |_| encode_page(&[], None)).await;
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let nodes = Role::ALL.into_iter().flat_map(|role| chain.iter_node_ids(role));
+    let endpoints = nodes.map(|node| match node.index {
+        0 | 1 => (node, format!("http://{}/{node}", silent.local_addr().unwrap())),
+        _ => (node, mock.transport().get_base_url(node).unwrap()),
+    });
+    let options = ClientOptions { endpoints: endpoints.collect(), ..Default::default() };
+    let reader = ChainReader::new(chain, crate::Credentials::Anonymous, &options).unwrap();
+    let participant = create_item(None).submitter;
+    // Each read asks the validators in a random order.
+    let reads =
+        futures_util::future::try_join_all((0..20).map(|_| reader.query_open_items(participant)));
+    timeout(crate::failover::REQUEST_TIMEOUT, reads).await.unwrap().unwrap();
+}
+
+#[tokio::test]
 async fn a_slow_poll_does_not_postpone_the_next_one() {
     let item = create_item(None);
     let page = encode_page(std::slice::from_ref(&item), None);

@@ -28,31 +28,52 @@ impl OriginalFetcher {
         submissions: Vec<(QueuedTrade, Resolution)>,
         tasks: &mut JoinSet<()>,
     ) {
-        let (retained, mut others): (Vec<_>, Vec<_>) =
+        let (retained, others): (Vec<_>, Vec<_>) =
             submissions.into_iter().partition(|(queued, answer)| {
                 let refused_at =
                     self.reader.chain().get_slot_start(answer.result().results.header().slot);
                 self.reader.is_retained_at(&queued.trade, refused_at)
             });
         self.resolve_located(retained, &HashMap::new(), tasks);
-        while !others.is_empty() {
-            let has_archives = !self.reader.list_archives().is_empty();
-            let start =
-                if has_archives { others.len().saturating_sub(LOOKUPS_PER_TASK) } else { 0 };
-            tasks.spawn(self.clone().search_originals(others.split_off(start), has_archives));
+        if !others.is_empty() {
+            tasks.spawn(self.clone().search_originals(others));
         }
     }
 
-    async fn search_originals(
-        self: Arc<Self>,
-        submissions: Vec<(QueuedTrade, Resolution)>,
-        has_archives: bool,
-    ) {
+    async fn search_originals(self: Arc<Self>, mut submissions: Vec<(QueuedTrade, Resolution)>) {
+        let has_archives = !self.reader.list_archives().is_empty();
         // Validators keep an old result for a time, but their denial proves nothing.
-        let mut can_look_up = has_archives || submissions.len() <= LOOKUPS_PER_TASK;
+        let can_look_up = has_archives || submissions.len() <= LOOKUPS_PER_TASK;
+        let mut lookups = JoinSet::new();
+        while can_look_up && !submissions.is_empty() {
+            let group = submissions.split_off(submissions.len().saturating_sub(LOOKUPS_PER_TASK));
+            let fetcher = self.clone();
+            lookups.spawn(
+                async move { (fetcher.look_up_originals(&group, has_archives).await, group) },
+            );
+        }
+        let mut fetches = JoinSet::new();
+        while let Some(Ok((locations, mut group))) = lookups.join_next().await {
+            submissions
+                .extend(group.extract_if(.., |(queued, _)| !locations.contains_key(&queued.trade)));
+            self.resolve_located(group, &locations, &mut fetches);
+        }
         let permit = self.search_permits.acquire().await;
+        self.scan_feed(submissions, &mut fetches).await;
+        drop(permit);
+        while fetches.join_next().await.is_some() {}
+    }
+
+    /// Returns the trades that a lookup decides, each with the location of its result, if it has one.
+    async fn look_up_originals(
+        &self,
+        submissions: &[(QueuedTrade, Resolution)],
+        has_archives: bool,
+    ) -> HashMap<Trade, Option<ResultLocation>> {
+        let _permit = self.search_permits.acquire().await;
+        let mut can_look_up = true;
         let mut locations = HashMap::new();
-        for (QueuedTrade { trade, .. }, _) in &submissions {
+        for (QueuedTrade { trade, .. }, _) in submissions {
             if can_look_up {
                 let identity = trade.to_identity();
                 let lookup = self.reader.find_trade_or_terms(&identity, Some(trade));
@@ -78,13 +99,7 @@ impl OriginalFetcher {
                 }
             }
         }
-        let mut fetches = JoinSet::new();
-        let (decided, undecided) =
-            submissions.into_iter().partition(|(queued, _)| locations.contains_key(&queued.trade));
-        self.resolve_located(decided, &locations, &mut fetches);
-        self.scan_feed(undecided, &mut fetches).await;
-        drop(permit);
-        while fetches.join_next().await.is_some() {}
+        locations
     }
 
     /// Resolves each submission once the signer's feed has shown its result, or has none in its

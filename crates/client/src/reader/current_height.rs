@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
-use hinterland_api_types::{CursorMismatch, FeedCursor};
-use hinterland_types::{BlockHeader, Height, NodeId, NodeStatus, ProofError, Role};
+use hinterland_api_types::{CursorMismatch, FeedCursor, StatusResponse};
+use hinterland_types::{BlockHeader, Height, NodeId, NodeStatus, ProofError, Role, Timestamp};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::monitoring::STATUS_PATH;
@@ -111,7 +111,7 @@ impl ChainReader {
             let nodes =
                 self.transport().list_nodes(&[Role::Validator], rand::random::<u16>().into());
             if let Some(&node) = nodes.first()
-                && let Ok(Ok(status)) =
+                && let Ok(Ok(StatusResponse { status, .. })) =
                     timeout(status_timeout, self.fetch_serving_status(node)).await
                 && status.certified_height < earlier.height
                 && self.find_current_height(status_timeout).await.is_ok_and(|h| h < earlier.height)
@@ -159,6 +159,7 @@ impl ChainReader {
             "the other validators are silent or share an api_url".to_owned(),
         );
         let mut heights = Vec::<(Height, NodeId)>::new();
+        let mut clock_leads_ms = Vec::new();
         let (node, cause) = loop {
             let target = heights.get(quorum_size - 1).copied();
             // Returns true once a further answer completes the quorum or lowers its height.
@@ -167,7 +168,12 @@ impl ChainReader {
                     && let Some((node, result)) = requests.next().await
                 {
                     match result {
-                        Ok(status) => heights.push((status.certified_height.max(min_height), node)),
+                        Ok(StatusResponse { status, time_ms, .. }) => {
+                            heights.push((status.certified_height.max(min_height), node));
+                            // An older node reports no time.
+                            let lead_ms = Timestamp::now().0.saturating_sub(time_ms.0);
+                            clock_leads_ms.push(if time_ms.0 == 0 { 0 } else { lead_ms });
+                        }
                         Err(error) => failure = (node, error.to_string()),
                     }
                     heights.sort_unstable();
@@ -199,7 +205,14 @@ impl ChainReader {
                         format!("epoch {} has ended, and no node has its proof", header.epoch),
                     );
                 }
-                Ok(Ok(_)) => return (node, Ok(height)),
+                Ok(Ok(_)) => {
+                    // Most of a quorum is honest.
+                    clock_leads_ms.sort_unstable();
+                    self.0
+                        .clock_lead_ms
+                        .store(clock_leads_ms[clock_leads_ms.len() / 2], Ordering::Relaxed);
+                    return (node, Ok(height));
+                }
                 _ => break (node, format!("certified_height {height} is not final on any node")),
             }
         };
@@ -214,7 +227,10 @@ impl ChainReader {
 
     /// Asks every validator once. One that may not answer reads counts as failed. The stream ends
     /// after `status_timeout` without any answer, so the requests can share a slow link.
-    fn request_statuses(&self, status_timeout: Duration) -> impl Stream<Item = Answer<NodeStatus>> {
+    fn request_statuses(
+        &self,
+        status_timeout: Duration,
+    ) -> impl Stream<Item = Answer<StatusResponse>> {
         let request = move |node| async move {
             let status = timeout(self.read_timeout(), self.fetch_serving_status(node)).await;
             (node, status.unwrap_or(Err(NodeError::Timeout)))
@@ -228,7 +244,7 @@ impl ChainReader {
         })
     }
 
-    async fn fetch_serving_status(&self, node: NodeId) -> Result<NodeStatus, NodeError> {
+    async fn fetch_serving_status(&self, node: NodeId) -> Result<StatusResponse, NodeError> {
         let response = self.fetch_status(node).await?;
         let chain = self.chain();
         ProofError::check_field("chain_id", response.chain_id, chain.id())?;
@@ -243,10 +259,67 @@ impl ChainReader {
             self.fetch_epochs(node).await?;
             return Err(NodeError::Transport(format!("the node is {state}")));
         }
-        Ok(response.status)
+        Ok(response)
     }
 
     pub(crate) fn get_status_timeout(&self) -> Duration {
         MAX_STATUS_TIMEOUT.min(self.read_timeout() / 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use hinterland_types::Slot;
+    use hinterland_types::testing::{Fixture, FixtureConfig, get_utility_name};
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+    use crate::dispatcher::tests::harness::{create_ledger, finalize_results};
+    use crate::mock_node::{connect_to_nodes, encode_block, encode_status};
+    use crate::session::Session;
+    use crate::{ClientOptions, Credentials};
+
+    /// The connections share a link, on which each needs 3 kB for a handshake and a status. All times
+    /// are a tenth of those at 100 kbit/s with the default `read_timeout`.
+    #[tokio::test]
+    #[should_panic(expected = "of the 67 required validators answered")]
+    async fn first_read_of_100_validators_succeeds_on_a_slow_link() {
+        let fixture = Fixture::new(&FixtureConfig { validator_count: 100, ..Default::default() });
+        let (chain, mut ledger) = (fixture.chain.clone(), create_ledger(&fixture));
+        let session = (get_utility_name(0), Session::new().id, false);
+        let block = finalize_results(&fixture, &mut ledger, (Slot(1), 0, 0), &[], session);
+        let status = String::from_utf8(encode_status(&chain, Height(1))).unwrap();
+        let respond = move |node: NodeId, path: &str| match path {
+            STATUS_PATH => (200, status.replace("producer-0", &node.to_string()).into()),
+            _ => (200, encode_block(&block.finality_proof)),
+        };
+        let mock =
+            connect_to_nodes(chain.clone(), Duration::ZERO, Default::default(), respond).await;
+        let mock_url = mock.transport().list_known_urls().pop_first().unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(async move {
+            let link = Arc::new(tokio::sync::Mutex::new(()));
+            while let Ok((mut client, _)) = listener.accept().await {
+                let (link, address) =
+                    (link.clone(), mock_url.split('/').nth(2).unwrap().to_owned());
+                tokio::spawn(async move {
+                    for _kilobyte in 0..3 {
+                        let _guard = link.lock().await;
+                        sleep(Duration::from_millis(8)).await;
+                    }
+                    let mut node = TcpStream::connect(address).await?;
+                    tokio::io::copy_bidirectional(&mut client, &mut node).await
+                });
+            }
+        });
+        let nodes = Role::ALL.into_iter().flat_map(|role| chain.iter_node_ids(role));
+        let endpoints = nodes.map(|node| (node, format!("{url}/{node}"))).collect();
+        let options =
+            ClientOptions { endpoints, read_timeout: Duration::from_secs(1), ..Default::default() };
+        let reader = ChainReader::new(chain, Credentials::Anonymous, &options).unwrap();
+        reader.synchronize_height().await.unwrap();
     }
 }

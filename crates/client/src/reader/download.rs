@@ -1,5 +1,6 @@
 //! Streamed responses, and the choice of a node that serves them.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,8 +18,10 @@ use crate::transport::{NodeError, Payload};
 
 /// The silence after which a node's status is requested.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-/// The time for that request, in addition to two round trips.
+/// The time for that request, in addition to two round trips. It may wait in the link's queue behind
+/// the download, so the time doubles with each download that it ends.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_PROBE_DOUBLING_COUNT: u32 = 4;
 
 /// A response body from one node. The caller verifies its content.
 pub struct Download {
@@ -27,11 +30,17 @@ pub struct Download {
     path: String,
     body: Incoming,
     silence_timeout: Duration,
-    /// The remaining wait. Each byte restores `TIME_PER_BYTE` of it, up to `silence_timeout`.
+    /// The remaining wait. Each byte restores `time_per_byte` of it, up to `silence_timeout`.
     time_left: Duration,
+    time_per_byte: Duration,
 }
 
 impl Download {
+    /// Replaces the minimum rate of 8 kB/s, for a response whose bytes only show progress.
+    pub fn set_time_per_byte(&mut self, time_per_byte: Duration) {
+        self.time_per_byte = time_per_byte;
+    }
+
     /// Returns `None` at the end of a complete body.
     pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, ReadError> {
         let frame =
@@ -40,7 +49,7 @@ impl Download {
         let frame = self.reader.wait_while_responsive(self.node, self.time_left, frame).await;
         let frame = convert_answer(&self.path, (self.node, frame))?;
         let chunk = frame.map(|frame| frame.into_data().unwrap_or_default());
-        let restored = TIME_PER_BYTE * chunk.as_ref().map_or(0, Bytes::len) as u32;
+        let restored = self.time_per_byte * chunk.as_ref().map_or(0, Bytes::len) as u32;
         let time_left = (self.time_left + restored).saturating_sub(started_at.elapsed());
         self.time_left = time_left.min(self.silence_timeout);
         Ok(chunk)
@@ -88,6 +97,7 @@ impl ChainReader {
             body,
             silence_timeout,
             time_left: silence_timeout,
+            time_per_byte: TIME_PER_BYTE,
         })
     }
 
@@ -99,9 +109,12 @@ impl ChainReader {
     ) -> Result<T, NodeError> {
         let wait_until_unresponsive = async {
             let probe_timeout = PROBE_TIMEOUT + 4 * self.get_directory().settings().network_delay();
+            let failure_count = self.0.probe_failure_count.load(Ordering::Relaxed);
+            let probe_timeout = probe_timeout * (1 << failure_count.min(MAX_PROBE_DOUBLING_COUNT));
             loop {
                 sleep(PROBE_INTERVAL).await;
                 if timeout(probe_timeout, self.fetch_status(node)).await.is_err() {
+                    self.0.probe_failure_count.fetch_add(1, Ordering::Relaxed);
                     return;
                 }
             }
@@ -123,8 +136,8 @@ mod tests {
     use super::*;
     use crate::{ClientOptions, Credentials};
 
-    #[tokio::test]
-    async fn a_download_that_trickles_times_out() {
+    /// Returns a download that delivers one of `byte_count` bytes every 20 ms.
+    async fn start_trickling_download(byte_count: usize) -> Download {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (chain, node) = (Fixture::default().chain, NodeId::new(Role::Producer, 0));
         let url = format!("http://{}", listener.local_addr().unwrap());
@@ -133,7 +146,7 @@ mod tests {
             let (mut socket, _) = listener.accept().await?;
             socket.read_buf(&mut Vec::with_capacity(4_096)).await?;
             socket.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
-            for _ in 0..500 {
+            for _ in 0..byte_count {
                 socket.write_all(b"x").await?;
                 sleep(Duration::from_millis(20)).await;
             }
@@ -141,8 +154,32 @@ mod tests {
         });
         let options = ClientOptions { endpoints, ..Default::default() };
         let reader = ChainReader::new(chain, Credentials::Anonymous, &options);
-        let mut download =
-            reader.unwrap().start_download(node, "/", Duration::from_secs(3)).await.unwrap();
+        reader.unwrap().start_download(node, "/", Duration::from_secs(3)).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_download_within_its_time_per_byte_completes() {
+        let mut download = start_trickling_download(200).await;
+        download.set_time_per_byte(Duration::from_secs(1));
+        while download.read_chunk().await.unwrap().is_some() {}
+    }
+
+    #[tokio::test]
+    async fn a_later_download_succeeds_on_a_link_with_a_long_queue() {
+        let (chain, delay) = (Fixture::default().chain, Duration::from_secs(2));
+        let reader = crate::mock_node::connect_to_mock(chain, delay, |_| Vec::new()).await;
+        let start_download =
+            || reader.start_download(NodeId::new(Role::Producer, 0), "/", 30 * delay);
+        assert!(
+            start_download().await.is_ok()
+                || start_download().await.is_ok()
+                || start_download().await.is_ok()
+        );
+    }
+
+    #[tokio::test]
+    async fn a_download_that_trickles_times_out() {
+        let mut download = start_trickling_download(500).await;
         while let Ok(chunk) = download.read_chunk().await {
             assert!(chunk.is_some(), "the node has held the download until its end");
         }
