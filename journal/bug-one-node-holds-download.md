@@ -7,6 +7,13 @@ A tester (a model) found it. An archive sent one byte per second, and a validato
 **Fix.** A download fails once it is a timeout behind 8 kB/s. A page that ends below the verified height is followed by one
 from a random node.
 
-**Cost.** A node that sends valid blocks just above that rate still slows an export, since it looks like a slow link.
+A node just above that rate still slowed an export, which now leaves a node that delivers under 100 kB/s for a sixth of the
+timeout. That limit halves each time, because a slow link looks the same.
 
-**Test.** `a_download_that_trickles_times_out` and `a_node_whose_pages_are_short_does_not_stay_preferred`.
+A tester (a model) saw the status probe end honest downloads behind a queue of 2 s, so its timeout now doubles after each such
+failure. It also noted that a statement's count sends one byte per block, which now needs only 50 blocks/s.
+
+**Cost.** On a slow link an export changes its node up to four times.
+
+**Tests.** `a_download_that_trickles_times_out`, `a_node_whose_pages_are_short_does_not_stay_preferred`, `an_export_leaves_a_slow_node`,
+`a_later_download_succeeds_on_a_link_with_a_long_queue` and `a_download_within_its_time_per_byte_completes`.

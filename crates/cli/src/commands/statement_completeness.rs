@@ -13,47 +13,54 @@ use tokio::time::{Instant, timeout_at};
 use super::statement_frames::TIME_PER_FRAME;
 use crate::session::Session;
 
+/// One archive's word does not suffice, and nodes prune only if there are this many.
+const MIN_ARCHIVE_COUNT: usize = 2;
 const MAX_COUNT_LENGTH: usize = 20;
 
 /// Returns whether f + 1 validators confirm that the statement at `path` has no more than
-/// `trade_count` trades. Archives confirm nothing, because all of them may be faulty.
+/// `trade_count` trades. If they cannot tell, as after pruning, all archives must.
 pub(super) async fn confirm_trade_count(
     session: &Session,
     path: &str,
     height: Height,
     trade_count: u64,
 ) -> bool {
-    let threshold = session.reader.chain().fault_threshold() + 1;
-    let fetch_count = async |node| -> Result<u64> {
-        let path = format!("{path}&format=count");
-        let mut download = session.reader.start_download(node, &path, session.timeout).await?;
-        download.set_time_per_byte(TIME_PER_FRAME);
-        let start = Instant::now();
-        let (mut digits, mut space_count) = (Vec::new(), 0);
-        loop {
-            // A node sends at most one space per block.
-            let allowance = TIME_PER_FRAME.mul_f64(height.0.min(space_count) as f64);
-            let chunk = timeout_at(start + session.timeout + allowance, download.read_chunk());
-            let Some(chunk) = chunk.await?? else { break };
-            digits.extend(chunk.iter().filter(|&&byte| byte != b' '));
-            space_count += chunk.iter().filter(|&&byte| byte == b' ').count() as u64;
-            let is_short = digits.len() <= MAX_COUNT_LENGTH && space_count <= height.0;
-            ensure!(is_short, "the count is too long");
-        }
-        Ok(str::from_utf8(&digits)?.parse()?)
-    };
-    let nodes =
-        session.reader.list_history_nodes().into_iter().filter(|n| n.role == Role::Validator);
-    let mut counts = stream::iter(nodes).map(fetch_count).buffer_unordered(threshold);
-    let (mut confirmation_count, mut denial_count) = (0, 0);
-    while let Some(count) = counts.next().await {
-        match count {
-            Ok(count) if count <= trade_count => confirmation_count += 1,
-            Ok(_) => denial_count += 1,
-            Err(_) => {}
-        }
-        if confirmation_count.max(denial_count) == threshold {
-            return confirmation_count == threshold;
+    let chain = session.reader.chain();
+    let validator_threshold = chain.fault_threshold() + 1;
+    let archive_threshold = chain.count_nodes(Role::Archive).max(MIN_ARCHIVE_COUNT);
+    for (role, threshold) in
+        [(Role::Validator, validator_threshold), (Role::Archive, archive_threshold)]
+    {
+        let fetch_count = async |node| -> Result<u64> {
+            let path = format!("{path}&format=count");
+            let mut download = session.reader.start_download(node, &path, session.timeout).await?;
+            download.set_time_per_byte(TIME_PER_FRAME);
+            let start = Instant::now();
+            let (mut digits, mut space_count) = (Vec::new(), 0);
+            loop {
+                // A node sends at most one space per block.
+                let allowance = TIME_PER_FRAME.mul_f64(height.0.min(space_count) as f64);
+                let chunk = timeout_at(start + session.timeout + allowance, download.read_chunk());
+                let Some(chunk) = chunk.await?? else { break };
+                digits.extend(chunk.iter().filter(|&&byte| byte != b' '));
+                space_count += chunk.iter().filter(|&&byte| byte == b' ').count() as u64;
+                let is_short = digits.len() <= MAX_COUNT_LENGTH && space_count <= height.0;
+                ensure!(is_short, "the count is too long");
+            }
+            Ok(str::from_utf8(&digits)?.parse()?)
+        };
+        let nodes = session.reader.list_history_nodes().into_iter().filter(|n| n.role == role);
+        let mut counts = stream::iter(nodes).map(fetch_count).buffer_unordered(threshold);
+        let (mut confirmation_count, mut denial_count) = (0, 0);
+        while let Some(count) = counts.next().await {
+            match count {
+                Ok(count) if count <= trade_count => confirmation_count += 1,
+                Ok(_) => denial_count += 1,
+                Err(_) => {}
+            }
+            if confirmation_count.max(denial_count) == threshold {
+                return confirmation_count == threshold;
+            }
         }
     }
     false
