@@ -115,11 +115,14 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [The only honest producer's stream stopped](bug-acknowledgements-ignored.md)
 - [`audit replay --checkpoint` called an altered export valid](bug-altered-export-with-checkpoint.md)
 - [An archive briefly denied a settled trade whose identity was reused](bug-archive-denied-a-reused-identity.md)
+- [An archive's memory grows with its chain](bug-archive-memory-grows.md)
 - [Two archives with different gaps blocked each other](bug-archives-blocked-each-other.md)
+- [Archives stay `syncing` after a restore that leaves blocks on no node](bug-archives-stuck-after-restore.md)
 - [An attempt expired during a replay of 600 ms](bug-attempt-expires-during-replay.md)
 - [A revoked agent read later trades by delaying its request's body](bug-authority-checked-before-wait.md)
 - [`awaiting` listed a confirmation that its own block had cancelled](bug-awaiting-cancelled-confirmation.md)
 - [A backfill filled the disk of a pruning node](bug-backfill-fills-pruning-node.md)
+- [A backup of a validator that was catching up halted a restored network](bug-backup-during-catch-up.md)
 - [A faulty producer could build under the old rules after an upgrade](bug-block-under-old-rules.md)
 - [A byte order mark became part of a trade id](bug-byte-order-mark-in-trade-id.md)
 - [A change to validators without a safety record halted the chain](bug-change-to-uninitialised-validators.md)
@@ -127,11 +130,14 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [The Rust client found no current node through some live endpoints](bug-client-misses-current-epoch.md)
 - [`submit` and `--follow` ignored the rotation of their key](bug-commands-outlive-rotation.md)
 - [A row that was commented out settled](bug-commented-row-settles.md)
+- [Two operators who signed one file at once lost a signature](bug-concurrent-signers-lose-signature.md)
 - [A counterparty could keep `withdraw` from sending anything](bug-counterparty-blocks-withdrawal.md)
+- [A crash left retired keys in free blocks](bug-crash-skips-key-erasure.md)
 - [A trade before the first credit limits was rejected for good](bug-credit-rejected-before-first-limit.md)
 - [A truncated row settled at a wrong price, and stray quotes dropped a row](bug-damaged-row-accepted.md)
 - [The dashboard showed old figures as current](bug-dashboard-showed-old-figures.md)
 - [A delayed replacement reverted a later one](bug-delayed-replacement-reverts-correction.md)
+- [`deploy` could not replace an expired proposal](bug-deploy-after-expired-proposal.md)
 - [A directory was decoded before it was verified](bug-directory-decoded-before-verification.md)
 - [Errors showed anyone who is a member, an agent or an operator](bug-directory-readable-without-token.md)
 - [An outage of 1 s ended `audit export` and `statement`](bug-download-fails-after-short-outage.md)
@@ -140,7 +146,9 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [Pending trades expired after repeated or short outages, despite a waiting extension](bug-expiry-after-repeated-outages.md)
 - [An export could not continue after a tail of zeros](bug-export-with-a-zero-tail.md)
 - [A fallback block took a backup's slot](bug-fallback-replaces-backup.md)
+- [One false chunk held a snapshot download for ever](bug-false-chunk-holds-snapshot.md)
 - [A delivery on 9999-12-31 had no readable JSON form](bug-far-delivery-in-json.md)
+- [A clock over 24 h ahead failed every command](bug-fast-clock-refuses-token.md)
 - [A file was read with the names of the genesis file](bug-file-read-with-genesis-names.md)
 - [Routes ignored the parameters of other routes](bug-foreign-query-parameters.md)
 - [Replacing two disks in turn forked the chain](bug-fork-after-sequential-disk-replacement.md)
@@ -154,6 +162,7 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [A node with 1,024 file descriptors could not rebuild its index](bug-index-rebuild-exhausted-descriptors.md)
 - [`init` refused a new volume](bug-init-refused-lost-and-found.md)
 - [Removed and keyless nodes reported `active`](bug-keyless-and-removed-nodes-look-healthy.md)
+- [Lagging feeds each rebuilt every block](bug-lagging-feeds-rebuild-every-block.md)
 - [Two large files got `quota_exceeded` for up to half of their rows](bug-large-files-exceed-quota.md)
 - [Paused and mute leaders timed out one after another](bug-leaders-time-out-in-turn.md)
 - [A payment of release 0.1.0 was credited twice, or blocked all others](bug-legacy-payment-credited-twice.md)
@@ -163,9 +172,12 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [Many clients in one process used up its descriptors](bug-many-clients-exhaust-descriptors.md)
 - [A file of the member index could hide a member's trades](bug-member-index-file-of-another-range.md)
 - [Reads with a future `min_height` held a validator's API](bug-min-height-bypasses-budget.md)
+- [A later batch's `mismatch` resolved another process's submission](bug-mismatch-of-a-later-batch.md)
 - [A network delay of 100 ms aborted every node](bug-network-delay-abort.md)
+- [A change of leader cost a silent primary's slot](bug-new-leader-restarts-producer-timeout.md)
 - [A client of release 0.1.0 cannot read `withdrawn` or `outside_limits`](bug-new-outcomes-in-old-clients.md)
 - [A change to nodes without a working quorum was accepted](bug-node-change-without-quorum.md)
+- [A node that was renamed with its keys could not take part](bug-node-renamed-with-its-keys.md)
 - [An emptied node stayed in an intermediate epoch](bug-node-stuck-in-intermediate-epoch.md)
 - [The replay of a final block kept a validator from voting for trades](bug-obsolete-replay.md)
 - [An old file settled a corrected trade a second time](bug-old-file-settles-replaced-terms.md)
@@ -176,10 +188,12 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [One server counted as several validators](bug-one-url-counts-as-quorum.md)
 - [Followed open items returned to older state](bug-open-items-go-backward.md)
 - [A watcher of open items slept for nine times an outage](bug-open-items-pause-after-outage.md)
+- [A node ignored its own log above a gap](bug-own-log-ignored-above-gap.md)
 - [A payment in the block of a member's admission was in no feed](bug-payment-in-admission-block.md)
 - [A reference with a lower-case look-alike was credited twice](bug-payment-look-alike.md)
 - [Pending confirmations exceeded their bound after admissions](bug-pending-total-after-admissions.md)
 - [Commands mishandled pipes and `nohup`](bug-pipes-and-hangups.md)
+- [A lagging node could form proofs that nobody accepts](bug-proof-with-too-many-headers.md)
 - [Pruning ignored changes of the archives](bug-pruning-ignored-changes-of-the-archives.md)
 - [Nodes pruned on the old statement of an archive that was down and empty](bug-pruning-on-a-stale-statement.md)
 - [Closing the Python client overwrote the application's files](bug-python-close-corrupts-files.md)
@@ -198,6 +212,7 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [One pruned duplicate left a Python submission's other trades unknown](bug-python-pruned-duplicate.md)
 - [Python gave up on trades over the quota while quota was being released](bug-python-quota-exceeded-in-large-submission.md)
 - [Python reported `quota_exceeded` for a pending trade](bug-python-quota-refusal-after-withdrawal.md)
+- [One node could make Python's receipts invalid](bug-python-receipt-not-canonical.md)
 - [Python reported a refusal for a pending trade, or repeated it without end](bug-python-refusal-of-pending-trade.md)
 - [Two Python replacements in one stall had no order](bug-python-replacements-in-stall.md)
 - [A revoked agent's `submit` raised after trades had settled](bug-python-revoked-agent-raises.md)
@@ -214,6 +229,7 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [Where P5 and P6 still fail](bug-remaining-time-bounds.md)
 - [A signature under a replaced key voided a proposal](bug-replaced-operator-key.md)
 - [A rerun reported a refusal for terms that were pending](bug-rerun-reports-refusal-of-pending-trade.md)
+- [Every restart of a validator made its peers warn of a wrong key](bug-restart-logs-wrong-key.md)
 - [A restart marked missing blocks as pruned](bug-restart-marked-missing-blocks-as-pruned.md)
 - [The Rust client reported a restore only after the chain had regrown](bug-restore-reported-late.md)
 - [A segment that was copied back from a backup was ignored](bug-restored-segment-ignored.md)
@@ -223,16 +239,22 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [One retransmission cost a live producer its slot, or failed an attempt](bug-retransmission-costs-slot-or-attempt.md)
 - [The Rust client made no progress on slow links](bug-rust-client-on-slow-links.md)
 - [Saturated links replaced a working leader](bug-saturated-links-replace-leader.md)
+- [A scrub never reached some blocks](bug-scrub-never-finished.md)
 - [An archive missed damage to its last segment](bug-scrubber-missed-damage.md)
 - [A quorum waited 11 s after a paused validator had caught up](bug-slow-resumption-after-pause.md)
 - [A restored quorum waited for a lengthened attempt](bug-slow-resumption.md)
 - [A snapshot download restarted for ever](bug-snapshot-download-restarted-for-ever.md)
+- [A `.next` file that was a link to the key file destroyed the keys](bug-staged-link-erases-keys.md)
 - [A first read returned old state from a removed or isolated node](bug-stale-first-read.md)
+- [A first read could precede the start of its epoch](bug-stale-read-after-shrinking.md)
+- [A stall without a named cause had no alert for 90 s](bug-stall-without-alert.md)
 - [`host start` exited 0 for a node that exited at once](bug-start-missed-an-exit.md)
 - [One node could omit trades from a verified statement](bug-statement-omission.md)
+- [A large statement never completed below 800 kbit/s](bug-statement-on-slow-link.md)
 - [`status` passed in an epoch without a quorum](bug-status-passed-in-a-dead-epoch.md)
 - [`status` checked the nodes of an old epoch](bug-status-passed-in-an-old-epoch.md)
-- [`status` passed before an archive had read its log](bug-status-passes-before-first-scrub.md)
+- [Health checks passed before a node had read its log](bug-status-passes-before-first-scrub.md)
+- [`status` printed stale warnings](bug-status-printed-stale-warnings.md)
 - [A full disk or an early Ctrl-C left `submit` without output](bug-submit-loses-its-output.md)
 - [Python 3.13 refused the certificates of a test deployment](bug-test-certificates-not-strict.md)
 - [A read failed with 401 after an outage of over 5 minutes](bug-token-expires-during-read.md)
@@ -244,6 +266,7 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [No transaction executed once the first producers were gone](bug-transactions-after-producers-replaced.md)
 - [Two faulty nodes could falsify the open items](bug-two-nodes-falsify-open-items.md)
 - [An unknown format version was not named, or a file was changed first](bug-unknown-format-version.md)
+- [Any peer could make a node hold and decode 96 MiB](bug-unrequested-large-frame.md)
 - [`wait=true` answered 410 for a batch that had settled trades](bug-wait-fails-on-pruned-duplicate.md)
 - [Waiting submissions took 2.6 GB of a producer's memory](bug-waiting-requests-bypass-budget.md)
 - [`withdraw` reported an earlier trade's result for a reused id](bug-withdraw-reports-earlier-trade.md)

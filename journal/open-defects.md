@@ -8,27 +8,22 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 
 | Defect | Test |
 |---|---|
-| Fork of an earlier epoch without floor files | `restored_quorum_of_an_earlier_epoch_without_floors…` |
-| A payment reference with a case variant and a look-alike | `a_reference_with_one_letter_as_a_case_variant…` |
-| A refused row settles once its id is free | `terms_that_first_arrive_after_the_result…`, `terms_that_got_mismatch_and_were_corrected…` |
-| A truncation that the file does not show | `truncation_of_the_only_row_changes_no_trade` |
-| A block of another branch verifies | `block_of_another_branch_does_not_verify…`. None for the epoch proof that stops live nodes |
+| Fork of an isolated earlier epoch with old floor files | `isolated_quorum_of_an_earlier_epoch_with_rolled_back_floors…` |
+| An old payment reference with over ten ambiguous letters | `a_combination_of_a_revealed_reference_beyond_the_limit…` |
+| A refused row settles once its id is free | `terms_that_get_conflict_beyond_the_share…`. None for `--replace` and rotations |
+| A truncation before a trailing minus | `truncation_of_the_only_trailing_minus…` |
+| A block of another branch verifies | `block_of_another_branch_does_not_verify…`. None for the node that serves it |
 | A height alone misses a restore | `test_height_alone_shows_a_restore…` |
-| Lying archives | None; reading |
-| Health checks pass with lost blocks | `status_fails_until_a_node_of_a_chain_without_archives…`, `start_without_a_stored_pruned_height…` |
-| A moved node's previous machine | `previous_machine_of_a_moved_node…` |
+| An agent's late first submission without archives | `late_first_submission_of_an_agent_gets…` |
+| A restore that stalls | `stored_epoch_proof_without_its_blocks…` |
 | A change to nodes that do not run | `validators_refuse_a_change_whose_quorum…` |
 | Gaps, missed slots and waiting trades | See [limits of P5](../docs/promises.md#limits-of-p5) |
-| [A fallback block in place of a backup's](bug-fallback-replaces-backup.md) | `backup_fills_the_slot_of_a_primary…` |
-| A replaced delivery blocks its id | `a_replaced_later_delivery_does_not_delay…` |
 | Open items under constant replacement | `the_list_ends_while_a_counterparty_keeps_replacing`, `test_list_ends_while_a_counterparty…` |
-| Files of many times the quota | None; reading |
-| An overtaken replacement in Python | None; shown by a tester (a model) |
 | A first read at 100 kbit/s | None; shown by a tester (a model) |
 | Keys, agents and tokens from before rules version 3 | Three in `retired_keys.rs` |
 | A token for a removed node | None; reading |
-| One member's memory and pacing | `the_bound_on_the_sum_holds…`, `counterparty_that_withholds_does_not_throttle…`. None for the 570 MB |
-| One peer's frames and floods | `does_not_decode_an_unrequested_frame…`, `relay_limits_the_rate…` |
+| One member's memory and pacing | `the_bound_on_the_sum_holds…`, `counterparty_that_withholds_does_not_throttle…`, `the_default_quota_of_one_member_fits…` |
+| A producer's flood | `relay_limits_the_rate…` |
 | Clients of 0.1.0 | Two in `released_clients.rs`, and `overloads_of_unnumbered_batches…` |
 
 ## Consensus
@@ -36,6 +31,7 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | Defect | Evidence |
 |---|---|
 | A producer that sends headers without batches delays each of its slots by 650 ms | [Reasoning](late-blocks.md#options-that-failed) |
+| Faulty nodes that keep a timeout certificate from a time when the honest standby was unresponsive can skip it once more | [Reasoning](bug-leaders-time-out-in-turn.md) |
 | With the CPU as the limit, twice the peak load settles 66% of the peak, because a third of the confirmations stay pending | [20 nodes on four cores](late-blocks.md#with-the-cpu-as-the-limit), one run |
 | `load-step` with 20 nodes on two cores has gaps of 3.4 to 3.6 s and leaves trades without a result. Stalls, lost heartbeats and the complaints of producers whose slots were skipped end terms | [Loopback](late-blocks.md#with-the-cpu-as-the-limit) |
 | A leader that restarts with its clock set back to exactly the millisecond of its first round repeats a view. That is evidence against it, and no threat to safety | [Reasoning](simulation-findings.md#remaining-risk) |
@@ -46,7 +42,7 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | Defect | Evidence |
 |---|---|
 | Six fault scenarios miss a latency target on loopback or on `ordinary`. With 100 validators, `load-step` stalled once for 1.9 s and changed the term, for no known cause | [One run each](../docs/performance.md#fault-scenarios) |
-| CI's scenarios on real processes check no gaps or slots, and CI skips the four `long_full_size` tests. The simulator does not check P6 under a standby, with a faulty leader or a second faulty producer, or with short blocks | [Reasons](bug-checkers-excuse-time-promises.md) |
+| CI skips the four `long_full_size` tests, and checks gaps and slots on real processes only while the host does not stall. The simulator does not check P6 while a faulty node leads, and allows skipped slots with short blocks or several late producers | [Reasons](bug-checkers-excuse-time-promises.md) |
 | The simulator's scripted scenarios and the `data_path` fuzzer's producer do not compress their streams | Reading. Half of the random schedules do |
 
 ## Data path
@@ -69,16 +65,13 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 
 | Defect | Evidence |
 |---|---|
-| Without archives, a trade that is over 1 h past its gate stays `unknown` until a scan of up to 1.2 million blocks ends | [Measured per block](bug-python-late-resubmission.md) |
-| If earlier files hold most of the quota, `submit` sends all rows without quota again for each result | A tester (a model) counted 79,994 confirmations for 15 settled trades |
+| Without archives, a trade without a result that is over 1 h past its gate stays `unknown` until a scan of up to 1.4 million blocks ends | `test_late_trade_is_refused_without_a_scan…` |
 | A node that sends just above 8 kB/s slows an export. Two colluding nodes can delay the error of a Python read that no honest node can answer | Reading |
 
 ## Members and storage
 
 | Defect | Evidence |
 |---|---|
-| `devnet start` misses a node that exits at its first write | Reading |
-| An archive that applies its log again fetches the blocks above its gap from peers. It checks the version of only its last 1,024 journal files before it opens the log | Reading |
 | The first read of a block that the member index has not reached is as slow as a scan | [Loopback](member-index.md#costs) |
 | A crash between the rename of a key file and its overwrite leaves retired keys in free blocks. So does a copy-on-write file system or flash storage | [Reading](assumption-audit.md#remaining-limits) |
 | An archive's memory grows with its chain | [The soak](baseline-0.1.0.md#long-operation): 542 MiB with 37 GiB of data |
