@@ -162,6 +162,12 @@ impl BlockSource {
         self.store.get().map_or(0, StoreReader::count_missing_blocks)
     }
 
+    /// Returns whether a block is missing whose read would not send the client to an archive.
+    pub fn lacks_unpruned_block(&self) -> bool {
+        let Some(store) = self.store.get() else { return false };
+        store.list_gaps().last().is_some_and(|gap| !store.may_be_pruned(*gap.end()))
+    }
+
     pub fn set_store(&self, store: StoreReader) {
         assert!(self.store.set(store).is_ok(), "restore must be called once");
     }

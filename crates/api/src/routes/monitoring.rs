@@ -24,7 +24,7 @@ pub async fn check_readiness(State(state): SharedState) -> ApiResult<Json<NodeSt
     // In this order, the count includes what a finished scrub has found.
     let is_first_scrub_pending = state.node.is_first_scrub_pending();
     let missing_block_count = state.blocks.count_missing_blocks();
-    if missing_block_count > 0 {
+    if state.blocks.lacks_unpruned_block() {
         let message =
             format_args!("missing_block_count of {} is {missing_block_count}", status.name);
         return Err(ApiError::new(ErrorCode::StorageUnavailable, message));

@@ -94,3 +94,15 @@ async fn archive_that_cannot_catch_up_serves_its_blocks() {
     let status = server.get("/v1/blocks/1", "").await.status;
     assert_eq!(status, 200, "a syncing archive refuses a block that it holds");
 }
+
+#[tokio::test]
+async fn blocks_that_an_earlier_release_may_have_pruned_are_missing_but_leave_the_node_ready() {
+    let mut server = TestServer::start().await;
+    server.store.raise_greatest_height(Height(5));
+    for (estimated_height, expected_status) in [(4, 503), (5, 200)] {
+        server.store.set_estimated_pruned_height(Height(estimated_height));
+        assert_eq!(server.get("/health/ready", "").await.status, expected_status);
+        let response: StatusResponse = server.get("/v1/status", "").await.parse();
+        assert_eq!(response.missing_block_count, 5);
+    }
+}

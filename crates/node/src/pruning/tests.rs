@@ -76,6 +76,8 @@ fn start_without_a_stored_pruned_height_continues_the_backfill() {
     record_statement(&mut node, 0, now);
     record_statement(&mut node, 1, now);
     assert_eq!(reader.list_gaps(), [Height(51)..=GREATEST_HEIGHT]);
+    drop(node);
+    assert!(open_pruner(&directory).1.create_reader().may_be_pruned(Height(90)));
 }
 
 #[test]

@@ -239,7 +239,11 @@ impl Store {
     /// whether it did. Its evidence and the latest safety record are appended again first.
     pub fn prune_segment(&mut self, height: Height) -> Result<bool> {
         // The stored height covers every pruned block that is absent, and need not cover the others.
-        if self.reader.list_gaps().first().is_some_and(|gap| *gap.start() <= height) {
+        // A height below the estimate is not stored, because the next start would then make none.
+        let estimated_height = self.reader.read_catalog().estimated_pruned_height;
+        if height >= estimated_height
+            && self.reader.list_gaps().first().is_some_and(|gap| *gap.start() <= height)
+        {
             self.store_pruned_height(height)?;
         }
         self.raise_pruned_height(height);
