@@ -16,17 +16,19 @@ rotation leaves none of a thief's making, and the correction of a price leaves n
 
 A refused row that comes again is either an old file or the next day's trade that first came too early. Both give the ledger the same
 confirmations, so it refuses, and the signer states the second meaning with `replace`. Terms that were pending and replaced stay refused with any intent.
+So do those refused with `replace`: a reviewing tester (a model) settled a second trade by repeating such a command.
 
 **Rejected.** Retaining every result for the whole horizon ends the daily reuse of ids and multiplies the index. Tombstones in the index need no
 limit, but double its lookups, and replaced terms have no leaf to give an entry its location. A check in `submit` would cover neither a
 second machine nor the libraries, and cannot tell the two meanings apart either.
 
-**Cost.** A program that repeats an early trade until its id is free now needs `replace`. The state holds up to 1,000,000 tombstones, in equal shares. Beyond its share a signer gets the
+**Cost.** A program that repeats an early trade until its id is free now needs `replace`, or a new id with a client of 0.1.0. The state holds up to 1,000,000 tombstones, in equal shares. Beyond its share a signer gets the
 first fix, also for a mismatch.
 
 **What stays open.** A `conflict` beyond the share, which is 25,000 rows with 40 participants, leaves no trace: any member can cause them at
 the rate of the blocks, so memory cannot hold all. Nor do rows that were refused without regard to their identity, such as `outside_window` or
-`quota_exceeded`, which members are meant to send again.
+`quota_exceeded`, which members are meant to send again. That tester also showed that a rotation between a correction and its match drops the
+tombstones; `terms_that_were_replaced_before_a_rotation_never_settle_as_a_second_trade` is an expected failure.
 
 **Tests.** `terms_that_first_arrive_after_the_result_never_settle_as_a_new_trade`, `terms_that_got_mismatch_and_were_corrected_never_settle_as_a_new_trade` and
 `a_replaced_later_delivery_does_not_delay_the_reuse_of_the_identity_with_other_terms` failed before the fix.

@@ -24,7 +24,8 @@ pub(crate) struct Tombstone {
     /// The participant index of the signer whose limit it counts against.
     pub submitter: usize,
     pub delivery_start: QuarterHour,
-    pub was_pending: bool,
+    /// Whether the terms were pending, or were refused with the intent `replace`.
+    pub refuses_replace: bool,
     pub is_active: bool,
 }
 
@@ -64,7 +65,7 @@ impl MismatchDraft<'_> {
         self.find_entry(get_tombstone_key(identity, trade_digest)).map(|entry| Tombstone {
             submitter: entry.submitter as usize,
             delivery_start: entry.delivery_start,
-            was_pending: entry.quantity_mwh.0 != 0,
+            refuses_replace: entry.quantity_mwh.0 != 0,
             is_active: entry.duration_min == ACTIVE_TAG,
         })
     }
@@ -78,15 +79,20 @@ impl MismatchDraft<'_> {
         limit: i64,
     ) -> bool {
         match self.find_tombstone(identity, trade_digest) {
-            Some(stored) if stored.is_active || !tombstone.was_pending => return true,
+            Some(stored)
+                if (stored.is_active && !tombstone.is_active) || !tombstone.refuses_replace =>
+            {
+                return true;
+            }
             Some(stored) => tombstone.submitter = stored.submitter,
             None if self.count_tombstones(tombstone.submitter as u32) >= limit => return false,
             None => self.change_tombstone_count(tombstone.submitter as u32, 1),
         }
-        let Tombstone { submitter, delivery_start, was_pending, is_active } = tombstone;
+        let Tombstone { submitter, delivery_start, refuses_replace, is_active } = tombstone;
         let key = get_tombstone_key(identity, trade_digest);
         let tag = if is_active { ACTIVE_TAG } else { PROVISIONAL_TAG };
-        let entry = MismatchEntry::create_tagged(key, tag, submitter as u32, was_pending.into());
+        let entry =
+            MismatchEntry::create_tagged(key, tag, submitter as u32, refuses_replace.into());
         self.changes.insert(key, Some(MismatchEntry { delivery_start, ..entry }));
         true
     }

@@ -25,7 +25,8 @@ impl Transition<'_> {
     pub fn is_superseded(&self, request: &Request) -> bool {
         self.mismatches.find_tombstone(request.identity, request.trade_digest).is_some_and(
             |found| {
-                found.is_active && (found.was_pending || request.batch.intent() != Intent::Replace)
+                found.is_active
+                    && (found.refuses_replace || request.batch.intent() != Intent::Replace)
             },
         )
     }
@@ -52,7 +53,7 @@ impl Transition<'_> {
             let tombstone = Tombstone {
                 submitter: pending.submitter,
                 delivery_start: pending.delivery_start,
-                was_pending: true,
+                refuses_replace: true,
                 is_active: false,
             };
             self.record_tombstone(request, &trade_digest, tombstone);
@@ -68,8 +69,12 @@ impl Transition<'_> {
             && (self.cutoffs.oldest_result..=QuarterHour(last_delivery)).contains(&delivery_start)
         {
             let submitter = request.submitter;
-            let tombstone =
-                Tombstone { submitter, delivery_start, was_pending: false, is_active: has_result };
+            let tombstone = Tombstone {
+                submitter,
+                delivery_start,
+                refuses_replace: request.batch.intent() == Intent::Replace,
+                is_active: has_result,
+            };
             self.record_tombstone(request, request.trade_digest, tombstone);
         }
     }

@@ -435,3 +435,28 @@ fn a_stored_mismatch_does_not_extend_the_retention_of_a_withdrawal() {
     let next = Trade { price_per_mwh: Price(1), ..late.clone() };
     assert_eq!(submit_after_retention(&mut harness, &next), Settled);
 }
+
+#[test]
+fn a_refused_replacement_never_settles_when_it_is_repeated() {
+    let mut harness = Harness::default();
+    let (late, first) = &create_late_and_corrected(&harness);
+    harness.submit_intents(1, &[(AGENT, Confirm, first), (0, Confirm, late), (0, Replace, late)]);
+    harness.run_until(REUSE_SLOT);
+    let outcomes = harness.submit_intents(REUSE_SLOT, &[(0, Replace, late), (1, Confirm, late)]);
+    assert_eq!(outcomes, [Conflict; 2]);
+}
+
+/// A known defect: a rotation drops the provisional tombstones, which a thief may have caused.
+#[test]
+#[should_panic(expected = "the old terms settle")]
+fn terms_that_were_replaced_before_a_rotation_never_settle_as_a_second_trade() {
+    let mut harness = Harness::default();
+    let (old, new) = &create_late_and_corrected(&harness);
+    harness.submit_intents(1, &[(0, Confirm, old), (0, Replace, new)]);
+    let rotation = harness.rotate_key(2, 0);
+    harness.append_block(2, &rotation);
+    assert_eq!(harness.submit_confirmations(3, &[(0, new), (1, new)]), [Pending, Settled]);
+    harness.run_until(REUSE_SLOT);
+    let outcomes = harness.submit_confirmations(REUSE_SLOT, &[(0, old), (1, old)]);
+    assert_eq!(outcomes, [Conflict; 2], "the old terms settle");
+}

@@ -62,7 +62,7 @@ struct Model {
     refused: BTreeMap<TradeIdentity, Trade>,
     /// A replacement's latest expiry since an identity became pending.
     corrections: BTreeMap<TradeIdentity, Slot>,
-    /// The terms that were stored (true) or got `mismatch` (false) since an identity became pending.
+    /// The terms that were stored or got `mismatch` under a pending identity, with `refuses_replace`.
     candidates: BTreeMap<TradeIdentity, HashMap<Trade, bool>>,
     /// The candidates of all results, and the terms that got `conflict`.
     superseded: HashMap<Trade, bool>,
@@ -108,8 +108,9 @@ impl Model {
             return Outcome::Withdrawn;
         }
         let pending = self.pending.get(&identity);
-        let was_pending = self.superseded.get(trade);
-        if was_pending.is_some_and(|&was_pending| was_pending || intent == Intent::Confirm)
+        let refuses_replace = self.superseded.get(trade);
+        if refuses_replace
+            .is_some_and(|&refuses_replace| refuses_replace || intent == Intent::Confirm)
             && pending.is_none_or(|pending| pending.trade != *trade)
         {
             return Outcome::Conflict;
@@ -145,8 +146,8 @@ impl Model {
         self.pending.remove(&identity);
         self.refused.remove(&identity);
         self.corrections.remove(&identity);
-        for (terms, was_pending) in self.candidates.remove(&identity).unwrap_or_default() {
-            self.superseded.entry(terms).or_insert(was_pending);
+        for (terms, refuses_replace) in self.candidates.remove(&identity).unwrap_or_default() {
+            self.superseded.entry(terms).or_insert(refuses_replace);
         }
         self.results.insert(identity, (trade.clone(), location));
     }
@@ -204,9 +205,12 @@ impl Model {
                 _ if batch.intent() == Intent::Withdraw => {}
                 Outcome::Pending | Outcome::Mismatch => {
                     let candidates = self.candidates.entry(trade.to_identity()).or_default();
-                    *candidates.entry(trade).or_default() |= outcome == Outcome::Pending;
+                    *candidates.entry(trade).or_default() |=
+                        outcome == Outcome::Pending || batch.intent() == Intent::Replace;
                 }
-                Outcome::Conflict => _ = self.superseded.entry(trade).or_default(),
+                Outcome::Conflict => {
+                    *self.superseded.entry(trade).or_default() |= batch.intent() == Intent::Replace
+                }
                 _ => {}
             }
             location.leaf_index += u32::from(outcome != Outcome::Pending);
