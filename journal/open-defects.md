@@ -19,9 +19,15 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | A change to nodes that do not run | `validators_refuse_a_change_whose_quorum…` |
 | Gaps, missed slots and waiting trades | See [limits of P5](../docs/promises.md#limits-of-p5) |
 | Open items under constant replacement | `the_list_ends_while_a_counterparty_keeps_replacing`, `test_list_ends_while_a_counterparty…` |
-| A first read at 100 kbit/s | None; shown by a tester (a model) |
+| A first read at 100 kbit/s | `first_read_of_100_validators…` |
+| Lying archives | `statement_has_the_trades_that_all_archives_omit` |
+| Archives after a restore, and their memory | `archive_that_cannot_catch_up…`, `filter_of_an_archive_does_not_grow…` |
+| A burst of 1,000 participants; 60 s blocks; connection buffers | None |
+| Refused Greek references; a late `withdraw`; a reused id in 0.1.0 | None; shown by testers (models) |
+| A slot without a backup's block | None; simulator seeds 10041412 and 11012547 at `ee44654` |
+| `bench`'s idle readers after all nodes are replaced; a node that hides `awaiting` from quota retries | None; reading |
 | Keys, agents and tokens from before rules version 3 | Three in `retired_keys.rs` |
-| A token for a removed node | None; reading |
+| A token for a removed node | `a_removed_node_gets_no_token_before…` |
 | One member's memory and pacing | `the_bound_on_the_sum_holds…`, `counterparty_that_withholds_does_not_throttle…`, `the_default_quota_of_one_member_fits…` |
 | A producer's flood | `relay_limits_the_rate…` |
 | Clients of 0.1.0 | Two in `released_clients.rs`, and `overloads_of_unnumbered_batches…` |
@@ -66,14 +72,14 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | Defect | Evidence |
 |---|---|
 | Without archives, a trade without a result that is over 1 h past its gate stays `unknown` until a scan of up to 1.4 million blocks ends | `test_late_trade_is_refused_without_a_scan…` |
-| A node that sends just above 8 kB/s slows an export. Two colluding nodes can delay the error of a Python read that no honest node can answer | Reading |
+| Two colluding nodes can delay the error of a Python read that no honest node can answer | Reading |
 
 ## Members and storage
 
 | Defect | Evidence |
 |---|---|
 | The first read of a block that the member index has not reached is as slow as a scan | [Loopback](member-index.md#costs) |
-| A crash between the rename of a key file and its overwrite leaves retired keys in free blocks. So does a copy-on-write file system or flash storage | [Reading](assumption-audit.md#remaining-limits) |
+| A copy-on-write file system or flash storage keeps overwritten keys | [Reading](assumption-audit.md#remaining-limits) |
 | An archive's memory grows with its chain | [The soak](baseline-0.1.0.md#long-operation): 542 MiB with 37 GiB of data |
 | In the soak, 8 of 22 segments without a fault had a p99 between 0.9 and 1.6 s, for no known cause | [Release 0.1.0](soak.md#what-the-soak-found) |
 | `audit export` took 151 s for 118 MB on the `ordinary` network, for no known cause | [Separate machines](promise-audit.md) |
