@@ -193,6 +193,7 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [A reference with a lower-case look-alike was credited twice](bug-payment-look-alike.md)
 - [Pending confirmations exceeded their bound after admissions](bug-pending-total-after-admissions.md)
 - [Commands mishandled pipes and `nohup`](bug-pipes-and-hangups.md)
+- [After a burst from 1,000 participants the chain finalized one block in 11 s](bug-producer-scans-signers-per-event.md)
 - [A lagging node could form proofs that nobody accepts](bug-proof-with-too-many-headers.md)
 - [Pruning ignored changes of the archives](bug-pruning-ignored-changes-of-the-archives.md)
 - [Nodes pruned on the old statement of an archive that was down and empty](bug-pruning-on-a-stale-statement.md)

@@ -13,5 +13,4 @@ of its limit. The library logs an error at the limit, and `bench` reports it.
 
 **Test.** `many_clients_settle_within_a_low_descriptor_limit`.
 
-**That was not the only cause.** With this fix the full case still failed in 13 of 15 runs on 32 idle cores, as it did in 2 of 3 at `53f6384`. After
-a burst the chain finalized one block in 11 to 12 s until the run ended, while the seven producers used nine cores and half of the machine was idle.
+That was not the only cause: see [the producers' scan of the signers](bug-producer-scans-signers-per-event.md).

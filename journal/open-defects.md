@@ -22,7 +22,7 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | A first read at 100 kbit/s | `first_read_of_100_validators…` |
 | Lying archives | `statement_has_the_trades_that_all_archives_omit` |
 | Archives after a restore, and their memory | `archive_that_cannot_catch_up…`, `filter_of_an_archive_does_not_grow…` |
-| A burst of 1,000 participants; 60 s blocks; connection buffers | None |
+| 60 s blocks; connection buffers | None |
 | Refused Greek references; a late `withdraw`; a reused id in 0.1.0 | None; shown by testers (models) |
 | A slot without a backup's block | None; simulator seeds 10041412 and 11012547 at `ee44654` |
 | `bench`'s idle readers after all nodes are replaced; a node that hides `awaiting` from quota retries | None; reading |

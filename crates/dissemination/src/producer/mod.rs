@@ -63,12 +63,22 @@ fn get_authority(batch: &Batch) -> Option<Authority> {
     batch.transaction().map(|transaction| transaction.action.get_authority())
 }
 
+/// While this is unchanged, `may_extend_backlog` cannot become true for any signer.
+#[derive(PartialEq)]
+struct BacklogState {
+    removal_count: u64,
+    backlog_limit: usize,
+    signer_limit: usize,
+}
+
 pub(crate) struct Producer {
     queue: Queue,
     /// When the queue is flushed although it fills no chunk.
     flush_at: Instant,
     /// When the deferred batches get another turn.
     resume_at: Instant,
+    /// The state in which no ready signer may extend the backlog. It saves a scan of them per event.
+    blocked_state: Option<BacklogState>,
     stream: OwnStream,
     quorum: QuorumTracker,
     pool: Pool,
@@ -87,6 +97,7 @@ impl Producer {
             queue: Queue::default(),
             flush_at: Instant::default(),
             resume_at: Instant::default(),
+            blocked_state: None,
             stream: OwnStream::new(index, stream_key, compresses_runs),
             quorum: QuorumTracker::default(),
             pool: Pool::default(),
@@ -133,6 +144,9 @@ impl Producer {
         }
         let queued = QueuedBatch { batch, admitted_at: context.now() };
         self.queue.push_batch(queued);
+        if self.may_extend_backlog(context, signer, self.get_backlog_limit(context)) {
+            self.blocked_state = None;
+        }
         Ok(())
     }
 
@@ -257,6 +271,7 @@ impl Producer {
         if context.now() >= self.resume_at {
             self.resume_at = context.now() + DEFERRAL_TIME;
             self.queue.resume_deferred();
+            self.blocked_state = None;
         }
         let run_bytes = self.stream.estimate_batch_bytes(MAX_CHUNK_BYTES);
         let min_bytes = if context.now() >= self.flush_at { 1 } else { run_bytes };
@@ -303,6 +318,14 @@ impl Producer {
         let mut byte_count = 0;
         let run_bytes = self.stream.estimate_batch_bytes(MAX_CHUNK_BYTES);
         let backlog_limit = self.get_backlog_limit(context);
+        let state = Some(BacklogState {
+            removal_count: self.pool.removal_count(),
+            backlog_limit,
+            signer_limit: self.get_signer_backlog_limit(context),
+        });
+        if self.blocked_state == state {
+            return batches;
+        }
         while let Some((turn, next)) = self.queue.peek_batch(|batch| {
             self.may_extend_backlog(context, batch.signer(), backlog_limit)
                 .then(|| self.surpluses.get_excess(context, batch))
@@ -317,6 +340,7 @@ impl Producer {
                 batches.push(queued.batch);
             }
         }
+        self.blocked_state = state.filter(|_| batches.is_empty());
         batches
     }
 

@@ -43,6 +43,7 @@ pub(super) struct Pool {
     /// The unexpired batches of the final blocks, ordered by expiry.
     executed: BTreeSet<(Slot, BatchId)>,
     size: usize,
+    removal_count: u64,
     signer_sizes: BTreeMap<Name, usize>,
     producer_sizes: BTreeMap<ProducerIndex, usize>,
     streamed_sizes: BTreeMap<(ProducerIndex, Name), usize>,
@@ -51,6 +52,10 @@ pub(super) struct Pool {
 impl Pool {
     pub fn size(&self) -> usize {
         self.size
+    }
+
+    pub fn removal_count(&self) -> u64 {
+        self.removal_count
     }
 
     pub fn get_producer_size(&self, producer: ProducerIndex) -> usize {
@@ -145,6 +150,7 @@ impl Pool {
         }
         let size = get_size(&batch);
         self.size -= size;
+        self.removal_count += 1;
         subtract_size(&mut self.signer_sizes, batch.signer(), size);
         subtract_size(&mut self.producer_sizes, location.0.stream.producer, size);
         subtract_size(&mut self.streamed_sizes, (location.0.stream.producer, batch.signer()), size);

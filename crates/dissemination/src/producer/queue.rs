@@ -61,6 +61,9 @@ pub(super) struct Queue {
     keys: BTreeSet<BatchKey>,
     byte_count: usize,
     ready_bytes: usize,
+    /// The calls of `peek_batch`, each of which may visit every signer.
+    #[cfg(test)]
+    pub scan_count: std::cell::Cell<usize>,
 }
 
 impl Queue {
@@ -140,6 +143,8 @@ impl Queue {
         &self,
         get_rank: impl Fn(&Batch) -> Option<u64>,
     ) -> Option<((u64, Name), &Arc<Batch>)> {
+        #[cfg(test)]
+        self.scan_count.set(self.scan_count.get() + 1);
         let get_batch = |(_, signer)| &self.signers[&signer].batches[0].batch;
         let ranked = self.turns.iter().filter_map(|&turn| Some((get_rank(get_batch(turn))?, turn)));
         let (_, turn) = ranked.clone().find(|&(rank, _)| rank == 0).or_else(|| ranked.min())?;

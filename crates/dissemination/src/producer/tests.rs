@@ -348,3 +348,42 @@ fn abandoned_block_restricts_its_producer_only_if_it_had_a_slot_for_its_repairs(
         assert_eq!(outcomes.get_reliance(context.now()), expected);
     }
 }
+
+#[test]
+fn full_backlog_is_not_scanned_after_each_event_and_delays_no_eligible_batch() {
+    let mut context = create_context();
+    let mut store = ChunkStore::default();
+    let mut producer = Producer::new(ProducerIndex(0), hinterland_types::Hash::ZERO.into(), false);
+    producer.advance(&mut context, &mut store);
+    let batch_count = producer.get_signer_backlog_limit(&context).div_ceil(1_000) as u64;
+    let backlog: Vec<_> = (0..batch_count).map(|index| create_batch(0, 1_000, 9 + index)).collect();
+    for batch in &backlog {
+        // A separate store keeps these runs out of the stream's window.
+        let mut stream =
+            OwnStream::new(ProducerIndex(0), hinterland_types::Hash::ZERO.into(), false);
+        let mut other_store = ChunkStore::default();
+        stream.send_status_if_due(&mut context, &mut other_store);
+        let mut run = stream.write_run(&mut context, &mut other_store, vec![batch.clone()]);
+        run.indexes = 1_000 + batch.expiry_slot().0..1_001 + batch.expiry_slot().0;
+        producer.pool.insert_run(context.now(), &run, true);
+    }
+    let blocked = create_batch(0, 1, NEW_EXPIRY);
+    producer.submit_batch(&mut context, blocked.clone()).unwrap();
+    context.time.monotonic = Instant(Duration::from_secs(1));
+    for _ in 0..1_000 {
+        producer.advance(&mut context, &mut store);
+    }
+    assert!(producer.queue.contains_batch(&blocked));
+    assert_eq!(producer.queue.scan_count.get(), 1, "1,000 events may scan the signers once");
+
+    let eligible = create_batch(1, 1, NEW_EXPIRY);
+    producer.submit_batch(&mut context, eligible.clone()).unwrap();
+    producer.advance(&mut context, &mut store);
+    assert!(!producer.queue.contains_batch(&eligible));
+
+    producer.advance(&mut context, &mut store);
+    assert!(producer.queue.contains_batch(&blocked));
+    producer.handle_final_block(&mut context, &mut store, &sign_block(1, 0, backlog));
+    producer.advance(&mut context, &mut store);
+    assert!(!producer.queue.contains_batch(&blocked));
+}
