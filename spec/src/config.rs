@@ -25,6 +25,9 @@ pub struct Config {
     /// How often in total a validator may lose its data.
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u8).range(0..=8))]
     pub max_losses: u8,
+    /// How often in total a validator may restart before it has stored its recovered lock.
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u8).range(0..=8))]
+    pub max_restarts: u8,
     /// How many honest votes may exist at one time that are not yet part of a certificate.
     #[arg(long, default_value_t = 1)]
     pub max_open_votes: u8,
@@ -70,6 +73,8 @@ pub enum Mutation {
     SkipEpochFloor,
     /// Recovery: a validator votes without collecting statuses.
     SkipRecovery,
+    /// Recovery: a validator that restarts with its data votes without collecting statuses again.
+    SkipRecoveryAfterRestart,
     /// Recovery: n − f − 2 statuses suffice.
     OneStatusFewer,
     /// Recovery: a validator's own status counts.

@@ -2,7 +2,7 @@
 
 use crate::Config;
 use crate::Mutation::{self, *};
-use crate::state::{Block, Certificate, Proposal, SafetyRecord, View};
+use crate::state::{Block, Certificate, Proposal, Recovery, SafetyRecord, View};
 
 impl Config {
     fn require(&self, condition: bool, mutation: Mutation) -> bool {
@@ -52,9 +52,10 @@ impl Config {
     }
 
     /// Returns how many other validators' statuses a recovery needs.
-    pub(crate) fn count_required_statuses(&self) -> u8 {
+    pub(crate) fn count_required_statuses(&self, recovery: Recovery) -> u8 {
         match self.mutation {
             Some(SkipRecovery) => 0,
+            Some(SkipRecoveryAfterRestart) if !recovery.follows_loss => 0,
             Some(OneStatusFewer) => self.quorum_threshold() - 2,
             _ => self.quorum_threshold() - 1,
         }

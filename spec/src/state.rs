@@ -114,7 +114,7 @@ pub struct Proposal {
     pub justify: Certificate,
 }
 
-/// A validator's durable state. The default is the record that `init` creates.
+/// What a validator stores before each vote. The default is the record that `init` creates.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
 pub struct SafetyRecord {
     pub last_voted_view: View,
@@ -124,21 +124,27 @@ pub struct SafetyRecord {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
 pub struct Recovery {
     /// One bit that no other recovery uses.
-    pub nonce: u8,
+    pub nonce: u16,
     pub highest_reported_view: View,
+    /// Whether the validator has yet to finish its first recovery since a loss.
+    pub follows_loss: bool,
 }
 
 /// An honest validator.
 #[derive(Debug, Default, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
 pub struct Validator {
+    /// The record in memory.
     pub record: SafetyRecord,
+    /// Whether a recovery has raised the lock only in memory, so that the disk still has the initial
+    /// record. It is kept only while a further restart is possible.
+    pub has_unstored_lock: bool,
     /// Whether the validator counts toward a.
     pub has_lost_data: bool,
     pub recovery: Option<Recovery>,
     /// The highest view that its finished recovery found, while it counts toward a.
     pub recovered_view: Option<View>,
     /// The nonces of the recoveries in progress that hold this validator's status.
-    pub answered_nonces: u8,
+    pub answered_nonces: u16,
     /// Its votes that are not yet part of a certificate, sorted. They outlive its data.
     pub open_votes: Vec<Proposal>,
 }
@@ -162,7 +168,8 @@ pub struct State {
     /// kept only while a further loss is possible.
     pub finalized_views: [View; 2],
     pub loss_count: u8,
-    /// The blocks that had a vote when the last recovery finished.
+    pub restart_count: u8,
+    /// The blocks that had a vote when the last recovery from a loss finished.
     pub blocks_before_recovery: BlockSet,
     pub violation: Option<Violation>,
 }
@@ -176,6 +183,7 @@ impl State {
             final_block: Block::GENESIS,
             finalized_views: Default::default(),
             loss_count: 0,
+            restart_count: 0,
             blocks_before_recovery: BlockSet::default(),
             violation: None,
         }

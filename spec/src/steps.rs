@@ -47,6 +47,8 @@ pub enum Step {
     Certify { voters: ValidatorSet, proposal: Proposal },
     /// The validator restarts on the record that `init` created, and begins a recovery.
     LoseData { index: usize },
+    /// The validator restarts before it has stored its recovered lock. That does not count toward a.
+    Restart { index: usize },
     /// The recovery of `index` gets the status of `responder`. It finishes on the last one it needs.
     SendStatus { index: usize, responder: usize },
 }
@@ -61,6 +63,9 @@ impl fmt::Display for Step {
                 write!(formatter, "validators {voters} complete the QC for {proposal}")
             }
             Self::LoseData { index } => write!(formatter, "validator {index} loses its data"),
+            Self::Restart { index } => {
+                write!(formatter, "validator {index} restarts without its recovered lock")
+            }
             Self::SendStatus { index, responder } => {
                 write!(formatter, "validator {responder} sends its status to validator {index}")
             }
@@ -94,6 +99,9 @@ impl Model for State {
             if self.loss_count < config.max_losses && config.tolerates_losses(new_lost_count) {
                 steps.push(Step::LoseData { index });
             }
+            if validator.has_unstored_lock {
+                steps.push(Step::Restart { index });
+            }
             if let Some(Recovery { nonce, .. }) = validator.recovery {
                 let responders = self.select_validators(|v| v.answered_nonces & nonce == 0);
                 let may_respond = |responder: &usize| {
@@ -110,30 +118,30 @@ impl Model for State {
         match step {
             Step::Vote { index, proposal } => {
                 let validator = &mut self.validators[index];
-                config.record_vote(&mut validator.record, proposal);
+                validator.store_vote(config, proposal);
                 validator.open_votes.push(proposal);
                 validator.open_votes.sort_unstable();
             }
             Step::Certify { voters, proposal } => {
                 for index in voters.iter_indexes() {
-                    config.record_vote(&mut self.validators[index].record, proposal);
+                    self.validators[index].store_vote(config, proposal);
                 }
                 self.add_certificate(config, proposal);
             }
             Step::LoseData { index } => {
-                self.end_recovery(index);
-                let nonce = 1 << self.loss_count;
                 self.loss_count += 1;
                 if self.loss_count == config.max_losses {
                     self.finalized_views = Default::default();
                 }
-                let validator = &mut self.validators[index];
-                validator.record = SafetyRecord::default();
-                validator.has_lost_data = true;
-                validator.recovered_view = None;
-                validator.recovery =
-                    Some(Recovery { nonce, highest_reported_view: View::default() });
-                self.try_finish_recovery(config, index);
+                self.validators[index].has_lost_data = true;
+                self.start_recovery(config, index, true);
+            }
+            Step::Restart { index } => {
+                self.restart_count += 1;
+                if self.restart_count == config.max_restarts {
+                    self.validators.iter_mut().for_each(|v| v.has_unstored_lock = false);
+                }
+                self.start_recovery(config, index, false);
             }
             Step::SendStatus { index, responder } => {
                 let reported_view = self.validators[responder].record.locked_view;
@@ -144,6 +152,14 @@ impl Model for State {
                 self.try_finish_recovery(config, index);
             }
         }
+    }
+}
+
+impl Validator {
+    /// The first vote after a recovery is the latest point at which a node stores the recovered lock.
+    fn store_vote(&mut self, config: &Config, proposal: Proposal) {
+        config.record_vote(&mut self.record, proposal);
+        self.has_unstored_lock = false;
     }
 }
 
@@ -238,20 +254,38 @@ impl State {
         }
     }
 
+    /// Starts the validator `index` on the initial record.
+    fn start_recovery(&mut self, config: &Config, index: usize, follows_loss: bool) {
+        self.end_recovery(index);
+        let nonce = 1 << (self.loss_count + self.restart_count - 1);
+        let validator = &mut self.validators[index];
+        validator.record = SafetyRecord::default();
+        validator.has_unstored_lock = false;
+        validator.recovered_view = None;
+        validator.recovery =
+            Some(Recovery { nonce, highest_reported_view: View::default(), follows_loss });
+        self.try_finish_recovery(config, index);
+    }
+
     /// Finishes the recovery of `index` if it has enough statuses. Every Byzantine validator
     /// supplies one that reports the genesis certificate.
     fn try_finish_recovery(&mut self, config: &Config, index: usize) {
         let recovery = self.validators[index].recovery.expect("the validator is recovering");
         let responders = self.select_validators(|v| v.answered_nonces & recovery.nonce != 0);
-        if config.byzantine_count + responders.count_members() < config.count_required_statuses() {
+        let status_count = config.byzantine_count + responders.count_members();
+        if status_count < config.count_required_statuses(recovery) {
             return;
         }
-        self.validators[index].record.locked_view = recovery.highest_reported_view;
-        self.validators[index].recovered_view =
-            (self.loss_count < config.max_losses).then_some(recovery.highest_reported_view);
+        let validator = &mut self.validators[index];
+        validator.record.locked_view = recovery.highest_reported_view;
+        validator.has_unstored_lock = self.restart_count < config.max_restarts;
+        validator.recovered_view = (validator.has_lost_data && self.loss_count < config.max_losses)
+            .then_some(recovery.highest_reported_view);
         self.activate_validators(config);
         self.end_recovery(index);
-        self.blocks_before_recovery = self.collect_voted_blocks();
+        if recovery.follows_loss {
+            self.blocks_before_recovery = self.collect_voted_blocks();
+        }
         if config.has_mutation(Mutation::ResetFaultsOnRecovery) {
             self.try_reset_losses();
         }
@@ -263,9 +297,10 @@ impl State {
         }
     }
 
-    /// Returns a to zero, unless a validator is still recovering.
+    /// Returns a to zero, unless a validator is still recovering from a loss.
     fn try_reset_losses(&mut self) {
-        if self.validators.iter().all(|validator| validator.recovery.is_none()) {
+        if self.validators.iter().all(|v| v.recovery.is_none_or(|recovery| !recovery.follows_loss))
+        {
             for validator in &mut self.validators {
                 (validator.has_lost_data, validator.recovered_view) = (false, None);
             }

@@ -52,6 +52,13 @@ fn recovery_is_safe_across_two_losses() {
 }
 
 #[test]
+fn restart_before_the_recovered_lock_is_stored_forks_only_without_a_new_recovery() {
+    let bounds = format!("{RECOVERY_BOUNDS} --max-restarts 1");
+    assert_safe(&bounds);
+    assert_fork_for_each(&bounds, &["skip-recovery-after-restart"]);
+}
+
+#[test]
 fn forks_without_rule_1() {
     assert_fork_for_each(VOTING_BOUNDS, &["skip-certificate-check", "skip-parent-check"]);
 }
