@@ -76,7 +76,9 @@ fn former_node_of_any_epoch_is_a_peer_only_within_the_scope() {
 
 #[test]
 fn previous_machine_of_a_moved_node_is_a_peer_like_a_former_node() {
-    for (member_id, moved_id) in [(OTHER_DIALLER, DIALLER), (ACCEPTOR, DIALLER)] {
+    for (member_id, moved_id) in
+        [(DIALLER, ACCEPTOR), (OTHER_DIALLER, DIALLER), (ACCEPTOR, DIALLER)]
+    {
         let network = TestNetwork::new();
         let keys = NodeKeys::generate(moved_id.role).public_keys();
         let update =
