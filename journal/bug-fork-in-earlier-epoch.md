@@ -24,12 +24,19 @@ That left a fork when the floors were lost too. Reading, by a model, found that 
 
 With a lost floor the n − f − 1 statuses come from validators that have theirs. One of them is locked on the block that ended the epoch, so no partition forks the chain.
 
+## A changed `epoch_floor_file`
+
+Reading, by a model, found two more ways. A node ignored the floor at its previous path, so a restore together with a change of the setting lost the epoch. And that file stayed behind, so a backup from
+before the change took it as proof that no floor was lost. A node now loads the previous floor, writes the new one, and deletes the previous one. After epoch 0 it withholds its keys until the deletion succeeds.
+`restored_validator_adopts_the_floor_at_its_previous_path` and `backup_from_before_a_change_of_the_floor_path…` failed before.
+
 ## What cannot be fixed
 
 Take two runs. In the first, a quorum Q of epoch e stops at time t and starts again at u, and all other nodes stay down. P5 requires Q to finalize blocks. In the second, every file of Q
 is copied at t, the chain goes on into epoch e + 1, and at u Q starts from the copies while no message passes between it and a node that knows of e + 1. Files, clocks and messages
 are the same in both runs, so Q finalizes blocks in the second too. Only state that cannot be rolled back, such as a hardware counter, or an operator's consent to every restart could tell
-them apart. A backup from before the node's first start with a marker counts as such a copy, because it equals an upgrade or a first start. The restored nodes exit at their first contact with the
+them apart. A backup from before the node's first start with a marker counts as such a copy if the floor is lost too, because it equals an upgrade or a first start. The age of its last block
+does not tell them apart either: a network may be upgraded after any outage, and its stored data must open. The restored nodes exit at their first contact with the
 later epoch, and whoever knows that epoch refuses their blocks.
 
 Cost: a validator starts 750 ms later. After a change, a node needs a writable floor file to vote. The only validator of a chain needs a backup or `init` after the loss of its disk.

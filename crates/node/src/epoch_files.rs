@@ -10,7 +10,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use hinterland_consensus::Event;
 use hinterland_storage::{
-    FloorMarker, StorageError, has_epoch_file, store_epoch_file, store_epochs,
+    FloorMarker, StorageError, has_epoch_file, load_epoch_file, remove_epoch_file,
+    store_epoch_file, store_epochs,
 };
 use hinterland_types::{Chain, Height, NodeKeys, Role, Timestamp};
 use nix::unistd::{AccessFlags, access};
@@ -24,9 +25,38 @@ const RESTORE_DECLARATION: &str = "restored";
 /// It also declares that the epochs after the backup are void, whose proofs otherwise show a fork.
 const ABANDON_DECLARATION: &str = "abandon-epochs";
 
+/// Returns the content of the floor file, if that is text.
+fn read_declaration(config: &NodeConfig) -> String {
+    fs::read_to_string(config.get_epoch_floor_path()).unwrap_or_default().trim().to_owned()
+}
+
+pub(crate) fn abandons_epochs(config: &NodeConfig) -> bool {
+    read_declaration(config) == ABANDON_DECLARATION
+}
+
+/// Returns the floor that the data directory last wrote, if it exists and `epoch_floor_file` names another.
+fn find_previous_floor(config: &NodeConfig) -> Result<Option<PathBuf>, StorageError> {
+    let Some(marker) = FloorMarker::load(&config.data_directory)? else { return Ok(None) };
+    let epoch_floor_file = marker.configured_path.map(PathBuf::from);
+    let path = NodeConfig { epoch_floor_file, ..config.clone() }.get_epoch_floor_path();
+    let is_other = path.canonicalize().ok() != config.get_epoch_floor_path().canonicalize().ok();
+    Ok((is_other && has_epoch_file(&path)?).then_some(path))
+}
+
+/// Returns `chain` in the epoch of the floor, if that is later.
+pub(crate) fn load_floor(config: &NodeConfig, chain: &Chain) -> Result<Chain, StorageError> {
+    let chain = load_epoch_file(&config.get_epoch_floor_path(), chain)?;
+    match find_previous_floor(config)? {
+        Some(path) => load_epoch_file(&path, &chain),
+        None => Ok(chain),
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct EpochFloor {
     path: PathBuf,
+    /// It is removed, because it would become outdated, and hide a lost floor from an earlier backup.
+    previous_path: Option<PathBuf>,
     data_directory: PathBuf,
     marker: FloorMarker,
     has_failed: Arc<AtomicBool>,
@@ -49,22 +79,16 @@ impl EpochFloor {
             configured_path: configured_path.map(|path| path.display().to_string()),
             restored_at: stored.as_ref().and_then(|marker| marker.restored_at),
         };
-        let content = fs::read_to_string(&path).unwrap_or_default();
-        let is_declared = [RESTORE_DECLARATION, ABANDON_DECLARATION].contains(&content.trim());
-        if content.trim() == ABANDON_DECLARATION {
+        let previous_path = find_previous_floor(config)?;
+        let declaration = read_declaration(config);
+        let is_declared = [RESTORE_DECLARATION, ABANDON_DECLARATION].contains(&&*declaration);
+        if declaration == ABANDON_DECLARATION {
             marker.restored_at = Some(Timestamp::now());
             marker.store(&data_directory)?;
         }
         let is_missing =
             config.node.role == Role::Validator && !is_declared && !has_epoch_file(&path)?;
-        let is_lost = match stored.filter(|_| is_missing) {
-            Some(FloorMarker { configured_path, .. }) => {
-                let epoch_floor_file = configured_path.map(PathBuf::from);
-                let previous_config = NodeConfig { epoch_floor_file, ..config.clone() };
-                !has_epoch_file(&previous_config.get_epoch_floor_path())?
-            }
-            None => false,
-        };
+        let is_lost = is_missing && stored.is_some() && previous_path.is_none();
         if is_lost {
             inbox.push_event(Event::KeysWithheld(true));
             tracing::error!(
@@ -75,7 +99,7 @@ impl EpochFloor {
         }
         let awaits_recovery = Arc::new((is_lost || is_missing && !has_safety_record).into());
         let has_failed = Arc::new(is_lost.into());
-        Ok(Self { path, data_directory, marker, has_failed, awaits_recovery })
+        Ok(Self { path, previous_path, data_directory, marker, has_failed, awaits_recovery })
     }
 
     /// Returns whether the floor is lost, or the latest write has failed.
@@ -103,8 +127,11 @@ impl EpochFloor {
             return;
         }
         let result = match store_epoch_file(&self.path, chain) {
-            Ok(()) => self.marker.store(&self.data_directory),
-            Err(_) if chain.start_proof().is_none() => FloorMarker::remove(&self.data_directory),
+            Ok(()) => (self.previous_path.as_deref().map_or(Ok(()), remove_epoch_file))
+                .and_then(|()| self.marker.store(&self.data_directory)),
+            Err(_) if chain.start_proof().is_none() && self.previous_path.is_none() => {
+                FloorMarker::remove(&self.data_directory)
+            }
             Err(error) => Err(error),
         };
         let error = result.err().filter(|_| chain.start_proof().is_some());

@@ -6,12 +6,13 @@ use std::time::Duration;
 use hinterland_consensus::{Executor, RestoreError, RestoredExecutor, restore_executor};
 use hinterland_network::fetch_later_epochs;
 use hinterland_storage::{
-    CheckpointWriter, StorageError, Store, StoreContents, StoreReader, load_epoch_file,
+    CheckpointWriter, StorageError, Store, StoreContents, StoreReader, load_epochs,
     read_last_epoch, rebuild_epoch_proof, store_epochs,
 };
 use hinterland_types::{Chain, Epoch, FinalityProof, NodeKeys, ProofError, Role, SafetyRecord};
 use tokio::runtime::Handle;
 
+use crate::epoch_files::{abandons_epochs, load_floor};
 use crate::epochs::AddressRotation;
 use crate::execution::StopSignal;
 use crate::history::DiskHistory;
@@ -39,17 +40,26 @@ pub(crate) fn restore_ledger(
     runtime: &Handle,
     stop: &StopSignal,
 ) -> Result<Option<Restored>, NodeError> {
-    let stored_epoch = chain.epoch();
-    let chain = &Arc::new(load_epoch_file(&config.get_epoch_floor_path(), chain)?);
+    let mut stored_epoch = chain.epoch();
+    let is_abandoning = abandons_epochs(config);
+    let mut chain = Arc::new(if is_abandoning {
+        load_epochs(&config.data_directory, chain)?
+    } else {
+        load_floor(config, chain)?
+    });
     let state = config.get_state_directory();
-    let checkpoint_epoch = state.inspect_checkpoints(chain)?;
+    let checkpoint_epoch = state.inspect_checkpoints(&chain)?;
     let (mut store, mut contents) = Store::open(&config.data_directory, chain.id(), config.node)?;
     store.set_segment_length(config.history.segment_bytes);
     let reader = store.create_reader();
+    let block_epoch = checkpoint_epoch.max(read_last_epoch(&reader)?);
+    if is_abandoning {
+        chain = abandon_epochs(config, &chain, block_epoch, &mut store, &mut contents)?.into();
+        stored_epoch = chain.epoch();
+    }
     let voting_epoch = contents.safety_record.as_ref().map(SafetyRecord::get_epoch);
-    let epoch =
-        checkpoint_epoch.max(read_last_epoch(&reader)?).max(voting_epoch.unwrap_or(Epoch(0)));
-    let Some(chain) = recover_epochs(chain, epoch, &reader, runtime, stop)? else {
+    let epoch = block_epoch.max(voting_epoch.unwrap_or(Epoch(0)));
+    let Some(chain) = recover_epochs(&chain, epoch, &reader, runtime, stop)? else {
         return Ok(None);
     };
     contents.unfinalized_blocks.retain(|block| block.header().epoch <= chain.epoch());
@@ -90,6 +100,33 @@ pub(crate) fn restore_ledger(
         "restored the ledger"
     );
     Ok(Some(Restored { chain, keys, store, contents, executor, checkpoints, finalized }))
+}
+
+/// Removes the proofs and the safety record of the epochs that start above the stored blocks, whose last is
+/// of `block_epoch`. A node stores a proof before the blocks up to it, which no backup may hold.
+fn abandon_epochs(
+    config: &NodeConfig,
+    chain: &Chain,
+    block_epoch: Epoch,
+    store: &mut Store,
+    contents: &mut StoreContents,
+) -> Result<Chain, StorageError> {
+    let height = store.create_reader().get_greatest_height();
+    let is_reached =
+        |chain: &Chain| chain.epoch() <= block_epoch || chain.start_block().height <= height;
+    let reached = chain.iter_epochs().take_while(is_reached).last().expect("epoch 0 is reached");
+    if reached.epoch() < chain.epoch() {
+        tracing::warn!(epoch = %reached.epoch(), %height, "abandoning the later epochs");
+        if let Some(record) = &mut contents.safety_record
+            && record.get_epoch() > reached.epoch()
+        {
+            *record = SafetyRecord::for_genesis(&reached);
+            store.append_safety_record(record)?;
+            store.sync()?;
+        }
+        store_epochs(&config.data_directory, &reached)?;
+    }
+    Ok(reached)
 }
 
 /// A checkpoint beyond the end of its epoch shows a fork, as such a block does.

@@ -21,7 +21,7 @@ use tokio::task::JoinSet;
 
 use crate::checkpoints::{CHECKPOINT_QUEUE_LENGTH, CheckpointThread, DiskSnapshotStore};
 use crate::driver::{Clock, Dispatcher, Driver};
-use crate::epoch_files::{EpochFloor, EpochWrite};
+use crate::epoch_files::{EpochFloor, EpochWrite, abandons_epochs};
 use crate::epochs::{EpochFollower, KeyLookup, poll_epoch_proofs};
 use crate::execution::{Execution, StopSignal, run_verifications};
 use crate::frame_admission::FrameAdmission;
@@ -88,7 +88,10 @@ pub fn run_node_until(
     let chain = chain
         .with_min_network_delay(config.min_network_delay_ms.unwrap_or(1))
         .map_err(NodeError::WrongMinNetworkDelay)?;
-    let chain = Arc::new(load_epochs(&config.data_directory, &chain)?);
+    // The API cannot return to an earlier epoch, and `restore_ledger` decides which ones are abandoned.
+    let chain =
+        if abandons_epochs(config) { chain } else { load_epochs(&config.data_directory, &chain)? };
+    let chain = Arc::new(chain);
     let runtimes =
         Runtimes::new(config.node.role, &chain).map_err(NodeError::during("start a runtime"))?;
     let metrics = Arc::new(Metrics::new());

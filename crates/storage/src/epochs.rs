@@ -1,6 +1,7 @@
 //! The file of epoch proofs. It is replaced as a whole when an epoch starts.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -35,7 +36,7 @@ pub fn has_epoch_file(path: &Path) -> Result<bool> {
 /// Records in the data directory that the node has an epoch floor, so that its loss shows.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FloorMarker {
-    /// The value of `epoch_floor_file`. After a change of that setting, the floor there is not lost.
+    /// The value of `epoch_floor_file`. After a change of that setting, the node moves the floor.
     pub configured_path: Option<String>,
     /// When the node last found the declaration that the later epochs are abandoned.
     pub restored_at: Option<Timestamp>,
@@ -64,6 +65,14 @@ pub fn store_epochs(data_directory: &Path, chain: &Chain) -> Result<()> {
 /// Like [`store_epochs`], for the file at `path`. Other nodes may use the same directory.
 pub fn store_epoch_file(path: &Path, chain: &Chain) -> Result<()> {
     store_envelope(path, &chain.list_epoch_proofs(chain.epoch()))
+}
+
+/// Durably removes the file of epoch proofs at `path`, if there is one.
+pub fn remove_epoch_file(path: &Path) -> Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.and_then(|()| sync_parent(path)).context("remove", path),
+    }
 }
 
 fn store_envelope(path: &Path, value: &impl BorshSerialize) -> Result<()> {

@@ -15,7 +15,7 @@ mod table;
 
 pub use epochs::{
     FloorMarker, has_epoch_file, load_epoch_file, load_epochs, read_last_epoch,
-    rebuild_epoch_proof, store_epoch_file, store_epochs,
+    rebuild_epoch_proof, remove_epoch_file, store_epoch_file, store_epochs,
 };
 pub use error::{StorageError, ignore_corruption};
 pub use files::{commit_file, sync_parent};

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use hinterland_consensus::{Action, Event, ExecutionReport, Task};
 use hinterland_ledger::BlockTemplate;
-use hinterland_storage::store_epochs;
+use hinterland_node::NodeConfig;
+use hinterland_storage::{FloorMarker, store_epoch_file, store_epochs};
+use hinterland_types::testing::Fixture;
 use hinterland_types::{
     AdminAction, Batch, Block, Epoch, EpochProof, NodeChange, NodeId, NodeKeys, NodeUpdate,
     ProducerIndex, Role, SafetyRecord, Slot,
@@ -244,4 +246,77 @@ fn floor_is_lost_if_neither_its_new_nor_its_previous_path_has_it() {
     let node = ScriptedNode::start(&network, config);
     assert!(expect_event!(node, Event::KeysWithheld(are_withheld) => are_withheld));
     node.running.stop_node();
+}
+
+/// Returns the configuration of a validator whose floor is in `epoch` 0 or 1, with another
+/// `epoch_floor_file`. Its data directory is in epoch 0.
+fn change_floor_path(network: &TestNetwork, epoch: Epoch) -> NodeConfig {
+    let config = network.create_config(VALIDATOR);
+    hinterland_node::init_node(&config).unwrap();
+    ScriptedNode::start(network, config.clone()).running.stop_node();
+    let chain = network.fixture.change_nodes(vec![LAST_VALIDATOR], vec![]).chain;
+    store_epoch_file(&config.get_epoch_floor_path(), &chain.find_epoch(epoch).unwrap()).unwrap();
+    NodeConfig { epoch_floor_file: Some(network.get_path("floor")), ..config }
+}
+
+#[test]
+fn restored_validator_adopts_the_floor_at_its_previous_path() {
+    let network = TestNetwork::new();
+    let node = ScriptedNode::start(&network, change_floor_path(&network, Epoch(1)));
+    assert_eq!(node.setup.chain.epoch(), Epoch(1));
+    node.running.stop_node();
+}
+
+#[test]
+fn backup_from_before_a_change_of_the_floor_path_shows_a_lost_floor() {
+    let network = TestNetwork::new();
+    let config = change_floor_path(&network, Epoch(0));
+    let marker = FloorMarker::load(&config.data_directory).unwrap().unwrap();
+    ScriptedNode::start(&network, config.clone()).running.stop_node();
+    marker.store(&config.data_directory).unwrap();
+    fs::remove_file(config.get_epoch_floor_path()).unwrap();
+    let node = ScriptedNode::start(&network, config);
+    assert!(expect_event!(node, Event::KeysWithheld(are_withheld) => are_withheld));
+    node.running.stop_node();
+}
+
+#[test]
+fn another_path_to_the_same_floor_does_not_remove_it() {
+    let network = TestNetwork::new();
+    let config = change_floor_path(&network, Epoch(1));
+    let path = network.create_config(VALIDATOR).get_epoch_floor_path();
+    std::os::unix::fs::symlink(path.parent().unwrap(), network.get_path("link")).unwrap();
+    let epoch_floor_file = Some(network.get_path("link").join(path.file_name().unwrap()));
+    ScriptedNode::start(&network, NodeConfig { epoch_floor_file, ..config }).running.stop_node();
+    assert!(path.exists());
+}
+
+/// Release `53f6384` stored a safety record of the new epoch before the blocks up to it.
+#[test]
+fn declaration_abandons_exactly_the_epochs_whose_start_block_is_not_stored() {
+    let network = TestNetwork::new();
+    let producer = ScriptedNode::start(&network, network.create_config(PRODUCER));
+    let change = NodeChange { epoch: Epoch(0), removals: vec![LAST_VALIDATOR], updates: vec![] };
+    let block = build_block(&network, &producer, AdminAction::ChangeNodes(change));
+    let finality_proof = network.fixture.prove_finality(&block);
+    let proof = Arc::new(EpochProof::for_block(&block, &finality_proof.certificate).unwrap());
+    let chain = Arc::new(network.fixture.chain.with_epoch(&proof).unwrap());
+    let fixture = Fixture { chain, ..network.fixture.clone() };
+    let chain = fixture.change_nodes(vec![NodeId::new(Role::Producer, 1)], vec![]).chain;
+    producer.output_action(Action::Execute(Task::Finalize(finality_proof)));
+    expect_event!(producer, Event::Published { .. } => ());
+    let record = SafetyRecord::for_genesis(&chain);
+    producer.output_action(Action::EnterEpoch(chain));
+    producer.output_action(Action::Persist { sequence: 1, blocks: Vec::new(), record });
+    expect_event!(producer, Event::Persisted { .. } => ());
+    producer.running.stop_node();
+
+    let config = network.create_config(PRODUCER);
+    for (declaration, expected) in [("restored", 2), ("abandon-epochs", 1), ("", 1)] {
+        fs::write(config.get_epoch_floor_path(), declaration).unwrap();
+        let node = ScriptedNode::start(&network, config.clone());
+        assert_eq!(node.setup.chain.epoch(), Epoch(expected), "{declaration:?}");
+        assert_eq!(node.setup.safety_record.as_ref().unwrap().get_epoch(), Epoch(expected));
+        node.running.stop_node();
+    }
 }

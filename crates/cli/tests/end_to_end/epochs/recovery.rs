@@ -1,11 +1,12 @@
 //! Restored, emptied and new nodes after changes of the node set.
 
 use std::fs;
+use std::path::Path;
 
 use hinterland_api_types::ProblemKind;
 use hinterland_devnet::Signal;
 use hinterland_node::NodeConfig;
-use hinterland_types::NodeState;
+use hinterland_types::{NodeState, NodeUpdate};
 
 use super::{change_nodes, wait_until_healthy};
 use crate::descriptors::KillOnDrop;
@@ -183,17 +184,84 @@ fn declared_restore_resumes_without_floors_and_halts_at_a_proof_of_a_later_epoch
     wait_for_value("an exit", || (!workspace.list_running_nodes().contains(&name)).then_some(()));
 }
 
-/// An open defect. A node that catches up stores an epoch proof before the blocks up to it.
-#[test]
-#[should_panic(expected = "waits for blocks that no backup has")]
-fn stored_epoch_proof_without_its_blocks_does_not_stall_a_restored_network() {
+/// A node that catches up stores an epoch proof before the blocks up to it.
+fn restore_epoch_proof_without_its_blocks() -> Workspace {
     let workspace = restore_quorum_of_first_epoch();
     let [source, destination] = ["validator-1", "validator-0"]
         .map(|name| load_config(&workspace, name).data_directory.join("epochs"));
     fs::copy(source, destination).unwrap();
-    start_abandoning_epochs(&workspace, &list_roles(0));
+    workspace
+}
+
+fn assert_resumes_first_epoch(workspace: &Workspace) {
+    start_abandoning_epochs(workspace, &list_roles(0));
     let (_, body) = wait_for_value("an epoch", || workspace.send_read("validator-0", "/v1/epochs"));
     assert_eq!(body["epoch"], 0, "the network waits for blocks that no backup has");
+    workspace.submit_as_agent("second", &[("b", "50")], 0);
+}
+
+#[test]
+fn stored_epoch_proof_without_its_blocks_does_not_stall_a_restored_network() {
+    assert_resumes_first_epoch(&restore_epoch_proof_without_its_blocks());
+}
+
+#[test]
+fn restored_network_abandons_an_epoch_without_blocks_after_every_node_has_entered_it() {
+    let workspace = restore_epoch_proof_without_its_blocks();
+    start_nodes(&workspace, &list_roles(0));
+    list_roles(0).split(' ').for_each(|name| wait_for_epoch(&workspace, name, 1));
+    kill_nodes(&workspace, &list_roles(0));
+    assert_resumes_first_epoch(&workspace);
+}
+
+/// Returns a network whose epoch 1 has finalized no block, because validator-1 passed the producer's check,
+/// never voted and then lost its disk. Trade `a` has settled, and `backup` has the data of epoch 0.
+fn stall_after_change_to_failed_validator() -> Workspace {
+    let workspace = start_minimal_devnet();
+    workspace.submit_as_agent("first", &[("a", "50")], 0);
+    back_up_network(&workspace);
+    copy_directory(&workspace, "net/keys", "keys-backup");
+    let executable = Path::new(env!("CARGO_BIN_EXE_hinterland"));
+    let update =
+        workspace.open_devnet().prepare_addition(executable, "validator-1".parse().unwrap());
+    let NodeUpdate { address, api_url, .. } = update.unwrap();
+    kill_nodes(&workspace, "validator-1");
+    start_nodes(&workspace, "--fault validator-1=mute validator-1");
+    let set = format!("--set validator-1 net/keys/validator-1.public.json {address} {api_url}");
+    let change = format!("change-nodes --epoch 0 --remove validator-0 {set}");
+    workspace.run_command(&format!("transaction apply --dir net {change}"), 0);
+    wait_for_epoch(&workspace, "validator-1", 1);
+    wait_for_value("the erasure of a retired voting_key", || {
+        let keys = workspace.read_json("net/keys/validator-0.secret.json");
+        keys["voting_key"].is_null().then_some(())
+    });
+    kill_nodes(&workspace, "validator-1");
+    delete_data_and_floors(&workspace, "validator-1");
+    workspace.wait_for_problem("producer-0", ProblemKind::QuorumLost, &["validator-1"]);
+    workspace
+}
+
+#[test]
+fn change_to_a_failed_validator_completes_once_its_keys_run_at_any_address() {
+    let workspace = stall_after_change_to_failed_validator();
+    let peer_listen_address = "127.0.0.1:0".parse().unwrap();
+    let config = NodeConfig { peer_listen_address, ..load_config(&workspace, "validator-1") };
+    config.save(&workspace.get_node("validator-1").config_file).unwrap();
+    hinterland_node::init_node(&config).unwrap();
+    start_nodes(&workspace, "validator-1");
+    wait_until_healthy(&workspace);
+    let output = workspace.submit_as_agent("second", &[("a", "70"), ("b", "1")], 1);
+    assert_eq!(output.list_results(), ["conflict", "settled"]);
+}
+
+#[test]
+fn change_to_a_validator_whose_keys_are_lost_is_undone_by_a_restore() {
+    let workspace = stall_after_change_to_failed_validator();
+    workspace.run_command("devnet down --dir net", 0);
+    restore_backups(&workspace, &list_roles(0));
+    copy_directory(&workspace, "keys-backup", "net/keys");
+    assert_resumes_first_epoch(&workspace);
+    assert_eq!(workspace.submit_as_agent("third", &[("a", "70")], 1).list_results(), ["conflict"]);
 }
 
 #[test]
