@@ -11,25 +11,33 @@ hurt members who reuse ids daily, and missed terms that only got `mismatch` or `
 another day whenever a trade came early, as a tester (a model) showed. A node that applies a write set reads no index, so it cannot extend a result for a `conflict`.
 
 **Fix.** Under rules version 3 the exact terms leave a tombstone in the trie of mismatches, and get `conflict` until their own gate has closed.
-Other terms use the id as before. A tombstone is provisional while the identity is pending, so a party can return to earlier terms, a
-rotation leaves none of a thief's making, and the correction of a price leaves nothing behind.
+Other terms use the id as before. A tombstone is provisional until the identity has a result, so a party can return to earlier terms or send a
+refused row again, and the correction of a price leaves nothing behind.
 
 A refused row that comes again is either an old file or the next day's trade that first came too early. Both give the ledger the same
 confirmations, so it refuses, and the signer states the second meaning with `replace`. Terms that were pending and replaced stay refused with any intent.
 So do those refused with `replace`: a reviewing tester (a model) settled a second trade by repeating such a command.
 
-**Rejected.** Retaining every result for the whole horizon ends the daily reuse of ids and multiplies the index. Tombstones in the index need no
-limit, but double its lookups, and replaced terms have no leaf to give an entry its location. A check in `submit` would cover neither a
-second machine nor the libraries, and cannot tell the two meanings apart either.
+**Gaps in that fix.** The same tester settled a second trade after a key rotation, which dropped the provisional tombstones. Reading found three more
+ways: rows that got `outside_window`, `suspended`, `outside_limits` or `quota_exceeded` left none, nor did a `conflict` beyond the signer's share, and terms that
+were declared a new trade and then replaced still passed with `replace`. A provisional tombstone now needs no pending confirmation: every such refusal and every
+cancelled confirmation leaves one, and it waits for the identity's next result or expires with its gate. Beyond the share, a `conflict` adds an entry to the
+trade index, which is on disk. Only trades of a signer that has such entries are looked up a second time.
 
-**Cost.** A program that repeats an early trade until its id is free now needs `replace`, or a new id with a client of 0.1.0. The state holds up to 1,000,000 tombstones, in equal shares. Beyond its share a signer gets the
-first fix, also for a mismatch.
+**Rejected.** Retaining every result for the whole horizon ends the daily reuse of ids and multiplies the index. A check in `submit` would cover neither a
+second machine nor the libraries, and cannot tell the two meanings apart either. Dropping a stolen key's active tombstones at its rotation would drop the
+member's own too, and gain nothing: the thief can as well end the same trade with a withdrawal, which is final.
 
-**What stays open.** A `conflict` beyond the share, which is 25,000 rows with 40 participants, leaves no trace: any member can cause them at
-the rate of the blocks, so memory cannot hold all. Nor do rows that were refused without regard to their identity, such as `outside_window` or
-`quota_exceeded`, which members are meant to send again. That tester also showed that a rotation between a correction and its match drops the
-tombstones; `terms_that_were_replaced_before_a_rotation_never_settle_as_a_second_trade` is an expected failure.
+**Cost.** A program that repeats an early trade until its id is free now needs `replace`, or [a new id with a client of 0.1.0](bug-old-client-repeats-early-trade.md).
+The state holds up to 1,000,000 tombstones, in equal shares, and an overload that gives `quota_exceeded` fills them until those rows are final. Each final
+result searches that trie once more.
 
-**Tests.** `terms_that_first_arrive_after_the_result_never_settle_as_a_new_trade`, `terms_that_got_mismatch_and_were_corrected_never_settle_as_a_new_trade` and
-`a_replaced_later_delivery_does_not_delay_the_reuse_of_the_identity_with_other_terms` failed before the fix.
-`terms_that_get_conflict_beyond_the_share_of_tombstones_never_settle_as_a_new_trade` is an expected failure.
+**What stays open.** Beyond the share, which is 25,000 rows with 40 participants, a row that is cancelled or refused while its identity is free leaves no trace. Any
+member can cause such refusals at the rate of the blocks, so memory cannot hold all. The index cannot either: whether the row is superseded depends on a later result, and a node that
+applies that result from a write set reads no index. Retaining all of that member's results instead would end its reuse of ids after every large file that meets the quota.
+A row that never reached the ledger, or was over 31 days beyond the horizon, equals a new trade.
+
+**Tests.** `terms_that_first_arrive_after_the_result_never_settle_as_a_new_trade`, `terms_that_got_mismatch_and_were_corrected_never_settle_as_a_new_trade`,
+`terms_that_were_replaced_before_a_rotation_never_settle_as_a_second_trade`, `terms_beyond_the_horizon_never_settle_after_their_correction`,
+`terms_that_were_declared_a_new_trade_and_then_replaced_never_settle` and `terms_that_get_conflict_beyond_the_share_of_tombstones_never_settle_as_a_new_trade`
+failed before their fixes. `terms_beyond_the_horizon_and_the_share_of_tombstones_never_settle_after_their_correction` is an expected failure.

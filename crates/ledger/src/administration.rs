@@ -6,13 +6,12 @@ use foldhash::HashSet;
 use hinterland_types::TransactionOutcome as Outcome;
 use hinterland_types::{
     AdminAction, Amount, DirectoryEntry, GateExtension, MAX_AGENT_COUNT, MAX_PARTICIPANT_COUNT,
-    Name, PaymentDirection, PaymentReference, PublicKey, RulesVersion, Transaction,
+    Name, PaymentDirection, PaymentReference, PublicKey, ResultLocation, RulesVersion, Transaction,
 };
 
 use crate::cutoffs::is_in_retention;
 use crate::governance::ReaderRole;
 use crate::markers::create_credit_limit_marker;
-use crate::payment_reference::list_combinations;
 use crate::records::{Record, get_retirement_key, list_duplicate_keys};
 use crate::transition::Transition;
 
@@ -164,11 +163,7 @@ impl Transition<'_> {
         reference: &PaymentReference,
     ) -> ActionResult {
         let index = self.find_participant_index(participant)?;
-        let keys = list_duplicate_keys(reference, self.rules_version);
-        require(!self.has_any_record(keys), Outcome::DuplicateReference)?;
-        let is_within_limit = self.rules_version < RulesVersion::V3
-            || list_combinations(reference.as_str()).is_some();
-        require(is_within_limit, Outcome::LimitReached)?;
+        require(!self.is_duplicate_reference(reference), Outcome::DuplicateReference)?;
         let balance_change = match direction {
             PaymentDirection::FromParticipant => amount.0,
             PaymentDirection::ToParticipant => {
@@ -178,9 +173,34 @@ impl Transition<'_> {
         };
         self.edit_account(index).cash_balance.0 += balance_change;
         self.clearing_balance.0 -= balance_change;
-        let location = self.get_transaction_location();
-        self.records.extend(Record::list_for_payment(reference, location, self.rules_version));
+        self.record_reference(reference, self.get_transaction_location());
         Ok(())
+    }
+
+    /// From version 3 the prefix tree holds every reference, because no payment executes while one is
+    /// unrevealed.
+    fn is_duplicate_reference(&mut self, reference: &PaymentReference) -> bool {
+        if self.rules_version < RulesVersion::V3 {
+            return self.has_any_record(list_duplicate_keys(reference, self.rules_version));
+        }
+        self.reference_forms.has_resembling_reference(reference.as_str(), |range| {
+            let inherited = self.parent.records.iter_from(*range.start()).map(|record| record.key);
+            let added = self.reference_edges.range(range.clone()).copied();
+            inherited.take_while(|key| range.contains(key)).chain(added).collect()
+        })
+    }
+
+    /// `location` is that of the payment.
+    pub fn record_reference(&mut self, reference: &PaymentReference, location: ResultLocation) {
+        if self.rules_version < RulesVersion::V3 {
+            let records = Record::list_for_payment(reference, location, self.rules_version);
+            return self.records.extend(records);
+        }
+        for key in self.reference_forms.list_edge_keys(reference.as_str()) {
+            if self.parent.records.find_entry(key).is_none() && self.reference_edges.insert(key) {
+                self.records.push(Record::create_permanent(key, location));
+            }
+        }
     }
 
     fn has_any_record(&self, keys: impl IntoIterator<Item = u128>) -> bool {

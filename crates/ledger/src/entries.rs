@@ -2,7 +2,8 @@
 
 use std::hint::black_box;
 
-use hinterland_types::IndexEntry;
+use foldhash::HashSet;
+use hinterland_types::{IdentityDigest, IndexEntry};
 
 use crate::request::ResolvedBatch;
 
@@ -15,6 +16,8 @@ enum EntryIndex {
 pub(crate) struct BlockEntries {
     /// The entries that the block adds, ordered by location.
     pub added: Vec<IndexEntry>,
+    /// The keys of those of `added` that are tombstones and not final results.
+    pub tombstone_keys: HashSet<IdentityDigest>,
     inherited: Vec<IndexEntry>,
     /// By identity index.
     latest: Vec<Option<EntryIndex>>,
@@ -24,7 +27,7 @@ impl BlockEntries {
     pub fn with_capacity(capacity: usize) -> Self {
         let added = Vec::with_capacity(capacity);
         let latest = Vec::with_capacity(capacity);
-        Self { added, inherited: Vec::new(), latest }
+        Self { added, tombstone_keys: HashSet::default(), inherited: Vec::new(), latest }
     }
 
     pub fn add_identities(&mut self, count: usize) {
@@ -56,5 +59,16 @@ impl BlockEntries {
     pub fn add_entry(&mut self, identity_index: usize, entry: IndexEntry) {
         self.latest[identity_index] = Some(EntryIndex::Added(self.added.len() as u32));
         self.added.push(entry);
+    }
+
+    /// Ignores a tombstone that the block has already added.
+    pub fn add_tombstone(&mut self, entry: IndexEntry) {
+        if self.tombstone_keys.insert(entry.identity) {
+            self.added.push(entry);
+        }
+    }
+
+    pub fn count_results(&self) -> usize {
+        self.added.len() - self.tombstone_keys.len()
     }
 }

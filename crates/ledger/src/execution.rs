@@ -36,6 +36,15 @@ impl History<'_> {
         }
         entries
     }
+
+    /// Returns the indexes of those `keys` that have a tombstone in the trade index, in any order.
+    pub fn find_tombstones(&self, keys: &[IdentityDigest]) -> Vec<usize> {
+        let is_unfinalized = |key| {
+            self.ancestors.iter().any(|ancestor| ancestor.entries.tombstone_keys.contains(key))
+        };
+        let finalized = self.finalized.find_entries(keys).into_iter().map(|(index, _)| index);
+        finalized.chain((0..keys.len()).filter(|&index| is_unfinalized(&keys[index]))).collect()
+    }
 }
 
 pub(crate) enum OutcomeSource<'a> {
@@ -137,7 +146,7 @@ pub(crate) fn execute_block(
         producer: template.producer,
         attempt: template.attempt,
         confirmation_count: confirmation_count as u32,
-        trade_count: entries.added.len() as u32,
+        trade_count: entries.count_results() as u32,
         leaf_count: tree.leaf_count(),
         payload_root: compute_payload_root(batches),
         results_root: tree.root(),

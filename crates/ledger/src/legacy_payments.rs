@@ -1,6 +1,6 @@
 //! The payments from before rules version 3.
 //!
-//! The state has hashes of their references, from which the canonical forms of version 3 do not
+//! The state has hashes of their references, from which the prefix tree of version 3 does not
 //! follow. A `RevealReferences` transaction supplies the texts. No new payment executes until
 //! each of them is revealed.
 
@@ -58,11 +58,7 @@ impl Transition<'_> {
             && !self.removed_marker_keys.contains(&marker.key)
         {
             self.removed_marker_keys.push(marker.key);
-            self.records.extend(Record::list_for_payment(
-                reference,
-                marker.location,
-                self.rules_version,
-            ));
+            self.record_reference(reference, marker.location);
         }
     }
 }

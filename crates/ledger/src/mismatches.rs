@@ -11,8 +11,7 @@ use hinterland_types::{
     Directory, Hash, IdentityDigest, Price, Quantity, QuarterHour, Slot, Trade,
 };
 
-use self::tombstones::ACTIVE_TAG;
-pub(crate) use self::tombstones::Tombstone;
+pub(crate) use self::tombstones::{Tombstone, get_overflow_key};
 use crate::request::Request;
 use crate::trie::{Entry, Trie};
 
@@ -39,8 +38,7 @@ impl MismatchEntry {
 }
 
 /// What has happened under an identity while it had a pending confirmation. It is stored as a
-/// [`MismatchEntry`] under the complement of the identity's key. Every identity with a provisional
-/// tombstone has one.
+/// [`MismatchEntry`] under the complement of the identity's key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct CorrectionHistory {
     /// The latest `delivery_start` of the replaced or refused terms that have no tombstone.
@@ -60,9 +58,9 @@ impl Entry for MismatchEntry {
         self.identity
     }
 
-    /// Only an active tombstone leaves the state by age.
+    /// Only a tombstone leaves the state by age.
     fn get_expiry(&self) -> u64 {
-        if self.duration_min == ACTIVE_TAG { self.delivery_start.0.into() } else { u64::MAX }
+        if self.is_tombstone() { self.delivery_start.0.into() } else { u64::MAX }
     }
 
     fn hash_bucket(hasher: &mut LeafHasher, entries: &[Self]) -> Hash {
@@ -127,16 +125,12 @@ impl<'a> MismatchDraft<'a> {
         self.changes.insert(entry.identity, Some(entry));
     }
 
-    /// Removes the refused terms and the history, and resolves the provisional tombstones.
-    /// `result_delivery` is the delivery by which the identity's result is retained, if it has one.
+    /// Removes the refused terms and the history.
     #[inline]
-    pub fn remove_entry(&mut self, identity: IdentityDigest, result_delivery: Option<QuarterHour>) {
+    pub fn remove_entry(&mut self, identity: IdentityDigest) {
         for key in [identity.0, !identity.0] {
             if self.parent.find_entry(key).is_some() || self.changes.contains_key(&key) {
                 self.changes.insert(key, None);
-                if key != identity.0 {
-                    self.resolve_tombstones(identity, result_delivery);
-                }
             }
         }
     }

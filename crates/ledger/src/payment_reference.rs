@@ -1,31 +1,19 @@
 //! Decides which payment references are the same to a person who reads or retypes them.
 //!
-//! `state_root` depends on the canonical form, so it uses only Unicode tables of pinned versions,
+//! `state_root` depends on these forms, so they use only Unicode tables of pinned versions,
 //! and not those of the standard library.
 
-use std::collections::BTreeSet;
+pub(crate) mod prefix_tree;
+
+use std::ops::RangeInclusive;
 
 use unicode_general_category::{GeneralCategory, get_general_category};
 use unicode_normalization::UnicodeNormalization;
 
 /// Letters and symbols that are displayed as blanks.
 const BLANK_CHARACTERS: [char; 3] = ['\u{115f}', '\u{1160}', '\u{2800}'];
-/// Each combination of a reference is a permanent record.
-const MAX_COMBINATION_COUNT: usize = 1_024;
-/// The skeletons of common Greek and Cyrillic letters in lower case that are no ASCII letter, each
-/// with the form of the upper case. Equating them saves combinations.
-const EQUIVALENT_FORMS: [(char, &str); 10] = [
-    ('\u{138}', "K"),
-    ('\u{278}', "\u{3a6}"),
-    ('\u{28d}', "RN"),
-    ('\u{299}', "B"),
-    ('\u{29c}', "H"),
-    ('\u{1d0e}', "\u{418}"),
-    ('\u{1d19}', "\u{42f}"),
-    ('\u{1d1b}', "T"),
-    ('\u{1e9f}', "\u{394}"),
-    ('\u{a792}', "E"),
-];
+/// The Greek and the Russian alphabet, in upper case.
+const ALPHABETS: [RangeInclusive<char>; 2] = ['\u{391}'..='\u{3a9}', '\u{410}'..='\u{42f}'];
 
 /// Returns a form that is equal for references that differ only in whitespace, invisible
 /// characters, letter case, accents, the kind of dash, or characters whose upper cases are
@@ -38,61 +26,67 @@ pub fn canonicalize_reference(reference: &str) -> String {
     convert_to_uppercase(&skeleton)
 }
 
-/// Like [`canonicalize_reference`], but first replaces characters as they are written by their
-/// skeletons: none, those whose skeleton is ASCII, and all. One form for both case and appearance
-/// would equate `N` and `V`, through the two cases of the Greek nu.
-pub(crate) fn list_appearances(reference: &str) -> [String; 3] {
-    let replace_ascii_look_alike = |character: char| {
-        let skeleton = compute_skeleton(&character.to_string());
-        if skeleton.is_ascii() { skeleton } else { character.to_string() }
-    };
-    let partly_replaced = String::from_iter(reference.nfd().map(replace_ascii_look_alike));
-    [reference, &partly_replaced, &compute_skeleton(reference)].map(compute_appearance)
+/// A text that a character can stand for.
+pub(crate) struct CharacterForm {
+    pub text: String,
+    /// Whether only the character's lower case has this form, as `6` for the Cyrillic capital be.
+    pub needs_case_change: bool,
 }
 
-/// Returns every appearance that results from choosing one form for each character, or `None` if there
-/// are more than `MAX_COMBINATION_COUNT`.
-pub(crate) fn list_combinations(reference: &str) -> Option<Vec<String>> {
-    if reference.is_ascii() {
-        return Some(vec![compute_form(reference)]);
-    }
-    let mut combinations = vec![String::new()];
-    for forms in reference.chars().map(list_character_forms) {
-        let prefix_count = combinations.len();
-        if prefix_count * forms.len() > MAX_COMBINATION_COUNT {
-            return None;
-        }
-        (1..forms.len()).for_each(|_| combinations.extend_from_within(..prefix_count));
-        for (prefixes, form) in combinations.chunks_mut(prefix_count).zip(&forms) {
-            prefixes.iter_mut().for_each(|prefix| prefix.push_str(form));
-        }
-    }
-    Some(combinations)
+/// How one character of a reference compares with those of another.
+pub(crate) struct CharacterForms {
+    /// `N` and `V` for a nu. One form for both would equate those two letters.
+    pub forms: Vec<CharacterForm>,
+    category: GeneralCategory,
+    /// The index in `ALPHABETS`, and the letter in upper case without accents.
+    letter: Option<(usize, char)>,
 }
 
-/// Returns the appearances of `character`, of its cases and of their skeletons: `N` and `V` for a nu.
-fn list_character_forms(character: char) -> BTreeSet<String> {
-    let text = character.to_string();
-    let lowercase = unicode_case_mapping::to_lowercase(character);
-    let cases = [decode_mapping(character, lowercase).collect(), convert_to_uppercase(&text), text];
-    let skeletons = cases.each_ref().map(|case| compute_skeleton(case));
-    let variants = BTreeSet::from_iter(cases.iter().chain(&skeletons).map(String::as_str));
-    variants.into_iter().map(compute_form).collect()
+impl CharacterForms {
+    pub fn new(character: char) -> Self {
+        let text = character.to_string();
+        let uppercase = convert_to_uppercase(&text);
+        let lowercase = unicode_case_mapping::to_lowercase(character);
+        let lowercase = String::from_iter(decode_mapping(character, lowercase));
+        let mut forms = Vec::<CharacterForm>::new();
+        for (case, needs_case_change) in [(&text, false), (&uppercase, false), (&lowercase, true)] {
+            for text in [compute_form(case), compute_form(&compute_skeleton(case))] {
+                if forms.iter().all(|form| form.text != text) {
+                    forms.push(CharacterForm { text, needs_case_change });
+                }
+            }
+        }
+        let letter = uppercase.nfd().next().and_then(|letter| {
+            Some((ALPHABETS.iter().position(|alphabet| alphabet.contains(&letter))?, letter))
+        });
+        Self { forms, category: get_general_category(character), letter }
+    }
+
+    pub fn is_invisible(&self) -> bool {
+        self.forms.iter().all(|form| form.text.is_empty())
+    }
+
+    /// Two letters of one alphabet differ for its readers, even if both resemble one Latin letter.
+    pub fn is_other_letter(&self, other: &Self) -> bool {
+        self.letter.zip(other.letter).is_some_and(|(a, b)| a.0 == b.0 && a.1 != b.1)
+    }
+
+    pub fn has_other_case(&self, other: &Self) -> bool {
+        use GeneralCategory::{LowercaseLetter, UppercaseLetter};
+        matches!(
+            (self.category, other.category),
+            (LowercaseLetter, UppercaseLetter) | (UppercaseLetter, LowercaseLetter)
+        )
+    }
 }
 
 /// The upper case of a skeleton can have another skeleton, so one pass is not enough.
 fn compute_form(text: &str) -> String {
-    let appearance = compute_appearance(&compute_appearance(text));
-    EQUIVALENT_FORMS.iter().fold(appearance, |form, &(from, to)| form.replace(from, to))
+    canonicalize_reference(&canonicalize_reference(text))
 }
 
 fn compute_skeleton(text: &str) -> String {
     unicode_security::skeleton(text).collect()
-}
-
-/// The skeleton of `m` is `rn`, and `M` must equal `m`.
-fn compute_appearance(text: &str) -> String {
-    canonicalize_reference(text).replace('M', "RN")
 }
 
 fn simplify_character(character: char) -> Option<char> {
@@ -130,39 +124,4 @@ pub(crate) fn list_common_spellings(reference: &str) -> Vec<String> {
         }
     }
     spellings
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Two references then share a combination, however they mix such variants.
-    #[test]
-    fn every_character_shares_a_form_with_its_cases_and_their_look_alikes() {
-        let mut pair_count = 0;
-        for character in '!'..=char::MAX {
-            let text = character.to_string();
-            let lowercase =
-                decode_mapping(character, unicode_case_mapping::to_lowercase(character));
-            let cases = [lowercase.collect(), convert_to_uppercase(&text), text.clone()];
-            let skeletons = cases.each_ref().map(|case| compute_skeleton(case));
-            let mut variants = BTreeSet::from_iter(cases.into_iter().chain(skeletons));
-            variants.insert(text.nfkd().collect());
-            for variant in variants.iter().filter(|&variant| *variant != text) {
-                let forms = list_character_forms(character);
-                let combinations = list_combinations(variant).unwrap();
-                assert!(combinations.iter().any(|c| forms.contains(c)), "{text:?} and {variant:?}");
-                pair_count += 1;
-            }
-        }
-        assert!(pair_count > 20_000, "{pair_count} pairs");
-    }
-
-    #[test]
-    fn an_ascii_character_has_one_form() {
-        for character in ' '..='~' {
-            let expected = BTreeSet::from([compute_form(&character.to_string())]);
-            assert_eq!(list_character_forms(character), expected);
-        }
-    }
 }

@@ -7,9 +7,7 @@ use hinterland_types::{
     TransactionId,
 };
 
-use crate::payment_reference::{
-    canonicalize_reference, list_appearances, list_combinations, list_common_spellings,
-};
+use crate::payment_reference::{canonicalize_reference, list_common_spellings};
 use crate::trie::Entry;
 
 const PERMANENT: Timestamp = Timestamp(u64::MAX);
@@ -36,8 +34,8 @@ impl Record {
         Self { key, location, retained_until: PERMANENT }
     }
 
-    /// Returns the records of the exact reference, from version 2 of its canonical form, and from
-    /// version 3 of its appearances.
+    /// Returns the records of a payment before version 3: that of the exact reference, and from
+    /// version 2 that of its canonical form.
     pub fn list_for_payment(
         reference: &PaymentReference,
         location: ResultLocation,
@@ -46,7 +44,6 @@ impl Record {
         let canonical_key =
             (rules_version >= RulesVersion::V2).then(|| get_canonical_key(reference));
         let keys = [get_exact_key(reference.as_str())].into_iter().chain(canonical_key);
-        let keys = keys.chain(list_appearance_keys(reference, rules_version));
         keys.map(move |key| Self::create_permanent(key, location))
     }
 }
@@ -65,18 +62,7 @@ fn get_canonical_key(reference: &PaymentReference) -> u128 {
     Hash::of_value("hinterland/canonical-payment", &canonical_form).truncate()
 }
 
-fn list_appearance_keys(reference: &PaymentReference, rules_version: RulesVersion) -> Vec<u128> {
-    if rules_version < RulesVersion::V3 {
-        return Vec::new();
-    }
-    let mut appearances = list_combinations(reference.as_str()).unwrap_or_default();
-    appearances.extend(list_appearances(reference.as_str()));
-    let get_key =
-        |appearance| Hash::of_value("hinterland/payment-appearance", &appearance).truncate();
-    appearances.into_iter().map(get_key).collect()
-}
-
-/// Returns the keys of the records that make `reference` a duplicate.
+/// Returns the keys of the records that make `reference` a duplicate before version 3.
 pub(crate) fn list_duplicate_keys(
     reference: &PaymentReference,
     rules_version: RulesVersion,
@@ -86,8 +72,7 @@ pub(crate) fn list_duplicate_keys(
     }
     let spellings = list_common_spellings(reference.as_str());
     let exact_keys = spellings.iter().map(|spelling| get_exact_key(spelling));
-    let keys = exact_keys.chain([get_canonical_key(reference)]);
-    keys.chain(list_appearance_keys(reference, rules_version)).collect()
+    exact_keys.chain([get_canonical_key(reference)]).collect()
 }
 
 impl Entry for Record {

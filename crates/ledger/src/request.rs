@@ -3,15 +3,17 @@
 //! The distinct identities of a block are numbered in order of appearance. Each is looked up once in
 //! the parent's state, and what the block records under it is in arrays at that number.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hinterland_types::{
-    Batch, BatchError, Chain, Hash, IdentityDigest, IndexEntry, ResolvedTrades, TradeIndexes,
-    TradeRef,
+    Batch, BatchError, Chain, Hash, IdentityDigest, IndexEntry, Intent, ResolvedTrades,
+    TradeIndexes, TradeRef,
 };
 
 use crate::execution::History;
 use crate::identity_table::IdentityTable;
+use crate::mismatches::get_overflow_key;
 use crate::pending::PendingIndex;
 use crate::state::State;
 
@@ -27,6 +29,8 @@ pub(crate) struct Request<'a> {
     /// The participant index of the signer.
     pub submitter: usize,
     pub indexes: TradeIndexes,
+    /// Whether a tombstone that an ancestor added to the trade index refuses this confirmation.
+    pub has_indexed_tombstone: bool,
 }
 
 impl Request<'_> {
@@ -51,6 +55,8 @@ pub(crate) struct ResolvedBatch<'a> {
     pub inherited_pending: Vec<Option<PendingIndex>>,
     /// The ancestors' final results under those identities, by identity index, oldest first.
     pub inherited_entries: Vec<(usize, IndexEntry)>,
+    /// The indexes of the trades that a tombstone in the trade index refuses.
+    superseded_indexes: BTreeSet<usize>,
 }
 
 impl<'a> ResolvedBatch<'a> {
@@ -75,7 +81,7 @@ impl<'a> ResolvedBatch<'a> {
         let (unmatched_indexes, unmatched): (Vec<_>, Vec<_>) =
             unmatched.map(|index| (first_new_index + index, new_identities[index])).unzip();
         let entries = history.map(|history| history.find_entries(&unmatched)).into_iter().flatten();
-        Ok(Self {
+        let mut resolved = Self {
             batch,
             submitter,
             trades: batch.resolve_trades(chain, directory)?,
@@ -84,7 +90,33 @@ impl<'a> ResolvedBatch<'a> {
             inherited_entries: entries
                 .map(|(index, entry)| (unmatched_indexes[index], entry))
                 .collect(),
-        })
+            superseded_indexes: BTreeSet::new(),
+        };
+        if let Some(history) = history {
+            resolved.superseded_indexes = resolved.find_superseded_indexes(parent, history);
+        }
+        Ok(resolved)
+    }
+
+    /// Looks up only the trades whose signer or party has tombstones in the trade index.
+    fn find_superseded_indexes(&self, parent: &State, history: &History) -> BTreeSet<usize> {
+        let signers = parent.list_overflowed_signers();
+        if signers.is_empty() {
+            return BTreeSet::new();
+        }
+        let mut trade_indexes = Vec::new();
+        let mut keys = Vec::new();
+        for (trade_index, trade_digest) in self.batch.get_digests().trades.iter().enumerate() {
+            let TradeIndexes { buyer, seller, .. } = self.trades.get_indexes(trade_index);
+            if [self.submitter, buyer, seller].iter().any(|i| signers.binary_search(i).is_ok()) {
+                keys.push(get_overflow_key(trade_digest, true));
+                if self.batch.intent() != Intent::Replace {
+                    keys.push(get_overflow_key(trade_digest, false));
+                }
+                trade_indexes.resize(keys.len(), trade_index);
+            }
+        }
+        history.find_tombstones(&keys).into_iter().map(|index| trade_indexes[index]).collect()
     }
 
     #[inline(always)]
@@ -99,6 +131,7 @@ impl<'a> ResolvedBatch<'a> {
             trade_digest: &digests.trades[trade_index],
             submitter: self.submitter,
             indexes: self.trades.get_indexes(trade_index),
+            has_indexed_tombstone: self.superseded_indexes.contains(&trade_index),
         }
     }
 }

@@ -157,6 +157,16 @@ impl<E: Entry> Trie<E> {
         }
     }
 
+    /// Returns the entry with the least key that is at least `first_key`.
+    pub fn find_first_entry(&self, first_key: u128) -> Option<&E> {
+        match &self.0.as_ref().filter(|node| node.last_key >= first_key)?.content {
+            Content::Bucket(entries) => entries.iter().find(|entry| entry.get_key() >= first_key),
+            Content::Branch(children) => {
+                children.iter().find_map(|child| child.find_first_entry(first_key))
+            }
+        }
+    }
+
     /// Returns the siblings from the bucket of `key` up to the root.
     pub fn prove_entry(&self, key: u128) -> Vec<Hash> {
         let Some(node @ Node { content: Content::Branch(children), .. }) = self.0.as_deref() else {

@@ -2,22 +2,28 @@
 //! is later than that of its result, they would otherwise settle as a new trade once it is free.
 //!
 //! A tombstone, and the count of each signer's tombstones, are stored as a [`MismatchEntry`].
+//! Beyond the signer's limit, terms that get `Conflict` have an entry in the trade index instead.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use hinterland_types::{
     Hash, IdentityDigest, MAX_EXPIRIES_PER_BLOCK, Price, Quantity, QuarterHour,
 };
 
 use super::{MismatchDraft, MismatchEntry};
+use crate::state::State;
 
 /// Values of `duration_min` that no trade has. A tombstone is provisional until its identity has a
 /// final result.
 const PROVISIONAL_TAG: u8 = 1;
-pub(super) const ACTIVE_TAG: u8 = 2;
+const ACTIVE_TAG: u8 = 2;
 const COUNTER_TAG: u8 = 3;
 /// The bits of a key that depend on the terms. The tombstones of one identity are thus adjacent.
 const TERMS_MASK: u128 = (1 << 40) - 1;
+/// The key of a signer's overflow marker is this plus its participant index. The marker is an active
+/// tombstone with the latest delivery of the signer's tombstones in the trade index.
+const FIRST_MARKER_KEY: u128 = 1 << u32::BITS;
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Tombstone {
@@ -37,6 +43,21 @@ fn get_tombstone_key(identity: IdentityDigest, trade_digest: &Hash) -> u128 {
     get_first_key(identity) | (trade_digest.truncate() & TERMS_MASK)
 }
 
+/// Returns the key of a tombstone in the trade index. It depends on `refuses_replace`, because a later
+/// entry hides an earlier one with its key.
+pub(crate) fn get_overflow_key(trade_digest: &Hash, refuses_replace: bool) -> IdentityDigest {
+    IdentityDigest(trade_digest.truncate() ^ u128::from(refuses_replace))
+}
+
+impl State {
+    /// Returns the participant index of each signer that has tombstones in the trade index, in order.
+    pub fn list_overflowed_signers(&self) -> Vec<usize> {
+        let entries = self.mismatches.iter_from(FIRST_MARKER_KEY);
+        let markers = entries.take_while(|entry| entry.identity < 2 * FIRST_MARKER_KEY);
+        markers.map(|marker| marker.submitter as usize).collect()
+    }
+}
+
 impl MismatchEntry {
     fn create_tagged(key: u128, tag: u8, submitter: u32, value: i64) -> Self {
         Self {
@@ -50,8 +71,12 @@ impl MismatchEntry {
         }
     }
 
+    pub(super) fn is_tombstone(&self) -> bool {
+        matches!(self.duration_min, PROVISIONAL_TAG | ACTIVE_TAG)
+    }
+
     pub(super) fn is_tombstone_or_counter(&self) -> bool {
-        (PROVISIONAL_TAG..=COUNTER_TAG).contains(&self.duration_min)
+        self.is_tombstone() || self.duration_min == COUNTER_TAG
     }
 }
 
@@ -79,11 +104,7 @@ impl MismatchDraft<'_> {
         limit: i64,
     ) -> bool {
         match self.find_tombstone(identity, trade_digest) {
-            Some(stored)
-                if (stored.is_active && !tombstone.is_active) || !tombstone.refuses_replace =>
-            {
-                return true;
-            }
+            Some(stored) if stored.refuses_replace || !tombstone.refuses_replace => return true,
             Some(stored) => tombstone.submitter = stored.submitter,
             None if self.count_tombstones(tombstone.submitter as u32) >= limit => return false,
             None => self.change_tombstone_count(tombstone.submitter as u32, 1),
@@ -97,22 +118,39 @@ impl MismatchDraft<'_> {
         true
     }
 
+    /// Records that `submitter` has a tombstone for `delivery_start` in the trade index.
+    pub fn add_overflow_marker(&mut self, submitter: usize, delivery_start: QuarterHour) {
+        let key = FIRST_MARKER_KEY + submitter as u128;
+        match self.find_entry(key) {
+            Some(marker) if marker.delivery_start >= delivery_start => return,
+            Some(_) => {}
+            None => self.change_tombstone_count(submitter as u32, 1),
+        }
+        let marker = MismatchEntry::create_tagged(key, ACTIVE_TAG, submitter as u32, 0);
+        self.changes.insert(key, Some(MismatchEntry { delivery_start, ..marker }));
+    }
+
     /// Activates the identity's provisional tombstones whose delivery is after `result_delivery`,
-    /// and removes the others. Without a result it removes all.
-    #[cold]
-    pub(super) fn resolve_tombstones(
-        &mut self,
-        identity: IdentityDigest,
-        result_delivery: Option<QuarterHour>,
-    ) {
+    /// by which its result is retained, and removes the others.
+    #[inline]
+    pub fn resolve_tombstones(&mut self, identity: IdentityDigest, result_delivery: QuarterHour) {
         let first_key = get_first_key(identity);
         let range = first_key..=first_key | TERMS_MASK;
-        let inherited = self.parent.iter_from(first_key).map(|entry| entry.identity);
+        if self.parent.find_first_entry(first_key).is_some_and(|e| range.contains(&e.identity))
+            || self.changes.range(range.clone()).next().is_some()
+        {
+            self.resolve_key_range(range, result_delivery);
+        }
+    }
+
+    #[cold]
+    fn resolve_key_range(&mut self, range: RangeInclusive<u128>, result_delivery: QuarterHour) {
+        let inherited = self.parent.iter_from(*range.start()).map(|entry| entry.identity);
         let mut keys = BTreeSet::from_iter(inherited.take_while(|key| range.contains(key)));
         keys.extend(self.changes.range(range).map(|(&key, _)| key));
         for key in keys {
             match self.find_entry(key).filter(|entry| entry.duration_min == PROVISIONAL_TAG) {
-                Some(&entry) if result_delivery.is_some_and(|d| d < entry.delivery_start) => {
+                Some(&entry) if result_delivery < entry.delivery_start => {
                     let active = MismatchEntry { duration_min: ACTIVE_TAG, ..entry };
                     self.changes.insert(key, Some(active));
                 }
@@ -122,7 +160,7 @@ impl MismatchDraft<'_> {
         }
     }
 
-    /// Removes active tombstones whose gates can no longer open. It precedes all other changes.
+    /// Removes tombstones whose gates can no longer open. It precedes all other changes.
     pub fn remove_expired_tombstones(&mut self, oldest_result: QuarterHour) {
         for entry in self.parent.list_expired(oldest_result.0.into(), MAX_EXPIRIES_PER_BLOCK) {
             self.remove_tombstone(entry);

@@ -137,17 +137,20 @@ impl<'a> PendingDraft<'a> {
     }
 
     /// Removes every confirmation whose signer's participant index satisfies `is_removed`, and
-    /// returns their identities. Only [`Self::commit`] may follow.
-    pub fn remove_submitters(&mut self, is_removed: impl Fn(usize) -> bool) -> Vec<IdentityDigest> {
-        let mut identities =
-            self.levels.remove_matching(|record| is_removed(record.origin.submitter as usize));
+    /// returns them in order of execution. `height` is the block's. Only [`Self::commit`] may follow.
+    pub fn remove_submitters(
+        &mut self,
+        height: Height,
+        is_removed: impl Fn(usize) -> bool,
+    ) -> Vec<PendingRecord> {
+        let mut records = self.levels.remove_matching(|record| is_removed(record.submitter()));
         for added in &mut self.added {
             if !added.is_removed && is_removed(added.submitter as usize) {
                 added.is_removed = true;
-                identities.push(added.get_identity());
+                records.push(added.to_record(height));
             }
         }
-        identities
+        records
     }
 
     /// Returns the set after the block at `height`.

@@ -115,20 +115,20 @@ impl Levels {
         self.0[index.level_index as usize].removed.insert(index.item_index as usize);
     }
 
-    /// Removes the live records that satisfy `is_removed`, and returns their identities.
+    /// Removes the live records that satisfy `is_removed`, and returns them.
     pub fn remove_matching(
         &mut self,
         is_removed: impl Fn(&PendingRecord) -> bool,
-    ) -> Vec<IdentityDigest> {
-        let mut identities = Vec::new();
+    ) -> Vec<PendingRecord> {
+        let mut records = Vec::new();
         for Level { table, removed, .. } in &mut self.0 {
             for (index, record) in table.records.items().iter().enumerate() {
                 if is_removed(record) && !removed.put(index) {
-                    identities.push(record.identity);
+                    records.push(*record);
                 }
             }
         }
-        identities
+        records
     }
 
     /// Iterates in key order over the records that were removed since this was cloned from `old`.

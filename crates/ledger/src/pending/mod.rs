@@ -42,6 +42,13 @@ pub(crate) struct PendingRecord {
     quota_units: u8,
 }
 
+impl PendingRecord {
+    /// The participant index of the signer.
+    pub fn submitter(&self) -> usize {
+        self.origin.submitter as usize
+    }
+}
+
 impl Identified for PendingRecord {
     #[inline]
     fn identity(&self) -> IdentityDigest {

@@ -1,14 +1,15 @@
 //! Keeps an old file or a delayed batch from undoing a correction, from rules version 3.
 
-use hinterland_types::{Hash, Intent, QuarterHour, RulesVersion};
+use hinterland_types::{Hash, IndexEntry, Intent, Outcome, QuarterHour, RulesVersion};
 
 use super::Transition;
-use crate::mismatches::Tombstone;
+use crate::mismatches::{Tombstone, get_overflow_key};
+use crate::pending::PendingRecord;
 use crate::request::Request;
 
 /// Each participant has an equal share of it.
 const MAX_TOMBSTONE_COUNT: i64 = 1_000_000;
-/// How far beyond the horizon a delivery that gets `conflict` still has a tombstone, in
+/// How far beyond the horizon a refused delivery still has a tombstone, in
 /// quarter-hours. It covers a wrong month, and keeps a wrong year from using up a share for that long.
 const TOMBSTONE_HORIZON_MARGIN: u32 = 31 * 96;
 
@@ -23,12 +24,12 @@ impl Transition<'_> {
     /// that were only refused may be the next trade under the identity, which `Replace` declares.
     #[inline]
     pub fn is_superseded(&self, request: &Request) -> bool {
-        self.mismatches.find_tombstone(request.identity, request.trade_digest).is_some_and(
-            |found| {
+        let tombstone = self.mismatches.find_tombstone(request.identity, request.trade_digest);
+        request.has_indexed_tombstone
+            || tombstone.is_some_and(|found| {
                 found.is_active
                     && (found.refuses_replace || request.batch.intent() != Intent::Replace)
-            },
-        )
+            })
     }
 
     /// Precedes the other effects of the outcome `Pending`.
@@ -60,12 +61,28 @@ impl Transition<'_> {
         }
     }
 
-    /// Records terms that got `Conflict` if `has_result`, and otherwise `Mismatch`.
+    /// Records the terms of a confirmation that a rotation has cancelled.
+    pub(super) fn record_cancelled_terms(&mut self, record: &PendingRecord) {
+        if self.rules_version < RulesVersion::V3 {
+            return;
+        }
+        let tombstone = Tombstone {
+            submitter: record.submitter(),
+            delivery_start: record.delivery_start,
+            refuses_replace: true,
+            is_active: false,
+        };
+        let limit = self.get_tombstone_limit();
+        self.mismatches.add_tombstone(record.identity, &record.trade_digest, tombstone, limit);
+    }
+
+    /// Records the terms of `request`, whose `outcome` is neither final nor `Pending`.
     #[cold]
-    pub(super) fn record_refused_terms(&mut self, request: &Request, has_result: bool) {
+    pub(super) fn record_refused_terms(&mut self, request: &Request, outcome: Outcome) {
         let delivery_start = request.trade.delivery_start;
         let last_delivery = self.cutoffs.last_open.0.saturating_add(TOMBSTONE_HORIZON_MARGIN);
         if request.batch.intent() != Intent::Withdraw
+            && !matches!(outcome, Outcome::Duplicate(_) | Outcome::Unauthorised)
             && (self.cutoffs.oldest_result..=QuarterHour(last_delivery)).contains(&delivery_start)
         {
             let submitter = request.submitter;
@@ -73,28 +90,41 @@ impl Transition<'_> {
                 submitter,
                 delivery_start,
                 refuses_replace: request.batch.intent() == Intent::Replace,
-                is_active: has_result,
+                is_active: outcome == Outcome::Conflict,
             };
             self.record_tombstone(request, request.trade_digest, tombstone);
         }
     }
 
-    /// Beyond the submitter's share, a pending identity's result is retained by the tombstone's
-    /// delivery instead, which refuses all terms.
+    /// Beyond the submitter's share, an active tombstone goes to the trade index. In place of a
+    /// provisional one, a pending identity's result is retained by the tombstone's delivery, which
+    /// refuses all terms.
     #[cold]
     fn record_tombstone(&mut self, request: &Request, trade_digest: &Hash, tombstone: Tombstone) {
-        if self.rules_version < RulesVersion::V3 {
+        let identity = request.identity;
+        let limit = self.get_tombstone_limit();
+        if self.rules_version < RulesVersion::V3
+            || self.mismatches.add_tombstone(identity, trade_digest, tombstone, limit)
+        {
             return;
         }
-        let identity = request.identity;
-        let limit = MAX_TOMBSTONE_COUNT / self.parent.directory.participants().len() as i64;
-        let is_stored = self.mismatches.add_tombstone(identity, trade_digest, tombstone, limit);
-        if let Some(pending) = self.pending.find_confirmation(request.identity_index) {
+        let Tombstone { submitter, delivery_start, refuses_replace, is_active } = tombstone;
+        if is_active {
+            self.mismatches.add_overflow_marker(submitter, delivery_start);
+            self.entries.add_tombstone(IndexEntry {
+                identity: get_overflow_key(trade_digest, refuses_replace),
+                terms_digest: 0,
+                delivery_start,
+                location: self.next_location,
+            });
+        } else if let Some(pending) = self.pending.find_confirmation(request.identity_index) {
             let mut history = self.mismatches.get_history(identity);
-            if !is_stored {
-                history.latest_delivery = history.latest_delivery.max(tombstone.delivery_start);
-            }
+            history.latest_delivery = history.latest_delivery.max(delivery_start);
             self.mismatches.set_history(identity, pending.submitter, history);
         }
+    }
+
+    fn get_tombstone_limit(&self) -> i64 {
+        MAX_TOMBSTONE_COUNT / self.parent.directory.participants().len() as i64
     }
 }

@@ -7,6 +7,7 @@ mod corrections;
 mod rotation;
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hinterland_types::{
@@ -20,6 +21,7 @@ use crate::entries::BlockEntries;
 use crate::expiry_hold::ExpiryHold;
 use crate::markers::create_credit_limit_marker;
 use crate::mismatches::MismatchDraft;
+use crate::payment_reference::prefix_tree::FormCache;
 use crate::pending::{PendingDraft, PendingRecord, count_quota_units};
 use crate::quota::PendingQuota;
 use crate::records::Record;
@@ -65,6 +67,9 @@ pub(crate) struct Transition<'a> {
     /// The digest of the change with which the block ends its epoch.
     pub node_change: Option<Hash>,
     pub records: Vec<Record>,
+    /// The keys of those `records` that are edges of the prefix tree of payment references.
+    pub reference_edges: BTreeSet<u128>,
+    pub reference_forms: FormCache,
     /// Ordered by key. Only the first block of rules version 3 has any.
     new_markers: Vec<Record>,
     pub removed_marker_keys: Vec<u128>,
@@ -120,6 +125,8 @@ impl<'a> Transition<'a> {
             clearing_balance: parent.fixed_state.clearing_balance,
             node_change: None,
             records: Vec::new(),
+            reference_edges: BTreeSet::new(),
+            reference_forms: FormCache::default(),
             new_markers: parent.list_new_markers(chain, rules_version),
             removed_marker_keys: Vec::new(),
             transaction_outcomes: Vec::new(),
@@ -227,8 +234,8 @@ impl<'a> Transition<'a> {
         if outcome == Outcome::Mismatch {
             self.record_mismatch(request);
         }
-        if matches!(outcome, Outcome::Mismatch | Outcome::Conflict) {
-            self.record_refused_terms(request, outcome == Outcome::Conflict);
+        if !outcome.is_final() {
+            self.record_refused_terms(request, outcome);
         }
         self.next_location.leaf_index += 1;
     }
@@ -302,7 +309,8 @@ impl<'a> Transition<'a> {
         let delivery_start =
             delivery_start.max(self.mismatches.get_history(identity).latest_delivery);
         self.remove_pending(identity_index);
-        self.mismatches.remove_entry(identity, Some(delivery_start));
+        self.mismatches.remove_entry(identity);
+        self.mismatches.resolve_tombstones(identity, delivery_start);
         let location = self.next_location;
         let entry = IndexEntry { identity, terms_digest, delivery_start, location };
         self.entries.add_entry(identity_index, entry);

@@ -32,8 +32,10 @@ impl Transition<'_> {
             entry.revoked_agents.append(&mut entry.agents);
         }
         self.mismatches.remove_submitters(|index| is_rotated[index]);
-        for identity in self.pending.remove_submitters(|index| is_rotated[index]) {
-            self.mismatches.remove_entry(identity, None);
+        let height = self.next_location.height;
+        for record in self.pending.remove_submitters(height, |index| is_rotated[index]) {
+            self.mismatches.remove_entry(record.identity);
+            self.record_cancelled_terms(&record);
         }
     }
 }

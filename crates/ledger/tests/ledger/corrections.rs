@@ -9,7 +9,7 @@ use hinterland_types::testing::get_utility_name;
 use hinterland_types::*;
 
 use crate::administration::create_key;
-use crate::harness::{AGENT, GATE_SLOT, Harness, QUARTER_HOUR};
+use crate::harness::{AGENT, GATE_SLOT, HOLD_BLOCK_COUNT, Harness, QUARTER_HOUR};
 use crate::snapshots::{export_snapshot, import_snapshot};
 
 impl Harness {
@@ -310,9 +310,15 @@ fn a_delayed_replacement_does_not_revert_a_later_one() {
 fn a_later_delivery_that_only_got_mismatch_does_not_delay_the_reuse_of_the_identity() {
     let (later, first) = &create_late_and_corrected(&Harness::default());
     for early_signer in [0, 1] {
-        let mut harness = Harness::default();
-        let entries = [(0, first), (early_signer, later), (1, first)];
-        assert_eq!(harness.submit_confirmations(1, &entries), [Pending, Mismatch, Settled]);
+        let create_harness = || {
+            let mut harness = Harness::default();
+            let entries = [(0, first), (early_signer, later), (1, first)];
+            assert_eq!(harness.submit_confirmations(1, &entries), [Pending, Mismatch, Settled]);
+            harness
+        };
+        let next = Trade { price_per_mwh: Price(1), ..later.clone() };
+        assert_eq!(submit_after_retention(&mut create_harness(), &next), Settled);
+        let mut harness = create_harness();
         assert_eq!(submit_after_retention(&mut harness, later), Conflict);
         let entries = [(0, Confirm), (0, Replace), (0, Confirm), (1, Confirm)];
         let entries = entries.map(|(signer, intent)| (signer, intent, later));
@@ -375,12 +381,16 @@ fn a_confirmation_that_a_rotation_cancels_supersedes_no_terms() {
     }
 }
 
-/// Returns a chain of 100 participants on which utility 0 has its 10,000 tombstones, all for the
-/// delivery at `GATE_SLOT`.
-fn fill_tombstone_share() -> Harness {
+/// Returns a chain of 100 participants, each of which has at most 10,000 tombstones in the state.
+fn create_harness_with_small_shares() -> Harness {
     let parameters = Parameters { base_block_size: 100_000, ..Parameters::default() };
     let config = testing::FixtureConfig { parameters, participant_count: 99, ..Default::default() };
-    let mut harness = Harness::from_config(&config);
+    Harness::from_config(&config)
+}
+
+/// Returns a chain on which utility 0 has its 10,000 tombstones, all for the delivery at `GATE_SLOT`.
+fn fill_tombstone_share() -> Harness {
+    let mut harness = create_harness_with_small_shares();
     let trade = harness.fixture.create_trade("filler", 0, 1);
     let create_variant = |index: i64| Trade { price_per_mwh: Price(-index), ..trade.clone() };
     let variants = Vec::from_iter((0..10_000).map(create_variant));
@@ -415,15 +425,55 @@ fn expired_tombstones_return_to_the_share() {
     assert_eq!(harness.submit_confirmations(REUSE_SLOT + GATE_SLOT, &[(0, old)]), [Conflict]);
 }
 
-/// A known defect: no quota bounds the conflicts of a signer, so the state cannot keep them all.
 #[test]
-#[should_panic(expected = "the refused terms have settled as a new trade")]
 fn terms_that_get_conflict_beyond_the_share_of_tombstones_never_settle_as_a_new_trade() {
     let mut harness = fill_tombstone_share();
     let (old, new) = &create_late_and_corrected(&harness);
     assert_eq!(harness.submit_confirmations(2, &[(AGENT, new), (0, old)]), [Settled, Conflict]);
     let outcome = submit_after_retention(&mut harness, old);
     assert_eq!(outcome, Conflict, "the refused terms have settled as a new trade");
+}
+
+#[test]
+fn tombstones_in_the_index_keep_their_intent_through_repetitions_and_a_snapshot() {
+    let mut harness = fill_tombstone_share();
+    let (late, new) = &create_late_and_corrected(&harness);
+    let [early, replaced, next] =
+        &[1, 2, 3].map(|price| Trade { price_per_mwh: Price(price), ..late.clone() });
+    let refused = [(0, Replace, replaced), (0, Confirm, replaced), (0, Confirm, early)];
+    let entries = [&[(AGENT, Confirm, new)][..], &refused, &refused].concat();
+    let Finalization { block, view, .. } = harness.execute_intents(2, &entries);
+    assert_eq!(block.header().trade_count, 1);
+    let snapshot = export_snapshot(&harness, (&view, block.header()), Height(0));
+    harness.validator = import_snapshot(&harness, block.header(), &snapshot).unwrap();
+    assert_eq!(harness.submit_intents(3, &refused[1..]), [Conflict; 2]);
+
+    harness.run_until(REUSE_SLOT);
+    let entries = [
+        (0, Replace, replaced),
+        (1, Confirm, early),
+        (0, Confirm, next),
+        (0, Replace, early),
+        (1, Confirm, early),
+    ];
+    let outcomes = harness.submit_intents(REUSE_SLOT, &entries);
+    assert_eq!(outcomes, [Conflict, Conflict, Pending, Pending, Settled]);
+}
+
+#[test]
+fn a_tombstone_in_the_index_of_an_unfinalized_ancestor_refuses_its_terms() {
+    let mut harness = fill_tombstone_share();
+    let (old, new) = &create_late_and_corrected(&harness);
+    let mut batches =
+        [(AGENT, Confirm, new), (0, Confirm, old)].map(|e| harness.sign_intent(2, e)).to_vec();
+    let mut blocks = vec![harness.build_block(harness.get_view().block(), 2, &batches)];
+    for slot in REUSE_SLOT - HOLD_BLOCK_COUNT - 1..=REUSE_SLOT {
+        batches = vec![harness.sign_intent(slot, (1, Confirm, old))];
+        batches.retain(|_| slot == REUSE_SLOT);
+        blocks.push(harness.build_block(blocks.last().unwrap().to_ref(), slot, &batches));
+    }
+    let trees = Vec::from_iter(blocks.iter().map(|block| harness.finalize_block(block).tree));
+    assert_eq!(trees.last().unwrap().results().outcomes, [Conflict]);
 }
 
 #[test]
@@ -446,9 +496,7 @@ fn a_refused_replacement_never_settles_when_it_is_repeated() {
     assert_eq!(outcomes, [Conflict; 2]);
 }
 
-/// A known defect: a rotation drops the provisional tombstones, which a thief may have caused.
 #[test]
-#[should_panic(expected = "the old terms settle")]
 fn terms_that_were_replaced_before_a_rotation_never_settle_as_a_second_trade() {
     let mut harness = Harness::default();
     let (old, new) = &create_late_and_corrected(&harness);
@@ -459,4 +507,109 @@ fn terms_that_were_replaced_before_a_rotation_never_settle_as_a_second_trade() {
     harness.run_until(REUSE_SLOT);
     let outcomes = harness.submit_confirmations(REUSE_SLOT, &[(0, old), (1, old)]);
     assert_eq!(outcomes, [Conflict; 2], "the old terms settle");
+}
+
+#[test]
+fn terms_that_a_rotation_cancelled_never_settle_after_their_correction() {
+    let (old, new) = &create_late_and_corrected(&Harness::default());
+    for confirmation_slot in [1, 2] {
+        let mut harness = Harness::default();
+        let mut batches = vec![harness.sign_intent(2, (0, Confirm, old))];
+        if confirmation_slot == 1 {
+            harness.append_block(1, &std::mem::take(&mut batches));
+        }
+        batches.extend(harness.rotate_key(2, 0));
+        harness.append_block(2, &batches);
+        assert_eq!(harness.submit_confirmations(3, &[(0, new), (1, new)]), [Pending, Settled]);
+        harness.run_until(REUSE_SLOT);
+        assert_eq!(harness.submit_confirmations(REUSE_SLOT, &[(0, old), (1, old)]), [Conflict; 2]);
+    }
+}
+
+#[test]
+fn terms_that_were_declared_a_new_trade_and_then_replaced_never_settle() {
+    let mut harness = Harness::default();
+    let (old, first) = &create_late_and_corrected(&harness);
+    let second = &Trade { delivery_start: QuarterHour(first.delivery_start.0 + 96), ..old.clone() };
+    assert_eq!(harness.submit_confirmations(1, &[(AGENT, first), (0, old)]), [Settled, Conflict]);
+    harness.run_until(REUSE_SLOT);
+    let entries = [(0, Replace, old), (0, Replace, second), (1, Confirm, second)];
+    assert_eq!(harness.submit_intents(REUSE_SLOT, &entries), [Pending, Pending, Settled]);
+    let slot = REUSE_SLOT + GATE_SLOT;
+    harness.run_until(slot);
+    assert_eq!(harness.submit_intents(slot, &[(0, Replace, old)]), [Conflict]);
+}
+
+/// Lets utility 0 confirm `old` beyond the horizon and the agent settle it with an earlier delivery.
+/// Returns the outcome of `old` once it is within the horizon and its identity is free.
+fn repeat_terms_beyond_the_horizon(mut harness: Harness) -> Outcome {
+    let new = &harness.fixture.create_trade("a", 0, 1);
+    let old = &Trade { delivery_start: QuarterHour(new.delivery_start.0 + 7 * 96), ..new.clone() };
+    assert_eq!(harness.submit_confirmations(2, &[(0, old)]), [OutsideWindow]);
+    assert_eq!(harness.submit_confirmations(3, &[(AGENT, new)]), [Settled]);
+    submit_after_retention(&mut harness, old)
+}
+
+#[test]
+fn terms_beyond_the_horizon_never_settle_after_their_correction() {
+    assert_eq!(repeat_terms_beyond_the_horizon(Harness::default()), Conflict);
+}
+
+/// A known defect: such a tombstone depends on a later result, so only the state can hold it.
+#[test]
+#[should_panic(expected = "the refused terms have settled as a new trade")]
+fn terms_beyond_the_horizon_and_the_share_of_tombstones_never_settle_after_their_correction() {
+    let outcome = repeat_terms_beyond_the_horizon(fill_tombstone_share());
+    assert_eq!(outcome, Conflict, "the refused terms have settled as a new trade");
+}
+
+#[test]
+fn temporarily_refused_terms_settle_later_unless_they_were_corrected() {
+    let (old, new) = &create_late_and_corrected(&Harness::default());
+    let participant = old.buyer;
+    let set_quota = |pending_quota| AdminAction::SetPendingQuota { pending_quota };
+    let set_limit = |price_limit| AdminAction::SetPriceLimit { price_limit };
+    for (restriction, expected, removal) in [
+        (
+            AdminAction::SuspendParticipant { participant },
+            Suspended,
+            AdminAction::ReinstateParticipant { participant },
+        ),
+        (set_limit(Price(1)), OutsideLimits, set_limit(old.price_per_mwh)),
+        (set_quota(1), QuotaExceeded, set_quota(10)),
+    ] {
+        for is_corrected in [false, true] {
+            let mut harness = Harness::default();
+            harness.submit_confirmations(1, &[(0, &harness.fixture.create_trade("other", 0, 1))]);
+            harness.submit_actions(2, std::slice::from_ref(&restriction));
+            assert_eq!(harness.submit_confirmations(3, &[(0, old)]), [expected]);
+            harness.submit_actions(4, std::slice::from_ref(&removal));
+            if is_corrected {
+                assert_eq!(harness.submit_confirmations(5, &[(AGENT, new)]), [Settled]);
+            }
+            let outcome = submit_after_retention(&mut harness, old);
+            assert_eq!(outcome, if is_corrected { Conflict } else { Settled }, "{expected}");
+        }
+    }
+}
+
+#[test]
+fn provisional_tombstones_without_a_result_expire_and_return_to_the_share() {
+    let mut harness = create_harness_with_small_shares();
+    let suspended = harness.create_trades("t", 10_000);
+    let participant = get_utility_name(1);
+    harness.submit_actions(1, &[AdminAction::SuspendParticipant { participant }]);
+    harness.append_block(2, &harness.sign_batches(0, 2, &suspended));
+    harness.submit_actions(3, &[AdminAction::ReinstateParticipant { participant }]);
+    harness.run_until(REUSE_SLOT);
+    let trade = harness.fixture.create_trade("a", 0, 1);
+    let [new, old] = &[96, 9 * 96 - 1].map(|offset| Trade {
+        delivery_start: QuarterHour(trade.delivery_start.0 + offset),
+        ..trade.clone()
+    });
+    let outcomes = harness.submit_confirmations(REUSE_SLOT, &[(0, old), (AGENT, new)]);
+    assert_eq!(outcomes, [OutsideWindow, Settled]);
+    let slot = REUSE_SLOT + 2 * GATE_SLOT;
+    harness.run_until(slot);
+    assert_eq!(harness.submit_confirmations(slot, &[(AGENT, old)]), [Conflict]);
 }

@@ -62,7 +62,7 @@ struct Model {
     refused: BTreeMap<TradeIdentity, Trade>,
     /// A replacement's latest expiry since an identity became pending.
     corrections: BTreeMap<TradeIdentity, Slot>,
-    /// The terms that were stored or got `mismatch` under a pending identity, with `refuses_replace`.
+    /// The terms that were stored or refused since the identity's last result, with `refuses_replace`.
     candidates: BTreeMap<TradeIdentity, HashMap<Trade, bool>>,
     /// The candidates of all results, and the terms that got `conflict`.
     superseded: HashMap<Trade, bool>,
@@ -203,10 +203,17 @@ impl Model {
             }
             match outcome {
                 _ if batch.intent() == Intent::Withdraw => {}
-                Outcome::Pending | Outcome::Mismatch => {
-                    let candidates = self.candidates.entry(trade.to_identity()).or_default();
-                    *candidates.entry(trade).or_default() |=
+                Outcome::Pending
+                | Outcome::Mismatch
+                | Outcome::OutsideWindow
+                | Outcome::QuotaExceeded => {
+                    let refuses_replace =
                         outcome == Outcome::Pending || batch.intent() == Intent::Replace;
+                    if refuses_replace && self.superseded.get(&trade) == Some(&false) {
+                        self.superseded.remove(&trade);
+                    }
+                    let candidates = self.candidates.entry(trade.to_identity()).or_default();
+                    *candidates.entry(trade).or_default() |= refuses_replace;
                 }
                 Outcome::Conflict => {
                     *self.superseded.entry(trade).or_default() |= batch.intent() == Intent::Replace

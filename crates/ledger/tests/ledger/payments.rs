@@ -167,26 +167,59 @@ fn a_reference_with_one_letter_as_a_case_variant_and_as_a_look_alike_is_a_duplic
 }
 
 #[test]
-fn references_with_ambiguous_letters_stay_distinct_up_to_the_limit_on_combinations() {
+fn references_with_any_number_of_ambiguous_letters_stay_distinct() {
     let mut harness = Harness::default();
     let references = [
         "Πληρωμή τιμολογίου Ιανουαρίου N-10",
         "Πληρωμή τιμολογίου Ιανουαρίου V-10",
         "Оплата электроэнергии по договору поставки за декабрь, без НДС, счёт 10",
         "Оплата электроэнергии по договору поставки за декабрь, без НДС, счёт 16",
+        "ΕΚΚΑΘΑΡΙΣΗ ΣΥΝΑΛΛΑΓΩΝ ΜΗΝΟΣ ΙΟΥΝΙΟΥ",
         &"\u{3bd}".repeat(10),
+        &"\u{3bd}".repeat(11),
+        &"\u{3bd}".repeat(100),
     ];
-    assert_eq!(submit_payments(&mut harness, 1, &references), [Applied; 5]);
-    let references = ["NVNVVNNVNV", &"\u{3bd}".repeat(11), &"\u{3bd}".repeat(70)];
-    let outcomes = submit_payments(&mut harness, 2, &references);
-    assert_eq!(outcomes, [DuplicateReference, LimitReached, LimitReached]);
-    assert_eq!(harness.get_balance(0), 5);
+    assert_eq!(submit_payments(&mut harness, 1, &references), [Applied; 8]);
+    let references = ["NVNVVNNVNV", &"nv".repeat(50), "Εκκαθάριση συναλλαγών μηvός Ιουνίoυ"];
+    assert_eq!(submit_payments(&mut harness, 2, &references), [DuplicateReference; 3]);
+    assert_eq!(harness.get_balance(0), 8);
 }
 
-/// A known defect: an earlier version has accepted a reference whose combinations cannot be recorded.
 #[test]
-#[should_panic(expected = "the payment is credited twice")]
-fn a_combination_of_a_revealed_reference_beyond_the_limit_is_a_duplicate() {
+fn references_that_differ_in_one_letter_of_an_alphabet_are_distinct() {
+    let mut harness = Harness::default();
+    let series = [
+        ("ΤΠΥ", "ΑΒΓΔΕΖΗΘΙΚΛΜΝΞΟΠΡΣΤΥΦΧΨΩ"),
+        ("τπυ", "αβγδεζηθικλμνξοπρστυφχψω"),
+        ("Счет", "46АБВГДЕЖЗИКЛМНОПРСТУФХЦЧШЩЪЫЬЭЮЯ"),
+        ("счет", "абвгдежзиклмнопрстуфхцчшщъыьэюя"),
+    ];
+    for (slot, (prefix, letters)) in (1..).zip(series) {
+        let references = Vec::from_iter(letters.chars().map(|c| format!("{prefix} {c}-{slot}")));
+        let references = Vec::from_iter(references.iter().map(String::as_str));
+        let outcomes = submit_payments(&mut harness, slot, &references);
+        assert_eq!(outcomes, vec![Applied; references.len()], "{letters}");
+    }
+}
+
+#[test]
+fn a_look_alike_of_the_lower_case_counts_only_if_the_case_has_changed() {
+    for (first, second, expected) in [
+        ("ДОГОВОР 12Б", "ДОГОВОР 126", Applied),
+        ("ДОГОВОР 12Б", "договор 126", DuplicateReference),
+        ("договор 12б", "договор 126", DuplicateReference),
+        ("M-1", "RN-1", Applied),
+        ("M-1", "rn-1", DuplicateReference),
+    ] {
+        for references in [[first, second], [second, first]] {
+            let outcomes = submit_payments(&mut Harness::default(), 1, &references);
+            assert_eq!(outcomes, [Applied, expected], "{references:?}");
+        }
+    }
+}
+
+#[test]
+fn a_mix_of_the_forms_of_a_revealed_reference_is_a_duplicate() {
     let mut harness = Harness::default();
     let reference = "\u{3bd}".repeat(11);
     harness.producer.set_build_version(RulesVersion::V2);
@@ -195,6 +228,25 @@ fn a_combination_of_a_revealed_reference_beyond_the_limit_is_a_duplicate() {
     harness.append_block(2, &[]);
     harness.append_block(3, &[wrap_unsigned_reference(&harness, 3, &reference)]);
     let outcomes = submit_payments(&mut harness, 4, &["VVVVVVVVVVV", "NVNVNVNVNVN"]);
-    assert_eq!(outcomes[0], DuplicateReference);
-    assert_eq!(outcomes[1], DuplicateReference, "the payment is credited twice");
+    assert_eq!(outcomes, [DuplicateReference; 2], "the payment is credited twice");
+}
+
+/// The records bound the time of the block's replay.
+#[test]
+fn a_revealed_reference_adds_at_most_one_record_per_character() {
+    let mut harness = Harness::default();
+    let references =
+        Vec::from_iter((0..100).map(|index| format!("{index}{}", "\u{3bd}".repeat(10))));
+    harness.producer.set_build_version(RulesVersion::V2);
+    submit_payments(&mut harness, 1, &Vec::from_iter(references.iter().map(String::as_str)));
+    harness.producer.set_build_version(RulesVersion::LATEST);
+    harness.append_block(2, &[]);
+    let references = references.iter().map(|reference| reference.parse().unwrap()).collect();
+    let batch = wrap_unsigned_action(&harness, 3, AdminAction::RevealReferences { references });
+    let memory = allocation_counter::measure(|| {
+        let block = harness.build_block(harness.get_view().block(), 3, &[batch]);
+        harness.producer.finalize_block(block.id());
+    });
+    assert_eq!(harness.get_view().iter_unrevealed_heights().next(), None);
+    assert!(memory.bytes_current < 100 * 13 * 200, "{} bytes", memory.bytes_current);
 }

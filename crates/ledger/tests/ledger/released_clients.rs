@@ -1,9 +1,9 @@
-//! Known defects: outcomes that reach a client of release 0.1.0, which cannot decode them.
+//! Known defects: what a client of release 0.1.0 cannot decode or express.
 
 use hinterland_ledger::TradeStatus;
 use hinterland_types::*;
 
-use crate::harness::Harness;
+use crate::harness::{AGENT, GATE_SLOT, Harness, QUARTER_HOUR};
 
 /// `Suspended` is the last outcome of that release.
 #[track_caller]
@@ -36,4 +36,18 @@ fn release_0_1_0_looks_up_a_trade_that_the_other_party_withdrew() {
         panic!("the trade is not final")
     };
     assert_decodable(finalization.tree.get_result(location.leaf_index).unwrap().outcome);
+}
+
+/// The same confirmations come from an old file with a wrong delivery, which must not settle.
+#[test]
+#[should_panic(expected = "release 0.1.0 cannot send the intent replace")]
+fn release_0_1_0_repeats_a_trade_that_it_sent_before_its_reused_id_was_free() {
+    let mut harness = Harness::default();
+    let first = &harness.fixture.create_trade("a", 0, 1);
+    let next = &Trade { delivery_start: QuarterHour(first.delivery_start.0 + 96), ..first.clone() };
+    harness.submit_confirmations(1, &[(AGENT, first), (0, next)]);
+    let slot = GATE_SLOT + 8 * QUARTER_HOUR;
+    harness.run_until(slot);
+    let outcomes = harness.submit_confirmations(slot, &[(0, next), (1, next)]);
+    assert_eq!(outcomes[1], Outcome::Settled, "release 0.1.0 cannot send the intent replace");
 }
