@@ -18,7 +18,9 @@ The second version compared the last cell's length with the cells above it, whic
 
 **What stays open.** A file that is cut between rows is byte for byte a valid file. So is one that is cut just before the minus of `84.20-`; it is refused only
 if an earlier price has a trailing minus. Closing that would refuse every file that ends with a positive price and no line ending, which CSV
-allows and many programs write. `truncation_of_the_only_trailing_minus_changes_no_trade` is an expected failure.
+allows and many programs write. Refusing the trailing minus does not help, because the cut file no longer has it. Nor does asking an earlier row to show the
+convention: most files have no negative price. The cut must fall on that one byte, the price must be the last column, and a party's confirmation still
+needs the other party's match. `truncation_of_the_only_trailing_minus_changes_no_trade` is an expected failure.
 
 **Tests.** `truncation_at_any_byte_changes_no_trade`, `truncation_of_the_only_row_changes_no_trade` and `stray_quotes_change_or_hide_no_trade`, which puts one or two
 quotes at every cell boundary of 18 layouts, fail without the fix.

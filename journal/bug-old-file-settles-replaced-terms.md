@@ -29,8 +29,9 @@ second machine nor the libraries, and cannot tell the two meanings apart either.
 member's own too, and gain nothing: the thief can as well end the same trade with a withdrawal, which is final.
 
 **Cost.** A program that repeats an early trade until its id is free now needs `replace`, or [a new id with a client of 0.1.0](bug-old-client-repeats-early-trade.md).
-The state holds up to 1,000,000 tombstones, in equal shares, and an overload that gives `quota_exceeded` fills them until those rows are final. Each final
-result searches that trie once more.
+The state holds up to 1,000,000 tombstones, in equal shares, and an overload that gives `quota_exceeded` fills them until those rows are final. In a ledger test on two
+cores, one run each, a block of 100,000 settlements took 54 ms without tombstones, 114 ms beside 25,000, and 560 ms if each removed one. A rotation that left
+200,000 took 560 ms, outside the size limit, so a block keeps at most 25,000 of cancelled confirmations.
 
 **What stays open.** Beyond the share, which is 25,000 rows with 40 participants, a row that is cancelled or refused while its identity is free leaves no trace. Any
 member can cause such refusals at the rate of the blocks, so memory cannot hold all. The index cannot either: whether the row is superseded depends on a later result, and a node that

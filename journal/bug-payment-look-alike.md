@@ -17,7 +17,8 @@ case with a nu for the `v`. We computed the transitive closure of case and look-
 
 **Second fix.** The ledger recorded every combination of the forms of a reference's characters, up to 1,024. A reviewing tester (a model) showed that it refused honest
 payments. `ΤΠΥ Η-101` and `ΤΠΥ Ν-101` shared the form `N`, `Б` equalled `6`, and a Greek reference of 35 letters exceeded the limit. A revealed reference
-beyond the limit was not covered, and one transaction could add 256,000 records.
+beyond the limit was not covered, and one transaction could add 256,000 records. Another tester (a model) showed that the reveal of 300 Greek references then
+took 1 s per build, and held up all trades on two cores for over 90 s.
 
 **Fix.** Resemblance is not transitive, so the ledger compares texts instead of hashes. It stores the references as a prefix tree with one record per character, and
 searches the branches whose forms match. That needs no limit, and allows two rules that a hash cannot express: different letters of one alphabet never

@@ -38,7 +38,7 @@ impl MismatchEntry {
 }
 
 /// What has happened under an identity while it had a pending confirmation. It is stored as a
-/// [`MismatchEntry`] under the complement of the identity's key.
+/// [`MismatchEntry`] under [`get_history_key`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct CorrectionHistory {
     /// The latest `delivery_start` of the replaced or refused terms that have no tombstone.
@@ -49,6 +49,12 @@ pub(crate) struct CorrectionHistory {
 
 impl CorrectionHistory {
     const EMPTY: Self = Self { latest_delivery: QuarterHour(0), replacement_expiry: Slot(0) };
+}
+
+/// All keys of an identity differ only in their low bits, so that a final result searches one path of
+/// the trie.
+fn get_history_key(identity: IdentityDigest) -> u128 {
+    identity.0 ^ 1
 }
 
 impl Entry for MismatchEntry {
@@ -99,10 +105,12 @@ impl<'a> MismatchDraft<'a> {
     }
 
     #[inline]
-    pub fn get_history(&self, IdentityDigest(key): IdentityDigest) -> CorrectionHistory {
-        self.find_entry(!key).map_or(CorrectionHistory::EMPTY, |entry| CorrectionHistory {
-            latest_delivery: entry.delivery_start,
-            replacement_expiry: Slot(entry.price_per_mwh.0.cast_unsigned()),
+    pub fn get_history(&self, identity: IdentityDigest) -> CorrectionHistory {
+        self.find_entry(get_history_key(identity)).map_or(CorrectionHistory::EMPTY, |entry| {
+            CorrectionHistory {
+                latest_delivery: entry.delivery_start,
+                replacement_expiry: Slot(entry.price_per_mwh.0.cast_unsigned()),
+            }
         })
     }
 
@@ -114,7 +122,7 @@ impl<'a> MismatchDraft<'a> {
         history: CorrectionHistory,
     ) {
         let entry = MismatchEntry {
-            identity: !identity.0,
+            identity: get_history_key(identity),
             submitter: submitter as u32,
             zone_index: 0,
             delivery_start: history.latest_delivery,
@@ -128,7 +136,7 @@ impl<'a> MismatchDraft<'a> {
     /// Removes the refused terms and the history.
     #[inline]
     pub fn remove_entry(&mut self, identity: IdentityDigest) {
-        for key in [identity.0, !identity.0] {
+        for key in [identity.0, get_history_key(identity)] {
             if self.parent.find_entry(key).is_some() || self.changes.contains_key(&key) {
                 self.changes.insert(key, None);
             }

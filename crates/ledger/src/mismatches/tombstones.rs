@@ -36,7 +36,7 @@ pub(crate) struct Tombstone {
 }
 
 fn get_first_key(identity: IdentityDigest) -> u128 {
-    (identity.0 ^ (1 << 127)) & !TERMS_MASK
+    (identity.0 ^ (TERMS_MASK + 1)) & !TERMS_MASK
 }
 
 fn get_tombstone_key(identity: IdentityDigest, trade_digest: &Hash) -> u128 {

@@ -6,6 +6,9 @@ use hinterland_types::{AdminAction, Batch, RulesVersion, TransactionOutcome, ite
 
 use super::Transition;
 
+/// Per block. A block's size limit does not count cancellations, so this bounds their replay time.
+const MAX_CANCELLED_TOMBSTONE_COUNT: usize = 25_000;
+
 impl Transition<'_> {
     /// Cancels the pending confirmations and revokes the agents, this block's included, of each
     /// participant whose key the transactions of `batches` have rotated. The identities stay free. It
@@ -33,9 +36,10 @@ impl Transition<'_> {
         }
         self.mismatches.remove_submitters(|index| is_rotated[index]);
         let height = self.next_location.height;
-        for record in self.pending.remove_submitters(height, |index| is_rotated[index]) {
-            self.mismatches.remove_entry(record.identity);
-            self.record_cancelled_terms(&record);
+        let cancelled = self.pending.remove_submitters(height, |index| is_rotated[index]);
+        cancelled.iter().for_each(|record| self.mismatches.remove_entry(record.identity));
+        for record in cancelled.iter().take(MAX_CANCELLED_TOMBSTONE_COUNT) {
+            self.record_cancelled_terms(record);
         }
     }
 }

@@ -613,3 +613,24 @@ fn provisional_tombstones_without_a_result_expire_and_return_to_the_share() {
     harness.run_until(slot);
     assert_eq!(harness.submit_confirmations(slot, &[(AGENT, old)]), [Conflict]);
 }
+
+/// A ledger that starts from a snapshot holds its pending confirmations in other tables.
+#[test]
+fn a_rotation_beyond_the_share_of_tombstones_keeps_the_same_ones_after_a_snapshot() {
+    let mut harness = create_harness_with_small_shares();
+    let mut trades = harness.create_trades("t", 12_000);
+    trades.iter_mut().for_each(|trade| trade.delivery_start.0 += 192);
+    for (slot, chunk) in (1..).zip(trades.chunks(1_000)) {
+        harness.append_block(slot, &harness.sign_batches(0, slot, chunk));
+    }
+    let Finalization { block, view, .. } = harness.append_block(20, &[]);
+    let snapshot = export_snapshot(&harness, (&view, block.header()), Height(0));
+    harness.validator = import_snapshot(&harness, block.header(), &snapshot).unwrap();
+    let rotation = harness.rotate_key(21, 0);
+    harness.append_block(21, &rotation);
+    let corrected = &harness.fixture.create_trade("t9999", 0, 1);
+    let outcomes = harness.submit_confirmations(22, &[(0, corrected), (1, corrected)]);
+    assert_eq!(outcomes, [Pending, Settled]);
+    harness.run_until(REUSE_SLOT);
+    assert_eq!(harness.submit_confirmations(REUSE_SLOT, &[(0, &trades[9_999])]), [Conflict]);
+}
