@@ -41,21 +41,23 @@ impl Membership {
 #[derive(Default)]
 pub(crate) struct AbandonedBranch {
     restored_at: Option<Timestamp>,
+    /// Whether an earlier run has finalized a block after `restored_at`, which this one may lack.
+    has_resumed: bool,
     last_block: Option<BlockRef>,
     /// The peers that have sent the proof of `last_block` in their current session.
     peers: BTreeSet<NodeId>,
 }
 
 impl AbandonedBranch {
-    pub fn new(restored_at: Option<Timestamp>) -> Self {
-        Self { restored_at, ..Self::default() }
+    pub fn new(restored_at: Option<Timestamp>, has_resumed: bool) -> Self {
+        Self { restored_at, has_resumed, ..Self::default() }
     }
 
     /// Returns whether `next` starts before the restore and contradicts `final_block`, and records it if so.
     pub fn refuse_epoch(&mut self, next: &Chain, final_block: BlockRef) -> bool {
         let last_block = next.start_block();
         let is_abandoned = Some(next.get_slot_start(last_block.slot)) < self.restored_at
-            && last_block.slot < final_block.slot;
+            && (self.has_resumed || last_block.slot < final_block.slot);
         if is_abandoned && self.last_block.replace(last_block).is_none() {
             tracing::warn!(epoch = %next.epoch(), "a node of an abandoned epoch is running");
         }

@@ -36,6 +36,8 @@ pub struct NodeSetup {
     pub compresses_runs: bool,
     /// When the operator last restored the whole network, and so abandoned the blocks after its backup.
     pub restored_at: Option<Timestamp>,
+    /// Whether the node has finalized a block after `restored_at`, so that `chain` has every epoch that the restore kept.
+    pub has_resumed_after_restore: bool,
 }
 
 #[derive(Debug, Clone)]

@@ -73,7 +73,10 @@ impl Node {
             are_keys_withheld: false,
             membership: Membership::Joining,
             is_halted: false,
-            abandoned_branch: AbandonedBranch::new(setup.restored_at),
+            abandoned_branch: AbandonedBranch::new(
+                setup.restored_at,
+                setup.has_resumed_after_restore,
+            ),
             regions,
             topology,
             chain,

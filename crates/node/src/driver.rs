@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_consensus::{Action, Event, Message, Protocol, Time};
+use hinterland_consensus::{Action, Event, Message, Protocol, Task, Time};
 use hinterland_dissemination::VerificationTask;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
@@ -158,6 +158,9 @@ impl Dispatcher {
                 self.block_timer.record_message(&message);
             }
             Action::Execute(task) => {
+                if let Task::Finalize(proof) = &task {
+                    self.epochs.record_final_block(proof.header());
+                }
                 let timing = self.block_timer.record_task(&task);
                 self.push_job(Job::Execute(task, timing));
             }

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use hinterland_consensus::Event;
 use hinterland_storage::{
-    FloorMarker, StorageError, has_epoch_file, load_epoch_file, remove_epoch_file,
+    EpochFile, FloorMarker, StorageError, load_epoch_file, read_epoch_file, remove_epoch_file,
     store_epoch_file, store_epochs,
 };
 use hinterland_types::{Chain, Height, NodeKeys, Role, Timestamp};
@@ -40,16 +40,27 @@ fn find_previous_floor(config: &NodeConfig) -> Result<Option<PathBuf>, StorageEr
     let epoch_floor_file = marker.configured_path.map(PathBuf::from);
     let path = NodeConfig { epoch_floor_file, ..config.clone() }.get_epoch_floor_path();
     let is_other = path.canonicalize().ok() != config.get_epoch_floor_path().canonicalize().ok();
-    Ok((is_other && has_epoch_file(&path)?).then_some(path))
+    Ok((is_other && read_epoch_file(&path)?.is_some()).then_some(path))
 }
 
-/// Returns `chain` in the epoch of the floor, if that is later.
-pub(crate) fn load_floor(config: &NodeConfig, chain: &Chain) -> Result<Chain, StorageError> {
-    let chain = load_epoch_file(&config.get_epoch_floor_path(), chain)?;
-    match find_previous_floor(config)? {
-        Some(path) => load_epoch_file(&path, &chain),
-        None => Ok(chain),
+fn read_floor(config: &NodeConfig) -> Result<Option<EpochFile>, StorageError> {
+    let previous = find_previous_floor(config)?.map(|path| read_epoch_file(&path)).transpose()?;
+    Ok(read_epoch_file(&config.get_epoch_floor_path())?.or(previous.flatten()))
+}
+
+/// Returns `chain` in the epoch of the floor, if that is later. Fails if `chain` is in an abandoned epoch.
+pub(crate) fn load_floor(config: &NodeConfig, chain: &Chain) -> Result<Chain, NodeError> {
+    if let Some(EpochFile { proofs, abandoned_before: Some(time) }) = read_floor(config)?
+        && let Some(next) = chain.iter_epochs().nth(proofs.len() + 1)
+        && next.get_slot_start(next.start_block().slot) < time
+    {
+        return Err(NodeError::Fork { height: next.start_block().height });
     }
+    let chain = load_epoch_file(&config.get_epoch_floor_path(), chain)?;
+    Ok(match find_previous_floor(config)? {
+        Some(path) => load_epoch_file(&path, &chain)?,
+        None => chain,
+    })
 }
 
 #[derive(Clone)]
@@ -59,6 +70,8 @@ pub(crate) struct EpochFloor {
     previous_path: Option<PathBuf>,
     data_directory: PathBuf,
     marker: FloorMarker,
+    /// Whether a block after `restored_at` is final. The floor then keeps that time for an emptied node.
+    has_resumed: bool,
     has_failed: Arc<AtomicBool>,
     /// A validator that may have lost a later floor writes none until the others have confirmed its epoch.
     awaits_recovery: Arc<AtomicBool>,
@@ -75,20 +88,25 @@ impl EpochFloor {
         let (path, data_directory) = (config.get_epoch_floor_path(), config.data_directory.clone());
         let stored = FloorMarker::load(&data_directory)?;
         let configured_path = config.epoch_floor_file.as_ref().and_then(|path| absolute(path).ok());
+        let previous_path = find_previous_floor(config)?;
+        let floor = read_floor(config)?;
+        let abandoned_before = floor.as_ref().and_then(|floor| floor.abandoned_before);
         let mut marker = FloorMarker {
             configured_path: configured_path.map(|path| path.display().to_string()),
-            restored_at: stored.as_ref().and_then(|marker| marker.restored_at),
+            restored_at: stored
+                .as_ref()
+                .and_then(|marker| marker.restored_at)
+                .max(abandoned_before),
         };
-        let previous_path = find_previous_floor(config)?;
         let declaration = read_declaration(config);
         let is_declared = [RESTORE_DECLARATION, ABANDON_DECLARATION].contains(&&*declaration);
         if declaration == ABANDON_DECLARATION {
             marker.restored_at = Some(Timestamp::now());
             marker.store(&data_directory)?;
         }
-        let is_missing =
-            config.node.role == Role::Validator && !is_declared && !has_epoch_file(&path)?;
-        let is_lost = is_missing && stored.is_some() && previous_path.is_none();
+        let has_resumed = abandoned_before.is_some() && abandoned_before == marker.restored_at;
+        let is_missing = config.node.role == Role::Validator && !is_declared && floor.is_none();
+        let is_lost = is_missing && stored.is_some();
         if is_lost {
             inbox.push_event(Event::KeysWithheld(true));
             tracing::error!(
@@ -99,7 +117,15 @@ impl EpochFloor {
         }
         let awaits_recovery = Arc::new((is_lost || is_missing && !has_safety_record).into());
         let has_failed = Arc::new(is_lost.into());
-        Ok(Self { path, previous_path, data_directory, marker, has_failed, awaits_recovery })
+        Ok(Self {
+            path,
+            previous_path,
+            data_directory,
+            marker,
+            has_resumed,
+            has_failed,
+            awaits_recovery,
+        })
     }
 
     /// Returns whether the floor is lost, or the latest write has failed.
@@ -116,6 +142,16 @@ impl EpochFloor {
         self.marker.restored_at
     }
 
+    pub fn has_resumed(&self) -> bool {
+        self.has_resumed
+    }
+
+    /// Returns whether `timestamp` is that of the first final block after a restore.
+    pub fn record_final_block(&mut self, timestamp: Timestamp) -> bool {
+        self.marker.restored_at.is_some_and(|restored_at| restored_at <= timestamp)
+            && !std::mem::replace(&mut self.has_resumed, true)
+    }
+
     /// Allows writes, after a recovery from other validators. Returns whether they were suspended.
     pub fn confirm_epoch(&self) -> bool {
         self.awaits_recovery.swap(false, Ordering::Relaxed)
@@ -126,7 +162,8 @@ impl EpochFloor {
         if self.awaits_recovery.load(Ordering::Relaxed) {
             return;
         }
-        let result = match store_epoch_file(&self.path, chain) {
+        let abandoned_before = self.marker.restored_at.filter(|_| self.has_resumed);
+        let result = match store_epoch_file(&self.path, chain, abandoned_before) {
             Ok(()) => (self.previous_path.as_deref().map_or(Ok(()), remove_epoch_file))
                 .and_then(|()| self.marker.store(&self.data_directory)),
             Err(_) if chain.start_proof().is_none() && self.previous_path.is_none() => {

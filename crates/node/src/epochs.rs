@@ -9,7 +9,8 @@ use hinterland_api::NodeHandle;
 use hinterland_consensus::Event;
 use hinterland_network::{Network, PeerScope, fetch_later_epochs};
 use hinterland_types::{
-    Chain, EpochRegistry, Height, NodeId, NodeKeys, Parameters, Role, Settings, Timestamp,
+    BlockHeader, Chain, EpochRegistry, Height, NodeId, NodeKeys, Parameters, Role, Settings,
+    Timestamp,
 };
 use rand::seq::SliceRandom;
 use tokio::sync::oneshot;
@@ -62,6 +63,13 @@ impl EpochFollower {
     pub fn confirm_epoch(&self) {
         let EpochWrite { chain, floor, .. } = &self.current;
         if chain.count_nodes(Role::Validator) > 1 && floor.confirm_epoch() {
+            self.writes.push_write(Write::Epoch(self.current.clone()));
+        }
+    }
+
+    pub fn record_final_block(&mut self, header: &BlockHeader) {
+        let EpochWrite { chain, floor, .. } = &mut self.current;
+        if floor.record_final_block(chain.get_slot_start(header.slot)) {
             self.writes.push_write(Write::Epoch(self.current.clone()));
         }
     }

@@ -49,7 +49,8 @@ pub enum NodeError {
     AlreadyInitialised { data_directory: PathBuf, entry: PathBuf },
     #[error(
         "a verified proof contradicts the final block at height {height}, so the chain has forked or \
-         was restored; if the other nodes finalize blocks, move data_directory aside and start again"
+         was restored; if the other nodes finalize blocks, move data_directory aside and start again, \
+         but keep it: it may hold the only copy of some blocks, and an archive's that of the pruned ones"
     )]
     Fork { height: Height },
     #[error("cannot listen on {field} {address}: {cause}")]

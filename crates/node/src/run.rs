@@ -287,6 +287,7 @@ impl<'a> Startup<'a> {
             keys,
             compresses_runs: true,
             restored_at: epochs.current.floor.get_restore_time(),
+            has_resumed_after_restore: epochs.current.floor.has_resumed(),
             recovery_nonce: Nonce(rand::random()),
             finalized,
             directory,

@@ -48,6 +48,7 @@ impl Cluster {
             keys,
             compresses_runs: self.config.compresses_runs,
             restored_at: None,
+            has_resumed_after_restore: false,
             recovery_nonce: Nonce(self.random.random()),
             finalized,
             directory: executor.get_view().directory().clone(),

@@ -24,13 +24,25 @@ pub fn load_epochs(data_directory: &Path, chain: &Chain) -> Result<Chain> {
 
 /// Like [`load_epochs`], for the file at `path`.
 pub fn load_epoch_file(path: &Path, chain: &Chain) -> Result<Chain> {
-    let proofs: Vec<Arc<EpochProof>> = read_envelope(path)?.unwrap_or_default();
+    let proofs = read_epoch_file(path)?.unwrap_or_default().proofs;
     chain.with_epochs(&proofs).map_err(|error| StorageError::damaged(path, error))
 }
 
-/// Returns whether `path` is an intact file of epoch proofs.
-pub fn has_epoch_file(path: &Path) -> Result<bool> {
-    Ok(read_envelope::<Vec<Arc<EpochProof>>>(path)?.is_some())
+/// The content of the file `epochs` or of an epoch floor.
+#[derive(Default)]
+pub struct EpochFile {
+    pub proofs: Vec<Arc<EpochProof>>,
+    /// Any further epoch that starts before this time is abandoned. It is encoded only if it is set.
+    pub abandoned_before: Option<Timestamp>,
+}
+
+/// Returns `None` if the file at `path` is absent or damaged. It verifies no proof.
+pub fn read_epoch_file(path: &Path) -> Result<Option<EpochFile>> {
+    if let Some(proofs) = read_envelope(path)? {
+        return Ok(Some(EpochFile { proofs, abandoned_before: None }));
+    }
+    Ok(read_envelope(path)?
+        .map(|(proofs, time)| EpochFile { proofs, abandoned_before: Some(time) }))
 }
 
 /// Records in the data directory that the node has an epoch floor, so that its loss shows.
@@ -59,12 +71,20 @@ impl FloorMarker {
 
 /// Durably stores the proofs that lead to the epoch of `chain`.
 pub fn store_epochs(data_directory: &Path, chain: &Chain) -> Result<()> {
-    store_epoch_file(&data_directory.join(FILE_NAME), chain)
+    store_epoch_file(&data_directory.join(FILE_NAME), chain, None)
 }
 
 /// Like [`store_epochs`], for the file at `path`. Other nodes may use the same directory.
-pub fn store_epoch_file(path: &Path, chain: &Chain) -> Result<()> {
-    store_envelope(path, &chain.list_epoch_proofs(chain.epoch()))
+pub fn store_epoch_file(
+    path: &Path,
+    chain: &Chain,
+    abandoned_before: Option<Timestamp>,
+) -> Result<()> {
+    let proofs = chain.list_epoch_proofs(chain.epoch());
+    match abandoned_before {
+        Some(time) => store_envelope(path, &(proofs, time)),
+        None => store_envelope(path, &proofs),
+    }
 }
 
 /// Durably removes the file of epoch proofs at `path`, if there is one.

@@ -14,7 +14,7 @@ mod state;
 mod table;
 
 pub use epochs::{
-    FloorMarker, has_epoch_file, load_epoch_file, load_epochs, read_last_epoch,
+    EpochFile, FloorMarker, load_epoch_file, load_epochs, read_epoch_file, read_last_epoch,
     rebuild_epoch_proof, remove_epoch_file, store_epoch_file, store_epochs,
 };
 pub use error::{StorageError, ignore_corruption};

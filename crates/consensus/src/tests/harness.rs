@@ -114,6 +114,7 @@ pub fn create_setup(fixture: &Fixture, node: NodeId) -> NodeSetup {
         keys: fixture.node_keys[&node].clone(),
         compresses_runs: false,
         restored_at: None,
+        has_resumed_after_restore: false,
         recovery_nonce: NONCE,
         finalized: None,
         directory: chain.genesis_directory().clone(),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use hinterland_consensus::{Action, Event, ExecutionReport, Task};
 use hinterland_ledger::BlockTemplate;
-use hinterland_node::NodeConfig;
+use hinterland_node::{NodeConfig, NodeError};
 use hinterland_storage::{FloorMarker, store_epoch_file, store_epochs};
 use hinterland_types::testing::Fixture;
 use hinterland_types::{
@@ -255,7 +255,8 @@ fn change_floor_path(network: &TestNetwork, epoch: Epoch) -> NodeConfig {
     hinterland_node::init_node(&config).unwrap();
     ScriptedNode::start(network, config.clone()).running.stop_node();
     let chain = network.fixture.change_nodes(vec![LAST_VALIDATOR], vec![]).chain;
-    store_epoch_file(&config.get_epoch_floor_path(), &chain.find_epoch(epoch).unwrap()).unwrap();
+    store_epoch_file(&config.get_epoch_floor_path(), &chain.find_epoch(epoch).unwrap(), None)
+        .unwrap();
     NodeConfig { epoch_floor_file: Some(network.get_path("floor")), ..config }
 }
 
@@ -319,4 +320,25 @@ fn declaration_abandons_exactly_the_epochs_whose_start_block_is_not_stored() {
         assert_eq!(node.setup.safety_record.as_ref().unwrap().get_epoch(), Epoch(expected));
         node.running.stop_node();
     }
+}
+
+#[test]
+fn node_refuses_a_data_directory_of_an_epoch_that_its_floor_has_abandoned() {
+    let network = TestNetwork::new();
+    let config = network.create_config(PRODUCER);
+    let chain = network.fixture.change_nodes(vec![LAST_VALIDATOR], vec![]).chain;
+    fs::create_dir_all(&config.data_directory).unwrap();
+    store_epochs(&config.data_directory, &chain).unwrap();
+    let store_floor = |slot| {
+        let abandoned_before = Some(chain.get_slot_start(slot));
+        store_epoch_file(&config.get_epoch_floor_path(), &network.fixture.chain, abandoned_before)
+    };
+    store_floor(chain.start_block().slot.next()).unwrap();
+    let error =
+        network.start_node(config.clone(), hinterland_consensus::create_node).wait_for_failure();
+    assert!(matches!(error, NodeError::Fork { .. }), "{error}");
+    store_floor(chain.start_block().slot).unwrap();
+    let node = ScriptedNode::start(&network, config);
+    assert_eq!(node.setup.chain.epoch(), Epoch(1));
+    node.running.stop_node();
 }

@@ -416,3 +416,22 @@ fn nodes_fetch_their_pruned_blocks_from_the_archives_that_a_change_removes() {
     kill_nodes(&workspace, "archive-1");
     workspace.assert_serves_old_trade("validator-0", &receipt);
 }
+
+#[test]
+fn emptied_node_of_a_restored_network_does_not_enter_an_abandoned_epoch() {
+    let workspace = restore_quorum_of_first_epoch();
+    start_abandoning_epochs(&workspace, &list_roles(0));
+    workspace.submit_as_agent("second", &[("b", "50")], 0);
+    workspace.wait_for_blocks(4);
+    kill_nodes(&workspace, &list_roles(0));
+    fs::remove_dir_all(load_config(&workspace, "leader-0").data_directory).unwrap();
+    start_nodes(&workspace, "validator-1 leader-0");
+    wait_for_value("the proof to arrive", || {
+        let response = workspace.send_read("leader-0", "/v1/epochs");
+        assert!(response.is_none_or(|(_, body)| body["epoch"] == 0), "it has entered epoch 1");
+        let log = fs::read_to_string(workspace.get_node("leader-0").log_file).unwrap();
+        log.contains("a node of an abandoned epoch is running").then_some(())
+    });
+    start_nodes(&workspace, "validator-0 producer-0");
+    workspace.submit_as_agent("third", &[("c", "50")], 0);
+}
