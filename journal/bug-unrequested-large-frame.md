@@ -7,6 +7,8 @@ and at most two count per peer. No other honest message is that long: evidence o
 
 **Cost.** A large answer that starts over 60 s late has to be requested again.
 
-**Not covered.** A faulty peer that is asked can still answer with 96 MiB, and a faulty producer can cause requests for its payload indexes.
+**Requested frames.** Each faulty peer that was asked could still send 96 MiB, or stall just before the end and leave that in memory. No lower limit is possible, because an honest block with its results can be as large.
+All peers now share two permits for frames above 8 MiB, which are held until the message is processed. A peer that sends one at under 250 KB/s loses its session.
+A faulty peer can so delay the fetching of blocks above 4 MiB by up to 400 s for each request, and no slower link can fetch them.
 
-**Test.** `reads_one_large_frame_for_each_request_and_discards_the_others`.
+**Tests.** `reads_one_large_frame_for_each_request_and_discards_the_others` and `peers_that_stall_in_large_frames_hold_two_of_them…`.

@@ -27,7 +27,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use bytes::Bytes;
 use hinterland_types::{Chain, EpochProof, NodeId, NodePublicKeys, Regions, SigningKey};
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 
 use crate::epoch_push::{PushReceiver, push_to_disconnected_peers};
@@ -146,6 +146,7 @@ pub struct Network {
     peers: Arc<Peers>,
     handler: Arc<dyn Handler>,
     push_receiver: Arc<PushReceiver>,
+    large_frame_permits: Arc<Semaphore>,
     tasks: Mutex<JoinSet<()>>,
 }
 
@@ -179,8 +180,13 @@ impl Network {
         let peers =
             Peers { endpoint: watch::Sender::new(endpoint.clone()), handles: RwLock::default() };
         let push_receiver = Arc::new(PushReceiver::new(handler.clone()));
-        let network =
-            Self { peers: Arc::new(peers), handler, push_receiver, tasks: Mutex::default() };
+        let network = Self {
+            peers: Arc::new(peers),
+            handler,
+            push_receiver,
+            large_frame_permits: Arc::new(Semaphore::new(frame::LARGE_FRAME_PERMIT_COUNT)),
+            tasks: Mutex::default(),
+        };
         network.spawn_peers(&endpoint);
         let key_server = KeyQueryServer::new(network.handler.clone());
         let accept = listener::accept_connections(
@@ -220,7 +226,13 @@ impl Network {
             handles.entry(id).or_insert_with(|| {
                 let outbox = Arc::new(Outbox::new(config.limits));
                 let endpoint = self.peers.endpoint.subscribe();
-                let peer = Peer::new(id, endpoint, outbox.clone(), self.handler.clone());
+                let peer = Peer::new(
+                    id,
+                    endpoint,
+                    outbox.clone(),
+                    self.handler.clone(),
+                    &self.large_frame_permits,
+                );
                 let (connections, receiver) = mpsc::channel(Lane::ALL.len());
                 if link.is_inbound {
                     tasks.spawn_on(peer.accept_sessions(receiver), &config.runtimes.control);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use hinterland_types::NodeId;
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 
 use crate::error::ConnectionError;
@@ -33,9 +33,12 @@ impl Peer {
         endpoint: watch::Receiver<Arc<Endpoint>>,
         outbox: Arc<Outbox>,
         handler: Arc<dyn Handler>,
+        large_frame_permits: &Arc<Semaphore>,
     ) -> Self {
         let config = endpoint.borrow().config.clone();
-        let windows = Lanes::from_fn(|lane| ReceiveWindow::new(lane, config.limits[lane]));
+        let windows = Lanes::from_fn(|lane| {
+            ReceiveWindow::new(lane, config.limits[lane], large_frame_permits.clone())
+        });
         Self { id, endpoint, runtimes: config.runtimes, outbox, handler, windows }
     }
 
