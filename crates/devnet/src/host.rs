@@ -3,20 +3,26 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::File;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use hinterland_node::{NodeConfig, init_node_with_chain};
 use hinterland_provisioning::files::{acquire_lock, read_json};
 use hinterland_provisioning::layout::{Layout, list_configured_nodes};
-use hinterland_types::{Chain, NodeId};
+use hinterland_types::{Chain, Genesis, NodeId, Parameters};
 
 use crate::process::{
-    STARTUP_OBSERVATION_TIME, check_startup, is_running, observe_nodes, spawn_node, stop_nodes,
-    wait_for_responses,
+    STARTUP_OBSERVATION_TIME, check_running, find_unresponsive_node, is_running, observe_nodes,
+    spawn_node, stop_nodes, wait_for_responses,
 };
+
+/// How long a node may take to load its data directory. In a restore, the next host must not start earlier.
+const LOAD_TIMEOUT: Duration = Duration::from_mins(10);
+/// A validator's wait for epoch proofs and its recovery, which precede its first vote, in network delays.
+const STARTUP_DELAY_COUNT: u32 = 15;
 
 /// A selection of the nodes in a host directory. Dropping it leaves the nodes running.
 pub struct Host {
@@ -79,11 +85,30 @@ impl Host {
             spawn_node(&self.layout, Command::new(executable), node, Some(option))?;
         }
         let nodes = Vec::from_iter(listeners.iter().map(|&(node, _)| node));
-        let result = check_startup(&self.layout, &listeners)
-            .and_then(|()| observe_nodes(&self.layout, &nodes, STARTUP_OBSERVATION_TIME));
+        let result = self
+            .wait_for_loading(&listeners)
+            .and_then(|()| observe_nodes(&self.layout, &nodes, self.compute_observation_time()?));
         failures.extend(result.err().map(|error| format!("{error:#}")));
         ensure!(failures.is_empty(), "{}", failures.join("; "));
         Ok(nodes)
+    }
+
+    fn wait_for_loading(&self, listeners: &[(NodeId, SocketAddr)]) -> Result<()> {
+        if let Some(node) = find_unresponsive_node(&self.layout, listeners, LOAD_TIMEOUT)? {
+            bail!(
+                "{node} has not loaded its data directory within {LOAD_TIMEOUT:?}, and keeps running"
+            );
+        }
+        listeners.iter().try_for_each(|&(node, _)| check_running(&self.layout, node))
+    }
+
+    fn compute_observation_time(&self) -> Result<Duration> {
+        let genesis: Genesis = read_json(&self.layout.genesis_file())?;
+        let minima_ms = self.configs.values().filter_map(|config| config.min_network_delay_ms);
+        let delay =
+            Duration::from_millis(minima_ms.fold(genesis.parameters.network_delay_ms, u64::max));
+        let excess = delay.saturating_sub(Parameters::default().network_delay());
+        Ok(STARTUP_OBSERVATION_TIME + STARTUP_DELAY_COUNT * excess)
     }
 
     /// Stops the nodes, and waits until all have exited.

@@ -149,16 +149,28 @@ pub(crate) fn observe_nodes(layout: &Layout, nodes: &[NodeId], duration: Duratio
 
 /// Waits for up to `LISTEN_TIMEOUT` until each node has responded on its peer address or exited.
 pub(crate) fn wait_for_responses(layout: &Layout, nodes: &[(NodeId, SocketAddr)]) -> Result<()> {
-    let deadline = Instant::now() + LISTEN_TIMEOUT;
-    for (node, peer_address) in nodes {
-        while let Some(timeout) = deadline.checked_duration_since(Instant::now())
-            && is_running(layout, *node)?
-            && wait_for_response(peer_address, timeout).is_err()
-        {
+    find_unresponsive_node(layout, nodes, LISTEN_TIMEOUT).map(drop)
+}
+
+/// Returns the first of `nodes` that neither responds on its peer address nor exits within `timeout`.
+pub(crate) fn find_unresponsive_node(
+    layout: &Layout,
+    nodes: &[(NodeId, SocketAddr)],
+    timeout: Duration,
+) -> Result<Option<NodeId>> {
+    let deadline = Instant::now() + timeout;
+    for &(node, peer_address) in nodes {
+        while is_running(layout, node)? {
+            let Some(remaining) = deadline.checked_duration_since(Instant::now()) else {
+                return Ok(Some(node));
+            };
+            if wait_for_response(&peer_address, remaining).is_ok() {
+                break;
+            }
             thread::sleep(POLL_INTERVAL);
         }
     }
-    Ok(())
+    Ok(None)
 }
 
 /// Fails with the end of the node's log if the node has exited.

@@ -60,7 +60,7 @@ pub fn run(args: Args) -> Result<()> {
     ));
     let start = Instant::now();
     let mut guard = DevnetGuard(Devnet::create(directory.path(), &options)?);
-    let timeout = compute_launch_timeout(guard.0.nodes().len());
+    let timeout = compute_launch_timeout(&options);
     guard.0.launch_cluster(&env::current_exe()?, &BTreeMap::new(), timeout, &is_interrupted)?;
     print_line(format_args!(
         "Ready after {:.1?}. {} participants now send {TRADES_PER_S} trades/s for {} s.",

@@ -112,7 +112,8 @@ struct UpArgs {
     credit_limit: Amount,
     #[command(flatten)]
     faults: FaultArgs,
-    /// How long the nodes may take to become ready [default: 60 s plus 0.25 s per node]
+    /// How long the nodes may take to become ready [default: 60 s plus 0.25 s per node and 5 block
+    /// intervals]
     #[arg(long, value_name = "SECONDS")]
     timeout_s: Option<u32>,
 }
@@ -132,8 +133,10 @@ pub fn run(args: Args) -> Result<()> {
     }
 }
 
-pub fn compute_launch_timeout(node_count: usize) -> Duration {
-    Duration::from_secs(60 + node_count as u64 / 4)
+pub fn compute_launch_timeout(options: &DevnetOptions) -> Duration {
+    // A validator is active only two final blocks after its recovery, and a change of leader takes more.
+    Duration::from_secs(60 + options.list_nodes().len() as u64 / 4)
+        + 5 * options.parameters.block_interval()
 }
 
 fn create_and_launch(args: UpArgs) -> Result<()> {
@@ -161,7 +164,7 @@ fn create_and_launch(args: UpArgs) -> Result<()> {
         );
     }
     let timeout = args.timeout_s.map(|timeout_s| Duration::from_secs(timeout_s.into()));
-    let timeout = timeout.unwrap_or(compute_launch_timeout(nodes.len()) + options.genesis_delay);
+    let timeout = timeout.unwrap_or(compute_launch_timeout(&options) + options.genesis_delay);
 
     let start = Instant::now();
     let mut devnet = Devnet::create(&args.directory.dir, &options)?;
@@ -256,4 +259,16 @@ fn parse_credit_limit(text: &str) -> Result<Amount> {
     let units = scale.and_then(|scale| mantissa.0.checked_mul(scale));
     let units = units.filter(|units| (0..=10i128.pow(30)).contains(units));
     units.map(Amount).context("expected an amount from 0 to 1e25 with no negative exponent")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn launch_timeout_covers_the_first_three_blocks_of_the_longest_interval() {
+        let parameters = Parameters { block_interval_ms: 60_000, ..Default::default() };
+        let timeout = compute_launch_timeout(&DevnetOptions { parameters, ..Default::default() });
+        assert!(timeout > Duration::from_mins(3), "{timeout:?}");
+    }
 }

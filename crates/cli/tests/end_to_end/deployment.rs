@@ -296,19 +296,17 @@ fn host_start_replaces_a_process_that_is_still_exiting() {
     assert_eq!(output.stdout, "Started validator-3.\n");
 }
 
-#[test]
-fn host_start_fails_for_a_node_that_exits_just_after_it_has_responded() {
-    let TestNetwork(workspace) = &TestNetwork::start();
+/// Restarts validator-3 with a shell `script` as its executable. `$BINARY` is the real one, and `$LOG` its log.
+fn restart_validator_with_script(workspace: &Workspace, script: &str) -> Result<(), String> {
     workspace.run_command("host stop --dir out/hosts/b validator-3", 0);
     let directory = workspace.resolve_path("out/hosts/b");
     let log_path = directory.join("logs/validator-3.log");
     fs::write(&log_path, "").unwrap();
-    let script = format!(
-        "#!/bin/sh\n'{}' \"$@\" &\nuntil grep -q 'restored the ledger' {log_path:?}; do sleep 0.05; done\n\
-         sleep 0.3; kill -KILL $!; wait\n",
-        env!("CARGO_BIN_EXE_hinterland")
+    let binary = env!("CARGO_BIN_EXE_hinterland");
+    workspace.write_file(
+        "node.txt",
+        &format!("#!/bin/sh\nBINARY={binary:?} LOG={log_path:?}\n{script}\n"),
     );
-    workspace.write_file("node.txt", &script);
     // A file that this process has written may still be open in the child of another test.
     let [source, executable] = ["node.txt", "node.sh"].map(|name| workspace.resolve_path(name));
     assert!(
@@ -323,6 +321,33 @@ fn host_start_fails_for_a_node_that_exits_just_after_it_has_responded() {
         &["validator-3".parse().unwrap()],
         Some(&workspace.resolve_path("data")),
     );
-    let error = host.unwrap().start_nodes(&executable).unwrap_err();
-    assert!(error.to_string().contains("validator-3 exited"), "{error}");
+    host.unwrap().start_nodes(&executable).map(drop).map_err(|error| error.to_string())
+}
+
+#[test]
+fn host_start_fails_for_a_node_that_exits_just_after_it_has_responded() {
+    let TestNetwork(workspace) = &TestNetwork::start();
+    // With the greater delay, a validator first writes 5.5 s after it has responded.
+    for (min_network_delay_ms, exit_delay_s) in [(None, 0.3), (Some(1_000), 5.5)] {
+        let path = workspace.resolve_path("out/hosts/b/config/validator-3.toml");
+        NodeConfig { min_network_delay_ms, ..NodeConfig::load(&path).unwrap() }
+            .save(&path)
+            .unwrap();
+        let script = format!(
+            r#""$BINARY" "$@" &
+            until grep -q 'restored the ledger' "$LOG"; do sleep 0.05; done
+            sleep {exit_delay_s}; kill -KILL $!; wait"#
+        );
+        let error = restart_validator_with_script(workspace, &script).unwrap_err();
+        assert!(error.contains("validator-3 exited"), "{error}");
+    }
+}
+
+#[test]
+fn host_start_waits_for_a_node_that_loads_slowly() {
+    let TestNetwork(workspace) = &TestNetwork::start();
+    restart_validator_with_script(workspace, r#"sleep 14; exec "$BINARY" "$@""#).unwrap();
+    let log =
+        fs::read_to_string(workspace.resolve_path("out/hosts/b/logs/validator-3.log")).unwrap();
+    assert!(log.contains("restored the ledger"), "{log}");
 }
