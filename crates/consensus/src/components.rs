@@ -78,7 +78,10 @@ impl Components {
             Event::BlocksMissing { heights } => replica.handle_missing_blocks(context, heights),
             Event::Imported(request, result) => replica.handle_imported(context, request, result),
             Event::Served { peer, byte_count } => replica.handle_served(context, peer, byte_count),
-            Event::HistoryStored { height } => self.archives.announce_height(context, height),
+            Event::HistoryStored { height } => {
+                let final_slot = replica.certificates().final_block().slot;
+                self.archives.announce_height(context, height, final_slot)
+            }
         }
     }
 

@@ -1,18 +1,19 @@
 //! Tells every node how much of the chain each archive holds, which is what permits pruning.
 //!
-//! Most validators have no connection to an archive, so the archive signs its statement, and the
-//! leaders and producers relay it.
+//! The archive signs its statement, and the leaders and producers relay it to the validators.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hinterland_types::{Height, NodeId, Role, Signature, SigningKey, Timestamp};
+use hinterland_types::{Height, NodeId, Role, Signature, SigningKey, Slot, Timestamp};
 
 use crate::context::{Context, PeerError};
 use crate::{Action, ArchiveStatus, Message};
 
 /// An older statement is ignored, because the archive may have lost data since.
 const MAX_STATUS_AGE: Duration = Duration::from_secs(30);
+/// How far a statement's timestamp may be ahead of the latest final block.
+const MAX_STATUS_LEAD: Duration = Duration::from_secs(20);
 
 pub(crate) struct Archives {
     network_key: SigningKey,
@@ -24,8 +25,11 @@ impl Archives {
         Self { network_key, latest_timestamps: BTreeMap::new() }
     }
 
-    pub fn announce_height(&self, context: &mut Context, height: Height) {
-        let status = ArchiveStatus { archive: context.node, height, timestamp: context.now.wall };
+    /// `final_slot`, that of the latest final block, bounds the error of the archive's clock.
+    pub fn announce_height(&self, context: &mut Context, height: Height, final_slot: Slot) {
+        let slot_start = context.chain.get_slot_start(final_slot);
+        let timestamp = context.now.wall.clamp(slot_start, slot_start + MAX_STATUS_LEAD);
+        let status = ArchiveStatus { archive: context.node, height, timestamp };
         let signature = context.chain.sign(&self.network_key, &status);
         context.broadcast(Message::ArchiveStatus(status, signature));
     }
