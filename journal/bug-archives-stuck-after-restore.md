@@ -1,14 +1,22 @@
-# Archives stay `syncing` after a restore that leaves blocks on no node
+# Archives stayed `syncing` after a restore that left blocks on no node
 
-**Found** by a tester (a model), who restored a whole network from backups in which a pruning node was over `retention_blocks` ahead of both archives. **Open.**
+**Found** by a tester (a model), who restored a whole network from backups in which a pruning node was over `retention_blocks` ahead of both archives.
 
-**Cause.** The blocks in between exist nowhere. An archive loads no snapshot, so it waits for the next one for ever, and a `syncing` node refuses every read. The pruned history is then unreadable, and no node prunes again.
+**Cause.** The blocks in between exist nowhere. An archive loaded no snapshot, so it waited for the next one for ever, and a `syncing` node refuses every read. The pruned history was then unreadable, and no archive stored a new block.
 
-**Options.** Both were reasoned about, and neither was built, because each gives wrong answers.
+**Fix.** An archive loads a snapshot once the other archives are connected and all peers have refused its next block for 5 s. The file `imported` marks the new generation. Every entry of that index is the latest of its
+identity, but an absence proves nothing, so the archive answers it with 503.
 
-| Option | Why not |
+The conclusion can be wrong: a peer may still be fetching the block, or the operator may find a better backup. The archive therefore keeps its earlier generation, and returns to it when the gap closes.
+A statement's search for its first and last block also failed on a gap outside its window, and now passes over it.
+
+| Rejected option | Why |
 |---|---|
-| The archive loads a snapshot | A snapshot has no expired index entry, so the archive would call old settled trades unknown |
-| A `syncing` archive answers | It would deny later trades, or show the earlier trade of a reused id. Only reads of a single block are safe, and every answer carries a height, which must not decrease |
+| A `syncing` archive answers | It would deny later trades and accept rotated keys, and every answer carries a height, which must not decrease |
+| Merge the earlier index into the new one | A lost block may have reused an id, so an old result need not be the latest |
+| Apply the log from height 1 when the gap closes | A wrong conclusion would cost days on a long chain |
 
-**Test.** `archive_that_cannot_catch_up_serves_its_blocks` is expected to fail.
+**Cost.** While blocks are lost, a lookup of a trade that had expired by the snapshot, or never existed, fails. Feeds, statements and exports still give the old trades. The health checks fail and pruning pauses, as for any lost block.
+When the gap closes, the archive is `recovering` while it applies the blocks again.
+
+**Tests.** `archives_skip_blocks_that_no_node_has_and_apply_them_once_one_does`, `archive_keeps_later_entries_after_a_snapshot…` and `statement_ignores_missing_blocks_after_its_trading_window`.

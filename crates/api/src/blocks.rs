@@ -168,6 +168,17 @@ impl BlockSource {
         store.list_gaps().last().is_some_and(|gap| !store.may_be_pruned(*gap.end()))
     }
 
+    /// Returns the height up to which the stored blocks may be of an abandoned branch, or 0. They count
+    /// as absent.
+    pub fn get_unlinked_height(&self) -> Height {
+        self.store.get().and_then(StoreReader::find_unlinked_height).unwrap_or_default()
+    }
+
+    fn check_link(&self, height: Height) -> ApiResult<()> {
+        let is_linked = height > self.get_unlinked_height();
+        require_stored(is_linked.then_some(()), height, &self.get_store())
+    }
+
     pub fn set_store(&self, store: StoreReader) {
         assert!(self.store.set(store).is_ok(), "restore must be called once");
     }
@@ -216,7 +227,7 @@ impl BlockSource {
 
     pub fn find_cached(&self, height: Height) -> Option<Arc<ProvableBlock>> {
         self.unread_block_count.store(0, Ordering::Relaxed);
-        self.peek_cached(height)
+        self.peek_cached(height).filter(|_| height > self.get_unlinked_height())
     }
 
     /// Does not count as a read.
@@ -225,14 +236,19 @@ impl BlockSource {
     }
 
     /// Returns the proof of a published `height`.
-    pub async fn load_proof(&self, height: Height) -> ApiResult<FinalityProof> {
+    pub async fn load_proof(self: &Arc<Self>, height: Height) -> ApiResult<FinalityProof> {
         if let Some(block) = self.find_cached(height) {
             return Ok(block.proof.clone());
         }
+        let blocks = self.clone();
+        self.lookups.run_task(move || blocks.read_proof(height)).await
+    }
+
+    /// Reads the proof of a published `height` on the calling thread.
+    pub fn read_proof(&self, height: Height) -> ApiResult<FinalityProof> {
+        self.check_link(height)?;
         let store = self.get_store();
-        self.lookups
-            .run_task(move || require_stored(store.read_proof(height)?, height, &store))
-            .await
+        require_stored(store.read_proof(height)?, height, &store)
     }
 
     /// Returns the block at a published `height`.
@@ -273,6 +289,7 @@ impl BlockSource {
 
     /// Reads a published `height` on the calling thread, and charges its length to the client.
     pub fn read_finalized(&self, height: Height) -> ApiResult<FinalizedBlock> {
+        self.check_link(height)?;
         let store = self.get_store();
         let finalized = require_stored(store.read_finalized(height)?, height, &store)?;
         charge_disk_read(finalized.block.count_payload_bytes() + BYTES_PER_HEADER);

@@ -66,6 +66,11 @@ pub trait NodeHandle: Send + Sync {
         false
     }
 
+    /// Returns whether the node is an archive whose index lacks the trades of some blocks.
+    fn lacks_expired_trades(&self) -> bool {
+        false
+    }
+
     /// Checks that enough of `nodes` run with their keys to finalize blocks of `chain`, or says why not.
     fn check_readiness(&self, _chain: Chain, _nodes: NodeSet) -> ReadinessFuture {
         Box::pin(async { Ok(()) })

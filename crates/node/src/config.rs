@@ -47,7 +47,7 @@ pub struct NodeConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct HistoryConfig {
     pub checkpoint_interval_blocks: NonZeroU32,
-    /// The lag from which the node loads a snapshot. An archive never does.
+    /// The lag from which the node loads a snapshot. An archive does only if no peer has its next block.
     pub snapshot_threshold_blocks: u64,
     /// A block is pruned only when all of these hold it. With fewer than two, none is.
     pub archives: Vec<NodeId>,

@@ -53,6 +53,8 @@ pub enum NodeError {
          but keep it: it may hold the only copy of some blocks, and an archive's that of the pruned ones"
     )]
     Fork { height: Height },
+    #[error("the archive restarts to apply the blocks below its snapshot at height {height}")]
+    RestartRequired { height: Height },
     #[error("cannot listen on {field} {address}: {cause}")]
     Listen { field: &'static str, address: SocketAddr, cause: io::Error },
     #[error("cannot {operation}: {cause}")]

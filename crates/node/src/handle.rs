@@ -129,6 +129,10 @@ impl NodeHandle for SharedHandle {
         !self.health.has_scrubbed()
     }
 
+    fn lacks_expired_trades(&self) -> bool {
+        self.health.get_imported_height().is_some()
+    }
+
     fn read_time(&self) -> Timestamp {
         self.health.read_time()
     }

@@ -61,11 +61,18 @@ pub struct Listeners {
 pub fn run_node(config: &NodeConfig, fault: Option<Fault>) -> Result<(), NodeError> {
     raise_open_file_limit();
     let config = NodeConfig { fault: fault.or(config.fault), ..config.clone() };
-    let listeners = Listeners {
-        peer: bind_listener("peer_listen_address", config.peer_listen_address)?,
-        api: bind_listener("api_listen_address", config.api_listen_address)?,
+    let peer = bind_listener("peer_listen_address", config.peer_listen_address)?;
+    let api = bind_listener("api_listen_address", config.api_listen_address)?;
+    let duplicate = |listener: &TcpListener| {
+        listener.try_clone().map_err(NodeError::during("duplicate a socket"))
     };
-    run_node_until(&config, listeners, create_node, wait_for_signal())
+    loop {
+        let listeners = Listeners { peer: duplicate(&peer)?, api: duplicate(&api)? };
+        match run_node_until(&config, listeners, create_node, wait_for_signal()) {
+            Err(error @ NodeError::RestartRequired { .. }) => tracing::warn!("{error}"),
+            result => return result,
+        }
+    }
 }
 
 /// The signature of [`create_node`].
@@ -134,6 +141,7 @@ impl<'a> Startup<'a> {
     ) -> Result<(), NodeError> {
         let Restored { chain, keys, mut store, contents, executor, checkpoints, finalized } =
             self.restore_state(scope).await?;
+        self.handle.health.set_imported_height(checkpoints.get_imported_height());
         self.registry.advance_to(chain.clone());
         let adopted = chain.adopt_network_delay(executor.get_view().directory().settings());
         (self.chain, self.keys) = (adopted.map_or(chain, Arc::new), keys);

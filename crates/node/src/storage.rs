@@ -10,9 +10,10 @@ use hinterland_api::Api;
 use hinterland_api_types::BlockTiming;
 use hinterland_consensus::{Event, GapSelector, Message, Publication};
 use hinterland_storage::{CheckpointWriter, StorageError, Store, StoreReader, ignore_corruption};
-use hinterland_types::{Block, Evidence, FinalizedBlock, Height, NodeId, SafetyRecord};
+use hinterland_types::{Block, Evidence, FinalizedBlock, Height, NodeId, Role, SafetyRecord};
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::NodeError;
 use crate::checkpoints::CheckpointJob;
 use crate::driver::Clock;
 use crate::epoch_files::EpochWrite;
@@ -92,7 +93,12 @@ impl StorageThread {
         let mut unlinked_height =
             reader.find_next_height(Height(0)).and_then(|base| find_unlinked_height(&reader, base));
         let health = self.health.clone();
+        // The node may have stopped between the checkpoint of a snapshot and its block.
+        if let Err(error) = self.record_snapshot(reader.get_greatest_height()) {
+            return self.inbox.push_failure(error);
+        }
         loop {
+            unlinked_height = reader.find_unlinked_height().or(unlinked_height);
             let wake_at = if has_gap { gap_check_at } else { space_check_at };
             match writes.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
                 Ok(first) => {
@@ -108,6 +114,11 @@ impl StorageThread {
                 }
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
+            }
+            if let Some(height) = health.get_imported_height()
+                && reader.get_contiguous_height(Height(0)) >= height
+            {
+                return self.inbox.push_failure(NodeError::RestartRequired { height });
             }
             if space_check_at <= Instant::now() {
                 space_check_at = Instant::now() + SPACE_CHECK_INTERVAL;
@@ -207,9 +218,19 @@ impl StorageThread {
             Write::Repair { blocks, .. } => {
                 blocks.iter().try_for_each(|finalized| self.store.append_finalized(finalized))
             }
-            Write::Snapshot(_) | Write::Archived(_) => Ok(()),
+            Write::Snapshot(writer) => {
+                self.health.set_imported_height(writer.get_imported_height());
+                self.record_snapshot(writer.get_height())
+            }
+            Write::Archived(_) => Ok(()),
             Write::Evidence(evidence) => self.store.append_evidence(evidence),
         }
+    }
+
+    /// An archive loads a snapshot only if no node has its next block. The others have then pruned that
+    /// on this archive's own statement, so its blocks are of their branch.
+    fn record_snapshot(&mut self, height: Height) -> Result<(), StorageError> {
+        if self.node.role == Role::Archive { Ok(()) } else { self.store.record_snapshot(height) }
     }
 
     fn publish_block(&self, publication: Publication, timing: Option<BlockTiming>) {

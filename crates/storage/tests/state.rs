@@ -471,3 +471,33 @@ fn inspection_covers_the_whole_journal_of_an_archive() {
     let result = node.state.inspect_checkpoints(&FIXTURE.chain);
     assert!(matches!(result, Err(StorageError::UnsupportedVersion { .. })), "{result:?}");
 }
+
+#[test]
+fn archive_keeps_later_entries_after_a_snapshot_and_returns_to_its_own_state_with_a_complete_log() {
+    let chain = create_chain(&WITHOUT_OPERATORS, 70);
+    let peer = start_node(&WITHOUT_OPERATORS, &chain[..35], 1, false);
+    let mut node = start_node(&WITHOUT_OPERATORS, &chain[..5], 1, true);
+    let (writer, ledger, proof) = node.download_snapshot(&peer);
+    node.writer = writer.commit(ledger.get_view(), &proof).unwrap();
+    node.ledger = ledger;
+    chain[35..].iter().for_each(|finalized| node.append_block(finalized));
+    let has_results = |node: &Node| {
+        let find_trade =
+            |height| node.ledger.get_view().find_trade(&create_trades(height)[0].to_identity());
+        [1, 10, 35, 40].map(|height| matches!(find_trade(height), TradeStatus::Final(_)))
+    };
+    let mut node =
+        node.restart(|first| fs::remove_dir_all(first.with_file_name("000002/index")).unwrap());
+    assert_eq!(
+        (node.restored_height, node.writer.get_imported_height()),
+        (Height(70), Some(Height(35)))
+    );
+    assert_eq!(has_results(&node), [false, false, true, true]);
+
+    chain[5..35].iter().for_each(|finalized| node.store.append_finalized(finalized).unwrap());
+    node.store.sync().unwrap();
+    let node = node.restart(drop);
+    assert_eq!((node.restored_height, node.writer.get_imported_height()), (Height(5), None));
+    assert_eq!((node.get_height(), has_results(&node)), (Height(70), [true; 4]));
+    assert_eq!(list_paths(node.state.path.clone(), "").len(), 1);
+}

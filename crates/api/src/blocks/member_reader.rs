@@ -5,7 +5,7 @@ use hinterland_types::{
     Confirmation, Height, LeafResult, MemberResults, ParticipantSummary, ProvenResults, ResultRef,
 };
 
-use super::{BYTES_PER_HEADER, BlockSource, charge_disk_read, require_stored};
+use super::{BYTES_PER_HEADER, BlockSource, charge_disk_read};
 use crate::budget::{Connection, Reservation};
 use crate::error::ApiResult;
 
@@ -115,9 +115,8 @@ impl MemberReader {
         summary: Option<ParticipantSummary>,
         results: Vec<LeafResult>,
     ) -> ApiResult<Option<ProvenResults>> {
-        let store = blocks.get_store();
         let directory = blocks.get_directory();
-        let proof = require_stored(store.read_proof(height)?, height, &store)?;
+        let proof = blocks.read_proof(height)?;
         charge_disk_read(BYTES_PER_HEADER + proof.header().confirmation_count as usize);
         let summary = summary.map(|summary| (self.participant_index as u32, summary));
         let prove = |part: &mut MemberPart| part.prove_leaves(&directory, summary, results, proof);
@@ -141,6 +140,7 @@ impl MemberReader {
     }
 
     fn find_part(&mut self, blocks: &BlockSource, height: Height) -> Option<&mut MemberPart> {
+        blocks.check_link(height).ok()?;
         if !self.part.as_ref().is_some_and(|(part, _)| part.contains(height)) {
             self.part = None;
             let part = blocks.member_index.get()?.find_part(self.participant_index, height)?;

@@ -193,16 +193,20 @@ fn find_first_height(
 ) -> ApiResult<u64> {
     let store = state.blocks.get_store();
     let Range { start: mut low, end: mut high } = heights;
-    let mut is_predecessor_absent = false;
+    let unlinked_height = state.blocks.get_unlinked_height();
+    let find_stored = |height: u64| store.find_next_height(unlinked_height.max(Height(height - 1)));
     while low < high {
         let middle = low.midpoint(high);
-        match store.read_proof(Height(middle))? {
-            Some(proof) if predicate(proof.header().slot) => {
-                high = middle;
+        match find_stored(middle).filter(|height| height.0 < high) {
+            Some(height) if !predicate(state.blocks.read_proof(height)?.header().slot) => {
+                low = height.0 + 1;
             }
-            proof => (low, is_predecessor_absent) = (middle + 1, proof.is_none()),
+            _ => high = middle,
         }
     }
-    // An absent block matters unless a later one fails the predicate.
-    if is_predecessor_absent { Err(create_missing_error(Height(low - 1), &store)) } else { Ok(low) }
+    // An absent block matters only between the last that fails the predicate and the first that does not.
+    if low < heights.end && find_stored(low) != Some(Height(low)) {
+        return Err(create_missing_error(Height(low), &store));
+    }
+    Ok(low)
 }

@@ -40,6 +40,11 @@ pub async fn get_trade(
     let (view, status) = find_trade_status(&state, &caller, &identity, query.min_height).await?;
     let height = view.block().height;
     let response = match status {
+        // Clients take the answer of the archives as final.
+        TradeStatus::Unknown if state.node.lacks_expired_trades() => {
+            let message = format!("the archive lacks blocks that may hold trade {identity}");
+            return Err(ApiError::new(ErrorCode::StorageUnavailable, message));
+        }
         TradeStatus::Unknown => {
             let message =
                 format!("trade {identity} has no confirmation or result at height {height}");

@@ -183,3 +183,45 @@ async fn a_header_precedes_a_long_frame_of_a_statement_on_request() {
         assert_eq!(header_heights, expected, "{path}");
     }
 }
+
+#[tokio::test]
+async fn statement_ignores_missing_blocks_after_its_trading_window() {
+    let mut server = TestServer::start().await;
+    server.confirm_trade("exchange", "a");
+    let chain = server.fixture.chain.clone();
+    server.min_slot = chain
+        .get_slot_at(chain.genesis().genesis_time_ms + std::time::Duration::from_hours(20 * 24));
+    server.finalize_block(&[]);
+    for _ in 0..10 {
+        let (finalized, finalization) = server.execute_block(&[]);
+        server.api.publish_block(finalized, finalization.tree, finalization.view, None);
+    }
+    server.finalize_block(&[]);
+    assert_eq!(list_trade_ids(&server.get(STATEMENT_PATH, "utility-000").await), ["a"]);
+}
+
+#[tokio::test]
+async fn blocks_below_a_snapshot_are_absent_until_their_child_is_stored() {
+    let mut server = TestServer::start().await;
+    let directory = tempfile::tempdir().unwrap();
+    let mut indexer = server.api.open_indexer(directory.path()).unwrap();
+    server.confirm_trade("exchange", "a");
+    while indexer.index_next_block().unwrap() {}
+    let (child, _) = server.execute_block(&[]);
+    server.store.record_snapshot(Height(3)).unwrap();
+    server.finalize_block(&[]);
+    let statement = format!("{STATEMENT_PATH}&height=1");
+    let paths = [
+        "/v1/blocks/1",
+        "/v1/trades/utility-000/utility-001/a",
+        "/v1/feed/page?from_height=1",
+        &statement,
+    ];
+    for path in paths {
+        server.get(path, "utility-000").await.assert_error(503, "storage_unavailable", "height 1");
+    }
+    server.store.append_finalized(&child).and_then(|()| server.store.sync()).unwrap();
+    for path in paths {
+        assert_eq!(server.get(path, "utility-000").await.status, 200, "{path}");
+    }
+}

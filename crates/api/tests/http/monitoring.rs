@@ -82,19 +82,6 @@ async fn node_that_holds_the_history_is_not_ready_before_its_first_scrub() {
     }
 }
 
-/// An open defect. An archive stays `syncing` for ever if no node has its next block.
-#[tokio::test]
-#[should_panic(expected = "a syncing archive refuses a block that it holds")]
-async fn archive_that_cannot_catch_up_serves_its_blocks() {
-    let mut server = TestServer::start().await;
-    server.confirm_trade("exchange", "a");
-    server.node.status.lock().unwrap().role = Role::Archive;
-    assert_eq!(server.get("/v1/blocks/1", "").await.status, 200);
-    server.set_state(NodeState::Syncing);
-    let status = server.get("/v1/blocks/1", "").await.status;
-    assert_eq!(status, 200, "a syncing archive refuses a block that it holds");
-}
-
 #[tokio::test]
 async fn blocks_that_an_earlier_release_may_have_pruned_are_missing_but_leave_the_node_ready() {
     let mut server = TestServer::start().await;

@@ -3,11 +3,13 @@
 use std::fs;
 
 use hinterland_api_types::ProblemKind;
+use hinterland_devnet::Signal;
 use hinterland_types::Role;
 use serde_json::Value;
 
 use crate::harness::{Workspace, wait_for_value};
 use crate::history::{corrupt_file, find_files, start_devnet};
+use crate::operation::copy_directory;
 
 impl Workspace {
     fn wait_until_status_passes(&self) {
@@ -133,4 +135,112 @@ fn archive_applies_the_blocks_above_its_gap_from_its_own_log() {
     });
     workspace.wait_until_status_passes();
     workspace.assert_serves_old_trade("archive-0", &receipt);
+}
+
+const VOTING_NODES: &str =
+    "leader-0 leader-1 producer-0 producer-1 producer-2 validator-0 validator-1 validator-2";
+
+/// Restores every node but validator-3.
+fn restore_backups(workspace: &Workspace) {
+    for name in VOTING_NODES.split(' ').chain(["archive-0", "archive-1"]) {
+        copy_directory(workspace, &format!("backup/{name}"), &format!("net/data/{name}"));
+    }
+}
+
+/// Settles the trade `later` after a backup, and waits until validator-3 has pruned its block. Then restores
+/// every other node, keeps their data in `newest`, and returns the receipt of the trade `old`.
+fn restore_all_nodes_but_one() -> (Workspace, Value) {
+    let (workspace, old_receipt) = start_devnet("--archives 2");
+    workspace.restart_network(|| copy_directory(&workspace, "net/data", "backup"));
+    workspace.submit_as_agent("later", &[("later", "50")], 0);
+    let later_receipt = workspace.read_json(&workspace.list_files("later")[0]);
+    workspace.wait_for_blocks(10);
+    // A restart empties the cache of blocks.
+    drop(workspace.restart_node("validator-3", &|_| {}));
+    workspace.wait_until_pruned("validator-3", &later_receipt);
+    workspace.run_command("devnet down --dir net", 0);
+    copy_directory(&workspace, "net/data", "newest");
+    restore_backups(&workspace);
+    (workspace, old_receipt)
+}
+
+/// Returns the status of a read of `path`, once `node` answers reads.
+fn read_status_code(workspace: &Workspace, node: &str, path: &str) -> u16 {
+    let is_readable =
+        |body: &Value| body["code"] != "syncing" && body["code"] != "height_not_reached";
+    wait_for_value("an answer", || {
+        workspace.send_read(node, path).filter(|(_, body)| is_readable(body))
+    })
+    .0
+}
+
+#[test]
+fn archives_skip_blocks_that_no_node_has_and_apply_them_once_one_does() {
+    let (workspace, old_receipt) = restore_all_nodes_but_one();
+    workspace.run_command("devnet start --dir net validator-3", 0);
+    workspace.run_command(&format!("devnet start --dir net archive-0 archive-1 {VOTING_NODES}"), 0);
+    let old_block = format!("/v1/blocks/{}", old_receipt["height"]);
+    let read_trade = |trade_id| {
+        let path = format!("/v1/trades/utility-000/utility-001/{trade_id}");
+        read_status_code(&workspace, "archive-0", &path)
+    };
+    assert_eq!(read_status_code(&workspace, "archive-0", &old_block), 200);
+    workspace.submit_as_agent("again", &[("old", "50"), ("new", "1")], 0);
+    workspace.wait_for_blocks(20);
+    assert_eq!(["old", "later", "unknown"].map(read_trade), [200, 503, 503]);
+    drop(workspace.restart_node("archive-0", &|_| {}));
+    assert_eq!(["old", "new", "later", "unknown"].map(read_trade), [200, 200, 503, 503]);
+    workspace.run_command("status --genesis net/genesis.json", 1);
+
+    let install_newest =
+        |_: &_| copy_directory(&workspace, "newest/archive-1", "net/data/archive-1");
+    drop(workspace.restart_node("archive-1", &install_newest));
+    wait_for_value("a complete index", || (read_trade("unknown") == 404).then_some(()));
+    assert_eq!(["old", "new", "later"].map(read_trade), [200; 3]);
+    workspace.wait_until_status_passes();
+}
+
+#[test]
+fn node_serves_no_block_below_a_snapshot_until_a_peer_supplies_the_next() {
+    let (workspace, _) = start_devnet("--archives 2");
+    workspace.restart_network(|| copy_directory(&workspace, "net/data", "backup"));
+    workspace.submit_as_agent("lost", &[("lost", "50")], 0);
+    let height = &workspace.read_json(&workspace.list_files("lost")[0])["height"];
+    workspace.read_buyer_balance("validator-3", height);
+    workspace.run_command("devnet down --dir net", 0);
+    restore_backups(&workspace);
+    workspace.run_command(&format!("devnet start --dir net archive-0 archive-1 {VOTING_NODES}"), 0);
+    workspace.wait_for_blocks(100);
+    // Only the archives still have the child of the last abandoned block.
+    let pruned_height = serde_json::json!({ "height": height.as_u64().unwrap() + 40 });
+    for name in VOTING_NODES.split(' ') {
+        workspace.wait_until_pruned(name, &pruned_height);
+    }
+    for name in ["archive-0", "archive-1"] {
+        workspace.signal_node(name, Signal::SIGKILL);
+    }
+    workspace.run_command("devnet start --dir net validator-3", 0);
+    let assert_refusals = || {
+        for path in ["/v1/blocks/", "/v1/chain?from_height="].map(|path| format!("{path}{height}"))
+        {
+            assert_eq!(read_status_code(&workspace, "validator-3", &path), 503, "{path}");
+        }
+    };
+    assert_refusals();
+    drop(workspace.restart_node("validator-3", &|_| {}));
+    assert_refusals();
+    workspace.run_command("devnet start --dir net archive-0", 0);
+    let log_file = workspace.get_node("validator-3").log_file;
+    wait_for_value("the detection of the fork", || {
+        fs::read_to_string(&log_file).unwrap().find("a verified proof contradicts the final block")
+    });
+}
+
+#[test]
+fn nodes_prune_although_the_clocks_of_the_archives_are_a_minute_off() {
+    let (workspace, _) = start_devnet("--archives 2");
+    workspace.restart_on_faulty_host(&["archive-0"], ("CLOCK_OFFSET_MS", "60000"));
+    workspace.restart_on_faulty_host(&["archive-1"], ("CLOCK_OFFSET_MS", "-60000"));
+    let height = workspace.get_status("producer-0").unwrap().finalized_height.0 + 10;
+    workspace.wait_until_pruned("validator-3", &serde_json::json!({ "height": height }));
 }

@@ -192,3 +192,27 @@ fn a_rolling_restart_under_load_misses_no_slot() {
     let report = workspace.read_json("report.json");
     assert_eq!((&report["settled_count"], &report["missed_slot_count"]), (&1000.into(), &0.into()));
 }
+
+#[test]
+fn backup_and_restore_commands_of_the_manual_can_be_repeated() {
+    let manual = include_str!("../../../../docs/deployment.md");
+    let section = manual.split_once("## Backup and restore").unwrap().1;
+    let blocks = Vec::from_iter(section.split("```").skip(1).step_by(2));
+    let workspace = Workspace::new();
+    let run_script = |script: &str| {
+        let script = script.replace("/var/lib/hinterland/", "data/").replace("/backup/", "backup/");
+        let mut command = Command::new("sh");
+        command.args(["-ec", &script.replace("systemctl", "true")]);
+        assert!(command.current_dir(workspace.resolve_path("")).status().unwrap().success());
+    };
+    run_script("mkdir -p data/validator-0 backup");
+    for content in ["first", "second"] {
+        workspace.write_file("data/validator-0/file", content);
+        run_script(blocks[0]);
+    }
+    let latest_backup = workspace.list_files("backup").pop().unwrap();
+    workspace.write_file("data/validator-0/later", "");
+    run_script(&blocks[1].replace("/backup/validator-0-2030-01-02T030000", &latest_backup));
+    let expected = [(workspace.resolve_path("data/validator-0/file"), b"second".to_vec())];
+    assert_eq!(read_files(&workspace.resolve_path("data/validator-0")), expected.into());
+}

@@ -1,11 +1,11 @@
 //! What the threads of this node record about its disk, its clock and its keys.
 
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use hinterland_types::Timestamp;
+use hinterland_types::{Height, Timestamp};
 use nix::sys::statvfs::statvfs;
 
 /// A group of writes that takes longer than this counts as blocked.
@@ -16,6 +16,8 @@ pub(crate) struct LocalHealth {
     clock_correction_ms: AtomicI64,
     lacks_keys: AtomicBool,
     has_scrubbed: AtomicBool,
+    /// The height of the snapshot from which the state of an archive descends, or 0.
+    imported_height: AtomicU64,
     disk: Mutex<Disk>,
 }
 
@@ -69,6 +71,14 @@ impl LocalHealth {
 
     pub fn has_scrubbed(&self) -> bool {
         self.has_scrubbed.load(Ordering::Acquire)
+    }
+
+    pub fn set_imported_height(&self, height: Option<Height>) {
+        self.imported_height.store(height.unwrap_or_default().0, Ordering::Release);
+    }
+
+    pub fn get_imported_height(&self) -> Option<Height> {
+        Some(Height(self.imported_height.load(Ordering::Acquire))).filter(|height| height.0 > 0)
     }
 
     pub fn get_disk(&self) -> Disk {

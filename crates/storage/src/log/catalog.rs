@@ -21,6 +21,8 @@ pub struct Catalog {
     pub pruned_height: Height,
     /// An earlier run may have pruned up to this height without storing it.
     pub estimated_pruned_height: Height,
+    /// The last height before each snapshot whose child the log has lacked.
+    pub snapshot_bases: Vec<Height>,
     /// The greatest sequence of a segment in which a read has found damage, or 0.
     pub last_damaged_sequence: u32,
     /// The end of the durable records.
@@ -83,6 +85,17 @@ impl Catalog {
     pub fn find_next_height(&self, base: Height) -> Option<Height> {
         let range = self.stored_heights.overlapping(base.next().0..=u64::MAX).next()?;
         Some(base.next().max(Height(*range.start())))
+    }
+
+    /// Returns the greatest stored height up to `limit`.
+    pub fn find_last_height(&self, limit: Height) -> Option<Height> {
+        let range = self.stored_heights.overlapping(0..=limit.0).next_back()?;
+        Some(limit.min(Height(*range.end())))
+    }
+
+    pub fn find_unlinked_height(&self) -> Option<Height> {
+        let heights = self.snapshot_bases.iter().filter_map(|&base| self.find_last_height(base));
+        heights.filter(|height| !self.stored_heights.contains(&height.next().0)).max()
     }
 
     /// Forgets a segment whose records are all at or below `height`, and the heights up to it.

@@ -82,6 +82,12 @@ impl StoreReader {
         self.read_catalog().get_contiguous_height(base)
     }
 
+    /// Returns the last height before a snapshot while its child is absent. Nothing then shows that
+    /// the blocks up to it are of the snapshot's branch.
+    pub fn find_unlinked_height(&self) -> Option<Height> {
+        self.read_catalog().find_unlinked_height()
+    }
+
     /// Returns the height up to which blocks may have been deleted on purpose.
     pub fn get_pruned_height(&self) -> Height {
         self.read_catalog().pruned_height

@@ -7,7 +7,8 @@ use hinterland_ledger::LedgerView;
 use hinterland_types::{FinalityProof, Height};
 
 use super::journal::Journal;
-use crate::error::Result;
+use crate::envelope::{encode_envelope, read_envelope};
+use crate::error::{Result, StorageError};
 use crate::files;
 use crate::index::{IndexFailure, IndexLoader};
 use crate::table::{Table, TableWriter};
@@ -19,6 +20,14 @@ enum CheckpointKey {
     Chunk {
         chunk_index: u32,
     },
+}
+
+/// The snapshot with which a generation of an archive starts. It had no expired index entry.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct ImportRecord {
+    pub height: Height,
+    /// The number of its files in the journal.
+    pub part_count: u64,
 }
 
 pub struct Generation {
@@ -35,6 +44,33 @@ impl Generation {
 
     pub fn get_index_directory(&self) -> PathBuf {
         self.directory.join("index")
+    }
+
+    pub fn get_import_path(&self) -> PathBuf {
+        self.directory.join("imported")
+    }
+
+    pub fn has_import_record(&self) -> bool {
+        self.get_import_path().exists()
+    }
+
+    /// Returns whether an archive returns to `other` once its log has the blocks that the snapshot of
+    /// this generation has skipped.
+    pub fn depends_on(&self, other: &Self) -> bool {
+        other.number < self.number && self.has_import_record() && !other.has_import_record()
+    }
+
+    pub fn write_import_record(&self, record: &ImportRecord) -> Result<()> {
+        let path = self.get_import_path();
+        files::create_file_atomically(&self.directory, &path, &encode_envelope(record))
+    }
+
+    pub fn read_import_record(&self) -> Result<Option<ImportRecord>> {
+        let path = self.get_import_path();
+        match read_envelope(&path)? {
+            None if self.has_import_record() => Err(StorageError::damaged(&path, "wrong checksum")),
+            record => Ok(record),
+        }
     }
 
     /// Creates the directory if it is missing.

@@ -65,11 +65,19 @@ impl Journal {
             let file = files.iter().find(|file| (file.first..=file.last).contains(&base.next()));
             let reason = || format!("the entries of height {} are missing", base.next());
             let &file = file.ok_or_else(|| StorageError::damaged(&self.directory, reason()))?;
-            let table = self.open_file(file)?;
-            table.directory.iter().try_for_each(|&(_, extent)| visit(table.read_value(extent)?))?;
+            self.visit_file(file, &mut visit)?;
             base = file.last;
         }
         Ok(())
+    }
+
+    pub fn visit_file(
+        &self,
+        file: JournalFile,
+        mut visit: impl FnMut(IndexChunk) -> Result<()>,
+    ) -> Result<()> {
+        let table = self.open_file(file)?;
+        table.directory.iter().try_for_each(|&(_, extent)| visit(table.read_value(extent)?))
     }
 
     pub fn remove_files_above(&self, height: Height) -> Result<()> {

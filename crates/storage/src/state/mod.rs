@@ -2,7 +2,7 @@
 //!
 //! Everything here can be recomputed from the log or fetched from peers, and is checked against a
 //! `state_root` when it is loaded. A snapshot starts a new generation, so a crash during its import
-//! leaves the previous generation intact.
+//! leaves the previous generation intact. An archive keeps that one, which has the expired entries.
 
 mod catalog;
 mod checkpoint_writer;
@@ -22,10 +22,12 @@ use hinterland_types::{Chain, Epoch, FinalityProof, Height, TradeIndex, encode};
 
 use self::catalog::JournalCatalog;
 pub use self::checkpoint_writer::CheckpointWriter;
-use self::generation::Generation;
+use self::generation::{Generation, ImportRecord};
+use self::journal::JournalFile;
 pub use self::snapshot_reader::SnapshotReader;
 pub use self::snapshot_writer::SnapshotWriter;
 use crate::StoreReader;
+use crate::envelope::check_envelope_version;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files;
 use crate::index::{IndexLoader, check_index_versions};
@@ -83,11 +85,13 @@ impl StateDirectory {
         for file in journal.list_files()? {
             check_table_version(&journal.get_path(file))?;
         }
+        check_envelope_version(&generation.get_import_path())?;
         check_index_versions(&generation.get_index_directory())
     }
 
     /// Loads the latest intact checkpoint, or else genesis, and deletes whatever is newer. If
-    /// `chain` cannot verify that checkpoint, it fails and deletes nothing.
+    /// `chain` cannot verify that checkpoint, it fails and deletes nothing. An archive skips the
+    /// checkpoints that descend from a snapshot if `log` has every block up to that.
     pub fn restore_ledger(&self, chain: &Arc<Chain>, log: &StoreReader) -> Result<RestoredState> {
         self.restore_state(chain, |height| log.get_contiguous_height(height))
     }
@@ -107,10 +111,19 @@ impl StateDirectory {
         self.inspect_checkpoints(chain)?;
         self.remove_unfinished_files()?;
         for generation in self.list_generations()?.into_iter().rev() {
+            let import = match generation.read_import_record() {
+                Ok(Some(import)) if get_index_limit(Height(0)) >= import.height => continue,
+                Err(error @ StorageError::DamagedState { .. }) => {
+                    tracing::warn!(%error, "skipping a generation");
+                    continue;
+                }
+                result => result?,
+            };
             for height in generation.list_checkpoints()?.into_iter().rev() {
-                match self.load_checkpoint(chain, &generation, height, get_index_limit(height)) {
+                let index_limit = get_index_limit(height);
+                match self.load_checkpoint(chain, &generation, import, height, index_limit) {
                     Ok((ledger, proof)) => {
-                        return self.adopt_state(generation, ledger, Some(proof));
+                        return self.adopt_state(generation, import, ledger, Some(proof));
                     }
                     Err(error @ StorageError::DamagedState { .. }) => {
                         tracing::warn!(%height, %error, "skipping a checkpoint");
@@ -121,7 +134,7 @@ impl StateDirectory {
         }
         let generation = self.locate_next_generation()?;
         let index = self.start_index(generation.open_index(Height(0))?, Height(0))?;
-        self.adopt_state(generation, Ledger::new(chain.clone(), index), None)
+        self.adopt_state(generation, None, Ledger::new(chain.clone(), index), None)
     }
 
     /// Deletes the temporary files and the generations without a checkpoint. They may have filled
@@ -134,7 +147,7 @@ impl StateDirectory {
                 }
             }
             if generation.list_checkpoints()?.is_empty() {
-                self.remove_generations(|number| number == generation.number)?;
+                self.remove_generations(|other| other.number == generation.number)?;
             }
         }
         Ok(())
@@ -144,6 +157,7 @@ impl StateDirectory {
         &self,
         chain: &Arc<Chain>,
         generation: &Generation,
+        import: Option<ImportRecord>,
         height: Height,
         index_limit: Height,
     ) -> Result<(Ledger, FinalityProof)> {
@@ -157,8 +171,16 @@ impl StateDirectory {
         let mut indexed_height = loader.get_indexed_height();
         if self.keeps_expired {
             // The state commits to no expired entry, so the hash chains would omit them.
-            let insert_chunk = |chunk: IndexChunk| loader.insert_entries(&chunk.entries);
-            generation.get_journal().visit_chunks(indexed_height, height, insert_chunk)?;
+            let mut insert_chunk = |chunk: IndexChunk| loader.insert_entries(&chunk.entries);
+            let journal = generation.get_journal();
+            if let Some(import) = import.filter(|import| indexed_height < import.height) {
+                for part in 0..import.part_count {
+                    let file = JournalFile { first: Height(1), last: import.height, part };
+                    journal.visit_file(file, &mut insert_chunk)?;
+                }
+                indexed_height = import.height;
+            }
+            journal.visit_chunks(indexed_height, height, insert_chunk)?;
             indexed_height = height;
         }
         let mut importer = SnapshotImporter::new(chain.clone(), header, indexed_height, &manifest)
@@ -191,15 +213,20 @@ impl StateDirectory {
     fn adopt_state(
         &self,
         generation: Generation,
+        import: Option<ImportRecord>,
         ledger: Ledger,
         proof: Option<FinalityProof>,
     ) -> Result<RestoredState> {
         let height = ledger.get_view().block().height;
-        self.remove_generations(|number| number != generation.number)?;
+        self.remove_generations(|other| {
+            other.number != generation.number && !generation.depends_on(other)
+        })?;
         generation.remove_checkpoints(|&other| other > height)?;
         generation.get_journal().remove_files_above(height)?;
         files::sync_directory(&generation.directory)?;
-        let writer = CheckpointWriter::new(self.clone(), generation, ledger.get_view());
+        let imported_height = import.map(|import| import.height);
+        let writer =
+            CheckpointWriter::new(self.clone(), generation, ledger.get_view(), imported_height);
         Ok(RestoredState { ledger, proof, writer })
     }
 
@@ -221,8 +248,8 @@ impl StateDirectory {
     }
 
     /// Skips a generation whose index a reader still has open.
-    fn remove_generations(&self, is_obsolete: impl Fn(u64) -> bool) -> Result<()> {
-        for generation in self.list_generations()?.iter().filter(|g| is_obsolete(g.number)) {
+    fn remove_generations(&self, is_obsolete: impl Fn(&Generation) -> bool) -> Result<()> {
+        for generation in self.list_generations()?.iter().filter(|g| is_obsolete(g)) {
             match files::lock_directory(&generation.get_index_directory()) {
                 Err(StorageError::Locked { .. }) => continue,
                 lock => drop(lock?),

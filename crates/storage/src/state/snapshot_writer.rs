@@ -9,7 +9,7 @@ use hinterland_ledger::{IndexChunk, LedgerView};
 use hinterland_types::{FinalityProof, Height, TradeIndex};
 
 use super::checkpoint_writer::JOURNAL_FILE_ENTRY_COUNT;
-use super::generation::Generation;
+use super::generation::{Generation, ImportRecord};
 use super::journal::{Journal, JournalFile, append_chunk};
 use super::{CheckpointWriter, StateDirectory};
 use crate::error::{IoContext, Result};
@@ -63,7 +63,7 @@ pub struct SnapshotWriter {
     state: StateDirectory,
     generation: Generation,
     height: Height,
-    journal_worker: Worker<()>,
+    journal_worker: Worker<u64>,
     index_worker: Worker<IndexLoader>,
 }
 
@@ -96,23 +96,29 @@ impl SnapshotWriter {
 
     /// Also makes the journal durable.
     pub fn build_index(&mut self) -> Result<Arc<dyn TradeIndex>> {
-        self.journal_worker.join()?;
+        let part_count = self.journal_worker.join()?;
+        if self.state.keeps_expired {
+            self.generation
+                .write_import_record(&ImportRecord { height: self.height, part_count })?;
+        }
         self.state.start_index(self.index_worker.join()?, self.height)
     }
 
     /// Writes the checkpoint of the imported `view`, which makes this the current generation.
     pub fn commit(self, view: LedgerView, proof: &FinalityProof) -> Result<CheckpointWriter> {
         self.generation.write_checkpoint(&view, proof)?;
-        Ok(CheckpointWriter::new(self.state, self.generation, view))
+        let imported_height = self.state.keeps_expired.then_some(self.height);
+        Ok(CheckpointWriter::new(self.state, self.generation, view, imported_height))
     }
 
     pub fn discard(self) -> Result<()> {
         drop((self.journal_worker, self.index_worker));
-        self.state.remove_generations(|number| number == self.generation.number)
+        self.state.remove_generations(|other| other.number == self.generation.number)
     }
 }
 
-fn write_journal(journal: &Journal, last: Height, receiver: Receiver<Chunks>) -> Result<()> {
+/// Returns the number of files.
+fn write_journal(journal: &Journal, last: Height, receiver: Receiver<Chunks>) -> Result<u64> {
     let mut answers = receiver.into_iter().peekable();
     let mut file = JournalFile { first: Height(1), last, part: 0 };
     while answers.peek().is_some() {
@@ -129,5 +135,5 @@ fn write_journal(journal: &Journal, last: Height, receiver: Receiver<Chunks>) ->
         table.commit()?;
         file.part += 1;
     }
-    Ok(())
+    Ok(file.part)
 }

@@ -93,6 +93,12 @@ impl Downloader {
         self.downloads.iter().find(|d| d.item == item).map_or(0, |download| download.round_count)
     }
 
+    /// Returns how often every peer has refused the block at `height`.
+    pub fn count_block_refusals(&self, height: Height) -> u32 {
+        let item = SyncItem::for_heights(height, height);
+        self.downloads.iter().find(|d| d.item.has_same_start(item)).map_or(0, |d| d.round_count)
+    }
+
     pub fn suspect_peer(&mut self, context: &Context, peer: NodeId) {
         self.transfers.suspect_peer(context, peer);
     }

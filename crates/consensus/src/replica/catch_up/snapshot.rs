@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_ledger::ChunkId;
-use hinterland_types::{BlockRef, Height, NodeId};
+use hinterland_types::{BlockRef, Height, NodeId, Role};
 
 use super::downloader::{Demand, Downloader, Source};
 use super::{Position, SyncItem};
@@ -41,6 +41,16 @@ pub struct SnapshotSync {
     /// needs, or a download that takes longer than `threshold` blocks would repeat for ever.
     install_count: u64,
     attempt: Option<Attempt>,
+    refusal: Option<Refusal>,
+    /// The block that an archive needs next, once it has concluded that no node has it.
+    lost_height: Option<Height>,
+}
+
+/// When an archive noticed that its peers refuse its next block.
+struct Refusal {
+    height: Height,
+    start: Instant,
+    initial_round_count: u32,
 }
 
 struct Attempt {
@@ -79,7 +89,39 @@ impl Attempt {
 
 impl SnapshotSync {
     pub fn new(threshold: Option<u64>) -> Self {
-        Self { threshold, install_count: 0, attempt: None }
+        Self { threshold, install_count: 0, attempt: None, refusal: None, lost_height: None }
+    }
+
+    /// Returns whether the node is an archive that has to skip the block at `height`: the other archives
+    /// and at least one further node have been connected and refused it for `write_refusal_timeout`.
+    fn is_block_lost(
+        &mut self,
+        context: &Context,
+        downloader: &Downloader,
+        height: Height,
+    ) -> bool {
+        if context.node.role != Role::Archive || self.lost_height == Some(height) {
+            return self.lost_height == Some(height);
+        }
+        let (peers, now) = (context.connected_peers, context.now.monotonic);
+        let mut archives = context.chain.iter_node_ids(Role::Archive);
+        let round_count = downloader.count_block_refusals(height);
+        let is_refused = round_count > 0
+            && archives.all(|archive| archive == context.node || peers.contains(&archive))
+            && peers.iter().any(|peer| peer.role != Role::Archive);
+        self.refusal.take_if(|refusal| !is_refused || refusal.height != height);
+        if !is_refused {
+            return false;
+        }
+        let refusal = Refusal { height, start: now, initial_round_count: round_count };
+        let refusal = self.refusal.get_or_insert(refusal);
+        let is_lost = now >= refusal.start + context.timing.write_refusal_timeout
+            && round_count >= refusal.initial_round_count + MAX_FAILED_ROUNDS;
+        if is_lost {
+            tracing::warn!(%height, "no peer has the next block, so the archive asks for a snapshot");
+            self.lost_height = Some(height);
+        }
+        is_lost
     }
 
     pub fn list_demands(&self) -> Vec<Demand> {
@@ -182,8 +224,15 @@ impl SnapshotSync {
         position: &Position,
         is_executor_busy: bool,
     ) -> SnapshotState {
-        let Some(threshold) = self.threshold else { return SnapshotState::Idle };
         let height = position.finalized.height;
+        let is_lost = self.is_block_lost(context, downloader, height.next());
+        let Some(threshold) = self.threshold.or(is_lost.then_some(1)) else {
+            self.install_count = 0;
+            if self.attempt.take().is_some() {
+                context.emit(Action::Import(ImportTask::Discard));
+            }
+            return SnapshotState::Idle;
+        };
         let lag = position.final_height.0.saturating_sub(height.0);
         if lag < threshold {
             self.install_count = 0;
