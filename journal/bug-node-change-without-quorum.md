@@ -19,9 +19,12 @@ then has over f validators down, so it stalls as P5 allows, and resumes when the
 
 | Design | Why it fails |
 |---|---|
-| The ledger checks that the nodes run | Replay must give the same outcome for ever. A signed statement of readiness shows only that the keys once existed, as the proof of possession does |
+| The ledger checks that the nodes run | Replay must give the same outcome for ever. A statement of readiness that names a recent slot would stop an early execution, at the price of a new batch format with a quorum's signatures. Nodes could still fail after it, and starting them before the operators sign has the same effect |
 | Validators query before they vote | They need not reach each other's ports, and the query can take 2 s. They would refuse honest blocks, which breaks P6 in plain use, and nodes could still fail after the vote |
 | The old epoch resumes after a timeout | It cannot tell a dead successor from one beyond a partition, so the chain forks |
 
-**Tests.** `a_change_waits_until_a_quorum_and_a_producer_hold_their_new_keys`, `a_removed_node_returns_only_with_new_keys` and
+**The way out** is in [the manual](../docs/operator.md#a-stalled-change). Validators dial the leaders and producers, so their keys vote from any address. With the keys lost, only a restore remains:
+replacing the set outside the chain would let the operators alone finalize a second branch.
+
+**Tests.** `change_to_a_failed_validator_completes…` and `change_to_a_validator_whose_keys_are_lost…` take the two ways out on real processes. `a_change_waits_until_a_quorum_and_a_producer_hold_their_new_keys`, `a_removed_node_returns_only_with_new_keys` and
 `a_change_is_not_sent_while_no_producer_answers_at_its_api_url` failed before their fixes. `validators_refuse_a_change_whose_quorum…` is an expected failure.
