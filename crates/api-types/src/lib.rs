@@ -10,6 +10,7 @@ mod epochs;
 mod error;
 mod feed;
 mod history;
+mod search;
 
 pub use self::bodies::*;
 pub use self::cursor::*;
@@ -18,6 +19,7 @@ pub use self::epochs::*;
 pub use self::error::*;
 pub use self::feed::*;
 pub use self::history::*;
+pub use self::search::*;
 
 /// The media type of a Borsh body, in `Content-Type` and `Accept`.
 pub const BINARY_MEDIA_TYPE: &str = "application/octet-stream";

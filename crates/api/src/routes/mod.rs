@@ -14,6 +14,7 @@ mod open_items;
 mod openapi;
 mod parameters;
 mod public;
+mod search;
 mod statement;
 mod trades;
 mod transactions;
@@ -51,6 +52,7 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
         .routes(routes!(trades::get_trade))
         .routes(routes!(trades::get_trade_by_query))
         .routes(routes!(trades::prove_results))
+        .routes(routes!(search::search_results))
         .routes(routes!(batches::submit_batch))
         .routes(routes!(feed::open_feed))
         .routes(routes!(feed_page::get_feed_page))

@@ -40,6 +40,11 @@ async fn every_described_operation_answers_as_described() {
         let body = match path.as_str() {
             "/v1/batches" => to_json(&block.batches()[0]),
             "/v1/results" => json!({"height": 1, "leaf_indexes": [block.header().leaf_count - 1]}),
+            "/v1/results/search" => {
+                let trade =
+                    json!({"buyer": "utility-000", "seller": "utility-001", "trade_id": "t"});
+                json!({"trades": [trade], "from_height": 1, "end_height": 3})
+            }
             _ => Value::Null,
         };
         if !body.is_null() {

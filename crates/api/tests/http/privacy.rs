@@ -36,6 +36,7 @@ async fn private_routes_need_a_valid_token() {
         ("GET", TRADE_PATH),
         ("GET", "/v1/feed"),
         ("POST", "/v1/results"),
+        ("POST", "/v1/results/search"),
     ];
     for (method, path) in routes {
         let answer = server.send(server.create_request(method, path, ""), Body::empty()).await;
@@ -70,6 +71,10 @@ async fn each_subject_reads_only_its_own_data() {
         assert_eq!(server.get(TRADE_PATH, subject).await.status, trade_status, "{subject}");
         let answer =
             server.post("/v1/results", subject, json!({"height": 1, "leaf_indexes": [5]})).await;
+        assert_eq!(answer.status, trade_status, "{subject}");
+        let trade = json!({"buyer": "utility-000", "seller": "utility-001", "trade_id": "t"});
+        let body = json!({"trades": [trade], "from_height": 1, "end_height": 2});
+        let answer = server.post("/v1/results/search", subject, body).await;
         assert_eq!(answer.status, trade_status, "{subject}");
     }
     server.get("/v1/feed", "auditor").await.assert_error(403, "forbidden", "auditor");

@@ -1,6 +1,7 @@
-use hinterland_api_types::TradeResponse;
+use hinterland_api_types::{SearchResponse, TradeResponse};
 use hinterland_types::testing::{Fixture, FixtureConfig, parse_name};
 use hinterland_types::*;
+use serde_json::json;
 
 use crate::harness::*;
 
@@ -38,4 +39,40 @@ async fn lookup_does_not_deny_a_trade_while_the_block_that_reuses_its_identity_i
 #[tokio::test]
 async fn lookup_refuses_an_agent_that_is_revoked_in_the_answering_state() {
     assert_eq!(look_up_during_reuse("exchange").await.0.status, 403);
+}
+
+/// Returns the heights of the results that a search of all blocks finds.
+async fn search_blocks(server: &TestServer, subject: &str) -> Vec<u64> {
+    let trades = ["0", "17", "18", "39", "pending", "absent"]
+        .map(|id| json!({"buyer": "utility-000", "seller": "utility-001", "trade_id": id}));
+    let mut end_height = server.ledger.get_view().block().height.next();
+    let mut heights = Vec::new();
+    while end_height > Height(1) {
+        let body = json!({"trades": trades, "from_height": 1, "end_height": end_height});
+        let page: SearchResponse = server.post("/v1/results/search", subject, body).await.parse();
+        end_height = page.end_height;
+        let blocks = page.blocks.into_iter().map(|b| b.verify(&server.fixture.chain).unwrap());
+        heights.extend(blocks.map(|block| block.header().height.0));
+    }
+    heights
+}
+
+#[tokio::test]
+async fn search_finds_the_final_results_in_the_log_and_in_the_member_index() {
+    let config = create_config(|limits| limits.max_cache_bytes = 0);
+    let mut server = TestServer::start_with(config).await;
+    for index in 0..40 {
+        server.confirm_trade("exchange", &index.to_string());
+    }
+    server.confirm_trade("utility-000", "pending");
+    let directory = tempfile::tempdir().unwrap();
+    let mut indexer = server.api.open_indexer(directory.path()).unwrap();
+    for _ in 0..3 {
+        for subject in ["utility-000", "utility-001", "exchange", "auditor"] {
+            assert_eq!(search_blocks(&server, subject).await, [40, 19, 18, 1], "{subject}");
+        }
+        for _ in 0..20 {
+            assert!(indexer.index_next_block().is_ok());
+        }
+    }
 }
