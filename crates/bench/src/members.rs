@@ -89,6 +89,10 @@ impl Members {
     ) -> Vec<(Name, Result<Verified<Amount>, ReadError>)> {
         let Some(first_reader) = self.readers.values().next() else { return Vec::new() };
         first_reader.raise_verified_height(min_height);
+        // The readers are idle during a run, in which every node that they know may be replaced.
+        for client in self.clients.values() {
+            first_reader.epochs().advance_to(client.reader().chain());
+        }
         let reads = self.readers.iter().map(|(&party, reader)| async move {
             let account =
                 reader.inherit_height(first_reader).and_then(|()| reader.get_account(party)).await;
