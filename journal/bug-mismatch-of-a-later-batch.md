@@ -8,9 +8,9 @@ A new test showed more in Rust: if a fourth batch restored the first terms, the 
 
 **Fix.** In a block with another process's batch, Rust now looks up the pending terms before it reports `mismatch`, as Python did.
 Python reports `superseded` for a replacement in whose place the signer has other terms pending, which is true whether or not it executed
-first. Rust has no such outcome, and reports `mismatch`: the same terms are pending as if the later replacement had executed first.
+first. So does `submit`. In Rust, `Resolution::is_superseded` tells it: a further variant would break every exhaustive `match`.
 Confirming again was rejected, because it would undo the later correction.
 
 **Cost.** Such a `mismatch` takes a lookup and a round of statuses.
 
-**Tests.** `the_mismatch_of_a_later_batch_does_not_resolve_pending_terms` and `test_replacement_that_a_later_one_overtakes_is_superseded`.
+**Tests.** `the_mismatch_of_a_later_batch_does_not_resolve_pending_terms`, `replacement_that_a_later_one_overtakes_is_superseded` and `test_replacement_that_a_later_one_overtakes_is_superseded`.

@@ -4,21 +4,24 @@ A tester (a model) found it. From 1 h after its gate, a resubmission got a refus
 
 **Cause.** The ledger no longer retains the result, and the client reported its answer.
 
-**Fix.** The library looks the trade up in the archives. Without their answer, or if the id was reused, it searches the
-signer's proven feed over the delivery window. The first version handled only `outside_window`, and its test showed that a
-reused id gives `conflict`, which is now searched too.
+**Fix.** Both libraries look the trade up in the archives. Without their answer, or if the id was reused, they ask the nodes to search the
+delivery window of one party's stored results (`POST /v1/results/search`). A result has a proof. Its absence needs f + 1 validators or all
+archives. Without archives, `find_trade`, and so `trade` and `withdraw`, search the whole chain in the same way, and fail if that times out.
 
-A tester (a model) showed that an agent's feed has only a `duplicate` for a trade that the parties settled, so the search now
-follows that too. It also read every block between the earliest and the latest delivery, so one mistyped year held all other
-trades. Each trade now has its own window, and is resolved as soon as it is decided.
+| Attempt | Why it was not enough |
+|---|---|
+| Searching only after `outside_window` | A reused id gives `conflict` |
+| Reading the signer's feed over the delivery window | An agent's feed lacks a trade that the parties settled. `withdraw` knows no delivery. A trade without a result took up to 1.4 million blocks of 1.2 kB |
+| One window for all trades of a file | One mistyped year held the others |
+| Keeping expired index entries on a chain without archives (not built) | Existing chains have dropped them, and every validator's memory would grow with the chain |
 
-**Cost.** One lookup per such trade, or up to 8 days of the signer's feed. `submit` prints `unknown` if that exceeds its
-timeout.
+Testers (models) showed the first three.
 
-**Open.** Without archives no node has an index of old results. Only the scan shows that a trade has none. Once the validators'
-indexes have dropped a result, an agent that never submitted the trade gets `outside_window`, and `withdraw`, which knows no
-delivery by which to bound a scan, prints `not_pending`.
+**Cost.** The clients need upgraded nodes for this. On a chain without archives that is over 1 h old, the lookup of an unknown trade makes f + 1
+validators read the party's entries in their member indexes, within its CPU budget. A long chain therefore needs archives, or a
+longer timeout, to answer `unknown`. A search covers 500 trades, so a late file's cost grows with its rows times the member's results. If the
+validators have pruned the window and an archive is down, only a party that uses the Rust library can establish an absence, from its feed.
 
-**Tests.** `a_result_beyond_its_retention_is_returned_even_if_its_identity_is_reused`,
-`late_resubmission_of_an_agent_gets_the_result_of_the_parties` and `scan_skips_the_heights_between_two_delivery_windows`.
-`late_first_submission_of_an_agent_gets_the_result_without_archives` is expected to fail.
+**Tests.** `late_first_submission_of_an_agent_gets_the_result_without_archives`, `…_of_a_reused_identity`,
+`lookup_without_archives_finds_a_result_that_the_validators_have_dropped`, `trade_is_not_unknown_on_the_search_of_one_validator` and
+`search_finds_the_final_results_in_the_log_and_in_the_member_index`.

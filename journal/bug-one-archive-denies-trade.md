@@ -9,6 +9,12 @@ It was found by reading, by a model, and a tester (a model) reproduced it. One a
 present an earlier trade of a reused id while the others were down. One archive now suffices only for a result that is retained, or
 that has the terms of a resubmission.
 
-**Cost.** While an archive is down, the lookup of an unknown trade or of one that is over 1 h past its gate fails.
+A tester (a model) showed what that cost: a late rerun of `withdraw` printed `unknown` while one archive was down. The Rust client now also
+accepts an old receipt once the blocks after its retention have no later result. f + 1 validators [search](bug-old-result-reported-as-refusal.md) those
+that they hold, and a party reads the pruned ones from its proven feed.
 
-**Tests.** `trade_is_not_unknown_on_the_word_of_one_of_two_archives` and `old_result_is_not_the_latest_on_the_word_of_one_of_two_archives`.
+**Cost.** While an archive is down, the lookup of an unknown trade fails, and in Python so does that of one over 1 h past its gate. The feed takes
+1.2 kB per pruned block.
+
+**Tests.** `trade_is_not_unknown_on_the_word_of_one_of_two_archives`, `old_result_is_not_the_latest_on_the_word_of_one_of_two_archives`,
+`lookup_of_an_old_result_needs_only_one_archive` and `late_rerun_of_withdraw_needs_only_one_archive_of_a_pruned_chain`.

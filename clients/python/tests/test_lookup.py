@@ -1,6 +1,7 @@
 """`find_trade` against nodes that disagree."""
 
 import dataclasses
+import time
 from datetime import UTC, datetime, timedelta
 from unittest.mock import Mock, patch
 
@@ -10,6 +11,7 @@ from devnet import create_trade, start_devnet
 from hinterland import Chain, Client, Confirmation, TradeStatus, UnavailableError
 from hinterland.chain import NodeSet
 from hinterland.reader import Reader
+from hinterland.search import ResultSearch
 from hinterland.transport import NodeError, Transport
 from test_vectors import GENESIS, SIGNER
 
@@ -34,8 +36,11 @@ REPLIES = {
 }
 
 
-def find_trade(validators, archives, read_timeout_s=30):
-    """Each node replies with a key of `REPLIES` or an error code. The validators are asked in order."""
+def find_trade(validators, archives, read_timeout_s=30, stored=("unknown",) * 4):
+    """Each node replies with a key of `REPLIES` or an error code. The validators are asked in order.
+
+    `stored` has the same for each validator's search of its blocks.
+    """
     replies = {f"validator-{index}": reply for index, reply in enumerate(validators)}
     replies |= {f"archive-{index}": reply for index, reply in enumerate(archives)}
     chain = Chain(GENESIS)
@@ -46,12 +51,21 @@ def find_trade(validators, archives, read_timeout_s=30):
             raise NodeError("refused", replies[node])
         return REPLIES[replies[node]]
 
+    def search_blocks(node, path, max_bytes, body):
+        reply = stored[int(node.removeprefix("validator-"))]
+        if reply not in REPLIES:
+            raise NodeError("refused", reply)
+        results = [result for result in [REPLIES[reply].result] if result and result.height == body["end_height"] - 1]
+        return {"end_height": body["end_height"] - 1, "blocks": [Mock(list_final_results=lambda: results)]}
+
     with (
+        patch.object(Reader, "_request_json", side_effect=search_blocks),
+        patch.object(Reader, "_verify_results", side_effect=lambda node, block, parse_trade: block),
         patch.object(Reader, "_read_trade", side_effect=read_trade),
         patch.object(Reader, "synchronize_height", return_value=True),
         patch.object(Reader, "_fetch_epochs", return_value=0),
         patch("random.sample", side_effect=lambda names, count: names),
-        Client(chain, SIGNER, read_timeout_s=read_timeout_s) as client,
+        Client(chain, SIGNER, read_timeout_s=read_timeout_s, verified_height=12) as client,
     ):
         return client.find_trade(*TRADE.identity)
 
@@ -88,6 +102,17 @@ def test_trade_is_not_unknown_while_an_archive_does_not_answer(archives):
         find_trade(["unknown"] * 4, archives, read_timeout_s=1)
 
 
+@pytest.mark.parametrize("faulty", ["unknown", "older", "forbidden"])
+def test_lookup_without_archives_finds_the_latest_result_in_the_blocks(faulty):
+    with patch("hinterland.reader._RESULT_RETENTION_S", 0):
+        assert find_trade([faulty] + ["unknown"] * 3, [], stored=[faulty] + ["old"] * 3) == REPLIES["old"]
+
+
+def test_trade_is_not_unknown_on_the_search_of_one_validator():
+    with patch("hinterland.reader._RESULT_RETENTION_S", 0), pytest.raises(UnavailableError, match="determined"):
+        find_trade(["unknown"] * 4, [], read_timeout_s=1, stored=["unknown"] + ["storage_unavailable"] * 3)
+
+
 def test_lookup_asks_an_archive_that_was_added_after_genesis(monkeypatch):
     request_json = Transport.request_json
 
@@ -105,3 +130,15 @@ def test_lookup_asks_an_archive_that_was_added_after_genesis(monkeypatch):
         monkeypatch.setattr(Transport, "request_json", hide_trades)
         with devnet.create_client("exchange", verified_height=height) as client:
             assert client.find_trade(*TRADE.identity).result == resolution.result
+
+
+def test_search_finds_the_proven_results_in_the_blocks_of_real_nodes(devnet):
+    trades = [create_trade() for _ in range(3)]
+    with devnet.create_client("exchange") as client:
+        results = [client.submit([trade]).get_resolutions()[0].result for trade in trades]
+        deliveries = {trade.identity: trade.delivery_start for trade in [*trades, create_trade()]}
+        deliveries[trades[1].identity] = None
+        deliveries[trades[2].identity] += timedelta(hours=1)
+        search = ResultSearch(deliveries, range(1, client.verified_height + 1))
+        client._reader.search_results(search, time.monotonic() + 30)
+    assert search.results == {result.trade.identity: result for result in results[:2]}

@@ -10,6 +10,7 @@ import pytest
 
 from hinterland import Chain, Client, Confirmation, Trade, TradeStatus, UnavailableError, VerificationError
 from hinterland.chain import compute_block_id
+from hinterland.open_items import OpenItem
 from hinterland.reader import Reader
 from hinterland.results import ResultLeaf
 from hinterland.signing import Intent
@@ -152,11 +153,38 @@ def list_signed_trades(submission):
 def test_slow_releases_of_quota_do_not_resend_the_backlog():
     """Another process takes each unit that is released."""
     trades, submission, reader = exceed_quota()
-    for results in [[Mock(trade=trade, outcome="settled")] for trade in trades[:21]] + [[]] * 21:
+    for index, results in enumerate([[Mock(trade=trade, outcome="settled")] for trade in trades[:21]] + [[]] * 20):
         leaves = create_quota_refusals(trade for batch in submission._batches for trade in batch.packed.trades)
         outcomes = apply_block(submission, reader, leaves, ["own"], results)
-    assert outcomes == ["settled"] * 21 + ["pending"] * 79 + ["quota_exceeded"] * 900
-    assert len(list_signed_trades(submission)) <= 2 * 21
+        assert len(list_signed_trades(submission)) == 2 * min(index + 1, 21)
+        assert outcomes[100:] == ["quota_exceeded" if index == 40 else "unknown"] * 900
+    assert outcomes[:100] == ["settled"] * 21 + ["pending"] * 79
+    assert list_signed_trades(submission) == trades[100:142]
+
+
+def test_backlog_without_a_release_is_refused_after_10_s_and_never_resent():
+    _, submission, reader = exceed_quota()
+    for index in range(20):
+        outcomes = apply_block(submission, reader)
+        assert outcomes == ["pending"] * 100 + ["quota_exceeded" if index == 19 else "unknown"] * 900
+    assert list_signed_trades(submission) == []
+
+
+def test_trade_over_the_quota_is_sent_again_although_the_feed_hides_its_match():
+    trades, submission, reader = exceed_quota()
+    reader.list_open_items.return_value = [OpenItem(TRADE.seller, trades[500])]
+    for _ in range(21):
+        outcomes = apply_block(submission, reader)
+    assert list_signed_trades(submission) == [trades[500]]
+    assert "quota_exceeded" not in outcomes
+
+
+def test_default_timeout_covers_four_long_blocks():
+    chain = Chain(GENESIS | {"parameters": GENESIS["parameters"] | {"block_interval_ms": 60_000}})
+    submission, _, _ = start_submission([TRADE], chain=chain)
+    with patch.object(submission, "_run_until") as run_until:
+        submission.wait_until_resolved()
+    assert run_until.call_args.args[1] > time.monotonic() + 3 * 60
 
 
 def test_trade_over_the_quota_is_sent_once_more_when_the_other_party_confirms_it():
@@ -206,55 +234,39 @@ def test_resubmission_after_the_retention_gets_the_result_of_the_archives(lookup
     assert apply_block(submission, reader) == [expected]
 
 
-def resubmit_late(refusal, create_block):
-    """Returns the outcome of `TRADE`, and the number of blocks that were scanned. `create_block` takes a height."""
+def resubmit_late(refusal, original=None, archive_lookup=None):
+    """Returns the outcome of `TRADE`, and the number of heights in which the nodes search and find `original`."""
     chain = Chain(GENESIS | {"parameters": GENESIS["parameters"] | {"block_interval_ms": 60_000}})
+    chain.node_sets[0].nodes.update({"archive-0": None} if archive_lookup else {})
     submission, reader, _ = start_submission([TRADE], height=100_000, chain=chain)
-    heights = []
-
-    def get_feed_page(name, from_height, deadline, max_block_count):
-        page_heights = range(from_height, from_height + max_block_count)
-        heights.extend(page_heights)
-        return [(create_block(page_height), []) for page_height in page_heights]
-
-    submission._refusals.reader = Mock(
-        get_feed_page=get_feed_page,
-        admission_heights={TRADE.buyer: 0},
-        find_pending=reader.find_pending,
-        synchronize_height=reader.synchronize_height,
-        find_trade=Mock(return_value=TradeStatus("unknown")),
-    )
-    reader.get_results.return_value = [Mock(trade=TRADE, outcome="settled")]
-    with patch("hinterland.read_queue._RUN_DURATION_S", 60):
-        apply_block(submission, reader, create_leaves([refusal]), ["own"])
-        return apply_block(submission, reader)[0], len(heights)
+    reader.find_trade.return_value = archive_lookup
+    reader.search_results.side_effect = lambda search, _: original and search.record_result(original)
+    apply_block(submission, reader, create_leaves([refusal]), ["own"])
+    [outcome] = apply_block(submission, reader)
+    assert all(call.args[1] > 100_000 for call in reader.get_feed_page.call_args_list), "old blocks were downloaded"
+    return outcome, len(reader.search_results.call_args.args[0].heights)
 
 
-EMPTY_BLOCK = Mock(leaves=[], list_final_results=list)
+SETTLED_RESULT = Mock(trade=TRADE, outcome="settled", height=5)
 
 
-@pytest.mark.parametrize(("original_height", "expected"), [(5, "settled"), (None, "conflict")])
-def test_resubmission_under_a_reused_id_gets_the_original_result(original_height, expected):
-    block = Mock(leaves=[], list_final_results=lambda: [Mock(trade=TRADE, outcome="settled")])
-    assert resubmit_late("conflict", lambda height: block if height == original_height else EMPTY_BLOCK)[0] == expected
-
-
-def test_late_resubmission_follows_an_earlier_duplicate_to_the_original_result():
-    """An agent's feed has only this leaf for a trade that the parties have settled."""
-    leaf = ResultLeaf(0, b"", TRADE.buyer, {"duplicate": {"height": 3, "leaf_index": 9}}, TRADE)
-    block = Mock(leaves=[leaf], list_final_results=list)
-    assert resubmit_late("outside_window", lambda height: block if height == 5 else EMPTY_BLOCK)[0] == "settled"
+@pytest.mark.parametrize(("original", "expected"), [(SETTLED_RESULT, "settled"), (None, "conflict")])
+@pytest.mark.parametrize("has_archive", [False, True])
+def test_resubmission_under_a_reused_id_gets_the_original_result(original, expected, has_archive):
+    later_trade = dataclasses.replace(TRADE, delivery_start=TRADE.delivery_start + timedelta(days=1))
+    lookup = TradeStatus("settled", Mock(trade=later_trade, outcome="settled")) if has_archive else None
+    assert resubmit_late("conflict", original, lookup)[0] == expected
 
 
 def test_search_for_an_old_result_reads_only_its_delivery_window():
-    outcome, block_count = resubmit_late("outside_window", lambda _: EMPTY_BLOCK)
+    outcome, block_count = resubmit_late("outside_window")
     assert outcome == "outside_window"
     assert 0 < block_count < 9 * 24 * 60
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only archives have an index of old results")
-def test_late_trade_is_refused_without_a_scan_on_a_chain_without_archives():
-    assert resubmit_late("outside_window", lambda _: EMPTY_BLOCK) == ("outside_window", 0)
+def test_late_trade_gets_a_result_that_is_not_in_the_feed_of_its_signer():
+    """An agent's feed lacks a trade that the parties have settled."""
+    assert resubmit_late("outside_window", SETTLED_RESULT)[0] == "settled"
 
 
 @pytest.mark.parametrize("height_offset", [-1, 0])

@@ -100,7 +100,7 @@ def test_resubmission_during_a_suspension_reports_pending_confirmations(devnet, 
 
 
 @pytest.mark.parametrize("trade_count", [1, 30])
-def test_resubmission_after_the_retention_finds_the_results_in_the_feed(create_client, proxy, monkeypatch, trade_count):
+def test_resubmission_after_the_retention_finds_the_results_in_the_blocks(create_client, proxy, monkeypatch, trade_count):
     """The ledger's answers of an hour after the gate are simulated: `outside_window`, and no lookup result."""
     client = create_client("exchange", endpoints=proxy.endpoints)
     trades = [create_trade() for _ in range(trade_count)]
@@ -114,7 +114,7 @@ def test_resubmission_after_the_retention_finds_the_results_in_the_feed(create_c
     refuse_requests(proxy, "/v1/trades", 404, "unknown_trade")
     monkeypatch.setattr(Submission, "_apply_block", apply_late_block)
     monkeypatch.setattr("hinterland.refusals.is_retained", lambda *_: False)
-    monkeypatch.setattr("hinterland.refusals._SCAN_BLOCK_COUNT", 7)
+    monkeypatch.setattr("hinterland.refusals.MAX_SEARCHED_TRADES", 7)
     late_trade = create_trade(delivery_start=DELIVERY_START - timedelta(days=1, hours=2))
     *resolutions, late = client.submit([*trades, late_trade]).get_resolutions()
     assert (resolutions, late.outcome) == (originals, "outside_window")

@@ -14,6 +14,8 @@ use hinterland_types::{Chain, Name, SigningKey};
 use crate::commands::UsageError;
 
 const DEFAULT_TIMEOUT_S: u32 = 60;
+/// A replacement waits for one block before it is signed, and a batch can miss a slot.
+const DEFAULT_TIMEOUT_BLOCKS: u32 = 4;
 /// How long a command that usually needs no network waits for the current directory.
 pub const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -102,28 +104,26 @@ impl TlsArgs {
     }
 }
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 pub struct ConnectionArgs {
-    /// Stops waiting after this long without a new result
-    #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_TIMEOUT_S)]
-    timeout_s: u32,
+    /// Stops waiting after this long without a new result [default: 60, and at least 4 block intervals]
+    #[arg(long, value_name = "SECONDS")]
+    timeout_s: Option<u32>,
     #[command(flatten)]
     tls: TlsArgs,
 }
 
-impl Default for ConnectionArgs {
-    fn default() -> Self {
-        Self { timeout_s: DEFAULT_TIMEOUT_S, tls: TlsArgs::default() }
-    }
-}
-
 impl ConnectionArgs {
-    pub fn timeout(&self) -> Duration {
-        Duration::from_secs(self.timeout_s.into())
+    pub fn timeout(&self, chain: &Chain) -> Duration {
+        let timeout = Duration::from_secs(self.timeout_s.unwrap_or(DEFAULT_TIMEOUT_S).into());
+        match self.timeout_s {
+            Some(_) => timeout,
+            None => timeout.max(chain.parameters().block_interval() * DEFAULT_TIMEOUT_BLOCKS),
+        }
     }
 
-    pub fn create_options(&self) -> Result<ClientOptions> {
-        Ok(ClientOptions { read_timeout: self.timeout(), ..self.tls.create_options()? })
+    pub fn create_options(&self, chain: &Chain) -> Result<ClientOptions> {
+        Ok(ClientOptions { read_timeout: self.timeout(chain), ..self.tls.create_options()? })
     }
 }
 
@@ -131,4 +131,24 @@ impl ConnectionArgs {
 pub fn load_chain(genesis_file: &Path) -> Result<Chain> {
     Chain::new(read_json(genesis_file)?)
         .with_context(|| format!("{} is not a valid genesis file", genesis_file.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use hinterland_types::Parameters;
+    use hinterland_types::testing::{Fixture, FixtureConfig};
+
+    use super::*;
+
+    #[test]
+    fn default_timeout_covers_four_long_blocks() {
+        for (block_interval_ms, timeout_s, expected_s) in
+            [(500, None, 60), (60_000, None, 240), (60_000, Some(5), 5)]
+        {
+            let parameters = Parameters { block_interval_ms, ..Default::default() };
+            let chain = Fixture::new(&FixtureConfig { parameters, ..Default::default() }).chain;
+            let args = ConnectionArgs { timeout_s, ..Default::default() };
+            assert_eq!(args.timeout(&chain).as_secs(), expected_s);
+        }
+    }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hinterland_client::{ChainReader, OpenItemChange};
 use hinterland_types::{Name, OpenItem, TermDifference, Trade};
+use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::{sleep, timeout};
 
 /// Most files are resolved within this time, and then need no read of the open items.
@@ -24,23 +25,30 @@ impl<'a> MismatchReporter<'a> {
     }
 
     /// Reports the other parties' mismatches with those of `trades` that are pending, until dropped.
-    pub async fn watch_pending(&mut self, trades: &[&Trade]) {
-        let own_trades: HashSet<_> = trades.iter().filter(|t| t.has_party(self.name)).collect();
+    /// `awaiting` gets the indexes of those that the other party has confirmed, which no single node can hide.
+    pub async fn watch_pending(&mut self, trades: &[&Trade], awaiting: UnboundedSender<Vec<u64>>) {
+        let indexed_trades = trades.iter().copied().zip(0..);
+        let own_trades: HashMap<_, _> =
+            indexed_trades.filter(|t| t.0.has_party(self.name)).collect();
         if own_trades.is_empty() {
             return std::future::pending().await;
         }
         sleep(FIRST_POLL_DELAY).await;
         let mut watcher = self.reader.watch_open_items(self.name);
         loop {
+            let mut indexes = Vec::new();
             // `report_unsettled` reads again, and reports a failure.
             for change in watcher.wait_for_changes().await.unwrap_or_default() {
                 if let OpenItemChange::Pending(item) | OpenItemChange::Mismatch(item) = change
-                    && item.submitter == self.name
-                    && own_trades.contains(&&item.trade)
+                    && let Some(&index) = own_trades.get(&item.trade)
                 {
-                    self.print_explanation(&item.trade, &item);
+                    match item.submitter == self.name {
+                        true => self.print_explanation(&item.trade, &item),
+                        false => indexes.push(index),
+                    }
                 }
             }
+            let _ = awaiting.send(indexes);
         }
     }
 
@@ -86,7 +94,7 @@ fn explain_item(name: Name, submitted: &Trade, item: &OpenItem) -> Option<String
         let differences =
             format_differences([&item.trade, submitted], ["on the ledger", "in the file"]);
         return Some(format!(
-            "the pending confirmation of {name} is unchanged: {differences}. If the file is right, \
+            "the pending confirmation of {name} has other terms: {differences}. If the file is right, \
              submit it with --replace"
         ));
     }

@@ -70,10 +70,15 @@ impl<'a> QuotaRetries<'a> {
     /// Cancellation loses none.
     pub async fn wait_for_matches(&mut self) -> Option<Vec<u64>> {
         let trades = self.receiver.recv().await?;
-        let tags = trades.iter().filter_map(|trade| self.unmatched_tags.remove(trade));
-        let (refused, others): (Vec<_>, _) = tags.partition(|tag| self.refused_tags.remove(tag));
-        self.matched_tags.extend(others);
-        Some(refused)
+        let tags = trades.iter().filter_map(|trade| self.unmatched_tags.remove(trade)).collect();
+        Some(self.record_matches(tags))
+    }
+
+    /// Records that the other party has confirmed the rows of `tags`, and returns the refused ones.
+    pub fn record_matches(&mut self, tags: Vec<u64>) -> Vec<u64> {
+        let (refused, others) = tags.into_iter().partition(|tag| self.refused_tags.remove(tag));
+        self.matched_tags.extend::<Vec<_>>(others);
+        refused
     }
 
     fn start_feed(&mut self, from_height: Height) {

@@ -58,8 +58,8 @@ impl SessionArgs {
     /// Succeeds in a stall too, so the verified height and the directory may be old.
     pub fn connect(&self) -> Result<Session> {
         let Identity { chain, name, key } = self.identity.load()?;
-        let options = self.connection.create_options()?;
-        let timeout = self.connection.timeout();
+        let options = self.connection.create_options(&chain)?;
+        let timeout = self.connection.timeout(&chain);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let credentials = Credentials::Key { name, key };
         let reader =

@@ -6,8 +6,8 @@ mod tests;
 
 use hinterland_api_types::{
     AccountResponse, BlockResponse, Diagnosis, DirectoryResponse, EpochsResponse,
-    MAX_EPOCH_PROOFS_PER_RESPONSE, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES, StatusResponse,
-    TimingsResponse, TradeResponse, TransactionResponse,
+    MAX_EPOCH_PROOFS_PER_RESPONSE, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES, SearchResponse,
+    StatusResponse, TimingsResponse, TradeResponse, TransactionResponse,
 };
 use hinterland_types::{BlockHeader, Chain, MAX_BLOCK_BYTES, TradeId};
 use serde::de::DeserializeOwned;
@@ -93,6 +93,13 @@ pub(crate) fn get_max_positions_bytes(chain: &Chain, zone_count: usize) -> usize
 impl JsonResponse for TradeResponse {
     fn get_max_bytes(chain: &Chain) -> usize {
         MAX_PROOF_BYTES + chain.epoch().0 as usize * MAX_EPOCH_PROOF_JSON_BYTES
+    }
+}
+
+/// 256 blocks, the headers of one more proof, and 500 results that share no sibling.
+impl JsonResponse for SearchResponse {
+    fn get_max_bytes(_: &Chain) -> usize {
+        8 * MIB
     }
 }
 

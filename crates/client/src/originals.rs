@@ -93,7 +93,7 @@ impl OriginalFetcher {
         let mut delivery = Delivery::new(Instant::now());
         for Duplicate { location, queued } in duplicates {
             let index = request.leaf_indexes.partition_point(|&leaf| leaf < location.leaf_index);
-            let original = ResultHandle { results: results.clone(), index };
+            let original = ResultHandle::new(results.clone(), index);
             let resolution = if *original.trade() == queued.trade {
                 Resolution::Final(original)
             } else {

@@ -4,6 +4,8 @@ mod current_height;
 mod download;
 mod history;
 mod monitoring;
+mod search;
+mod status_pacer;
 mod trades;
 
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
@@ -20,6 +22,7 @@ use tokio::sync::{Notify, OnceCell};
 
 pub use self::download::*;
 pub use self::history::*;
+pub(crate) use self::search::ResultSearch;
 pub use self::trades::*;
 use crate::clock::{ChainClock, Now, get_slot_time};
 use crate::failover::{Answer, get_error_kind, query_nodes};
@@ -64,6 +67,8 @@ struct ReaderState {
     clock_lead_ms: AtomicU64,
     /// The number of downloads that a status request's timeout has ended.
     probe_failure_count: AtomicU32,
+    /// Whether the latest round of status requests was fast enough to need no pacing.
+    is_link_fast: AtomicBool,
     has_min_height: AtomicBool,
     /// Whether an answer without a proof may have been above `verified_height`.
     has_unproven_height: AtomicBool,
@@ -105,6 +110,7 @@ impl ChainReader {
             latest_block_time_ms: AtomicU64::new(0),
             clock_lead_ms: AtomicU64::new(0),
             probe_failure_count: AtomicU32::new(0),
+            is_link_fast: AtomicBool::new(false),
             has_min_height: AtomicBool::new(false),
             has_unproven_height: AtomicBool::new(false),
             is_synchronized: OnceCell::new(),

@@ -10,9 +10,14 @@ use hinterland_types::{BlockId, Height, Outcome, Receipt, Trade, VerifiedResults
 pub struct ResultHandle {
     pub(crate) results: Arc<VerifiedResults>,
     pub(crate) index: usize,
+    pub(crate) is_superseded: bool,
 }
 
 impl ResultHandle {
+    pub(crate) fn new(results: Arc<VerifiedResults>, index: usize) -> Self {
+        Self { results, index, is_superseded: false }
+    }
+
     pub fn outcome(&self) -> Outcome {
         self.results.results()[self.index].outcome
     }
@@ -61,6 +66,12 @@ impl Resolution {
         match self {
             Self::Final(result) | Self::Conflict(result) | Self::Refused(result) => result,
         }
+    }
+
+    /// Returns whether this is a replacement that another process's has overtaken. It may have
+    /// executed first in its block, in which case the `mismatch` is that of another batch.
+    pub fn is_superseded(&self) -> bool {
+        self.result().is_superseded
     }
 
     /// Returns the outcome for the submitted terms. It is never `Pending` or `Duplicate`.

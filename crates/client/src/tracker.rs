@@ -53,6 +53,7 @@ pub(crate) struct Duplicate {
 /// confirmation, or it may be another process's.
 pub(crate) struct Refusal {
     key: EntryKey,
+    pub intent: Intent,
     pub result: ResultHandle,
 }
 
@@ -180,7 +181,9 @@ impl Tracker {
 
     fn resolve_checked_refusals(&mut self, delivery: &mut Delivery) {
         let reached = self.checked_refusals.extract_if(.., |c| c.height <= self.latest_height);
-        for Refusal { key, result } in Vec::from_iter(reached.flat_map(|checked| checked.absent)) {
+        for Refusal { key, result, .. } in
+            Vec::from_iter(reached.flat_map(|checked| checked.absent))
+        {
             if self.entries.contains_key(key) {
                 self.refuse_entry(key, result, delivery);
             }
@@ -255,7 +258,7 @@ impl Tracker {
             if !result.outcome.is_final() {
                 continue;
             }
-            let create_handle = || ResultHandle { results: block.clone(), index };
+            let create_handle = || ResultHandle::new(block.clone(), index);
             for (key, entry) in self.iter_entries(&result.trade) {
                 // Expiry precedes the block's batches.
                 let may_be_pending = entry.state == State::Pending
@@ -336,7 +339,7 @@ impl Tracker {
             let may_be_foreign = has_foreign_batch && result.outcome == Outcome::Mismatch;
             let may_be_pending = entry.queued.intent != Intent::Withdraw
                 && (may_be_foreign || may_hide_pending(result, self.signer));
-            let result = ResultHandle { results: block.clone(), index };
+            let result = ResultHandle::new(block.clone(), index);
             match result.outcome() {
                 Outcome::Duplicate(location) => {
                     let queued = self.remove_entry(key);
@@ -347,8 +350,9 @@ impl Tracker {
                     self.required_reads.searches.push((queued, Resolution::Conflict(result)));
                 }
                 _ if may_be_pending => {
+                    let intent = entry.queued.intent;
                     self.entries[key].state = State::Refused;
-                    self.required_reads.refusals.push(Refusal { key, result });
+                    self.required_reads.refusals.push(Refusal { key, intent, result });
                 }
                 _ => self.refuse_entry(key, result, delivery),
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hinterland_api_types::{BINARY_MEDIA_TYPE, CursorMismatch, ErrorCode, ErrorResponse};
-use hinterland_types::{Epoch, EpochRegistry, NodeId, ProofError, Role, Token, Trade};
+use hinterland_types::{Epoch, EpochRegistry, Height, NodeId, ProofError, Role, Token, Trade};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::header::{ACCEPT, AUTHORIZATION, CONNECTION, CONTENT_TYPE};
@@ -47,6 +47,11 @@ pub(crate) enum NodeError {
     Pending(Option<Box<Trade>>),
     #[error("the identity has neither a pending confirmation nor a retained result")]
     NoCurrentTrade,
+    #[error(
+        "the result cannot be determined: no archive has an index of old results, and the search \
+         of the blocks timed out at height {0}"
+    )]
+    IncompleteSearch(Height),
     #[error("the node may lack the latest block")]
     MayBeStale,
     #[error("{0}, so the current height is unknown")]

@@ -18,7 +18,7 @@ from hinterland.reader import Reader, TradeStatus
 from hinterland.results import FeedBlock
 from hinterland.router import Router
 from hinterland.signing import Intent, Signer
-from hinterland.submission import TERMINAL_ERRORS, Submission
+from hinterland.submission import TERMINAL_ERRORS, Submission, select_timeout_s
 from hinterland.trade import Identity, Trade, validate_trade_id
 from hinterland.transport import Transport
 
@@ -70,7 +70,7 @@ class Client:
         self._reader.synchronize_height(self._create_deadline())
         self._has_height = True
 
-    def submit(self, trades: Iterable[Trade], timeout_s: float = 60, *, replace: bool = False) -> Submission:
+    def submit(self, trades: Iterable[Trade], timeout_s: float | None = None, *, replace: bool = False) -> Submission:
         """Confirms `trades`, and waits until final blocks have executed them or `timeout_s` has passed.
 
         If any trade is invalid, raises `InvalidTradeError` and sends nothing. Submitting a trade again is always safe.
@@ -78,7 +78,7 @@ class Client:
         """
         return self._start_submission(trades, Intent.REPLACE if replace else Intent.CONFIRM, timeout_s)
 
-    def withdraw(self, trades: Iterable[Trade], timeout_s: float = 60) -> Submission:
+    def withdraw(self, trades: Iterable[Trade], timeout_s: float | None = None) -> Submission:
         """Withdraws the signer's pending confirmations of `trades`, permanently. It waits as `submit` does.
 
         Each outcome is `withdrawn`, the final result that came first, or a refusal such as `not_pending`.
@@ -100,7 +100,8 @@ class Client:
 
         return poll_changes(list_current_items)
 
-    def _start_submission(self, trades: Iterable[Trade], intent: Intent, timeout_s: float) -> Submission:
+    def _start_submission(self, trades: Iterable[Trade], intent: Intent, timeout_s: float | None) -> Submission:
+        timeout_s = select_timeout_s(self._chain, timeout_s)
         trade_list = list(trades)
 
         def check_trades(header: Json, directory: dict[str, Json]) -> tuple[Json, dict[Identity, Trade]]:
@@ -126,7 +127,10 @@ class Client:
         return submission
 
     def find_trade(self, buyer: str, seller: str, trade_id: str) -> TradeStatus:
-        """Returns the latest trade with this identity. Fails if an archive that may know it does not answer."""
+        """Returns the latest trade with this identity.
+
+        Fails if an archive that may know it does not answer, or if there is none and a search of the blocks times out.
+        """
         encode_name(buyer)
         encode_name(seller)
         validate_trade_id(trade_id)

@@ -21,6 +21,8 @@ MAX_EPOCHS_BYTES = 64 * _MAX_EPOCH_PROOF_BYTES
 _MAX_POSITION_BYTES = 160
 # 1,000 items, each with two trades of the longest `trade_id` and names.
 MAX_OPEN_ITEMS_BYTES = 1_000 * (4 << 10)
+# 256 blocks, the headers of one more proof, and 500 results that share no sibling.
+MAX_SEARCH_BYTES = 8 << 20
 # A result with the longest `trade_id` and names, and one sibling.
 _MAX_BYTES_PER_LEAF = 1_280
 # Adds the siblings of a leaf that shares none. A tree has at most 20 levels.

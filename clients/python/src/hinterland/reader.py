@@ -26,6 +26,7 @@ from hinterland.errors import AccessDeniedError, KeyRefusedError, UnavailableErr
 from hinterland.failover import DEFAULT_HEDGING, Failover, Hedging, TokenExpiryError, UnconfirmedError
 from hinterland.open_items import OpenItem, select_agreed_items
 from hinterland.results import Confirmation, FinalResult, ProvenResults, TradeParser, verify_receipt
+from hinterland.search import ResultSearch
 from hinterland.trade import Identity, Trade
 from hinterland.transport import TOKEN_LIFETIME_S, NodeError, Transport
 
@@ -58,7 +59,6 @@ class Reader:
             "peak_quantity_limit": chain.parameters["quantity_limit"],
         }
         """The zones and the limits on a batch's trades, from the latest verified directory. They only grow."""
-        self.admission_heights: dict[str, int] = {}
         self._settings_height = 0
         # The latest header that this reader has verified itself. The caller's `verified_height` can be greater.
         self._header_height = 0
@@ -71,6 +71,7 @@ class Reader:
         self._epoch_finder = EpochFinder(chain, transport)
         self._failover = Failover(chain, self._epoch_finder.start_search, "validator", "archive", "producer", "leader")
         self._validators = Failover(chain, self._epoch_finder.start_search, "validator")
+        self._block_sources = Failover(chain, self._epoch_finder.start_search, "archive", "validator")
         self._archives = Failover(chain, self._epoch_finder.start_search, "archive")
 
     def check_directory(self, signer_name: str, check: Callable[[Json, dict[str, Json]], T], deadline: float) -> T:
@@ -154,10 +155,41 @@ class Reader:
             if missing_archives := set(self._chain.node_sets[-1].list_names("archive")) - answered_archives:
                 raise UnconfirmedError(f"{sorted(missing_archives)} may have a later result")
 
-        if not self._includes_honest_validator(old_results.copy()) and (archives := self._archives.list_nodes()):
+        is_confirmed = self._includes_honest_validator(old_results.copy())
+        if not is_confirmed and (archives := self._archives.list_nodes()):
             self._call_nodes(request_archive, deadline, Hedging(initial_count=len(archives)), self._archives)
+        elif not is_confirmed and self._may_have_dropped_results():
+            search = ResultSearch({identity: None}, range(1, self.verified_height + 1))
+            self.search_results(search, deadline)
+            if result := search.results.get(identity):
+                return TradeStatus(result.outcome, result=result)
         latest = max(old_results.copy().values(), key=lambda result: result.height, default=None)
         return TradeStatus(latest.outcome, result=latest) if latest else TradeStatus("unknown")
+
+    def search_results(self, search: ResultSearch, deadline: float) -> None:
+        """Continues `search` until its `results` are complete."""
+
+        def is_complete() -> bool:
+            validators = self._select_validators(self._validators.list_nodes())
+            heights = sorted(map(search.get_node_height, validators))[self._get_agreement_count() - 1 :]
+            archive_heights = map(search.get_node_height, self._archives.list_nodes())
+            return not search.list_open_queries(min([*heights, max(archive_heights, default=search.heights.stop)]))
+
+        def request(node: str) -> None:
+            while body := search.create_request(node):
+                page = self._request_json(node, "/v1/results/search", limits.MAX_SEARCH_BYTES, body=body)
+                if require_type(page["end_height"], int) >= body["end_height"]:
+                    raise VerificationError("end_height does not decrease")
+                for block in page["blocks"]:
+                    for result in self._verify_results(node, block, Trade.from_json).list_final_results():
+                        search.record_result(result)
+                search.node_heights[node] = page["end_height"]
+            if not is_complete():
+                raise UnconfirmedError("old results cannot be determined until further nodes have searched the blocks")
+
+        # Faulty nodes cannot occupy all requests.
+        max_count = self._get_agreement_count() + len(self._archives.list_nodes())
+        self._call_nodes(request, deadline, Hedging(max_count=max_count), self._block_sources)
 
     def find_pending(self, identity: Identity, deadline: float) -> Confirmation | None:
         status, _ = self._ask_validators(identity, deadline)
@@ -308,6 +340,11 @@ class Reader:
         # The expiry of a new token is ahead of the chain's time, or else honest nodes refuse it.
         return is_retained(self._chain, trade, self._transport.get_time_s() + TOKEN_LIFETIME_S)
 
+    def _may_have_dropped_results(self) -> bool:
+        """No gate closes before the genesis."""
+        age_s = self._transport.get_time_s() + TOKEN_LIFETIME_S - self._chain.get_slot_time_s(0)
+        return age_s >= _RESULT_RETENTION_S
+
     def _get_agreement_count(self) -> int:
         return self._chain.node_sets[-1].get_fault_tolerance() + 1
 
@@ -367,7 +404,6 @@ class Reader:
         with self._lock:
             if header["height"] > self._settings_height:
                 self._settings_height = header["height"]
-                self.admission_heights = {name: entry["admission_height"] for name, entry in entries.items()}
                 self.settings = {name: overrides.get(name, value) for name, value in self.settings.items()}
         return header, entries
 

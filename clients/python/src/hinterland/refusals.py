@@ -5,22 +5,23 @@ final result 1 h after the gate has closed. That trade then gets `outside_window
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
 from hinterland.chain import Chain
 from hinterland.encoding import Json
-from hinterland.errors import UnavailableError
+from hinterland.errors import AccessDeniedError, KeyRefusedError, UnavailableError
 from hinterland.read_queue import ReadQueue
 from hinterland.reader import Reader, is_retained
-from hinterland.results import Confirmation, FinalResult, ProvenResults, ResultLeaf
+from hinterland.results import Confirmation, FinalResult, ResultLeaf
+from hinterland.search import MAX_SEARCHED_TRADES, ResultSearch
 from hinterland.signing import Intent
 from hinterland.trade import Trade
 
-# More trades are checked together, in the open items or the feed.
+# More trades are checked together, in the open items.
 _MAX_LOOKUP_COUNT = 20
-_SCAN_BLOCK_COUNT = 1_000
 _DAY_S = 86_400
 # Exceeds the blocks for which a backlog or a hold delays an expiry.
 _MAX_EXPIRY_DELAY_BLOCKS = 1_000
@@ -35,7 +36,7 @@ class RefusalChecker:
     reads: ReadQueue
     resolve_outcome: Callable[[Trade, str], None]
     resolve_final: Callable[[FinalResult], None]
-    queue_duplicates: Callable[[list[ResultLeaf]], None]
+    queue_trades: Callable[[list[Trade]], None]
     held_refusals: list[tuple[int, list[ResultLeaf]]] = field(default_factory=list)
     """Refusals whose trades were not pending at some height up to the given one, so the feed may have their results."""
 
@@ -99,96 +100,69 @@ class RefusalChecker:
                 old_trades[leaf.trade] = leaf.outcome
             else:
                 self.resolve_outcome(leaf.trade, leaf.outcome)
-        if not old_trades:
+        if not self.chain.node_sets[-1].list_names("archive"):
+            self._queue_searches(old_trades, header)
             return
-        scan = _FeedScan(self, header, old_trades)
-        if self._has_archives() or len(old_trades) <= _MAX_LOOKUP_COUNT:
-            for trade in old_trades:
-                self.reads.add_read(partial(self._find_original, trade, scan), height=1)
-        else:
-            scan.add_trades(list(old_trades))
+        reused: dict[Trade, str] = {}
+        for trade, refusal in old_trades.items():
+            self.reads.add_read(partial(self._find_original, trade, refusal, reused, header), height=1)
 
     def _may_have_dropped_result(self, trade: Trade, header: Json) -> bool:
         # A gate can be extended until a day after the delivery.
         was_open = trade.delivery_start.timestamp() + _DAY_S >= self.chain.get_slot_time_s(0)
         return was_open and not is_retained(self.chain, trade, self.chain.get_slot_time_s(header["slot"]))
 
-    def _has_archives(self) -> bool:
-        return bool(self.chain.node_sets[-1].list_names("archive"))
-
-    def _find_original(self, trade: Trade, scan: "_FeedScan", deadline: float) -> None:
-        has_archives = self._has_archives()
+    def _find_original(
+        self, trade: Trade, refusal: str, reused: dict[Trade, str], header: Json, deadline: float
+    ) -> None:
+        """`reused` collects the trades whose result a later trade with the identity hides from a lookup."""
         status = self.reader.find_trade(trade.identity, deadline, trade)
-        if status.result and status.result.trade == trade:
-            if status.result.outcome == "withdrawn" and status.result.submitter != self.signer_name:
-                self.resolve_outcome(trade, "conflict")
-            else:
-                self.resolve_final(status.result)
-        elif status.status == "unknown" and has_archives:
-            self.resolve_outcome(trade, scan.refusals[trade])
+        if status.status == "unknown" or (status.result and status.result.trade.delivery_start <= trade.delivery_start):
+            self._resolve_original(trade, status.result, refusal)
+            return
+        if not reused:
+            self.reads.add_read(lambda _: self._queue_searches(reused, header))
+        reused[trade] = refusal
+
+    def _resolve_original(self, trade: Trade, result: FinalResult | None, refusal: str) -> None:
+        if not result or result.trade != trade:
+            self.resolve_outcome(trade, refusal)
+        elif result.outcome == "withdrawn" and result.submitter != self.signer_name:
+            self.resolve_outcome(trade, "conflict")
         else:
-            scan.add_trades([trade])
+            self.resolve_final(result)
 
+    def _queue_searches(self, refusals: dict[Trade, str], header: Json) -> None:
+        """Empties `refusals`. A search reads one party's results for all its trades, so they are of one day."""
+        groups: dict[tuple[str, float], list[Trade]] = defaultdict(list)
+        for trade in refusals:
+            party = trade.seller if trade.seller == self.signer_name else trade.buyer
+            groups[party, trade.delivery_start.timestamp() // _DAY_S].append(trade)
+        for group in groups.values():
+            for index in range(0, len(group), MAX_SEARCHED_TRADES):
+                part = {trade: refusals.pop(trade) for trade in group[index : index + MAX_SEARCHED_TRADES]}
+                windows = [self._compute_heights(trade, header) for trade in part]
+                heights = range(min(item.start for item in windows), max(item.stop for item in windows))
+                search = ResultSearch({trade.identity: trade.delivery_start for trade in part}, heights)
+                self.reads.add_read(partial(self._search_blocks, search, part))
 
-class _FeedScan:
-    """Searches the signer's feed for the final results of trades, backward from `header`."""
-
-    def __init__(self, checker: RefusalChecker, header: Json, refusals: dict[Trade, str]) -> None:
-        self.refusals = refusals
-        """The outcome of each trade if it has no final result."""
-        self._checker = checker
-        self._header = header
-        # The heights at which each remaining trade can have a result.
-        self._trades: dict[Trade, range] = {}
-        # No trade remains to be searched at or above this height.
-        self._end_height = 0
-        self._next_height: int | None = None
-
-    def add_trades(self, trades: list[Trade]) -> None:
-        if not self._trades:
-            self._checker.reads.add_read(self._scan_blocks)
-        self._trades.update((trade, self._compute_heights(trade)) for trade in trades)
-        self._end_height = max(self._end_height, *(self._trades[trade].stop for trade in trades))
-        self._next_height = None
-
-    def _compute_heights(self, trade: Trade) -> range:
+    def _compute_heights(self, trade: Trade, header: Json) -> range:
         """A slot has at most one block, which bounds the heights of the delivery window."""
-        checker = self._checker
-        interval_s = checker.chain.parameters["block_interval_ms"] / 1000
-        delivery_s = trade.delivery_start.timestamp() - checker.chain.get_slot_time_s(0)
-        first_slot = math.floor((delivery_s - checker.chain.parameters["delivery_horizon_days"] * _DAY_S) / interval_s)
-        first_height = self._header["height"] - (self._header["slot"] - first_slot)
+        interval_s = self.chain.parameters["block_interval_ms"] / 1000
+        delivery_s = trade.delivery_start.timestamp() - self.chain.get_slot_time_s(0)
+        first_slot = math.floor((delivery_s - self.chain.parameters["delivery_horizon_days"] * _DAY_S) / interval_s)
+        first_height = header["height"] - (header["slot"] - first_slot)
         end_height = math.ceil((delivery_s + _DAY_S) / interval_s) + _MAX_EXPIRY_DELAY_BLOCKS
-        admission_height = checker.reader.admission_heights[checker.signer_name]
-        return range(max(first_height, admission_height + 1), min(end_height, self._header["height"]))
+        return range(max(first_height, 1), min(end_height, header["height"] + 1))
 
-    def _scan_blocks(self, deadline: float) -> None:
-        checker = self._checker
-        first_height = min((heights.start for heights in self._trades.values()), default=self._end_height)
-        start_height = max(first_height, self._end_height - _SCAN_BLOCK_COUNT)
-        height = self._next_height or start_height
-        while height < self._end_height:
-            page = checker.reader.get_feed_page(
-                checker.signer_name, height, deadline, max_block_count=self._end_height - height
-            )
-            height += len(page)
-            for block, _ in page:
-                self._apply_block(block)
-            # A repetition after a failure skips this page.
-            self._next_height = height
-        self._next_height = None
-        for trade in [trade for trade, heights in self._trades.items() if heights.start >= start_height]:
-            del self._trades[trade]
-            checker.resolve_outcome(trade, self.refusals[trade])
-        if self._trades:
-            self._end_height = min(start_height, max(heights.stop for heights in self._trades.values()))
-            checker.reads.add_read(self._scan_blocks)
-
-    def _apply_block(self, block: ProvenResults) -> None:
-        checker = self._checker
-        for result in block.list_final_results():
-            if self._trades.pop(result.trade, None) is not None:
-                checker.resolve_final(result)
-        # An agent's feed has only its own duplicate of a trade that the parties have settled.
-        duplicates = (leaf for leaf in block.leaves if isinstance(leaf.outcome, dict))
-        checker.queue_duplicates([leaf for leaf in duplicates if self._trades.pop(leaf.trade, None) is not None])
+    def _search_blocks(self, search: ResultSearch, refusals: dict[Trade, str], deadline: float) -> None:
+        try:
+            self.reader.search_results(search, deadline)
+        except KeyRefusedError:
+            raise
+        except AccessDeniedError:
+            # A party has since revoked this agent. The ledger now gives its trades `unauthorised`.
+            self.queue_trades(list(refusals))
+            return
+        for trade, refusal in refusals.items():
+            self._resolve_original(trade, search.results.get(trade.identity), refusal)

@@ -22,6 +22,9 @@ from hinterland.signing import Intent, PackedTrades, SignedBatch, Signer, genera
 from hinterland.trade import Identity, Trade
 
 _BATCH_LIFETIME_MS = 30_000
+_DEFAULT_TIMEOUT_S = 60
+# A replacement waits for one block before it is signed, and a batch can miss a slot.
+_DEFAULT_TIMEOUT_BLOCKS = 4
 _MAX_LEAF_INDEXES = 10_000
 _RESEND_AFTER_BLOCKS = 3
 # How long sending may delay the next read of the feed.
@@ -33,6 +36,8 @@ _MAX_FEED_TIMEOUT_S = 60.0
 _RESTORE_CHECK_TIMEOUT_S = 0.5
 # How long trades that got `quota_exceeded` wait for the counterparties to release quota.
 _QUOTA_TIMEOUT_S = 10
+# How often a submission tries to read the open items before it reports `quota_exceeded`.
+_MAX_OPEN_ITEMS_ATTEMPTS = 3
 # This exceeds 1, so that the retries grow until they fill the quota.
 _RETRIES_PER_RELEASE = 2
 # The refusals that a pending or final trade can get too.
@@ -40,6 +45,12 @@ _INCONCLUSIVE_REFUSALS = ("suspended", "outside_limits", "outside_window", "conf
 
 # The errors after which a submission cannot read its feed.
 TERMINAL_ERRORS = (AccessDeniedError, CursorMismatchError)
+
+
+def select_timeout_s(chain: Chain, timeout_s: float | None) -> float:
+    """The default is 60 s, and at least four block intervals."""
+    default_s: float = max(_DEFAULT_TIMEOUT_S, _DEFAULT_TIMEOUT_BLOCKS * chain.parameters["block_interval_ms"] / 1000)
+    return default_s if timeout_s is None else timeout_s
 
 
 @dataclass(frozen=True, slots=True)
@@ -113,7 +124,7 @@ class Submission:
             self._reads,
             self._resolve_outcome,
             self._resolve_final,
-            self._queue_duplicates,
+            self._queue_trades,
         )
         # The trades that were confirmed again after a `mismatch` that may have been for another submission.
         self._repeated_mismatches: set[Identity] = set()
@@ -123,6 +134,8 @@ class Submission:
         self._unresolved_count = len(self._unresolved)
         # A node can invent the other party's confirmation, so that repeats a trade only once.
         self._repeated_matches: set[Identity] = set()
+        # The attempts of the queued read of the open items, if there is one.
+        self._open_items_attempt_count: int | None = None
         self._feed_timeout_s = _MIN_FEED_TIMEOUT_S
         self._queue_trades(list(self._unresolved.values()))
 
@@ -130,13 +143,14 @@ class Submission:
         """Returns the current resolution of each trade, in the order of submission."""
         return [self._resolutions.get(trade.identity) or Resolution(trade, "unknown") for trade in self._trades]
 
-    def wait_until_executed(self, timeout_s: float = 60) -> list[Resolution]:
+    def wait_until_executed(self, timeout_s: float | None = None) -> list[Resolution]:
         """Waits until no outcome is `unknown`, or until the timeout."""
-        self._run_until(self._is_executed, time.monotonic() + timeout_s)
+        self._run_until(self._is_executed, time.monotonic() + select_timeout_s(self._chain, timeout_s))
         return self.get_resolutions()
 
-    def wait_until_resolved(self, timeout_s: float = 60) -> list[Resolution]:
+    def wait_until_resolved(self, timeout_s: float | None = None) -> list[Resolution]:
         """Waits until no outcome is `unknown` or `pending`, or until the timeout. It then reads each `open_item`."""
+        timeout_s = select_timeout_s(self._chain, timeout_s)
         self._run_until(lambda: not self._unresolved, time.monotonic() + timeout_s)
         resolutions = self.get_resolutions()
         identities = {item.trade.identity for item in resolutions if item.outcome in ("pending", "mismatch")}
@@ -388,10 +402,32 @@ class Submission:
         if self._batches or not self._quota_end_height:
             block_count = _QUOTA_TIMEOUT_S * 1000 // self._chain.parameters["block_interval_ms"]
             self._quota_end_height = self._header["height"] + max(block_count, _RESEND_AFTER_BLOCKS)
-        has_timed_out = self._header["height"] >= self._quota_end_height
-        if not self._batches and (has_timed_out or len(self._unresolved) == len(self._over_quota)):
-            while self._over_quota:
-                self._resolve_outcome(self._over_quota.popitem()[1], "quota_exceeded")
+        if self._batches or not self._over_quota:
+            return
+        if len(self._unresolved) == len(self._over_quota):
+            self._refuse_over_quota()
+        elif self._header["height"] >= self._quota_end_height and self._open_items_attempt_count is None:
+            self._open_items_attempt_count = 0
+            self._reads.add_read(self._retry_open_items)
+
+    def _retry_open_items(self, deadline: float) -> None:
+        """Confirms again the trades without quota that await the signer, which one node can hide from its feed."""
+        self._open_items_attempt_count = (self._open_items_attempt_count or 0) + 1
+        try:
+            items = self._reader.list_open_items(self._signer.name, deadline)
+        except UnavailableError:
+            if self._open_items_attempt_count < _MAX_OPEN_ITEMS_ATTEMPTS:
+                raise
+            items = []
+        self._open_items_attempt_count = None
+        matches = [item.trade for item in items if self._over_quota.get(item.trade.identity) == item.trade]
+        self._queue_trades([self._over_quota.pop(trade.identity) for trade in matches])
+        if not self._batches and self._header["height"] >= self._quota_end_height:
+            self._refuse_over_quota()
+
+    def _refuse_over_quota(self) -> None:
+        while self._over_quota:
+            self._resolve_outcome(self._over_quota.popitem()[1], "quota_exceeded")
 
     def _resolve_duplicates(self, height: int, trades: dict[int, Trade], deadline: float) -> None:
         """`trades` maps the `leaf_index` of each original result to its trade."""

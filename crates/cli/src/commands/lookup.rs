@@ -119,10 +119,7 @@ pub fn print_trade(args: TradeArgs) -> Result<()> {
     let identity =
         TradeIdentity { buyer: args.buyer, seller: args.seller, trade_id: args.trade_id };
     match session.runtime.block_on(session.reader.find_trade(&identity))? {
-        TradeLookup::Unknown => bail!(
-            "trade {identity} has no confirmation or result; a trade whose gate closed over 1 h \
-             ago is in `hinterland feed` and `hinterland statement`"
-        ),
+        TradeLookup::Unknown => bail!("trade {identity} has no confirmation or result"),
         TradeLookup::Pending => print_json(&json!({"status": "pending"})),
         TradeLookup::Final(receipt) => {
             if let Some(path) = &args.receipt {

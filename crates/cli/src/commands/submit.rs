@@ -35,7 +35,9 @@ const WRITER_THREAD_COUNT: usize = 4;
 /// Confirms the trades in a CSV file, waits for their results and saves the receipts.
 ///
 /// The whole file is checked before anything is sent. A trade settles when both parties have
-/// submitted it, or an agent of both has. Running the command again is safe: no trade settles twice.
+/// submitted it, or an agent of both has. Running the command again is safe: terms that have a final
+/// result get that result. Remove a corrected row from an old file first: if it has a later delivery
+/// than its correction, it can in rare cases settle as a new trade once the trade_id is free.
 ///
 /// Prints one tab-separated line per trade: trade_id, result, buyer, seller, height and receipt
 /// file. Exits 1 unless all trades settled. While the chain is stalled, it prints the cause.
@@ -69,6 +71,7 @@ pub struct Args {
 #[derive(Clone, Default)]
 struct TradeStatus {
     outcome: Option<Outcome>,
+    is_superseded: bool,
     height: Option<Height>,
     receipt_file: Option<PathBuf>,
 }
@@ -83,7 +86,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     let runtime = tokio::runtime::Runtime::new()?;
     if !args.dry_run {
-        let options = args.connection.create_options()?;
+        let options = args.connection.create_options(&identity.chain)?;
         let reader = ChainReader::new(identity.chain.clone(), Credentials::Anonymous, &options)?;
         runtime.spawn(report_stalls(reader));
     }
@@ -147,8 +150,9 @@ async fn check_file(args: &Args, Identity { chain, name, key }: &Identity) -> Re
     };
     // No trade is sent on the basis of names that may be outdated.
     let needs_network = genesis_result.is_ok() && !args.dry_run;
-    let read_timeout = if needs_network { args.connection.timeout() } else { DIRECTORY_TIMEOUT };
-    let options = ClientOptions { read_timeout, ..args.connection.create_options()? };
+    let read_timeout =
+        if needs_network { args.connection.timeout(chain) } else { DIRECTORY_TIMEOUT };
+    let options = ClientOptions { read_timeout, ..args.connection.create_options(chain)? };
     let credentials = Credentials::Key { name: *name, key: key.clone() };
     let check_current_directory = async {
         let reader = ChainReader::connect(Arc::clone(chain), credentials, &options).await?;
@@ -173,7 +177,8 @@ async fn submit_trades(
     mut output: ReceiptOutput<'_>,
     is_interrupted: &AtomicBool,
 ) -> Result<(Vec<TradeStatus>, Option<anyhow::Error>)> {
-    let options = args.connection.create_options()?;
+    let options = args.connection.create_options(&chain)?;
+    let timeout = args.connection.timeout(&chain);
     let mut statuses = vec![TradeStatus::default(); trades.len()];
     let client = tokio::select! {
         client = Client::connect(chain, name, key, options) => client?,
@@ -188,11 +193,11 @@ async fn submit_trades(
 
     let progress_bar = create_progress_bar(trades.len() as u64).with_message("trades resolved");
     progress_bar.enable_steady_tick(Duration::from_millis(200));
-    let timeout = args.connection.timeout();
     let mut deadline = tokio::time::Instant::now() + timeout;
     let mut write_error = None;
     let mut reporter = MismatchReporter::new(client.reader(), name);
-    let mut watch = Box::pin(reporter.watch_pending(trades));
+    let (awaiting_sender, mut awaiting_tags) = mpsc::unbounded_channel();
+    let mut watch = Box::pin(reporter.watch_pending(trades, awaiting_sender));
     let mut quota_retries = QuotaRetries::new(client.reader(), name, trades);
     let resend_rows = |tags: Vec<u64>, statuses: &mut [TradeStatus]| {
         progress_bar.dec(tags.len() as u64);
@@ -207,6 +212,10 @@ async fn submit_trades(
             Some(updates) = receiver.recv() => updates,
             Some(tags) = quota_retries.wait_for_matches() => {
                 resend_rows(tags, &mut statuses);
+                continue;
+            }
+            Some(tags) = awaiting_tags.recv() => {
+                resend_rows(quota_retries.record_matches(tags), &mut statuses);
                 continue;
             }
             cause = client.wait_until_stopped() => match receiver.try_recv() {
@@ -233,6 +242,7 @@ async fn submit_trades(
         let mut final_results = Vec::new();
         for (tag, resolution) in &resolutions {
             statuses[*tag as usize].outcome = Some(resolution.outcome());
+            statuses[*tag as usize].is_superseded = resolution.is_superseded();
             // A refusal or a conflict gets no receipt.
             if let Resolution::Final(result) = resolution {
                 final_results.push((*tag as usize, result));
@@ -293,7 +303,10 @@ fn report_statuses<'a>(rows: impl Iterator<Item = (&'a Trade, &'a TradeStatus)>)
     let mut counts: BTreeMap<String, (usize, Option<Outcome>)> = BTreeMap::new();
     let mut counted_trades = HashSet::new();
     for (trade @ Trade { trade_id, buyer, seller, .. }, status) in rows {
-        let result = status.outcome.map_or("unknown".into(), |outcome| outcome.to_string());
+        let result = match status.outcome {
+            _ if status.is_superseded => "superseded".into(),
+            outcome => outcome.map_or("unknown".into(), |outcome| outcome.to_string()),
+        };
         write!(stdout, "{trade_id}\t{result}\t{buyer}\t{seller}")?;
         if let Some((height, receipt_file)) = status.height.zip(status.receipt_file.as_ref()) {
             write!(stdout, "\t{height}\t{}", receipt_file.display())?;

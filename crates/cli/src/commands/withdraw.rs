@@ -79,8 +79,12 @@ async fn withdraw_trades(args: &Args, identity: Identity) -> Result<()> {
     let mut failed_count = 0;
     for (identity, status) in identities.iter().zip(statuses) {
         let trade_id = &identity.trade_id;
-        let unknown =
-            Status::Open("unknown".into(), "no verified answer arrived; run the command again");
+        let unknown = Status::Open(
+            "unknown".into(),
+            "its result cannot be determined, because no verified answer \
+             arrived; run the command again. Over 1 h after the gate, that can need a running archive \
+             or a greater --timeout-s",
+        );
         match status.unwrap_or(unknown) {
             Status::Final(receipt) => {
                 let Receipt { result, height, .. } = *receipt;
@@ -117,10 +121,12 @@ async fn collect_statuses(
     identities: &[TradeIdentity],
     statuses: &mut [Option<Status>],
 ) -> Result<()> {
-    let client = Client::connect(chain, name, key, args.connection.create_options()?).await?;
+    let (options, timeout) =
+        (args.connection.create_options(&chain)?, args.connection.timeout(&chain));
+    let client = Client::connect(chain, name, key, options).await?;
     let lookup_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_LOOKUPS));
     // The client libraries sign batches for half of the maximum lifetime.
-    let watch_end = Instant::now() + MAX_BATCH_LIFETIME.min(args.connection.timeout()) / 2;
+    let watch_end = Instant::now() + MAX_BATCH_LIFETIME.min(timeout) / 2;
     let mut withdrawals = JoinSet::new();
     for (index, identity) in identities.iter().cloned().enumerate() {
         let (client, permits) = (client.clone(), lookup_permits.clone());
@@ -128,12 +134,12 @@ async fn collect_statuses(
             (index, withdraw_trade(&client, name, &identity, &permits, watch_end).await)
         });
     }
-    let mut deadline = Instant::now() + args.connection.timeout();
+    let mut deadline = Instant::now() + timeout;
     while let Ok(Some(joined)) = timeout_at(deadline, withdrawals.join_next()).await {
         match joined? {
             (index, Ok(status)) => {
                 statuses[index] = Some(status);
-                deadline = Instant::now() + args.connection.timeout();
+                deadline = Instant::now() + timeout;
             }
             (index, Err(error)) => eprintln!("trade {}: {error}", identities[index]),
         }

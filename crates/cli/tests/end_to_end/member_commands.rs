@@ -161,6 +161,26 @@ fn rows_without_quota_are_sent_again_only_when_they_can_execute() {
 }
 
 #[test]
+fn row_without_quota_settles_although_the_feed_hides_its_match() {
+    let workspace = Workspace::with_devnet("--block-interval-ms 100");
+    workspace.apply_action("set-pending-quota 1");
+    workspace.write_trades("buyer.csv", &[("a", "50"), ("b", "50")]);
+    workspace.write_trades("seller.csv", &[("b", "50")]);
+    let (sender, feed_reads) = mpsc::channel();
+    start_proxies(&workspace, move |request| {
+        !request.contains("/v1/feed/page") || sender.send(()).is_ok_and(|()| false)
+    });
+    let mut command =
+        workspace.create_command(&format!("submit {PROXIED_BUYER} --receipts out buyer.csv"));
+    let mut buyer = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    // The command reads that route after a refusal.
+    feed_reads.recv_timeout(Duration::from_secs(60)).unwrap();
+    workspace.run_command(&format!("{SUBMIT} utility-001 --timeout-s 30 seller.csv"), 0);
+    buyer.kill().unwrap();
+    buyer.wait().unwrap();
+}
+
+#[test]
 fn in_a_stall_reads_need_a_height_and_withdraw_has_one_timeout() {
     let workspace = Workspace::with_devnet("");
     workspace.submit_as_agent("out", &[("a", "50")], 0);
@@ -328,6 +348,55 @@ fn withdraw_waits_for_a_batch_that_reuses_the_id_of_an_old_result() {
         lookups.recv_timeout(Duration::from_secs(60)).unwrap();
         let output = workspace.run_command(&format!("{SUBMIT} utility-000 new.csv"), 1);
         assert_eq!(output.list_results(), ["withdrawn"]);
+    });
+}
+
+#[test]
+fn late_rerun_of_withdraw_needs_only_one_archive_of_a_pruned_chain() {
+    let (workspace, _) = crate::history::start_devnet("--archives 2");
+    compile_library(&workspace, "faulty_host");
+    let mut submission = start_pending_submission(&workspace);
+    let withdrawal = format!("withdraw --dir net --as utility-000 {PARTIES} --timeout-s 10 a");
+    let original = workspace.run_command(&withdrawal, 0).stdout;
+    submission.wait().unwrap();
+    let run_three_days_later = |arguments: &str| {
+        let mut command = workspace.create_command(arguments);
+        command.env("LD_PRELOAD", workspace.resolve_path("faulty_host.so"));
+        let output = command.env("CLOCK_OFFSET_MS", "259200000").output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    // A block after the withdrawal, which no node caches after the restart.
+    let height = original.trim_end().rsplit('\t').next().unwrap().parse::<u64>().unwrap() + 1;
+    workspace.wait_for_blocks(10);
+    let nodes = Vec::from_iter(workspace.list_running_nodes().iter().map(ToString::to_string));
+    workspace.run_command("devnet down --dir net", 0);
+    run_three_days_later(&format!("devnet start --dir net {}", nodes.join(" ")));
+    for node in nodes.iter().filter(|node| node.starts_with("validator")) {
+        workspace.wait_until_pruned(node, &serde_json::json!({"height": height}));
+    }
+    workspace.signal_node("archive-0", Signal::SIGKILL);
+    assert_eq!(run_three_days_later(&withdrawal), original);
+}
+
+#[test]
+fn bench_checks_the_balances_after_every_node_is_replaced() {
+    let workspace = Workspace::new();
+    let nodes = "--validators 1 --producers 1 --leaders 1 --participants 2";
+    workspace.run_command(&format!("devnet up --dir net {nodes} --block-interval-ms 100"), 0);
+    let old_nodes = workspace.list_running_nodes();
+    thread::scope(|scope| {
+        scope.spawn(|| workspace.run_command("bench --dir net --rate 10 --duration-s 15", 0));
+        wait_for_value("a trade of the run", || {
+            let output = workspace.run_command("feed --dir net --as utility-000", 0);
+            (!output.stdout.is_empty()).then_some(())
+        });
+        let changes = ["validator", "producer", "leader"]
+            .map(|role| format!("--add {role}-1 --remove {role}-0"));
+        workspace.run_command(&format!("devnet change --dir net {}", changes.join(" ")), 0);
+        // The clients of the run learn of the new nodes from the old ones.
+        thread::sleep(Duration::from_secs(5));
+        old_nodes.iter().for_each(|node| workspace.signal_node(&node.to_string(), Signal::SIGKILL));
     });
 }
 

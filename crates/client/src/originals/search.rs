@@ -1,25 +1,26 @@
 //! Locates the original results that the ledger no longer retains.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hinterland_api_types::MAX_PAGE_BLOCKS;
+use hinterland_api_types::{MAX_SEARCHED_TRADES, TradeQuery};
 use hinterland_types::{
-    BlockHeader, Chain, Height, MAX_GATE_EXTENSION, Outcome, ProvenResult, ResultLocation,
-    Timestamp, Trade,
+    BlockHeader, Chain, MAX_GATE_EXTENSION, Name, Outcome, ResultLocation, Timestamp, Trade,
 };
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::{OriginalFetcher, repeat_read};
+use super::OriginalFetcher;
 use crate::delivery::{Delivery, QueuedTrade};
+use crate::reader::ResultSearch;
 use crate::tracker::Duplicate;
 use crate::{Resolution, TradeLookup};
 
 /// The number of lookups after which their resolutions are delivered.
 const LOOKUPS_PER_TASK: usize = 50;
+const QUARTER_HOURS_PER_DAY: u32 = 96;
 
 impl OriginalFetcher {
     /// Resolves each submission with its original result, or with the ledger's answer if it has none.
@@ -42,15 +43,11 @@ impl OriginalFetcher {
 
     async fn search_originals(self: Arc<Self>, mut submissions: Vec<(QueuedTrade, Resolution)>) {
         let has_archives = !self.reader.list_archives().is_empty();
-        // Validators keep an old result for a time, but their denial proves nothing.
-        let can_look_up = has_archives || submissions.len() <= LOOKUPS_PER_TASK;
         let mut lookups = JoinSet::new();
-        while can_look_up && !submissions.is_empty() {
+        while has_archives && !submissions.is_empty() {
             let group = submissions.split_off(submissions.len().saturating_sub(LOOKUPS_PER_TASK));
             let fetcher = self.clone();
-            lookups.spawn(
-                async move { (fetcher.look_up_originals(&group, has_archives).await, group) },
-            );
+            lookups.spawn(async move { (fetcher.look_up_originals(&group).await, group) });
         }
         let mut fetches = JoinSet::new();
         while let Some(Ok((locations, mut group))) = lookups.join_next().await {
@@ -58,9 +55,19 @@ impl OriginalFetcher {
                 .extend(group.extract_if(.., |(queued, _)| !locations.contains_key(&queued.trade)));
             self.resolve_located(group, &locations, &mut fetches);
         }
-        let permit = self.search_permits.acquire().await;
-        self.scan_feed(submissions, &mut fetches).await;
-        drop(permit);
+        // A search covers the delivery windows of all its trades, so they are of one day.
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for submission in submissions {
+            let query = create_query(&submission.0.trade);
+            let day = submission.0.trade.delivery_start.0 / QUARTER_HOURS_PER_DAY;
+            groups.entry((query.select_party(self.signer), day)).or_default().push(submission);
+        }
+        for mut group in groups.into_values().rev() {
+            while !group.is_empty() {
+                let part = group.split_off(group.len().saturating_sub(MAX_SEARCHED_TRADES));
+                fetches.spawn(self.clone().search_blocks(part));
+            }
+        }
         while fetches.join_next().await.is_some() {}
     }
 
@@ -68,7 +75,6 @@ impl OriginalFetcher {
     async fn look_up_originals(
         &self,
         submissions: &[(QueuedTrade, Resolution)],
-        has_archives: bool,
     ) -> HashMap<Trade, Option<ResultLocation>> {
         let _permit = self.search_permits.acquire().await;
         let mut can_look_up = true;
@@ -79,18 +85,13 @@ impl OriginalFetcher {
                 let lookup = self.reader.find_trade_or_terms(&identity, Some(trade));
                 let lookup = timeout(self.reader.get_status_timeout(), lookup);
                 match lookup.await.ok().and_then(Result::ok) {
-                    Some(TradeLookup::Unknown) if has_archives => {
-                        _ = locations.insert(trade.clone(), None)
-                    }
+                    Some(TradeLookup::Unknown) => _ = locations.insert(trade.clone(), None),
                     // A later trade with the identity has a later delivery.
                     Some(TradeLookup::Final(receipt))
-                        if receipt.trade == *trade
-                            || (has_archives
-                                && receipt.trade.delivery_start <= trade.delivery_start) =>
+                        if receipt.trade.delivery_start <= trade.delivery_start =>
                     {
                         let is_own = receipt.trade == *trade
-                            && (receipt.result != Outcome::Withdrawn
-                                || receipt.submitter == self.signer);
+                            && self.is_original(receipt.result, receipt.submitter);
                         let (height, leaf_index) = (receipt.height, receipt.leaf_index);
                         let location = ResultLocation { height, leaf_index };
                         locations.insert(trade.clone(), is_own.then_some(location));
@@ -102,47 +103,36 @@ impl OriginalFetcher {
         locations
     }
 
-    /// Resolves each submission once the signer's feed has shown its result, or has none in its
-    /// delivery window. The latest blocks come first, because most trades are confirmed close to delivery.
-    async fn scan_feed(
-        self: &Arc<Self>,
-        mut submissions: Vec<(QueuedTrade, Resolution)>,
-        fetches: &mut JoinSet<()>,
-    ) {
+    /// Returns whether a final result with the terms of a submission is the answer to it.
+    fn is_original(&self, outcome: Outcome, submitter: Name) -> bool {
+        outcome != Outcome::Withdrawn || submitter == self.signer
+    }
+
+    /// Resolves `submissions` from the blocks of their delivery windows.
+    async fn search_blocks(self: Arc<Self>, submissions: Vec<(QueuedTrade, Resolution)>) {
+        let _permit = self.search_permits.acquire().await;
         let chain = self.reader.chain();
-        let directory = self.reader.get_directory();
-        let entry = directory.find_participant(self.signer).expect("the signer is a participant");
-        let get_heights = |(queued, answer): &(QueuedTrade, Resolution)| {
-            let header = answer.result().results.header();
-            let heights = compute_result_heights(&chain, &queued.trade, header);
-            heights.start.max(entry.admission_height.0 + 1)..heights.end
+        let windows = submissions.iter().map(|(queued, answer)| {
+            compute_result_heights(&chain, &queued.trade, answer.result().results.header())
+        });
+        let heights = windows.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+        let queries = Vec::from_iter(submissions.iter().map(|s| create_query(&s.0.trade)));
+        let search = ResultSearch::new(&self.reader, &queries, heights.unwrap_or_default());
+        let Ok(results) = search.find_results().await else {
+            // A party may have revoked this agent, which the ledger then answers for each trade.
+            return submissions
+                .into_iter()
+                .for_each(|(queued, _)| _ = self.inbox.push_trade(queued));
         };
-        let mut locations =
-            HashMap::from_iter(submissions.iter().map(|(queued, _)| (queued.trade.clone(), None)));
-        let mut end = u64::MAX;
-        while let Some(range) = select_next_range(submissions.iter().map(get_heights), end) {
-            let mut height = Height(range.start - 1);
-            while height.next().0 < range.end {
-                let cursor = height.into();
-                for block in repeat_read(|| self.reader.read_feed_page(self.signer, cursor)).await {
-                    height = block.height;
-                    for ProvenResult { trade, outcome, leaf_index, .. } in block.results {
-                        let location = match outcome {
-                            // An agent's feed has only this for a trade that the parties settled.
-                            Outcome::Duplicate(location) => location,
-                            _ if outcome.is_final() => ResultLocation { height, leaf_index },
-                            _ => continue,
-                        };
-                        locations.entry(trade).and_modify(|entry| *entry = Some(location));
-                    }
-                }
-            }
-            end = range.start;
-            let decided = submissions.extract_if(.., |submission| {
-                locations[&submission.0.trade].is_some() || get_heights(submission).start >= end
+        let mut delivery = Delivery::new(Instant::now());
+        for ((queued, answer), result) in submissions.into_iter().zip(results) {
+            let original = result.filter(|result| {
+                let submitter = result.results.results()[result.index].submitter;
+                *result.trade() == queued.trade && self.is_original(result.outcome(), submitter)
             });
-            self.resolve_located(decided.collect(), &locations, fetches);
+            delivery.add_resolution(queued, original.map_or(answer, Resolution::Final));
         }
+        delivery.send_updates(&self.inbox.queued_bytes);
     }
 
     fn resolve_located(
@@ -176,25 +166,10 @@ fn compute_result_heights(chain: &Chain, trade: &Trade, header: &BlockHeader) ->
     let slot_count = header.slot.0.saturating_sub(chain.get_slot_at(opened_at).0);
     // Only an expiry follows the last gate, and then only after an outage.
     let last_slot = chain.get_slot_at(delivery + MAX_GATE_EXTENSION);
-    header.height.0.saturating_sub(slot_count)..header.height.0.min(last_slot.0) + 1
+    header.height.0.saturating_sub(slot_count).max(1)..header.height.0.min(last_slot.0) + 1
 }
 
-/// Returns the latest page below `end` of any of `windows`, or `None` if there is no window.
-fn select_next_range(windows: impl Iterator<Item = Range<u64>>, end: u64) -> Option<Range<u64>> {
-    let windows = windows.map(|window| window.start..window.end.min(end));
-    let latest = windows.max_by_key(|window| (!window.is_empty(), window.end))?;
-    Some(latest.end.saturating_sub(MAX_PAGE_BLOCKS as u64).max(latest.start)..latest.end)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn scan_skips_the_heights_between_two_delivery_windows() {
-        let select_range = |end| select_next_range([10..20, 50_000..51_500].into_iter(), end);
-        assert_eq!(select_range(u64::MAX), Some(50_500..51_500));
-        assert_eq!(select_range(50_500), Some(50_000..50_500));
-        assert_eq!(select_range(50_000), Some(10..20));
-    }
+fn create_query(trade: &Trade) -> TradeQuery {
+    let Trade { buyer, seller, ref trade_id, delivery_start, .. } = *trade;
+    TradeQuery { buyer, seller, trade_id: trade_id.clone(), delivery_start: Some(delivery_start) }
 }

@@ -7,12 +7,14 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt, stream};
 use hinterland_api_types::{CursorMismatch, FeedCursor, StatusResponse};
 use hinterland_types::{BlockHeader, Height, NodeId, NodeStatus, ProofError, Role, Timestamp};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::monitoring::STATUS_PATH;
+use super::status_pacer::StatusPacer;
 use super::{ChainReader, convert_answer};
 use crate::ReadError;
 use crate::failover::{Answer, MAX_CONCURRENT_REQUESTS};
@@ -137,7 +139,10 @@ impl ChainReader {
     ) -> Result<Height, ReadError> {
         loop {
             let epoch = self.chain().epoch();
+            let started_at = Instant::now();
             let answer = self.verify_quorum_height(status_timeout).await;
+            let is_link_fast = answer.1.is_ok() && started_at.elapsed() < status_timeout;
+            self.0.is_link_fast.store(is_link_fast, Ordering::Relaxed);
             if answer.1.is_err() && self.chain().epoch() == epoch {
                 self.refresh_epochs(status_timeout).await;
             }
@@ -226,21 +231,28 @@ impl ChainReader {
     }
 
     /// Asks every validator once. One that may not answer reads counts as failed. The stream ends
-    /// after `status_timeout` without any answer, so the requests can share a slow link.
+    /// after `status_timeout` or more without any answer, so the requests can share a slow link.
     fn request_statuses(
         &self,
         status_timeout: Duration,
     ) -> impl Stream<Item = Answer<StatusResponse>> {
         let request = move |node| async move {
+            let sent_at = Instant::now();
             let status = timeout(self.read_timeout(), self.fetch_serving_status(node)).await;
-            (node, status.unwrap_or(Err(NodeError::Timeout)))
+            (node, status.unwrap_or(Err(NodeError::Timeout)), sent_at.elapsed())
         };
-        let nodes = self.transport().list_nodes(&[Role::Validator], rand::random::<u16>().into());
+        let nodes = self.list_nodes(&[Role::Validator], rand::random::<u16>().into());
         // Silent validators must not occupy all requests.
         let max_count = MAX_CONCURRENT_REQUESTS.max(2 * self.chain().fault_threshold());
-        let answers = Box::pin(stream::iter(nodes).map(request).buffer_unordered(max_count));
-        stream::unfold(answers, move |mut answers| async move {
-            Some((timeout(status_timeout, answers.next()).await.ok()??, answers))
+        let pacer = StatusPacer::new(status_timeout, self.0.is_link_fast.load(Ordering::Relaxed));
+        let state = (nodes, FuturesUnordered::new(), pacer);
+        stream::unfold(state, move |(mut nodes, mut requests, mut pacer)| async move {
+            let count = pacer.take_requests(nodes.len().min(max_count - requests.len()));
+            requests.extend(nodes.drain(..count).map(request));
+            let (node, status, latency) =
+                timeout(pacer.get_timeout(), requests.next()).await.ok()??;
+            pacer.record_answer(status.is_ok().then_some(latency));
+            Some(((node, status), (nodes, requests, pacer)))
         })
     }
 
@@ -284,7 +296,6 @@ mod tests {
     /// The connections share a link, on which each needs 3 kB for a handshake and a status. All times
     /// are a tenth of those at 100 kbit/s with the default `read_timeout`.
     #[tokio::test]
-    #[should_panic(expected = "of the 67 required validators answered")]
     async fn first_read_of_100_validators_succeeds_on_a_slow_link() {
         let fixture = Fixture::new(&FixtureConfig { validator_count: 100, ..Default::default() });
         let (chain, mut ledger) = (fixture.chain.clone(), create_ledger(&fixture));

@@ -10,22 +10,26 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use hinterland_api_types::{ErrorCode, TradeResponse};
+use hinterland_api_types::{ErrorCode, TradeQuery, TradeResponse};
 use hinterland_types::{
     Height, Name, NodeId, ProofError, QuarterHour, Receipt, Role, Timestamp, Trade, TradeIdentity,
 };
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{ChainReader, check_min_height, convert_answer};
+use super::{ChainReader, ResultSearch, check_min_height, convert_answer};
 use crate::ReadError;
 use crate::failover::{Answer, HEDGE_DELAY, REQUEST_TIMEOUT};
 use crate::transport::NodeError;
 
+const RESULT_RETENTION: Duration =
+    Duration::from_millis(QuarterHour::RESULT_RETENTION as u64 * QuarterHour::LENGTH_MS);
+
 /// The state of the latest trade with an identity. Only `Final` has a proof.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum TradeLookup {
-    /// Neither f + 1 validators nor any archive knows the trade.
+    /// Neither f + 1 validators nor any archive knows the trade. Without archives, those validators
+    /// have searched all blocks.
     Unknown,
     /// f + 1 validators report a pending confirmation.
     Pending,
@@ -47,6 +51,10 @@ impl OldResults {
             self.latest = Some(receipt);
         }
     }
+
+    fn take_lookup(&mut self) -> TradeLookup {
+        self.latest.take().map_or(TradeLookup::Unknown, TradeLookup::Final)
+    }
 }
 
 fn format_trade_path(identity: &TradeIdentity, min_height: Height) -> String {
@@ -59,7 +67,8 @@ fn format_trade_path(identity: &TradeIdentity, min_height: Height) -> String {
 }
 
 impl ChainReader {
-    /// Fails if an archive that does not answer may be the only node that knows the latest trade.
+    /// Fails if an archive that does not answer may be the only node that knows the latest trade, or
+    /// if there is no archive and the search of the blocks exceeds `read_timeout`.
     pub async fn find_trade(&self, identity: &TradeIdentity) -> Result<TradeLookup, ReadError> {
         self.find_trade_or_terms(identity, None).await
     }
@@ -161,24 +170,78 @@ impl ChainReader {
 
         // One of f + 1 results is an honest validator's, which is the latest.
         let fault_threshold = self.chain().fault_threshold();
-        if lock_results().validators.len() <= fault_threshold {
-            let query_archive = async |node| {
-                let response = self.fetch_trade(node, identity, min_height).await?;
-                if let Some(receipt) = response.and_then(|response| response.receipt) {
-                    lock_results().insert_receipt(node, receipt.into());
-                }
-                Ok(())
-            };
-            let has_result = || {
-                lock_results().latest.as_ref().is_some_and(|latest| {
-                    self.is_retained(&latest.trade) || Some(&latest.trade) == terms
-                })
-            };
-            if let Some(answer) = self.query_archives(deadline, query_archive, has_result).await {
-                convert_answer(&path, answer)?;
+        if lock_results().validators.len() > fault_threshold {
+            return Ok(lock_results().take_lookup());
+        }
+        let query_archive = async |node| {
+            let response = self.fetch_trade(node, identity, min_height).await?;
+            if let Some(receipt) = response.and_then(|response| response.receipt) {
+                lock_results().insert_receipt(node, receipt.into());
+            }
+            Ok(())
+        };
+        let has_result = || {
+            lock_results().latest.as_ref().is_some_and(|latest| {
+                self.is_retained(&latest.trade) || Some(&latest.trade) == terms
+            })
+        };
+        // A result needs no further archive if no later block has another. A caller with `terms`
+        // searches by itself.
+        let search_later_result = async || {
+            let known = lock_results().latest.clone();
+            self.search_latest_result(identity, known, min_height, deadline).await
+        };
+        if self.list_archives().is_empty() {
+            return search_later_result().await;
+        }
+        let replace_archive = async {
+            sleep(HEDGE_DELAY).await;
+            while terms.is_some() || lock_results().latest.is_none() {
+                sleep(HEDGE_DELAY).await;
+            }
+            search_later_result().await
+        };
+        tokio::select! {
+            Ok(lookup) = replace_archive => Ok(lookup),
+            answer = self.query_archives(deadline, query_archive, has_result) => {
+                answer.map_or(Ok(()), |answer| convert_answer(&path, answer))?;
+                Ok(lock_results().take_lookup())
             }
         }
-        Ok(lock_results().latest.take().map_or(TradeLookup::Unknown, TradeLookup::Final))
+    }
+
+    /// Searches the blocks up to `last_height` that can have a later result than `known`.
+    async fn search_latest_result(
+        &self,
+        identity: &TradeIdentity,
+        known: Option<Box<Receipt>>,
+        last_height: Height,
+        deadline: Instant,
+    ) -> Result<TradeLookup, ReadError> {
+        let (chain, now) = (self.chain(), self.get_token_expiry());
+        let first_height = match &known {
+            // A slot has at most one block, and an identity is reused only after the retention.
+            Some(receipt) => {
+                let free_slot = chain.get_slot_at(self.get_retention_end(&receipt.trade));
+                let slot_count = chain.get_slot_at(now).0.saturating_sub(free_slot.0);
+                last_height.0.saturating_sub(slot_count).max(receipt.height.0 + 1)
+            }
+            // No gate closes before the genesis, so no result has been dropped yet.
+            None if now < chain.genesis().genesis_time_ms + RESULT_RETENTION => {
+                return Ok(TradeLookup::Unknown);
+            }
+            None => 1,
+        };
+        let TradeIdentity { buyer, seller, trade_id } = identity.clone();
+        let queries = [TradeQuery { buyer, seller, trade_id, delivery_start: None }];
+        let search = ResultSearch::new(self, &queries, first_height..last_height.0 + 1);
+        let Ok(results) = timeout_at(deadline, search.find_results()).await else {
+            let error = NodeError::IncompleteSearch(Height(search.get_confirmed_height()));
+            let answer = (NodeId::new(Role::Validator, 0), Err(error));
+            return convert_answer(&format_trade_path(identity, last_height), answer);
+        };
+        let later = results?.pop().flatten().map(|result| result.create_receipt().into());
+        Ok(later.or(known).map_or(TradeLookup::Unknown, TradeLookup::Final))
     }
 
     /// Returns the answer of one node, with a verified receipt, or `None` for an unknown trade.
@@ -216,9 +279,13 @@ impl ChainReader {
 
     /// Returns whether a result of `trade` is certain to be retained at the chain's time `timestamp`.
     pub fn is_retained_at(&self, trade: &Trade, timestamp: Timestamp) -> bool {
-        let gate_closure = Duration::from_mins(self.chain().parameters().gate_closure_min.into());
-        let end = trade.delivery_start.0.saturating_add(QuarterHour::RESULT_RETENTION);
-        timestamp + gate_closure < QuarterHour(end).start()
+        timestamp < self.get_retention_end(trade)
+    }
+
+    fn get_retention_end(&self, trade: &Trade) -> Timestamp {
+        let gate_closure_ms = u64::from(self.chain().parameters().gate_closure_min) * 60_000;
+        let end = trade.delivery_start.start() + RESULT_RETENTION;
+        Timestamp(end.0.saturating_sub(gate_closure_ms))
     }
 
     pub(crate) fn list_archives(&self) -> Vec<NodeId> {

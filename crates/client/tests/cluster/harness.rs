@@ -227,8 +227,12 @@ impl Cluster {
             self.produce_block();
         };
         produce_next_block();
-        self.mempool.lock().unwrap().push(batch.into());
+        self.queue_batch(batch);
         produce_next_block();
+    }
+
+    pub fn queue_batch(&self, batch: Batch) {
+        self.mempool.lock().unwrap().push(batch.into());
     }
 
     pub fn count_queued_batches(&self) -> usize {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use hinterland_client::{Client, ClientOptions, TradeLookup};
 use hinterland_types::testing::FixtureConfig;
 use hinterland_types::*;
 
@@ -64,6 +65,29 @@ async fn refused_terms_that_settle_before_their_lookup_are_settled() {
     assert_eq!(wait_for(submission).await.unwrap().outcome(), Outcome::Settled);
 }
 
+#[tokio::test]
+async fn replacement_that_a_later_one_overtakes_is_superseded() {
+    let cluster = Cluster::start();
+    let trade = cluster.create_trade("a");
+    let client = cluster.create_client("utility-000");
+    assert!(wait_for(client.submit(trade.clone()).unwrap().wait_until_pending()).await);
+    let [first, second] =
+        [1, 2].map(|price| Trade { price_per_mwh: Price(price), ..trade.clone() });
+    cluster.stall_chain();
+    let submission = client.replace_trade(first.clone()).unwrap();
+    cluster.wait_until(|cluster| cluster.count_queued_batches() > 0).await;
+    let (chain, signer) = (&cluster.fixture.chain, trade.buyer);
+    let expiry_slot = Slot(chain.get_slot_at(Timestamp::now()).0 + 700);
+    let sign_batch = |trades, intent| {
+        let content = BatchContent { signer, nonce: Nonce(rand::random()), expiry_slot, trades };
+        Batch::sign_with_intent(chain, &cluster.fixture.member_keys[&signer], content, intent)
+    };
+    cluster.queue_batch(sign_batch(vec![second], Intent::Replace));
+    cluster.queue_batch(sign_batch(vec![first], Intent::Confirm));
+    cluster.resume_chain_with(sign_batch(vec![cluster.create_trade("b")], Intent::Confirm));
+    assert!(wait_for(submission).await.unwrap().is_superseded());
+}
+
 const CHAIN_AGE: Duration = Duration::from_hours(5);
 
 /// Returns a chain whose clock is `CHAIN_AGE` behind, and a delivery that is over 1 h past its gate now.
@@ -101,7 +125,6 @@ async fn late_resubmission_of_an_agent_gets_the_result_of_the_parties() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "left: OutsideWindow")]
 async fn late_first_submission_of_an_agent_gets_the_result_without_archives() {
     assert_eq!(submit_late_as_agent(false).await, Outcome::Settled);
 }
@@ -125,4 +148,51 @@ async fn a_result_beyond_its_retention_is_returned_even_if_its_identity_is_reuse
         }
         assert_eq!(resolve_trade(&client, late).await.outcome(), Outcome::OutsideWindow);
     }
+}
+
+/// Settles a trade and lets its retention end. Returns it with a client of its buyer.
+async fn settle_old_trade(cluster: &Cluster, delivery_start: QuarterHour) -> (Trade, Client) {
+    let trade = Trade { delivery_start, ..cluster.create_trade("a") };
+    let agent = cluster.create_client("exchange");
+    resolve_trade(&agent, trade.clone()).await;
+    cluster.resume_chain(CHAIN_AGE);
+    resolve_trade(&agent, cluster.create_trade("later")).await;
+    let options = ClientOptions { read_timeout: Duration::from_secs(5), ..cluster.options.clone() };
+    (trade, cluster.create_client_with("utility-000", options))
+}
+
+async fn find_final_trade(client: &Client, trade: &Trade) -> Trade {
+    match client.reader().find_trade(&trade.to_identity()).await.unwrap() {
+        TradeLookup::Final(receipt) => receipt.trade,
+        other => panic!("the lookup of a settled trade is {other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn lookup_without_archives_finds_a_result_that_the_validators_have_dropped() {
+    let (cluster, delivery_start) = start_old_chain(0);
+    let (trade, client) = settle_old_trade(&cluster, delivery_start).await;
+    assert_eq!(find_final_trade(&client, &trade).await, trade);
+    let absent = cluster.create_trade("b").to_identity();
+    assert_eq!(client.reader().find_trade(&absent).await.unwrap(), TradeLookup::Unknown);
+}
+
+#[tokio::test]
+async fn late_first_submission_of_an_agent_gets_the_result_of_a_reused_identity() {
+    let (cluster, delivery_start) = start_old_chain(1);
+    let trade = Trade { delivery_start, ..cluster.create_trade("a") };
+    let parties = ["utility-000", "utility-001"].map(|name| cluster.create_client(name));
+    join_all(parties.iter().map(|client| resolve_trade(client, trade.clone()))).await;
+    cluster.resume_chain(CHAIN_AGE);
+    join_all(parties.iter().map(|client| resolve_trade(client, cluster.create_trade("a")))).await;
+    let resolution = resolve_trade(&cluster.create_client("exchange"), trade).await;
+    assert_eq!(resolution.outcome(), Outcome::Settled);
+}
+
+#[tokio::test]
+async fn lookup_of_an_old_result_needs_only_one_archive() {
+    let (cluster, delivery_start) = start_old_chain(2);
+    let (trade, client) = settle_old_trade(&cluster, delivery_start).await;
+    cluster.kill_node(NodeId::new(Role::Archive, 0));
+    assert_eq!(find_final_trade(&client, &trade).await, trade);
 }

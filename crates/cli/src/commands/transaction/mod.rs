@@ -100,12 +100,8 @@ pub fn run(args: Args) -> Result<()> {
             let chain = chain.load()?;
             let transactions = merge_files(&files)?;
             create_private_directory(&receipts)?;
-            submit_transactions(
-                chain,
-                &connection.create_options()?,
-                &transactions,
-                Some(&receipts),
-            )
+            let options = connection.create_options(&chain)?;
+            submit_transactions(chain, &options, &transactions, Some(&receipts))
         }
         Command::Apply { dir, action } => {
             apply_on_devnet(&Devnet::open(&dir)?, action.into_action()?)
@@ -198,7 +194,7 @@ pub fn apply_on_devnet(devnet: &Devnet, action: AdminAction) -> Result<()> {
     let chain = devnet.chain();
     let mut signed = create_transaction(chain, action, None)?;
     devnet.sign_transaction(&mut signed)?;
-    let options = ConnectionArgs::default().create_options()?;
+    let options = ConnectionArgs::default().create_options(devnet.chain())?;
     submit_transactions(Arc::clone(chain), &options, &[signed], None)
 }
 

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use hinterland_api_types::{EpochsResponse, ErrorResponse, TradeState};
+use hinterland_api_types::{EpochsResponse, ErrorResponse, SearchResponse, TradeState};
 use hinterland_ledger::{BlockTemplate, Ledger};
 use hinterland_types::testing::{Fixture, FixtureConfig, parse_name};
 use hinterland_types::*;
@@ -76,6 +76,14 @@ async fn find_trade(
             _ if path.starts_with("/v1/epochs") => {
                 return (200, serde_json::to_vec(&epochs).unwrap());
             }
+            // Only a validator that denies the trade has all blocks.
+            Role::Validator if path == "/v1/results/search" => {
+                if !archives.is_empty() || validators[usize::from(node.index)] != UNKNOWN {
+                    return (502, Vec::new());
+                }
+                let page = SearchResponse { height, end_height: Height(1), blocks: Vec::new() };
+                return (200, serde_json::to_vec(&page).unwrap());
+            }
             Role::Validator => validators[usize::from(node.index)],
             Role::Archive => archives[usize::from(node.index)],
             _ => UNAVAILABLE,
@@ -98,6 +106,7 @@ async fn find_trade(
     let options = ClientOptions { read_timeout, ..Default::default() };
     let chain = Arc::new(fixture.chain.to_genesis());
     let reader = connect_to_nodes(chain, Duration::ZERO, options, respond).await;
+    reader.set_min_height(height);
     reader.0.preferred_index.store(0, std::sync::atomic::Ordering::Relaxed);
     Some(match reader.find_trade(&receipts[0].trade.to_identity()).await.ok()? {
         TradeLookup::Unknown => UNKNOWN,
@@ -167,4 +176,10 @@ async fn trade_is_not_unknown_on_the_word_of_one_of_two_archives() {
 async fn old_result_is_not_the_latest_on_the_word_of_one_of_two_archives() {
     let validators = [UNKNOWN, UNKNOWN, UNKNOWN, UNAVAILABLE];
     assert_eq!(find_trade(&create_receipts(2), validators, &[UNAVAILABLE, Settled(0)]).await, None);
+}
+
+#[tokio::test]
+async fn trade_is_not_unknown_on_the_search_of_one_validator() {
+    let validators = [UNKNOWN, Settled(0), UNAVAILABLE, UNAVAILABLE];
+    assert_eq!(find_trade(&create_receipts(0), validators, &[]).await, None);
 }

@@ -1,0 +1,227 @@
+//! Searches the nodes' stored blocks for final results that no trade index returns.
+//!
+//! A result has a proof, and its absence has none. So a range of heights is confirmed only by f + 1
+//! validators, by all archives, or by a party's proven feed.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use hinterland_api_types::{
+    ErrorCode, MAX_PAGE_BLOCKS, ResultsRequest, SearchRequest, SearchResponse, TradeQuery,
+};
+use hinterland_types::{Height, Name, NodeId, Role, VerifiedResults};
+use tokio::time::{sleep, timeout};
+
+use super::{ChainReader, convert_answer};
+use crate::failover::{Answer, HEDGE_DELAY, run_until_silent};
+use crate::transport::{NodeError, Payload};
+use crate::{Credentials, FeedError, ReadError, ResultHandle};
+
+const PATH: &str = "/v1/results/search";
+/// How long a cheaper source is used alone: one node before f + 1, and those before the feed.
+const ESCALATION_DELAY: Duration = Duration::from_secs(1);
+
+/// The queries share [`TradeQuery::select_party`]. Cancellation loses no progress.
+pub(crate) struct ResultSearch<'a> {
+    reader: &'a ChainReader,
+    queries: &'a [TradeQuery],
+    heights: Range<u64>,
+    progress: Mutex<Progress>,
+}
+
+struct Progress {
+    /// The latest verified match of each query.
+    results: Vec<Option<ResultHandle>>,
+    /// The lowest height that each node claims to have searched.
+    node_heights: BTreeMap<NodeId, u64>,
+    feed_height: u64,
+}
+
+impl<'a> ResultSearch<'a> {
+    pub fn new(reader: &'a ChainReader, queries: &'a [TradeQuery], heights: Range<u64>) -> Self {
+        let results = vec![None; queries.len()];
+        let progress =
+            Progress { results, node_heights: BTreeMap::new(), feed_height: heights.end };
+        Self { reader, queries, heights, progress: progress.into() }
+    }
+
+    /// Returns the latest result of each query, however long that takes. Fails only if no node can
+    /// complete the search and one refuses the credentials, as after the revocation of an agent.
+    pub async fn find_results(&self) -> Result<Vec<Option<ResultHandle>>, ReadError> {
+        let query_nodes = async {
+            loop {
+                match self.run_round().await {
+                    (node, Err(error)) if is_forbidden(&error) => {
+                        return convert_answer(
+                            PATH,
+                            (node, Err(NodeError::Unconfirmed(error.into()))),
+                        );
+                    }
+                    (node, Err(error)) => tracing::warn!(%node, %error, "a search is incomplete"),
+                    (_, Ok(())) => return Ok(()),
+                }
+                self.reader.discover_epochs().await;
+            }
+        };
+        tokio::select! {
+            result = query_nodes => result?,
+            Some(()) = self.scan_feed() => {}
+        }
+        Ok(self.lock_progress().results.clone())
+    }
+
+    /// Returns the height from which on no result is hidden.
+    pub fn get_confirmed_height(&self) -> u64 {
+        let progress = self.lock_progress();
+        let list_heights = |role| {
+            let nodes = self.reader.transport().list_nodes(&[role], 0).into_iter();
+            let heights =
+                nodes.map(|n| *progress.node_heights.get(&n).unwrap_or(&self.heights.end));
+            let mut heights = Vec::from_iter(heights);
+            heights.sort_unstable();
+            heights
+        };
+        let fault_threshold = self.reader.chain().fault_threshold();
+        let validator_height = list_heights(Role::Validator).get(fault_threshold).copied();
+        let heights = [validator_height, list_heights(Role::Archive).pop()].into_iter().flatten();
+        heights.fold(progress.feed_height, u64::min)
+    }
+
+    fn is_complete(&self) -> bool {
+        self.list_open_queries(self.get_confirmed_height()).is_empty()
+    }
+
+    /// Returns the queries that a search down to `height` leaves undecided.
+    fn list_open_queries(&self, height: u64) -> Vec<TradeQuery> {
+        let progress = self.lock_progress();
+        let is_open = |(query, result): &(&TradeQuery, &Option<ResultHandle>)| {
+            let is_latest =
+                |r: &ResultHandle| query.delivery_start.is_some() || r.height().0 >= height;
+            height > self.heights.start && !result.as_ref().is_some_and(is_latest)
+        };
+        self.queries.iter().zip(&progress.results).filter(is_open).map(|q| q.0.clone()).collect()
+    }
+
+    /// Lets each node continue until it fails. Faulty validators cannot occupy all f + 1 requests.
+    async fn run_round(&self) -> Answer<()> {
+        let list_nodes = |role| self.reader.list_nodes(&[role], rand::random::<u16>().into());
+        let (archives, validators) = (list_nodes(Role::Archive), list_nodes(Role::Validator));
+        let mut answer = (NodeId::new(Role::Validator, 0), Err(NodeError::Timeout));
+        // One node's proofs decide the queries that have a delivery.
+        if let Some(&node) = archives.first().or(validators.first()) {
+            let _ = timeout(ESCALATION_DELAY, self.query_node(node)).await;
+        }
+        let query_nodes = |nodes: Vec<NodeId>, max_count| {
+            let query = |node| async move { (node, self.query_node(node).await) };
+            stream::iter(nodes).map(query).buffer_unordered(max_count)
+        };
+        let validators = query_nodes(validators, self.reader.chain().fault_threshold() + 1);
+        let mut answers = stream::select(query_nodes(archives, usize::MAX), validators);
+        while !self.is_complete() {
+            match answers.next().await {
+                Some((node, Err(error))) => answer = (node, Err(error)),
+                Some(_) => {}
+                None => return answer,
+            }
+        }
+        (answer.0, Ok(()))
+    }
+
+    /// Requests the pages of `node` until it has decided every query.
+    async fn query_node(&self, node: NodeId) -> Result<(), NodeError> {
+        loop {
+            let end = *self.lock_progress().node_heights.entry(node).or_insert(self.heights.end);
+            let trades = self.list_open_queries(end);
+            if trades.is_empty() {
+                return Ok(());
+            }
+            let (from_height, end_height) = (Height(self.heights.start), Height(end));
+            let request = SearchRequest { trades, from_height, end_height };
+            let page = run_until_silent(Arc::default(), self.fetch_page(node, request)).await;
+            if let Err(error) = &page {
+                self.reader.follow_epochs(node, error).await;
+            }
+            let end_height = page?;
+            self.lock_progress().node_heights.insert(node, end_height.0);
+        }
+    }
+
+    /// Records the results of one page, and returns its `end_height`.
+    async fn fetch_page(&self, node: NodeId, request: SearchRequest) -> Result<Height, NodeError> {
+        let payload = Payload::Json(serde_json::to_vec(&request).expect("it is JSON").into());
+        let (transport, token) = (self.reader.transport(), self.reader.create_token());
+        let body = transport.send_request(node, PATH, token.as_ref(), payload).await?;
+        let SearchResponse { end_height, blocks, .. } = transport.decode_json(body).await?;
+        if end_height >= request.end_height {
+            return Err(NodeError::from_malformed("end_height does not decrease"));
+        }
+        for block in blocks {
+            self.record_results(block.verify(&self.reader.chain())?.into());
+        }
+        Ok(end_height)
+    }
+
+    fn record_results(&self, results: Arc<VerifiedResults>) {
+        let height = results.header().height;
+        for (query, latest) in self.queries.iter().zip(&mut self.lock_progress().results) {
+            let index = results.results().iter().position(|r| query.matches_result(r.as_result()));
+            if let Some(index) = index
+                && latest.as_ref().is_none_or(|latest| latest.height() < height)
+            {
+                *latest = Some(ResultHandle::new(results.clone(), index));
+            }
+        }
+    }
+
+    /// Completes the search of a party while the validators have pruned the blocks and an archive is
+    /// down. Returns `None` if that cannot be the case, or after a restore.
+    async fn scan_feed(&self) -> Option<()> {
+        let &Credentials::Key { name, .. } = self.reader.credentials() else { return None };
+        let admission_height = self.reader.get_directory().find_participant(name)?.admission_height;
+        if self.queries[0].select_party(name) != name || self.reader.list_archives().is_empty() {
+            return None;
+        }
+        sleep(ESCALATION_DELAY).await;
+        while !self.is_complete() {
+            let end = self.get_confirmed_height();
+            let start = end.saturating_sub(MAX_PAGE_BLOCKS as u64).max(self.heights.start);
+            match self.read_feed(name, start.max(admission_height.0 + 1)..end).await {
+                Ok(()) => self.lock_progress().feed_height = start,
+                Err(FeedError::Read(_)) => sleep(HEDGE_DELAY).await,
+                Err(FeedError::CursorMismatch(_)) => return None,
+            }
+        }
+        Some(())
+    }
+
+    async fn read_feed(&self, name: Name, heights: Range<u64>) -> Result<(), FeedError> {
+        let mut height = Height(heights.start - 1);
+        while height.next().0 < heights.end {
+            for mut block in self.reader.read_feed_page(name, height.into()).await? {
+                height = block.height;
+                block
+                    .results
+                    .retain(|r| self.queries.iter().any(|q| q.matches_result(r.as_result())));
+                // A page keeps no finality proof of the block.
+                let leaf_indexes = Vec::from_iter(block.results.iter().map(|r| r.leaf_index));
+                if !leaf_indexes.is_empty() {
+                    let request = ResultsRequest { height, leaf_indexes };
+                    let answer = self.reader.fetch_results(&request).await;
+                    self.record_results(convert_answer("/v1/results", answer)?.into());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn lock_progress(&self) -> MutexGuard<'_, Progress> {
+        self.progress.lock().expect("no holder of the progress panics")
+    }
+}
+
+fn is_forbidden(error: &NodeError) -> bool {
+    matches!(error, NodeError::Refused(response) if response.code == ErrorCode::Forbidden)
+}
