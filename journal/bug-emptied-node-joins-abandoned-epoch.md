@@ -7,7 +7,9 @@ Found by a tester (a model). After a restore with `abandon-epochs`, an added hos
 **Fix.** At its first final block after the restore, a node writes the restore's time to its floor. It then has every epoch that the restore kept, so any further one that starts before that time is abandoned. It also
 refuses a data directory in such an epoch. Refusing by the time alone, from the declaration on, was rejected: a node with an older backup must still enter the epochs that a newer one keeps.
 
-**Limits.** A node that has not yet finalized such a block, or has lost its floor too, can still join a running abandoned epoch, so the manual has the added nodes disabled. A client cannot tell which branch the operators
+**Limits.** A node that has not yet finalized such a block, or has lost its floor too, can still join a running abandoned epoch, so the manual has the files of the added nodes moved aside. Such a node sees what it would see
+in an accidental fork, where it must follow the proof. A client cannot tell which branch the operators
 mean, so it refuses the restored chain, and gives no wrong answer, if any node that it asks supplies the abandoned proof.
 
 **Tests.** `emptied_node_of_a_restored_network_does_not_enter…` failed before the fix. `node_refuses_a_data_directory_of_an_epoch…` covers the second check.
+`node_without_data_and_floor_does_not_enter…` is an expected failure.

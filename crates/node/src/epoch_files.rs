@@ -164,8 +164,12 @@ impl EpochFloor {
         }
         let abandoned_before = self.marker.restored_at.filter(|_| self.has_resumed);
         let result = match store_epoch_file(&self.path, chain, abandoned_before) {
-            Ok(()) => (self.previous_path.as_deref().map_or(Ok(()), remove_epoch_file))
-                .and_then(|()| self.marker.store(&self.data_directory)),
+            Ok(()) => {
+                if let Some(Err(error)) = self.previous_path.as_deref().map(remove_epoch_file) {
+                    tracing::error!(%error, "delete the previous epoch_floor_file, which becomes outdated");
+                }
+                self.marker.store(&self.data_directory)
+            }
             Err(_) if chain.start_proof().is_none() && self.previous_path.is_none() => {
                 FloorMarker::remove(&self.data_directory)
             }

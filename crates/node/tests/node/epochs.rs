@@ -1,6 +1,7 @@
 //! The proofs and keys of a node across changes of the node set.
 
 use std::fs;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -340,5 +341,26 @@ fn node_refuses_a_data_directory_of_an_epoch_that_its_floor_has_abandoned() {
     store_floor(chain.start_block().slot).unwrap();
     let node = ScriptedNode::start(&network, config);
     assert_eq!(node.setup.chain.epoch(), Epoch(1));
+    node.running.stop_node();
+}
+
+/// Not even root can remove an entry of `/proc/self/fd`.
+#[test]
+fn previous_floor_that_cannot_be_removed_does_not_withhold_the_keys() {
+    let network = TestNetwork::new();
+    let config = change_floor_path(&network, Epoch(1));
+    let floor = fs::File::open(network.create_config(VALIDATOR).get_epoch_floor_path()).unwrap();
+    let configured_path = Some(format!("/proc/self/fd/{}", floor.as_raw_fd()));
+    FloorMarker { configured_path, restored_at: None }.store(&config.data_directory).unwrap();
+    let node = ScriptedNode::start(&network, config);
+    assert_eq!(node.setup.chain.epoch(), Epoch(1));
+    let record = SafetyRecord::for_genesis(&node.setup.chain);
+    node.output_action(Action::Persist { sequence: 1, blocks: Vec::new(), record });
+    let are_keys_withheld = node.wait_for_event(|event| match event {
+        Event::KeysWithheld(_) => Some(true),
+        Event::Persisted { .. } => Some(false),
+        _ => None,
+    });
+    assert!(!are_keys_withheld);
     node.running.stop_node();
 }

@@ -417,14 +417,13 @@ fn nodes_fetch_their_pruned_blocks_from_the_archives_that_a_change_removes() {
     workspace.assert_serves_old_trade("validator-0", &receipt);
 }
 
-#[test]
-fn emptied_node_of_a_restored_network_does_not_enter_an_abandoned_epoch() {
+fn assert_leader_ignores_abandoned_epoch(delete_files: impl FnOnce(&Workspace)) {
     let workspace = restore_quorum_of_first_epoch();
     start_abandoning_epochs(&workspace, &list_roles(0));
     workspace.submit_as_agent("second", &[("b", "50")], 0);
     workspace.wait_for_blocks(4);
     kill_nodes(&workspace, &list_roles(0));
-    fs::remove_dir_all(load_config(&workspace, "leader-0").data_directory).unwrap();
+    delete_files(&workspace);
     start_nodes(&workspace, "validator-1 leader-0");
     wait_for_value("the proof to arrive", || {
         let response = workspace.send_read("leader-0", "/v1/epochs");
@@ -434,4 +433,20 @@ fn emptied_node_of_a_restored_network_does_not_enter_an_abandoned_epoch() {
     });
     start_nodes(&workspace, "validator-0 producer-0");
     workspace.submit_as_agent("third", &[("c", "50")], 0);
+}
+
+#[test]
+fn emptied_node_of_a_restored_network_does_not_enter_an_abandoned_epoch() {
+    assert_leader_ignores_abandoned_epoch(|workspace| {
+        fs::remove_dir_all(load_config(workspace, "leader-0").data_directory).unwrap();
+    });
+}
+
+/// No fix is possible. The node has the same files and inputs as on a chain that was never restored.
+#[test]
+#[should_panic(expected = "it has entered epoch 1")]
+fn node_without_data_and_floor_does_not_enter_an_abandoned_epoch() {
+    assert_leader_ignores_abandoned_epoch(|workspace| {
+        delete_data_and_floors(workspace, "leader-0")
+    });
 }
