@@ -20,7 +20,7 @@ So do those refused with `replace`: a reviewing tester (a model) settled a secon
 
 **Gaps in that fix.** The same tester settled a second trade after a key rotation, which dropped the provisional tombstones. Reading found three more
 ways: rows that got `outside_window`, `suspended`, `outside_limits` or `quota_exceeded` left none, nor did a `conflict` beyond the signer's share, and terms that
-were declared a new trade and then replaced still passed with `replace`. A provisional tombstone now needs no pending confirmation: every such refusal and every
+were declared a new trade and then replaced still passed with `replace`, which another tester (a model) also showed. A provisional tombstone now needs no pending confirmation: every such refusal and every
 cancelled confirmation leaves one, and it waits for the identity's next result or expires with its gate. Beyond the share, a `conflict` adds an entry to the
 trade index, which is on disk. Only trades of a signer that has such entries are looked up a second time.
 

@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use hinterland_api_types::FEED_KEEP_ALIVE_INTERVAL;
+
 #[derive(Debug, Clone, Default)]
 pub struct ApiConfig {
     /// Without it the server speaks plain HTTP, which is safe only on loopback.
@@ -57,6 +59,8 @@ pub struct Limits {
     pub body_timeout: Duration,
     /// How long a read waits for `min_height`, for its budget, or in the queue of storage reads.
     pub read_timeout: Duration,
+    /// How long a feed of a stored block delays its response, so that an unreadable block gets an error.
+    pub first_frame_timeout: Duration,
     /// How long a scan waits for `max_scans` and `max_scans_per_member`.
     pub scan_timeout: Duration,
     /// How long `POST /v1/batches?wait=true` waits. It exceeds the 5 s within which a chain with a
@@ -85,6 +89,7 @@ impl Default for Limits {
             header_timeout: Duration::from_secs(30),
             body_timeout: Duration::from_secs(10),
             read_timeout: Duration::from_secs(2),
+            first_frame_timeout: FEED_KEEP_ALIVE_INTERVAL,
             scan_timeout: Duration::from_secs(60),
             batch_timeout: Duration::from_secs(15),
             batch_refusal_time: Duration::from_millis(50),

@@ -1,5 +1,7 @@
 //! Connections: accepting, TLS, timeouts and the limit on their number.
 
+mod metered_stream;
+
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +14,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
+use self::metered_stream::MeteredStream;
 use crate::routes;
 use crate::state::ServerState;
 use crate::tls::TlsServer;
@@ -23,6 +26,8 @@ const LISTEN_BACKLOG: i32 = 4_096;
 const MAX_UNSENT_BYTES: u32 = 128 * 1024;
 /// Bounds a request's headers. A stream is not polled while this much of it is buffered.
 const MAX_BUFFER_BYTES: usize = 64 * 1024;
+/// Bounds the encrypted bytes of a response that wait for the socket. It is one TLS record.
+const MAX_TLS_BUFFER_BYTES: usize = 16 * 1024;
 /// The pause after a failed `accept`, which usually means that no file descriptor is free.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
 
@@ -47,10 +52,11 @@ async fn serve_connection(
     builder.max_buf_size(MAX_BUFFER_BYTES).writev(true);
     let result = match tls_acceptor {
         Some(acceptor) => {
-            let stream = tokio::time::timeout(timeout, acceptor.accept(stream)).await??;
-            builder.serve_connection(TokioIo::new(stream), service).await
+            let mut stream = tokio::time::timeout(timeout, acceptor.accept(stream)).await??;
+            stream.get_mut().1.set_buffer_limit(Some(MAX_TLS_BUFFER_BYTES));
+            builder.serve_connection(TokioIo::new(MeteredStream::new(stream)), service).await
         }
-        None => builder.serve_connection(TokioIo::new(stream), service).await,
+        None => builder.serve_connection(TokioIo::new(MeteredStream::new(stream)), service).await,
     };
     result.map_err(io::Error::other)
 }

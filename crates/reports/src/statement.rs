@@ -197,6 +197,10 @@ impl<W: Write> StatementWriter<W> {
         self.output.write_trade(&row, self.summary.trade_count == 1)
     }
 
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.output.flush()
+    }
+
     /// Checks the sums of the added trades against the member's `proven` positions at the
     /// statement's height. Returns `false` if the state no longer holds the whole day.
     pub fn check_positions(&self, proven: &[Position]) -> Result<bool, ProofError> {

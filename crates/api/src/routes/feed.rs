@@ -9,10 +9,12 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::Response;
-use futures_util::stream::{self, BoxStream, StreamExt};
+use futures_util::TryFutureExt;
+use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use hinterland_api_types::{ErrorCode, FEED_KEEP_ALIVE_INTERVAL, FeedFrame};
 use hinterland_types::{DirectoryEntry, Height, PublicKey, SessionId, Timestamp};
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout;
 
 use super::{SharedState, create_binary_response};
 use crate::blocks::{MAX_INLINE_LEAF_COUNT, MemberReader, ProvableBlock};
@@ -55,7 +57,7 @@ pub async fn open_feed(
     let first_height = from_height.unwrap_or(latest_height).max(admission_height.next());
     if first_height <= latest_height {
         // Once the response has started, a missing block can no longer be reported. The block itself
-        // is not loaded yet, because a client asks further nodes while it waits for the response.
+        // is awaited only briefly, because a client asks further nodes while it waits for the response.
         state.blocks.load_proof(first_height).await?;
     }
     let prover = Prover {
@@ -67,10 +69,16 @@ pub async fn open_feed(
         is_complete: query.complete,
         uses_matches: query.matches,
     };
-    let results = stream::unfold(prover, Prover::wait_for_results);
+    let results = stream::try_unfold(prover, |prover| prover.wait_for_results().map_ok(Some));
+    let mut results = results.boxed();
+    if first_height <= latest_height
+        && let Ok(first) = timeout(state.limits.first_frame_timeout, results.try_next()).await
+    {
+        results = stream::iter(first?.map(Ok)).chain(results).boxed();
+    }
     let feed = Feed {
         state,
-        results: results.boxed(),
+        results,
         participant_index,
         public_key,
         expiry: caller.expiry,
@@ -126,8 +134,8 @@ struct Prover {
 }
 
 impl Prover {
-    /// Returns the encoded frame of the next block, or `None` if the node cannot read the block.
-    async fn wait_for_results(mut self) -> Option<(Vec<u8>, Self)> {
+    /// Returns the encoded frame of the next block.
+    async fn wait_for_results(mut self) -> ApiResult<(Vec<u8>, Self)> {
         self.state.wait_for_height(self.next_height).await;
         Connection::get_current().wait_for_budget().await;
         let blocks = self.state.blocks.clone();
@@ -139,17 +147,18 @@ impl Prover {
                 let frame = FeedFrame::Results(Box::new(self.state.apply_fault(results)));
                 Ok((frame.encode_prefixed(), self))
             };
-            return blocks.rebuilds.run_task(read_frame).await.ok();
+            return blocks.rebuilds.run_task(read_frame).await;
         }
         self.reader = MemberReader::new(self.participant_index);
-        let block = blocks.load_feed_block(height, self.participant_index).await.ok()?;
+        let block = blocks.load_feed_block(height, self.participant_index).await?;
         let is_small = block.tree.leaf_count() <= MAX_INLINE_LEAF_COUNT;
         let prove = move || (self.create_frame(&block).encode_prefixed(), self);
         if is_small {
-            return Some(prove());
+            return Ok(prove());
         }
         let connection = Connection::get_current();
-        tokio::task::spawn_blocking(|| connection.run_blocking(prove)).await.ok()?.ok()
+        let proving = tokio::task::spawn_blocking(|| connection.run_blocking(prove));
+        Ok(proving.await.map_err(|error| ApiError::new(ErrorCode::Overloaded, error))??)
     }
 
     fn create_frame(&mut self, block: &ProvableBlock) -> FeedFrame {
@@ -177,7 +186,7 @@ impl Prover {
 
 struct Feed {
     state: Arc<ServerState>,
-    results: BoxStream<'static, Vec<u8>>,
+    results: BoxStream<'static, ApiResult<Vec<u8>>>,
     participant_index: usize,
     /// The key that signed the token.
     public_key: PublicKey,
@@ -188,9 +197,8 @@ struct Feed {
 impl Feed {
     /// Returns an encoded frame, or `None` when the feed ends.
     async fn wait_for_frame(&mut self) -> Option<Vec<u8>> {
-        let frame = match tokio::time::timeout(FEED_KEEP_ALIVE_INTERVAL, self.results.next()).await
-        {
-            Ok(results) => results?,
+        let frame = match timeout(FEED_KEEP_ALIVE_INTERVAL, self.results.next()).await {
+            Ok(results) => results?.ok()?,
             Err(_) if self.state.get_status().state.may_answer_reads() => {
                 FeedFrame::KeepAlive.encode_prefixed()
             }

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use axum::extract::State;
 use axum::response::Response;
@@ -17,6 +18,9 @@ use crate::error::{ApiError, ApiResult};
 use crate::extract::{Caller, PathParameters, TypedQuery, create_parameter_error};
 use crate::scan::{ChunkSender, ScanOutput, stream_scan};
 use crate::state::ServerState;
+
+/// A slow scan sends its rows after this long, so that no proxy times out while a chunk fills.
+const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(serde::Deserialize, utoipa::IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -106,8 +110,14 @@ fn write_statement(
     let heights = find_trading_heights(state, scope)?;
     let sender = output.get_ref().clone();
     let mut writer = StatementWriter::new(&state.chain, scope.clone(), format, output)?;
+    let mut flushed_at = Instant::now();
     visit_blocks(state, reader, heights, &sender, |reader, height| {
-        reader.visit_results(&state.blocks, height, |result| writer.add_result(height, result))
+        reader.visit_results(&state.blocks, height, |result| writer.add_result(height, result))?;
+        if flushed_at.elapsed() >= FLUSH_INTERVAL {
+            flushed_at = Instant::now();
+            writer.flush()?;
+        }
+        Ok(())
     })?;
     Ok(writer.finish().map(drop)?)
 }

@@ -6,11 +6,14 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::{Request, Response, header};
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use hinterland_api::Rate;
 use hinterland_api_types::*;
 use hinterland_types::testing::parse_name;
 use hinterland_types::*;
+use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use serde_json::{Value, json, to_value};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -225,6 +228,28 @@ async fn readers_that_stop_hold_no_scan_of_another_member() {
 }
 
 #[tokio::test]
+async fn slow_statement_sends_its_rows_before_a_chunk_is_full() {
+    let mut server = TestServer::start_with(create_config(|limits| {
+        limits.max_cache_bytes = 0;
+        limits.disk_read_bytes = Rate { per_second: 200_000, burst: 1 };
+    }))
+    .await;
+    let trade = server.fixture.create_trade("only-trade", 2, 3);
+    server.finalize_block(&[server.sign_batch("exchange", vec![trade])]);
+    // The budget covers these blocks in about 10 s.
+    server.settle_large_blocks(90);
+    for (format, subject) in [("json", "utility-002"), ("csv", "utility-003")] {
+        let path =
+            format!("/v1/accounts/{subject}/statements/2030-01-02?time_zone=UTC&format={format}");
+        let request = server.create_request("GET", &path, subject).body(Body::empty()).unwrap();
+        let response = send_request(server.connect_from(1).await, request).await;
+        let frame = response.into_body().frame().await.unwrap().unwrap().into_data().unwrap();
+        let text = String::from_utf8_lossy(&frame);
+        assert!(text.contains("only-trade") && !text.contains("position"), "{text}");
+    }
+}
+
+#[tokio::test]
 async fn member_that_uses_up_its_disk_reads_is_refused_alone() {
     let mut server = TestServer::start_with(create_config(|limits| {
         limits.disk_read_bytes = Rate { per_second: 1, burst: 1 };
@@ -256,6 +281,27 @@ async fn idle_connections_displace_only_those_of_their_own_address() {
         let length = tokio::time::timeout(TEST_TIMEOUT, stream.read(&mut [0])).await;
         assert_eq!(length.unwrap().unwrap(), 0);
     }
+}
+
+#[tokio::test]
+async fn large_unfinished_headers_count_against_the_memory_of_their_address() {
+    let config = create_config(|limits| {
+        (limits.max_memory_bytes_per_client, limits.header_timeout) =
+            (256 << 10, 10 * TEST_TIMEOUT);
+    });
+    let server = TestServer::start_with(config).await;
+    let head = format!("GET /v1/status HTTP/1.1\r\npadding: {}", "x".repeat(60_000));
+    let mut closures = FuturesUnordered::new();
+    for _ in 0..20 {
+        let mut stream = server.connect_from(2).await;
+        let _ = stream.write_all(head.as_bytes()).await;
+        closures.push(async move { stream.read(&mut [0]).await.unwrap_or(0) });
+    }
+    for _ in 0..10 {
+        let length = tokio::time::timeout(TEST_TIMEOUT, closures.next()).await;
+        assert_eq!(length.expect("the node holds all headers"), Some(0));
+    }
+    assert_eq!(server.get("/v1/status", "").await.status, 200);
 }
 
 #[tokio::test]

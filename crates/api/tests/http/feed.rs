@@ -1,3 +1,4 @@
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -221,4 +222,27 @@ fn decoder_waits_for_a_whole_frame_and_rejects_a_malformed_one() {
     assert!((0..5).all(|length| FeedFrame::decode_prefixed(&bytes[..length]).unwrap().is_none()));
     assert!(FeedFrame::decode_prefixed(&[0xff; 4]).is_err());
     assert!(FeedFrame::decode_prefixed(&[1, 0, 0, 0, 5]).is_err());
+}
+
+#[tokio::test]
+async fn feed_that_starts_at_a_damaged_block_gets_an_error() {
+    const TRADE_ID: &str = "damaged-trade";
+    for query in ["", "&session=0000000000000000"] {
+        let mut server = TestServer::start_with(create_config(|limits| {
+            (limits.max_cache_bytes, limits.first_frame_timeout) = (0, limits.read_timeout);
+        }))
+        .await;
+        server.confirm_trade("exchange", TRADE_ID);
+        server.finalize_block(&[]);
+        for path in server.directory.path().read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+            let content = std::fs::read(&path).unwrap_or_default();
+            let mut windows = content.windows(TRADE_ID.len());
+            if let Some(offset) = windows.position(|bytes| bytes == TRADE_ID.as_bytes()) {
+                let file = std::fs::File::options().write(true).open(path).unwrap();
+                file.write_all_at(b"X", offset as u64).unwrap();
+            }
+        }
+        let answer = server.get(&format!("/v1/feed?from_height=1{query}"), "utility-000").await;
+        answer.assert_error(503, "storage_unavailable", "");
+    }
 }

@@ -81,7 +81,7 @@ pub struct TestServer {
     pub min_slot: Slot,
     pub api: Api,
     pub ledger: Ledger,
-    _directory: tempfile::TempDir,
+    pub directory: tempfile::TempDir,
 }
 
 /// Returns a configuration whose timeouts do not pass on a busy machine, changed by `adjust`.
@@ -146,7 +146,7 @@ impl TestServer {
             min_slot: Slot(0),
             api,
             ledger,
-            _directory: directory,
+            directory,
         }
     }
 

@@ -79,6 +79,13 @@ impl<W: Write> Output<W> {
         }
     }
 
+    pub fn flush(&mut self) -> io::Result<()> {
+        match self {
+            Self::Csv(writer) => writer.flush(),
+            Self::Json(writer) => writer.flush(),
+        }
+    }
+
     pub fn write_end(
         self,
         positions: Vec<PositionRow>,
