@@ -86,7 +86,7 @@ fn export_chain(session: &SessionArgs, path: &Path) -> Result<()> {
     let session = session.open()?;
     session.require_auditor()?;
     let chain = &*session.chain;
-    let (file, mut last_block) = open_export(session.reader.epochs(), path)
+    let (file, mut last_block) = open_export(&chain.to_genesis(), path)
         .with_context(|| format!("cannot continue {}", path.display()))?;
     let start_height = last_block.height;
     let mut writer = BufWriter::new(&file);
@@ -147,8 +147,9 @@ fn export_chain(session: &SessionArgs, path: &Path) -> Result<()> {
 }
 
 /// Opens or creates an export, positioned after its last whole record, and returns that block.
-fn open_export(epochs: &EpochRegistry, path: &Path) -> Result<(File, BlockRef)> {
-    let chain = &epochs.get_chain().to_genesis();
+fn open_export(chain: &Chain, path: &Path) -> Result<(File, BlockRef)> {
+    // The network may have abandoned the epochs of the file.
+    let epochs = &EpochRegistry::new(Arc::new(chain.clone()));
     let mut file = File::options()
         .read(true)
         .write(true)
@@ -171,8 +172,14 @@ fn open_export(epochs: &EpochRegistry, path: &Path) -> Result<(File, BlockRef)> 
             Err(error) => Err(error),
         };
         // After a power loss, the part that was not synced can read as zeros.
-        let is_intact = || record.as_ref().is_ok_and(|r| r.verify_signatures(epochs).is_ok());
-        if reader.stream_position()? > zero_offset && !is_intact() {
+        let may_be_torn = reader.stream_position()? > zero_offset;
+        let record = record.and_then(|record| {
+            if may_be_torn || record.block.header().node_change.is_some() {
+                record.verify_signatures(epochs)?;
+            }
+            Ok(record)
+        });
+        if may_be_torn && record.is_err() {
             break length;
         }
         let describe = || format!("the record of height {height} at byte {length} is damaged");

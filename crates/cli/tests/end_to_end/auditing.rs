@@ -1,6 +1,9 @@
 use std::fs;
 
+use hinterland_node::NodeConfig;
+
 use crate::harness::{Workspace, wait_for_value};
+use crate::operation::copy_directory;
 
 const EXPORT: &str = "audit export --dir net --as auditor --output chain.bin";
 const REPLAY: &str = "audit replay --genesis net/genesis.json chain.bin";
@@ -100,4 +103,35 @@ fn replay_continues_from_its_checkpoint_and_only_on_the_same_chain() {
     assert!(workspace.run_command(&replay, 0).stdout.contains("valid: 0 confirmations"));
     let output = workspace.run_command(&replay.replace("chain.bin", "short.bin"), 1);
     assert!(output.stderr.contains("lacks the block of the checkpoint"), "{}", output.stderr);
+}
+
+#[test]
+fn export_that_ends_in_an_abandoned_epoch_is_left_unchanged() {
+    let workspace = Workspace::with_devnet("--block-interval-ms 100");
+    let nodes = workspace.open_devnet().nodes().to_vec();
+    let names = Vec::from_iter(nodes.iter().map(|node| node.name.to_string()));
+    let start = format!("devnet start --dir net {}", names.join(" "));
+    workspace.run_command("devnet down --dir net", 0);
+    copy_directory(&workspace, "net/data", "backup");
+    workspace.run_command(&start, 0);
+    workspace.run_command("devnet change --dir net --add leader-2", 0);
+    workspace.wait_for_blocks(5);
+    // The second run continues across the change.
+    for _ in 0..2 {
+        workspace.run_command(EXPORT, 0);
+    }
+    let bytes = fs::read(workspace.resolve_path("chain.bin")).unwrap();
+    workspace.run_command("devnet down --dir net", 0);
+    copy_directory(&workspace, "backup", "net/data");
+    for node in &nodes {
+        let floor_path = NodeConfig::load(&node.config_file).unwrap().get_epoch_floor_path();
+        fs::write(floor_path, "abandon-epochs").unwrap();
+    }
+    workspace.run_command(&start, 0);
+    workspace.wait_for_blocks(1);
+    workspace.run_command(&format!("{EXPORT} --timeout-s 2"), 1);
+    assert!(
+        fs::read(workspace.resolve_path("chain.bin")).unwrap() == bytes,
+        "the file has changed"
+    );
 }
