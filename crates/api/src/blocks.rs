@@ -227,7 +227,11 @@ impl BlockSource {
 
     pub fn find_cached(&self, height: Height) -> Option<Arc<ProvableBlock>> {
         self.unread_block_count.store(0, Ordering::Relaxed);
-        self.peek_cached(height).filter(|_| height > self.get_unlinked_height())
+        let is_pruned =
+            |store: &StoreReader| height <= store.get_pruned_height() && !store.has_height(height);
+        self.peek_cached(height).filter(|_| {
+            height > self.get_unlinked_height() && !self.store.get().is_some_and(is_pruned)
+        })
     }
 
     /// Does not count as a read.

@@ -225,3 +225,15 @@ async fn blocks_below_a_snapshot_are_absent_until_their_child_is_stored() {
         assert_eq!(server.get(path, "utility-000").await.status, 200, "{path}");
     }
 }
+
+#[tokio::test]
+async fn pruned_block_is_not_served_from_a_cache() {
+    let mut server = TestServer::start().await;
+    server.store.set_segment_length(2);
+    for trade_id in ["a", "b"] {
+        server.confirm_trade("exchange", trade_id);
+    }
+    assert_eq!(server.get("/v1/blocks/1", "").await.status, 200);
+    while server.store.prune_segment(Height(1)).unwrap() {}
+    server.get("/v1/blocks/1", "").await.assert_error(410, "pruned", "height 1");
+}

@@ -72,6 +72,10 @@ impl StoreReader {
         self.list_gaps().iter().map(|gap| gap.end().0 - gap.start().0 + 1).sum()
     }
 
+    pub fn has_height(&self, height: Height) -> bool {
+        self.read_catalog().find_finalization(height).is_some()
+    }
+
     /// Returns the least stored height above `base`.
     pub fn find_next_height(&self, base: Height) -> Option<Height> {
         self.read_catalog().find_next_height(base)

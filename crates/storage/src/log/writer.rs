@@ -327,8 +327,7 @@ impl Store {
     }
 
     fn is_finalized(&self, height: Height) -> bool {
-        self.unsynced_finalizations.contains_key(&height)
-            || self.reader.read_catalog().find_finalization(height).is_some()
+        self.unsynced_finalizations.contains_key(&height) || self.reader.has_height(height)
     }
 
     fn store_block(&mut self, block: &Block) -> Result<Position> {
