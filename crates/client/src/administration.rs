@@ -76,20 +76,9 @@ impl ChainReader {
         convert_answer(DIRECTORY_PATH, answer).map(|()| self.get_directory())
     }
 
-    /// A token expires too early if the system clock is behind the chain, so after such a refusal
-    /// this learns the chain's time from the headers and signs another.
     async fn query_directory(&self, min_height: Height) -> Answer<()> {
         let verify = |response, min_height| self.accept_directory(response, min_height);
-        match self.query_json_from(min_height, DIRECTORY_PATH, verify).await {
-            (_, Err(NodeError::Refused(error)))
-                if error.code == ErrorCode::Unauthenticated && error.height.is_none() =>
-            {
-                // The second query reports any failure.
-                let _ = self.synchronize_height().await;
-                self.query_json_from(min_height, DIRECTORY_PATH, verify).await
-            }
-            answer => answer,
-        }
+        self.query_json_from(min_height, DIRECTORY_PATH, verify).await
     }
 
     /// Returns false if, at or above `min_height`, f + 1 validators refuse the key of this reader

@@ -312,7 +312,31 @@ impl ChainReader {
         self.query_read_nodes(query).await
     }
 
+    /// The nodes refuse the expiry of a token if the client's clock is wrong, so this then learns the
+    /// chain's time and repeats `query`, which signs another.
     async fn query_read_nodes<T, F: Future<Output = Result<T, NodeError>>>(
+        &self,
+        query: impl Fn(NodeId) -> F,
+    ) -> Answer<T> {
+        let has_wrong_expiry = |(_, result): &Answer<T>| {
+            matches!(self.credentials(), Credentials::Key { .. })
+                && result.as_ref().is_err_and(NodeError::is_caused_by_expiry)
+        };
+        let answer = self.query_preferred_nodes(&query).await;
+        if !has_wrong_expiry(&answer) {
+            return answer;
+        }
+        drop(answer);
+        // The second query reports any failure.
+        let _ = self.synchronize_height().await;
+        match self.query_preferred_nodes(&query).await {
+            answer if !has_wrong_expiry(&answer) => answer,
+            // A retry succeeds once a quorum tells the time.
+            (node, result) => (node, result.map_err(NodeError::from_transport)),
+        }
+    }
+
+    async fn query_preferred_nodes<T, F: Future<Output = Result<T, NodeError>>>(
         &self,
         query: impl Fn(NodeId) -> F,
     ) -> Answer<T> {

@@ -81,6 +81,11 @@ impl NodeError {
         }
     }
 
+    /// The refusal of a key has a `height`, and that of a token's expiry has none.
+    pub fn is_caused_by_expiry(&self) -> bool {
+        matches!(self, Self::Refused(e) if e.code == ErrorCode::Unauthenticated && e.height.is_none())
+    }
+
     pub fn is_pruned(&self) -> bool {
         matches!(self, Self::Refused(response) if response.code == ErrorCode::Pruned)
     }

@@ -225,9 +225,11 @@ impl ChainReader {
     }
 
     pub(crate) async fn wait_for_block(&self, height: Height) -> Result<BlockHeader, ReadError> {
-        let path = format!("/v1/blocks/{height}");
-        let verify = |response, _| self.verify_block(&response, height);
-        convert_answer(&path, self.query_json_from(height, &path, verify).await)
+        let path = &format!("/v1/blocks/{height}?min_height={height}");
+        let query = |node| async move {
+            self.verify_block(&self.transport().get_json(node, path, None).await?, height)
+        };
+        convert_answer(path, self.query_preferred_nodes(query).await)
     }
 
     /// Asks every validator once. One that may not answer reads counts as failed. The stream ends

@@ -164,3 +164,14 @@ async fn pending_terms_need_no_quorum() {
     let terms = create_reader(&cluster).find_pending_terms(trade.buyer, &trade.to_identity()).await;
     assert_eq!(terms.unwrap(), Some(trade));
 }
+
+#[tokio::test]
+async fn a_reader_whose_clocks_have_fallen_behind_the_chain_signs_another_token() {
+    let (cluster, name) = (Cluster::start(), parse_name("utility-000"));
+    let reader = create_reader(&cluster);
+    reader.get_account(name).await.unwrap();
+    let height = cluster.get_height();
+    cluster.resume_chain(Duration::from_hours(1));
+    cluster.wait_until(|cluster| cluster.get_height() > height).await;
+    reader.read_feed_page(name, height.into()).await.unwrap();
+}
