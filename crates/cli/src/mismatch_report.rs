@@ -3,13 +3,17 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use hinterland_client::{ChainReader, OpenItemChange};
+use hinterland_client::ChainReader;
 use hinterland_types::{Name, OpenItem, TermDifference, Trade};
 use tokio::sync::mpsc::UnboundedSender;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Most files are resolved within this time, and then need no read of the open items.
-const FIRST_POLL_DELAY: Duration = Duration::from_secs(2);
+const MIN_POLL_PAUSE: Duration = Duration::from_secs(2);
+/// A poll downloads f + 1 lists, which starve the feed on a slow link. So it ends after this time,
+/// and is followed by a pause of `POLL_PAUSE_FACTOR` times its duration.
+const POLL_TIMEOUT: Duration = Duration::from_secs(15);
+const POLL_PAUSE_FACTOR: u32 = 3;
 const LAST_READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Prints each explanation once, on standard error.
@@ -33,22 +37,22 @@ impl<'a> MismatchReporter<'a> {
         if own_trades.is_empty() {
             return std::future::pending().await;
         }
-        sleep(FIRST_POLL_DELAY).await;
-        let mut watcher = self.reader.watch_open_items(self.name);
+        sleep(MIN_POLL_PAUSE).await;
         loop {
-            let mut indexes = Vec::new();
+            let started_at = Instant::now();
             // `report_unsettled` reads again, and reports a failure.
-            for change in watcher.wait_for_changes().await.unwrap_or_default() {
-                if let OpenItemChange::Pending(item) | OpenItemChange::Mismatch(item) = change
-                    && let Some(&index) = own_trades.get(&item.trade)
-                {
-                    match item.submitter == self.name {
-                        true => self.print_explanation(&item.trade, &item),
-                        false => indexes.push(index),
+            let items = timeout(POLL_TIMEOUT, self.reader.list_open_items(self.name)).await;
+            let mut indexes = Vec::new();
+            for item in items.ok().and_then(Result::ok).unwrap_or_default() {
+                match own_trades.get(&item.trade) {
+                    Some(_) if item.submitter == self.name => {
+                        self.print_explanation(&item.trade, &item)
                     }
+                    index => indexes.extend(index),
                 }
             }
             let _ = awaiting.send(indexes);
+            sleep(MIN_POLL_PAUSE.max(started_at.elapsed() * POLL_PAUSE_FACTOR)).await;
         }
     }
 

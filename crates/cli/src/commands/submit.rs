@@ -207,7 +207,10 @@ async fn submit_trades(
             statuses[tag as usize].outcome = None;
         }
     };
+    // The open items must not compete for the link with the batches and the original results.
+    let mut has_all_answers = false;
     while progress_bar.position() < trades.len() as u64 {
+        has_all_answers = has_all_answers || statuses.iter().all(|status| status.outcome.is_some());
         let Updates { resolutions, pending_tags, .. } = tokio::select! {
             Some(updates) = receiver.recv() => updates,
             Some(tags) = quota_retries.wait_for_matches() => {
@@ -229,7 +232,7 @@ async fn submit_trades(
                     break;
                 }
             },
-            () = &mut watch => break,
+            () = &mut watch, if has_all_answers => break,
             () = tokio::time::sleep_until(deadline) => break,
             () = wait_until_interrupted(is_interrupted) => break,
         };

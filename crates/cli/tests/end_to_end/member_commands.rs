@@ -181,6 +181,24 @@ fn row_without_quota_settles_although_the_feed_hides_its_match() {
 }
 
 #[test]
+fn submit_reads_no_open_items_while_it_waits_for_original_results() {
+    let workspace = Workspace::with_devnet("");
+    workspace.submit_as_agent("out", &[("a", "50")], 0);
+    workspace.write_trades("a.csv", &[("a", "50")]);
+    let (sender, list_reads) = mpsc::channel();
+    let first_read_at = OnceLock::new();
+    start_proxies(&workspace, move |request| match request {
+        _ if request.contains("/open-items") => sender.send(()).is_ok(),
+        _ if request.contains("/v1/results") => {
+            first_read_at.get_or_init(Instant::now).elapsed() > Duration::from_secs(4)
+        }
+        _ => true,
+    });
+    workspace.run_command(&format!("submit {PROXIED_BUYER} --receipts again a.csv"), 0);
+    assert_eq!(list_reads.try_iter().count(), 0);
+}
+
+#[test]
 fn in_a_stall_reads_need_a_height_and_withdraw_has_one_timeout() {
     let workspace = Workspace::with_devnet("");
     workspace.submit_as_agent("out", &[("a", "50")], 0);
