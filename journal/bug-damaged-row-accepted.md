@@ -14,6 +14,9 @@ property test found it. It also reported a possible truncation in place of the r
 
 The second version compared the last cell's length with the cells above it, which missed a file of one row and a price of 105 below prices of two digits.
 
+Another tester (a model) cut a file after `EPEX-`, which was skipped as a note with exit status 0. Such a row is now refused if its first cell, or the start of its id, is that of an
+earlier trade, or if there is none. Refusing every note without a line ending would refuse files that end with `EOF`.
+
 **Cost.** A file that ends with a price such as `84.2`, an id or a local time needs a final line ending.
 
 **What stays open.** A file that is cut between rows is byte for byte a valid file. So is one that is cut just before the minus of `84.20-`; it is refused only
@@ -22,5 +25,5 @@ allows and many programs write. Refusing the trailing minus does not help, becau
 convention: most files have no negative price. The cut must fall on that one byte, the price must be the last column, and a party's confirmation still
 needs the other party's match. `truncation_of_the_only_trailing_minus_changes_no_trade` is an expected failure.
 
-**Tests.** `truncation_at_any_byte_changes_no_trade`, `truncation_of_the_only_row_changes_no_trade` and `stray_quotes_change_or_hide_no_trade`, which puts one or two
+**Tests.** `truncation_at_any_byte_changes_no_trade`, `truncation_of_the_only_row_changes_no_trade`, `refuses_a_last_row_that_starts_like_a_trade_and_has_no_line_ending` and `stray_quotes_change_or_hide_no_trade`, which puts one or two
 quotes at every cell boundary of 18 layouts, fail without the fix.

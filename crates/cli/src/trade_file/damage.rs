@@ -75,3 +75,22 @@ pub fn may_be_truncated(
         _ => true,
     }
 }
+
+/// Returns whether `text`, which ends the file without a line ending, starts like one of the trades in
+/// `earlier_text`: with its first cell, or with the part of its `trade_id` before the first digit.
+/// Without `earlier_rows`, any text may.
+pub fn starts_like_trade(
+    text: &str,
+    [trade_id, ..]: &Cells,
+    earlier_text: &str,
+    earlier_rows: &[Row],
+    separator: u8,
+) -> bool {
+    let first_cell = text.split_inclusive(char::from(separator)).next().unwrap_or(text);
+    let id_prefix = trade_id.split(|c: char| c.is_ascii_digit()).next().unwrap_or_default();
+    // A first cell that is a `trade_id` and ends at a separator is whole, so it must match whole.
+    let has_id_prefix = !id_prefix.is_empty() && !first_cell.contains(&**trade_id);
+    earlier_rows.is_empty()
+        || earlier_text.lines().skip(1).any(|line| line.starts_with(first_cell))
+        || (has_id_prefix && earlier_rows.iter().any(|row| row.cells[0].starts_with(id_prefix)))
+}

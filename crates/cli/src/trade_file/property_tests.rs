@@ -211,7 +211,8 @@ fn truncation_at_any_byte_changes_no_trade() {
         let start = text.find('\n').unwrap() + 1;
         for text in (start..text.len()).map(|length| &text[..length]) {
             let actual = parse_or_name_row(chain.genesis_directory(), text);
-            assert!(actual.is_none_or(|actual| expected.starts_with(&actual)), "{text}");
+            let row_count = text.lines().count() - 1;
+            assert!(actual.is_none_or(|actual| actual == expected[..row_count]), "{text}");
         }
         // An id, and an unquoted quantity with one decimal, can continue.
         let is_complete = !["trade_id\n", "trade_id\"\n", "quantity_mwh\n"]

@@ -3,7 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
 
-use super::damage::{find_quote_defect, find_stray_quote, may_be_truncated};
+use super::damage::{find_quote_defect, find_stray_quote, may_be_truncated, starts_like_trade};
 use super::names::Names;
 use super::row_kind::{
     has_comment_mark, has_terms, is_certain_comment, is_decoration, is_header, is_misplaced_trade,
@@ -142,7 +142,11 @@ impl Table {
                 .or_else(|| (!text.ends_with('\n') && is_truncated()).then_some(TRUNCATED));
             // Beyond the limit, such rows are reported as errors.
             if trailer_count <= MAX_TRAILER_ROWS {
-                let is_trailer = quote_defect.is_none() && is_trailer(&record, &cells, names);
+                let is_cut_trade = trailer_count == 0
+                    && ambiguity == Some(TRUNCATED)
+                    && starts_like_trade(text, &cells, &body[..start], &rows, header.separator);
+                let is_trailer =
+                    quote_defect.is_none() && !is_cut_trade && is_trailer(&record, &cells, names);
                 trailer_count = if is_trailer { trailer_count + 1 } else { 0 };
             }
             ensure!(rows.len() < MAX_ROW_COUNT, "the file has more than {MAX_ROW_COUNT} rows");

@@ -284,6 +284,27 @@ fn skips_control_records_but_never_a_damaged_trade() {
 }
 
 #[test]
+fn refuses_a_last_row_that_starts_like_a_trade_and_has_no_line_ending() {
+    let row = ROW.replace("T-1", "EPEX-4711");
+    for (start, cut_rows, trailers) in [
+        (format!("{HEADER}\n{row}"), &["E", "EPEX-"][..], &["EOF", "E,1,12.5", "EOF\nEOF"][..]),
+        (
+            format!("kind,{HEADER}\nDTL,{row}"),
+            &["D", "DTL,", "DTL,4712", "ADD,EPEX-4712,"],
+            &["TRL,1"],
+        ),
+    ] {
+        for cut_row in cut_rows {
+            assert_refused(&format!("{start}\n{cut_row}"), "row 3: the file may be cut off");
+        }
+        for trailer in trailers {
+            let trades = parse_file(format!("{start}\n{trailer}"), &ReadOptions::default());
+            assert_eq!(trades.map(|trades| trades.len()), Ok(1), "{trailer}");
+        }
+    }
+}
+
+#[test]
 fn never_reads_a_commented_row_or_a_total_as_a_trade() {
     let text = format!("{HEADER}\n# {ROW}\n\u{feff}# a, b, c, d\n{ROW}\n");
     assert_eq!(parse_file(text, &ReadOptions::default()).unwrap().len(), 1);
