@@ -15,8 +15,16 @@ Found by reading, by a model. Each exemption was wider than its reason.
 The stricter checker passed 1,500 random schedules on the unchanged protocol, and reported the known gap of a slow collector under attack. `partition-minority-inbound` missed one slot when P6 was
 tried on it: its leader sends heartbeats and receives nothing, so only a stall replaces it. It does not check P6.
 
-The simulator still does not check P6 while a faulty node leads, which can always omit a block. It allows skipped slots where the chain must fall behind: with short blocks, whose failure timeouts
-are those of 500 ms, and with several late producers. One late packet restarts its 5 s. `time_bounds.rs` tests such cases.
+That checker also added exemptions, which a review by a model found. They are gone:
+
+| Excused | Now |
+|---|---|
+| Any slot around the term of a faulty standby, even where the earlier checker had checked it | If that is the only faulty node and follows a dedicated leader, it excuses only a fallback block, and only after a complaint in that leader's term |
+| The slots of the 3 s after a leader's restart | Only until it holds the latest final block |
+| A gap at the start of an epoch, while every honest host ran but the previous epoch had no honest producer | Checked |
+
+The simulator still does not check P6 while a faulty node leads, which can always omit a block, nor for the slots that passed meanwhile. It allows skipped slots where the chain must fall behind: with short blocks, whose failure timeouts
+are those of 500 ms, and with several late producers. One late packet restarts its 5 s. `time_bounds.rs` has a test of each exemption from P6, which is expected to fail.
 
 The variant `no-size-reduction` of `scripts/check_liveness_variants.py` survived, because its test did not look at the size of the blocks. `blocks_shrink_to_what_a_slow_quorum_replays_in_400_ms` does.
 
@@ -28,4 +36,4 @@ The variant `no-size-reduction` of `scripts/check_liveness_variants.py` survived
 | `a_slow_request_succeeds_after_repeated_timeouts` | `opens_the_feed_when_every_node_answers_after_600_ms` |
 | `block_that_is_far_larger_than_its_header_states…` | None: it tested the leader's size limit, which no longer exists |
 
-**Tests.** `checker_reports_a_gap_in_a_later_epoch…`, `checker_reports_a_missed_slot_in_a_later_epoch…`, `checker_reports_a_missed_slot_under_a_standby…`, `complaint_excuses_no_fallback_block_in_a_later_term_change` and `late_report_and_late_refusal_in_a_stall_depend_on_speed`.
+**Tests.** `checker_reports_a_gap_in_a_later_epoch…`, `checker_reports_a_missed_slot_in_a_later_epoch…`, `checker_reports_a_missed_slot_under_a_standby…`, `complaint_excuses_no_fallback_block_in_a_later_term_change`, `term_of_the_only_faulty_standby_excuses_no_slot…` and `late_report_and_late_refusal_in_a_stall_depend_on_speed`.

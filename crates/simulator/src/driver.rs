@@ -119,6 +119,11 @@ impl Cluster {
                 host.disk.sync_records(record_count);
                 if let Some(Event::Published { height, .. }) = event {
                     process.published_height = height;
+                    if host.caught_up_at <= host.undisturbed_since
+                        && height.0 >= self.checker.final_blocks.len() as u64
+                    {
+                        host.caught_up_at = now;
+                    }
                     if host.is_honest {
                         self.publish_height(height)?;
                     }

@@ -88,6 +88,8 @@ pub struct Host {
     pub clock_offset_ms: i64,
     /// When the process last started, resumed, had its clock set or, as a validator, imported a part of a snapshot.
     pub undisturbed_since: Duration,
+    /// When the node first held the latest final block after `undisturbed_since`, if this is later.
+    pub caught_up_at: Duration,
     /// When the disk last went from no safety record to one.
     pub has_record_since: Duration,
 }
@@ -106,6 +108,7 @@ impl Host {
             incarnation: 0,
             clock_offset_ms: 0,
             undisturbed_since: Duration::ZERO,
+            caught_up_at: Duration::ZERO,
             has_record_since: Duration::ZERO,
         }
     }

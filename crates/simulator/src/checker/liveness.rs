@@ -47,7 +47,9 @@ impl Checker {
         let finalized_at = self.final_blocks.last().map(|b| b.finalized_at).unwrap_or_default();
         // Until an epoch has a final block, only the nodes of the previous one may hold its state.
         let final_epoch = self.final_blocks.last().map_or(epoch, |b| b.block.header().epoch);
-        let starts = [final_epoch, epoch].map(|e| self.find_live_since(e, hosts, timely_since));
+        let [previous, current] =
+            [final_epoch, epoch].map(|e| self.find_live_since(e, hosts, timely_since));
+        let starts = [previous.into_iter().chain(find_all_responsive_since(hosts)).min(), current];
         let since = starts.into_iter().map(|at| at.unwrap_or(now)).fold(finalized_at, Ord::max);
         // Another quorum may become available before a `since` that is in the future.
         self.next_gap_check = since.min(now) + MAX_FINALITY_GAP;
@@ -119,10 +121,51 @@ impl Checker {
     /// Raises `faultless_leaders_since` by the leaders since the previous block.
     fn update_leaders(&mut self, now: Duration, hosts: &[Host]) {
         let leaders = hosts.iter().filter(|host| self.recent_leaders.contains(&host.id.node));
-        let starts = leaders
-            .map(|host| find_faultless_since(host).map_or(now, |at| at + SLOT_SETTLING_TIME));
+        let starts = leaders.map(|host| match find_faultless_since(host) {
+            // The fault model counts a node as faulty while it catches up.
+            Some(since) if host.caught_up_at > since => {
+                host.caught_up_at.min(since + SLOT_SETTLING_TIME)
+            }
+            Some(since) => now.min(since + SLOT_SETTLING_TIME),
+            None => now,
+        });
         self.faultless_leaders_since = starts.fold(self.faultless_leaders_since, Ord::max);
         self.recent_leaders.drain(..self.recent_leaders.len() - 1);
+    }
+
+    /// Returns whether a standby led from before `start` until after it.
+    fn is_led_by_standby(&self, start: Duration) -> bool {
+        let index = self.final_blocks.partition_point(|entry| entry.finalized_at < start);
+        let adjacent_blocks = self.final_blocks.get(index.saturating_sub(1)..=index);
+        let is_by_standby = |entry| self.find_leader_role(entry) == Some(Role::Producer);
+        adjacent_blocks.is_some_and(|entries| entries.iter().all(is_by_standby))
+    }
+
+    /// Returns the role of the leader that has finalized `entry`, unless an attempt has.
+    fn find_leader_role(&self, entry: &FinalBlock) -> Option<Role> {
+        let chain = self.chain.find_epoch(entry.block.header().epoch)?;
+        (!entry.term.is_attempt()).then(|| chain.get_leader(entry.term).role)
+    }
+
+    /// Returns whether a leader that was faulty or catching up may have cost the slot after `parent`, which
+    /// begins at `start`. If the only such node is a standby that follows a dedicated leader, it excuses just
+    /// a fallback block after a complaint, which any producer can use to start the term of a standby.
+    fn is_leader_exempt(
+        &self,
+        (chain, hosts): (&Chain, &[Host]),
+        parent: &FinalBlock,
+        child: &FinalBlock,
+        start: Duration,
+    ) -> bool {
+        let follows_complaint = child.term != parent.term
+            && self.complaint_terms.contains(&(chain.epoch(), parent.term))
+            && child.block.header().is_fallback()
+            && child.block.header().slot == parent.block.header().slot.next();
+        self.faultless_leaders_since > start
+            && (follows_complaint
+                || !has_at_most_one_faulty_producer(chain, hosts, start)
+                || self.find_leader_role(parent) != Some(Role::Leader)
+                || self.is_led_by_standby(start))
     }
 
     /// Returns whether the primary of `slot` may have sent a block that only some nodes can use in time:
@@ -158,6 +201,7 @@ impl Checker {
         let (reference, settled) = &mut self.reference_blocks[self.final_blocks.len()];
         let block = reference.block.clone();
         let term = reference.proof.certificate.view().term;
+        let entry = FinalBlock { block: block.clone(), term, finalized_at: now };
         let settled = std::mem::take(settled);
         let epoch = block.header().epoch;
         let chain = &self.chain.find_epoch(epoch).expect("an honest node has entered the epoch");
@@ -171,13 +215,13 @@ impl Checker {
             && self.exempt_slot != Some(slot)
             // The nodes that a change adds have to catch up first.
             && (epoch == Epoch(0) || get_slot_time(chain, chain.start_block().slot) + SLOT_SETTLING_TIME <= start)
-            && self.faultless_leaders_since <= start
+            && !self.is_leader_exempt((chain, hosts), parent, &entry, start)
             && timely_since.is_some_and(|since| since + SLOT_SETTLING_TIME <= start)
             && can_fill_slot(chain, hosts, start)
         {
             return Err(Violation::MissedSlot { slot });
         }
-        self.final_blocks.push(FinalBlock { block, term, finalized_at: now });
+        self.final_blocks.push(entry);
         Ok(settled)
     }
 }
@@ -193,6 +237,22 @@ fn find_faultless_since(host: &Host) -> Option<Duration> {
 /// Returns whether `host` has been faultless since `SLOT_SETTLING_TIME` before `time`.
 fn is_settled(host: &Host, time: Duration) -> bool {
     find_faultless_since(host).is_some_and(|since| since + SLOT_SETTLING_TIME <= time)
+}
+
+/// Returns whether every leader and validator, and all producers but one, are settled at `start`.
+fn has_at_most_one_faulty_producer(chain: &Chain, hosts: &[Host], start: Duration) -> bool {
+    [Role::Leader, Role::Producer, Role::Validator].into_iter().all(|role| {
+        let unsettled = iter_role(chain, hosts, role).filter(|host| !is_settled(host, start));
+        unsettled.count() <= usize::from(role == Role::Producer)
+    })
+}
+
+/// Returns since when every honest host has been responsive.
+fn find_all_responsive_since(hosts: &[Host]) -> Option<Duration> {
+    let mut honest_hosts = hosts.iter().filter(|host| host.is_honest);
+    honest_hosts.try_fold(Duration::ZERO, |since, host| {
+        host.is_responsive().then_some(since.max(host.undisturbed_since))
+    })
 }
 
 /// Returns whether the producer on `host` sends no block. A Byzantine one may have a twin.

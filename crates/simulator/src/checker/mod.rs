@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use hinterland_consensus::{Action, ExecutionReport, Message, Task, select_verified_blocks};
+use hinterland_consensus::{
+    Action, Decision, ExecutionReport, Message, Task, TimeoutReason, select_verified_blocks,
+};
 use hinterland_ledger::{Ledger, MemoryIndex};
 use hinterland_types::{
     Block, BlockId, Chain, Epoch, Evidence, FinalizedBlock, Height, NodeId, NodeStatus, Slot, Term,
@@ -71,9 +73,11 @@ pub struct Checker {
     /// The latest slot whose primary has built its block later than P6 allows.
     late_slot: Option<Slot>,
     regular_term: (Epoch, Term),
+    /// The terms in which a validator has timed out on a producer's complaint.
+    complaint_terms: BTreeSet<(Epoch, Term)>,
     /// The leaders since the last publication of a block. The last is that of `regular_term`.
     recent_leaders: Vec<NodeId>,
-    /// Since when every node that has led was faultless and settled.
+    /// Since when every node that has led was faultless and caught up.
     faultless_leaders_since: Duration,
 }
 
@@ -99,6 +103,7 @@ impl Checker {
             exempt_slot: None,
             late_slot: None,
             regular_term: (Epoch(0), Term(0)),
+            complaint_terms: BTreeSet::new(),
             faultless_leaders_since: Duration::ZERO,
         }
     }
@@ -184,6 +189,10 @@ impl Checker {
                     result.map_err(|error| Violation::FalseEpochProof { node, error })?.into();
                 self.reference_ledger.set_chain(self.chain.clone());
                 self.record_term(chain.epoch(), Term(0));
+                Ok(())
+            }
+            Action::CountDecision(Decision::Timeout(TimeoutReason::ProducerComplaint)) => {
+                self.complaint_terms.insert(self.regular_term);
                 Ok(())
             }
             &Action::ReportFork { height, .. } => {

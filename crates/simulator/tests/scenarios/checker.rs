@@ -138,22 +138,27 @@ fn byzantine_producer_excuses_no_fallback_block_in_the_slot_of_an_honest_one() -
 }
 
 /// Under that standby only fallback blocks are final, so the chain falls several slots behind.
+pub fn run_handback_from_wrong_clock(outage_ms: u64) -> Result<Cluster, Violation> {
+    let config = ClusterConfig { leader_count: 1, ..ClusterConfig::default() };
+    let mut cluster = start_cluster(config)?;
+    cluster.kill_process(leader(0));
+    assert!(cluster.run_until(2 * SECOND, |cluster| cluster.get_leader() != leader(0))?);
+    cluster.restore_process(leader(0));
+    cluster.set_clock_offset(cluster.get_leader(), 21_000);
+    let handback_at = cluster.now() + 3 * SECOND + Duration::from_millis(outage_ms);
+    cluster.set_interceptor(move |Envelope { now, sender, message, .. }| {
+        let is_heartbeat = sender == leader(0) && matches!(message, Message::Heartbeat);
+        (!is_heartbeat || now >= handback_at).then_some(Duration::ZERO)
+    });
+    cluster.run_for_ms(10_000)?;
+    Ok(cluster)
+}
+
 #[test]
 fn leader_may_skip_the_slots_that_passed_under_a_standby_with_a_wrong_clock() -> TestResult {
     let mut skip_count = 0;
     for outage_ms in (3_000..4_300).step_by(20) {
-        let config = ClusterConfig { leader_count: 1, ..ClusterConfig::default() };
-        let mut cluster = start_cluster(config)?;
-        cluster.kill_process(leader(0));
-        assert!(cluster.run_until(2 * SECOND, |cluster| cluster.get_leader() != leader(0))?);
-        cluster.restore_process(leader(0));
-        cluster.set_clock_offset(cluster.get_leader(), 21_000);
-        let handback_at = cluster.now() + 3 * SECOND + Duration::from_millis(outage_ms);
-        cluster.set_interceptor(move |Envelope { now, sender, message, .. }| {
-            let is_heartbeat = sender == leader(0) && matches!(message, Message::Heartbeat);
-            (!is_heartbeat || now >= handback_at).then_some(Duration::ZERO)
-        });
-        cluster.run_for_ms(10_000)?;
+        let cluster = run_handback_from_wrong_clock(outage_ms)?;
         let is_skip = |[parent, child]: &&[FinalBlock; 2]| {
             cluster.chain().get_leader(parent.term) == leader(0)
                 && child.block.header().slot > parent.block.header().slot.next()
@@ -238,5 +243,20 @@ fn checker_reports_a_missed_slot_under_a_standby_beside_other_faults_and_with_sh
         let result = cluster.run_for_ms(2_500);
         assert!(matches!(result, Err(Violation::MissedSlot { .. })), "case {index}: {result:?}");
     }
+    Ok(())
+}
+
+/// The standby of the mute `producer-0` follows `leader-0`, which seems dead, and no regular block arrives.
+#[test]
+fn term_of_the_only_faulty_standby_excuses_no_slot_after_that_of_a_dedicated_leader() -> TestResult
+{
+    let config = ClusterConfig { leader_count: 1, load: NO_LOAD, ..create_config(4) };
+    let mut cluster = start_cluster(config.with_fault([producer(0)], Fault::Mute))?;
+    cluster.run_for_ms(1_400)?;
+    let slot = cluster.get_current_slot().next();
+    cluster.set_interceptor(|Envelope { sender, message, .. }| {
+        (sender != leader(0) && !matches!(message, Message::Data(_))).then_some(Duration::ZERO)
+    });
+    assert_eq!(cluster.run_for_ms(3_000), Err(Violation::MissedSlot { slot }));
     Ok(())
 }

@@ -351,3 +351,58 @@ fn backup_fills_the_slot_of_a_silent_primary_although_the_leader_changes() -> Te
     }
     Ok(())
 }
+
+/// `leader-0` asks for no block. The checker excuses this case and the next three.
+#[test]
+#[should_panic(expected = "missed slots")]
+fn slots_are_filled_while_a_faulty_node_leads() {
+    let config = ClusterConfig { scripted_nodes: vec![leader(0)], ..create_config(4) };
+    let mut cluster = start_cluster(config).unwrap();
+    cluster.set_interceptor(|Envelope { sender, message, .. }| {
+        (sender != leader(0) || !matches!(message, Message::BuildRequest(_)))
+            .then_some(Duration::ZERO)
+    });
+    cluster.run_for_ms(4_000).unwrap();
+    assert_slots_filled(&cluster, &[]);
+}
+
+#[track_caller]
+fn assert_no_skipped_slot(blocks: &[FinalBlock]) {
+    let slots = Vec::from_iter(blocks.iter().map(|entry| entry.block.header().slot));
+    assert!(slots.array_windows().all(|[a, b]| a.next() == *b), "skipped slots in {slots:?}");
+}
+
+/// Under the standby only fallback blocks are final, so the chain falls behind.
+#[test]
+#[should_panic(expected = "skipped slots")]
+fn leader_fills_the_slots_that_passed_under_a_standby_with_a_wrong_clock() {
+    for outage_ms in (3_000..4_300).step_by(20) {
+        let cluster = crate::checker::run_handback_from_wrong_clock(outage_ms).unwrap();
+        let blocks = cluster.final_blocks();
+        let is_by_leader =
+            |entry: &&FinalBlock| cluster.chain().get_leader(entry.term) == leader(0);
+        assert_no_skipped_slot(
+            &blocks[blocks.len() - blocks.iter().rev().take_while(is_by_leader).count()..],
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "skipped slots")]
+fn no_slot_of_100_ms_is_skipped_when_a_primary_is_mute() {
+    let config = ClusterConfig { block_interval_ms: 100, ..create_config(4) };
+    let cluster = start_cluster(config.with_fault([producer(6)], Fault::Mute)).unwrap();
+    assert_no_skipped_slot(cluster.final_blocks());
+}
+
+/// Each block is just in time, so no backup is asked.
+#[test]
+#[should_panic(expected = "skipped slots")]
+fn no_slot_is_skipped_when_six_producers_take_630_ms() {
+    let fault = Fault::Slow(Duration::from_millis(630));
+    let mut cluster =
+        start_cluster(create_config(4).with_fault((0..6).map(producer), fault)).unwrap();
+    let first_index = cluster.final_blocks().len();
+    cluster.run_for_ms(20_000).unwrap();
+    assert_no_skipped_slot(&cluster.final_blocks()[first_index..]);
+}
