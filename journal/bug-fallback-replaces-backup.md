@@ -6,9 +6,25 @@
 before it proposed a fallback block. In both traces, validators that the quorum needed lacked a chunk of that block. In one, the primary had died while it sent the chunk, and the repair took 140 ms.
 In the other they had not asked for it after 150 ms, which fits a repair delay that was still long from an earlier saturation. The wrong clock was only the trigger: any silent primary does the same.
 
-**Fix.** Once more than f validators have voted for a backup's block, an honest one holds it, and the leader waits 250 ms longer. That is the longest repair delay of a block.
-Without such votes the fallback block comes as before, so faulty backups that withhold their data cannot end the term. Limiting backups to acknowledged chunks [had failed before](late-blocks.md#options-that-failed).
+**Fix.** Once a validator has voted for a backup's block, the leader waits 350 ms longer. That is the longest repair delay of a block, and a round trip.
+Without a vote the fallback block comes as before. Limiting backups to acknowledged chunks [had failed before](late-blocks.md#options-that-failed).
 
 **Cost.** If that block still gets no certificate, the stall timeout ends the term.
 
-**Test.** `backup_fills_an_overdue_slot_although_a_needed_validator_repairs_a_chunk` fails without the fix. Both seeds pass.
+**Test.** `backup_fills_an_overdue_slot_although_a_needed_validator_repairs_a_chunk` fails without the fix, and so does seed 9025544 in `schedules_that_lost_a_slot…`.
+Seed 9019153 is in that test too, but later changes have moved it away from the fault.
+
+## With Byzantine producers
+
+**Found** by seeds 10041412 and 11012547, once the checker covered several faulty producers, and by 600 scripted schedules with a mute primary beside producers that withhold or equivocate.
+
+| Cause | Fix | Test, which fails without it |
+|---|---|---|
+| An honest backup's block took streams that their producers had withheld, and a quorum could not repair them in time | The block of an overdue slot takes another producer's stream only up to its quorum position, if it lags or an unacknowledged chunk came by request | `backups_of_an_overdue_slot_omit_a_stream…` |
+| The backup of a dead primary equivocated, and split off one vote. The leader named a block only after f + 1 such votes, but with a mute validator the quorum needed that one | After a quorum has voted, any split counts once the other votes are 2δ + 50 ms late | `slot_is_filled_although_an_equivocating_backup…` |
+| A backup that withholds reached only one validator, and the longer wait needed f + 1 votes | One vote suffices. The higher threshold protected nothing, because such a backup could choose to reach f + 1 | `backup_fills_an_overdue_slot_although_all_validators_but_one…` |
+
+**Attempts that failed.** The lag alone missed chunks that the backup had itself only just repaired, because it counts from their arrival. Stopping every other stream of an overdue slot at its quorum
+position omitted the batches that clients had just resent (`backup_of_a_mute_primary_takes_the_few_batches…`). Applying the rule to every late block let one height get a third block in `at_most_one_backup_builds…`.
+
+**Cost.** Withheld batches wait for a later block. A faulty validator that votes for another block adds a round when the quorum's last vote is 150 ms behind its first.

@@ -217,7 +217,7 @@ VARIANTS = [
     Variant(
         "no-repair-time",
         "leader/proposer.rs",
-        "u32::from(has_honest_vote",
+        "u32::from(has_vote",
         "OLD && !WEAK",
         "regressions::backup_fills_an_overdue_slot_although_a_needed_validator_repairs_a_chunk",
     ),

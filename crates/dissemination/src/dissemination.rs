@@ -39,6 +39,15 @@ pub struct Setup<'a> {
     pub compresses_runs: bool,
 }
 
+/// How late the slot of a new block is.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct SlotStatus {
+    /// Whether the fallback block is due before a withheld stream can be repaired.
+    pub is_overdue: bool,
+    /// Whether the block takes an equal share of what a quorum replays in time, because every backup builds.
+    pub is_limited: bool,
+}
+
 /// For each event, the caller calls [`Self::set_time`], then any other methods, then
 /// [`Self::advance`], and takes every output with [`Self::poll_output`].
 pub struct Dissemination {
@@ -285,17 +294,16 @@ impl Dissemination {
     }
 
     /// Returns the batches of this producer's block of `slot`, in order of execution. `ancestors` are
-    /// the block's unfinalized ones, newest first. Every backup builds for a slot that `is_overdue`, so each
-    /// takes an equal share of what a quorum replays in time.
+    /// the block's unfinalized ones, newest first.
     pub fn select_batches(
         &mut self,
         slot: Slot,
         ancestors: &[&Block],
-        is_overdue: bool,
+        status: SlotStatus,
     ) -> Vec<Arc<Batch>> {
         let Self { context, store, verifier, producer, .. } = self;
         let producer = producer.as_mut().expect("only a producer builds blocks");
-        producer.select_batches(context, store, verifier, slot, ancestors, is_overdue)
+        producer.select_batches(context, store, verifier, slot, ancestors, status)
     }
 
     /// Records the block that the ledger has built from the latest selection.

@@ -44,7 +44,7 @@ mod verification;
 
 pub use chunk::*;
 pub use context::Output;
-pub use dissemination::{Dissemination, Setup};
+pub use dissemination::{Dissemination, Setup, SlotStatus};
 pub use manifest::*;
 pub use message::*;
 pub use statistics::*;

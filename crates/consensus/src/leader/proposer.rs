@@ -189,12 +189,12 @@ impl Proposer {
         let OpenProposal { phase, proposal, proposed_at, .. } = self.open.as_ref()?;
         let parent = proposal.justify.block();
         let mut fallback_at = replica.progress_at() + context.timing.fallback_proposal_delay;
-        // A backup's block gets a round trip for its certificate, however late it was proposed. Once an
-        // honest validator has voted for it, the others also get the time to repair a chunk.
+        // A backup's block gets a round trip for its certificate, however late it was proposed. Once a
+        // validator has voted for it, the others also get the repair delay and a round trip to fetch it.
         if matches!(phase, Phase::Named(_)) {
-            let has_honest_vote =
-                inputs.votes.count_votes(proposal.data().view) > context.chain.fault_threshold();
-            let repair_time = context.timing.resend_interval * u32::from(has_honest_vote);
+            let has_vote = inputs.votes.count_votes(proposal.data().view) > 0;
+            let repair_time = (context.timing.resend_interval + 2 * context.timing.network_delay)
+                * u32::from(has_vote);
             fallback_at =
                 fallback_at.max(*proposed_at + context.timing.reply_timeout + repair_time);
         }
@@ -210,8 +210,7 @@ impl Proposer {
         }
         let Phase::Assigned { .. } = phase else { return None };
         if let Some(block) = proposal.find_block(replica.tree()) {
-            let split_count = inputs.votes.count_split_votes(proposal.data().view);
-            let is_split = split_count > context.chain.fault_threshold();
+            let is_split = inputs.votes.poll_split(context, proposal.data().view);
             return is_split.then_some((ReplacementReason::SplitVotes, Phase::Named(block)));
         }
         self.assign_slot(context, inputs, parent);

@@ -20,6 +20,12 @@ struct VoteSet {
     overdue_at: Instant,
 }
 
+impl VoteSet {
+    fn count_votes(&self) -> usize {
+        self.collector.iter_signers().count()
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct VoteAggregator {
     sets: Vec<VoteSet>,
@@ -77,19 +83,22 @@ impl VoteAggregator {
         self.sets.iter().any(|set| set.data.view == view && set.collector.has_signer(voter))
     }
 
-    /// Iterates over the number of votes for each block in `view`.
-    fn iter_vote_counts(&self, view: View) -> impl Iterator<Item = usize> {
-        let sets = self.sets.iter().filter(move |set| set.data.view == view);
-        sets.map(|set| set.collector.iter_signers().count())
-    }
-
     pub fn count_votes(&self, view: View) -> usize {
-        self.iter_vote_counts(view).sum()
+        self.sets.iter().filter(|set| set.data.view == view).map(VoteSet::count_votes).sum()
     }
 
-    /// Returns the number of votes in `view` for other blocks than the one with most votes.
-    pub fn count_split_votes(&self, view: View) -> usize {
-        self.count_votes(view) - self.iter_vote_counts(view).max().unwrap_or(0)
+    /// Returns whether the votes in `view` are for different blocks, of which none may get a certificate.
+    /// Over f votes against the leading block prove that. After a quorum has voted, fewer suffice once
+    /// the other votes are overdue, because faulty validators may never send theirs.
+    pub fn poll_split(&self, context: &mut Context, view: View) -> bool {
+        let sets = self.sets.iter().filter(|set| set.data.view == view);
+        let Some(leading) = sets.max_by_key(|set| set.count_votes()) else { return false };
+        let vote_count = self.count_votes(view);
+        let split_count = vote_count - leading.count_votes();
+        split_count > context.chain.fault_threshold()
+            || (split_count > 0
+                && vote_count >= context.chain.quorum_threshold()
+                && context.poll_deadline(leading.overdue_at))
     }
 
     /// Returns a certificate that has just formed.

@@ -4,7 +4,7 @@ mod admission;
 
 use std::time::Duration;
 
-use hinterland_dissemination::DataMessage;
+use hinterland_dissemination::{DataMessage, SlotStatus};
 use hinterland_ledger::BlockTemplate;
 use hinterland_types::clock::RateLimiter;
 use hinterland_types::{Block, BlockHeader, NodeId, Nonce, ProducerIndex, Role, Slot, Term};
@@ -135,7 +135,8 @@ impl Producer {
         let ancestors = Vec::from_iter(tree.iter_ancestors(get_key(parent)).map(|e| &*e.block));
         let Self { index: producer, attempt, .. } = *self;
         let template = BlockTemplate { parent, slot, producer, attempt, size_limit: u32::MAX };
-        demand.builds.push((template, context.data.select_batches(slot, &ancestors, is_limited)));
+        let status = SlotStatus { is_overdue, is_limited };
+        demand.builds.push((template, context.data.select_batches(slot, &ancestors, status)));
     }
 
     /// Returns the request that the leader is about to send, if this producer's slot has started.

@@ -38,7 +38,7 @@ use crate::store::{ChunkStore, Run, Stream};
 use crate::verification::Verifier;
 use crate::{
     Acknowledgement, DataMessage, Item, MAX_CHUNK_BYTES, MAX_RUN_CHUNKS, Manifest,
-    ProducerStatistics, StreamId, VerificationReport,
+    ProducerStatistics, SlotStatus, StreamId, VerificationReport,
 };
 
 /// The streams together hold this many blocks of unexecuted batches.
@@ -438,7 +438,7 @@ impl Producer {
         verifier: &Verifier,
         slot: Slot,
         ancestors: &[&Block],
-        is_overdue: bool,
+        SlotStatus { is_overdue, is_limited }: SlotStatus,
     ) -> Vec<Arc<Batch>> {
         self.send_queued_batches(context, store, 1);
         let included = ancestors.iter().flat_map(|block| block.batches());
@@ -449,7 +449,10 @@ impl Producer {
         let mut streams: Vec<_> = store.streams.iter().collect();
         streams.sort_by_key(|&(&id, _)| id != self.stream.id);
         for (&id, stream) in streams {
-            let end_index = self.get_end_index(context, slot, id, stream);
+            let mut end_index = self.get_end_index(context, slot, id, stream);
+            if is_overdue && self.quorum.is_withheld(context, id, stream) {
+                end_index = end_index.min(self.quorum.get_position(id));
+            }
             let is_suspect = verifier.is_suspect(context.now(), id.producer);
             let runs = self.pool.iter_stream(id, stream.first_needed);
             for (&location, candidate) in runs.take_while(|(_, c)| c.run_indexes.end <= end_index) {
@@ -466,7 +469,7 @@ impl Producer {
         let capacity = self.quorum.replay_capacity().unwrap_or(base_block_size);
         let signer_limit = (capacity / SIGNER_SHARE_DIVISOR).max(base_block_size);
         let mut size_limit = self.get_size_limit(context, ancestors);
-        if is_overdue {
+        if is_limited {
             let share = capacity as usize / context.chain.count_nodes(Role::Producer);
             size_limit = size_limit.min(share.max(MIN_SIZE_LIMIT as usize));
         }
@@ -475,7 +478,7 @@ impl Producer {
         candidates.sort_by_cached_key(|((id, _), _)| {
             context.chain.get_producer_rank(slot, id.stream.producer)
         });
-        self.selection = (candidates, is_full && !is_overdue);
+        self.selection = (candidates, is_full && !is_limited);
         self.selection.0.iter().map(|(_, candidate)| candidate.batch.clone()).collect()
     }
 

@@ -186,6 +186,21 @@ impl QuorumTracker {
         oldest.map_or(Duration::ZERO, |(_, stored)| now.duration_since(stored.arrived_at))
     }
 
+    /// Returns whether a quorum's acknowledgement of a chunk of `stream` is overdue.
+    fn is_lagging(&self, context: &Context, id: StreamId, stream: &Stream) -> bool {
+        let max_lag = context.get_network_delay() * 4 + self.estimate_report_interval(context);
+        self.get_lag(context.now(), id, stream) > max_lag
+    }
+
+    /// Returns whether validators probably lack chunks of another producer's `stream`: it lags, or this
+    /// node has had to request a chunk beyond its quorum position.
+    pub fn is_withheld(&self, context: &Context, id: StreamId, stream: &Stream) -> bool {
+        let mut unacknowledged = stream.chunks.range(self.get_position(id)..);
+        context.node != id.producer.into()
+            && (self.is_lagging(context, id, stream)
+                || unacknowledged.any(|(_, stored)| stored.was_requested))
+    }
+
     /// Returns whether the chunks of most of the traffic wait in queues.
     pub fn is_saturated(&self, context: &Context) -> bool {
         self.mean_lag > context.get_network_delay() * 3 + self.estimate_report_interval(context)
@@ -215,9 +230,8 @@ impl QuorumTracker {
     /// it is only the former, because the next producer needs the whole block and each would be later
     /// than the last.
     pub fn get_inclusion_bytes(&self, context: &Context, id: StreamId, stream: &Stream) -> usize {
-        let max_lag = context.get_network_delay() * 4 + self.estimate_report_interval(context);
         // Validators acknowledge less than half of a base window late, so that proves nothing.
-        let is_congested = self.get_lag(context.now(), id, stream) > max_lag
+        let is_congested = self.is_lagging(context, id, stream)
             && stream.count_bytes(self.get_position(id)..u64::MAX) >= BASE_WINDOW_BYTES / 2;
         let bytes_per_s = self.get_bytes_per_s(id);
         if is_congested || self.is_saturated(context) {

@@ -287,7 +287,7 @@ fn repeated_batch_is_queued_once_and_a_final_block_removes_executed_and_expired_
         &Verifier::default(),
         Slot(2),
         &[],
-        false,
+        SlotStatus::default(),
     );
     assert_eq!((selected, producer.queue.byte_count()), (vec![waiting], 0));
 }

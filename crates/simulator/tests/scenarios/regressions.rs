@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use hinterland_consensus::{BackupReason, Decision, ReplacementReason};
+use hinterland_dissemination::RelayDuty;
 
 use crate::support::*;
 
@@ -197,4 +198,83 @@ fn backup_fills_an_overdue_slot_although_a_needed_validator_repairs_a_chunk() ->
     assert_slots_filled(&cluster, &[producer(1)]);
     assert_eq!(cluster.get_leader(), leader(0));
     Ok(())
+}
+
+/// The twins of the backup split the votes two to one, which is no more than f, and `validator-3` is mute.
+#[test]
+fn slot_is_filled_although_an_equivocating_backup_splits_off_one_needed_vote() -> TestResult {
+    for delay_ms in [2, 50] {
+        let link = LinkQuality::with_delay_ms(delay_ms, delay_ms);
+        let config = ClusterConfig { link, twins: vec![producer(2)], ..create_config(4) };
+        let mut cluster = start_cluster(config.with_fault([validator(3)], Fault::Mute))?;
+        cluster.kill_process(producer(1));
+        let mut first_id = None;
+        cluster.set_interceptor(move |Envelope { recipient, message, .. }| {
+            let header = message.find_block_header().filter(|header| header.slot == Slot(8));
+            let Some(id) = header.map(BlockHeader::compute_id) else { return Some(Duration::ZERO) };
+            let is_first = *first_id.get_or_insert(id) == id;
+            Some(SECOND / 10 * u32::from(is_first == (recipient == validator(0))))
+        });
+        cluster.run_for_ms(3_000)?;
+        assert_slots_filled(&cluster, &[producer(1)]);
+        assert!(cluster.count_decisions(Decision::Replacement(ReplacementReason::SplitVotes)) > 0);
+    }
+    Ok(())
+}
+
+/// No quorum gets the stream of `producer-6`. The other producers request it just before the slot is
+/// overdue, or have long had it from its two relays.
+#[test]
+fn backups_of_an_overdue_slot_omit_a_stream_that_no_quorum_acknowledges() -> TestResult {
+    for is_relayed in [false, true] {
+        let config = ClusterConfig { load: NO_LOAD, ..create_config(4) };
+        let mut cluster = start_cluster(config.with_fault([producer(0)], Fault::Mute))?;
+        cluster.set_interceptor(move |Envelope { recipient, message, .. }| {
+            let is_withheld = match message {
+                Message::Data(DataMessage::Chunk(_, RelayDuty::Forward | RelayDuty::Announce)) => {
+                    !is_relayed
+                }
+                Message::Data(data) => data.get_class() != TrafficClass::Control,
+                _ => false,
+            };
+            (!is_withheld || recipient.role == Role::Producer).then_some(Duration::ZERO)
+        });
+        let profile =
+            ClientProfile { producers: Some(vec![ProducerIndex(6)]), ..Default::default() };
+        (0..4).for_each(|participant| cluster.set_client_profile(participant, profile.clone()));
+        // Slot 7 of producer-0 is overdue at 4,150 ms.
+        cluster.run_for_ms(if is_relayed { 600 } else { 700 })?;
+        cluster.add_burst(&Market::new(0..4, 0), 5);
+        cluster.run_for_ms(900)?;
+        let header = cluster.final_blocks()[6].block.header();
+        assert_eq!((header.slot, header.is_fallback()), (Slot(7), false));
+    }
+    Ok(())
+}
+
+/// Only `validator-0` has the backup's block at once, and `validator-2` is mute.
+#[test]
+fn backup_fills_an_overdue_slot_although_all_validators_but_one_must_fetch_its_block() -> TestResult
+{
+    let link = LinkQuality::with_delay_ms(50, 50);
+    let config = ClusterConfig { link, ..create_config(4) }.with_fault([validator(2)], Fault::Mute);
+    let mut cluster = start_cluster(config)?;
+    cluster.set_clock_offset(producer(1), -19_000);
+    cluster.set_interceptor(|Envelope { recipient, message, .. }| {
+        let is_withheld = [validator(1), validator(3)].contains(&recipient)
+            && matches!(message, Message::Data(DataMessage::Manifest(manifest)) if manifest.header.header.slot == Slot(8));
+        (!is_withheld).then_some(Duration::ZERO)
+    });
+    cluster.run_for_ms(4_000)?;
+    assert_slots_filled(&cluster, &[producer(1)]);
+    assert_eq!(cluster.get_leader(), leader(0));
+    Ok(())
+}
+
+/// A change of the protocol may move these schedules away from their faults, which the scripts above keep.
+#[test]
+fn schedules_that_lost_a_slot_to_a_fallback_block_keep_every_promise() {
+    for seed in [9_019_153, 9_025_544, 10_041_412, 11_012_547] {
+        assert_eq!(run_schedule(seed, ScheduleOptions::default()).result, Ok(()), "seed {seed}");
+    }
 }
