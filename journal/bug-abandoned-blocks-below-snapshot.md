@@ -4,14 +4,13 @@
 
 **Cause.** Only the child of its last block [shows the fork](bug-forked-node-keeps-serving.md), and only the archives still had that. Until then the API served the log below the gap.
 
-**Fix.** Before it stores a snapshot's block, a node writes the last height below it to the file `unlinked`. Until the child is stored, the API treats the blocks up to that height as missing, in the log, the caches and the member index.
+**Fix.** Before it stores a snapshot's block, a node records the gap below it in the file `unlinked`. Until that is closed, the API treats the blocks below it as missing, in the log, the caches and the member index.
+The first version waited only for the child. A second node that was not restored can supply a matching one, and a faulty peer could join both branches within one answer, whose links are now checked.
 A gap alone cannot be the signal, because one damaged block would then hide all earlier ones.
 
 Peers still get those blocks: they compare them with their own neighbours, and may need the only copy. An archive hides nothing, or [lost blocks](bug-archives-stuck-after-restore.md) would make all older ones unreadable.
 The others prune only up to its statements, so they keep the child of an abandoned archive's last block.
 
-**Cost.** After a snapshot, reads of the node's older blocks get 503 for up to about 4 s, or for as long as no peer has the child.
+**Cost.** After a snapshot, reads of the node's older blocks get 503 until its backfill ends, and clients ask another node. If the gap reaches beyond the retention, those blocks are pruned anyway.
 
-**Not covered.** A peer that holds a longer part of the same abandoned branch can supply a matching child. A proof would need every header of the gap, which a pruning node never fetches.
-
-**Tests.** `node_serves_no_block_below_a_snapshot_until_a_peer_supplies_the_next` and `blocks_below_a_snapshot_are_absent_until_their_child_is_stored`.
+**Tests.** `node_serves_no_abandoned_block_below_a_snapshot…`, `blocks_below_a_snapshot_are_absent_until_the_gap_is_closed` and `repair_ends_at_a_block_with_another_parent`.

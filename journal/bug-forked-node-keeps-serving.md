@@ -28,7 +28,7 @@ ignores an epoch that ended before that time and before its own last final block
 At first an empty floor file declared both that and a plain loss of the floors. A tester (a model) then restored backups of two epochs in the wrong order, and both branches ran for good.
 A truncated file did the same. Each declaration now has its own word, and an empty file is a lost one. `only_an_explicit_declaration_abandons_epochs` failed before.
 
-A forked node that loads a snapshot [hides its old blocks](bug-abandoned-blocks-below-snapshot.md) until a peer supplies that child. An emptied node could [join the abandoned epoch](bug-emptied-node-joins-abandoned-epoch.md).
+A forked node that loads a snapshot [hides its old blocks](bug-abandoned-blocks-below-snapshot.md) until the gap is closed. An emptied node could [join the abandoned epoch](bug-emptied-node-joins-abandoned-epoch.md).
 
 No fix is possible for a block of another branch whose height and slot both precede the end. A receipt of that time has only a certificate of the epoch's keys, as the other branch's has, and must
 keep verifying offline. The end's header depends on the true block only through the hashes of the headers in between, which an offline verifier lacks. An accumulator in the header would not help, because

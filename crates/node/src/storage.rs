@@ -98,7 +98,6 @@ impl StorageThread {
             return self.inbox.push_failure(error);
         }
         loop {
-            unlinked_height = reader.find_unlinked_height().or(unlinked_height);
             let wake_at = if has_gap { gap_check_at } else { space_check_at };
             match writes.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
                 Ok(first) => {

@@ -201,14 +201,14 @@ async fn statement_ignores_missing_blocks_after_its_trading_window() {
 }
 
 #[tokio::test]
-async fn blocks_below_a_snapshot_are_absent_until_their_child_is_stored() {
+async fn blocks_below_a_snapshot_are_absent_until_the_gap_is_closed() {
     let mut server = TestServer::start().await;
     let directory = tempfile::tempdir().unwrap();
     let mut indexer = server.api.open_indexer(directory.path()).unwrap();
     server.confirm_trade("exchange", "a");
     while indexer.index_next_block().unwrap() {}
-    let (child, _) = server.execute_block(&[]);
-    server.store.record_snapshot(Height(3)).unwrap();
+    let skipped_blocks = [(); 2].map(|()| server.execute_block(&[]).0);
+    server.store.record_snapshot(Height(4)).unwrap();
     server.finalize_block(&[]);
     let statement = format!("{STATEMENT_PATH}&height=1");
     let paths = [
@@ -217,10 +217,19 @@ async fn blocks_below_a_snapshot_are_absent_until_their_child_is_stored() {
         "/v1/feed/page?from_height=1",
         &statement,
     ];
-    for path in paths {
-        server.get(path, "utility-000").await.assert_error(503, "storage_unavailable", "height 1");
+    // The child alone proves nothing, because a peer may hold more of the same abandoned branch.
+    for block in &skipped_blocks {
+        for path in paths {
+            server.get(path, "utility-000").await.assert_error(
+                503,
+                "storage_unavailable",
+                "height 1",
+            );
+        }
+        assert_eq!(server.get("/v1/blocks/2", "").await.status, 503);
+        assert_eq!(server.get("/v1/blocks/4", "").await.status, 200);
+        server.store.append_finalized(block).and_then(|()| server.store.sync()).unwrap();
     }
-    server.store.append_finalized(&child).and_then(|()| server.store.sync()).unwrap();
     for path in paths {
         assert_eq!(server.get(path, "utility-000").await.status, 200, "{path}");
     }

@@ -201,7 +201,7 @@ fn archives_skip_blocks_that_no_node_has_and_apply_them_once_one_does() {
 }
 
 #[test]
-fn node_serves_no_block_below_a_snapshot_until_a_peer_supplies_the_next() {
+fn node_serves_no_abandoned_block_below_a_snapshot_while_the_archives_are_down() {
     let (workspace, _) = start_devnet("--archives 2");
     workspace.restart_network(|| copy_directory(&workspace, "net/data", "backup"));
     workspace.submit_as_agent("lost", &[("lost", "50")], 0);

@@ -18,7 +18,13 @@ pub fn select_verified_blocks(
     directory: &Directory,
     blocks: Vec<FinalizedBlock>,
 ) -> Vec<FinalizedBlock> {
+    let mut previous_id = None;
     let is_valid = |finalized: &FinalizedBlock| {
+        // The blocks of an abandoned branch have valid proofs too.
+        let parent_id = previous_id.replace(finalized.block.id());
+        if parent_id.is_some_and(|parent_id| parent_id != finalized.block.header().parent_id) {
+            return false;
+        }
         let result = verify_finalized_block(chain, directory, finalized);
         result.inspect_err(|error| tracing::warn!(%error, "a peer sent a false block")).is_ok()
     };

@@ -21,8 +21,8 @@ pub struct Catalog {
     pub pruned_height: Height,
     /// An earlier run may have pruned up to this height without storing it.
     pub estimated_pruned_height: Height,
-    /// The last height before each snapshot whose child the log has lacked.
-    pub snapshot_bases: Vec<Height>,
+    /// The last stored height before each snapshot and the snapshot's height, until the gap is closed.
+    pub snapshot_gaps: Vec<(Height, Height)>,
     /// The greatest sequence of a segment in which a read has found damage, or 0.
     pub last_damaged_sequence: u32,
     /// The end of the durable records.
@@ -94,8 +94,13 @@ impl Catalog {
     }
 
     pub fn find_unlinked_height(&self) -> Option<Height> {
-        let heights = self.snapshot_bases.iter().filter_map(|&base| self.find_last_height(base));
-        heights.filter(|height| !self.stored_heights.contains(&height.next().0)).max()
+        let find_height = |&(base, snapshot_height): &(Height, Height)| {
+            let linked_range = self.stored_heights.get(&snapshot_height.0);
+            let last_missing =
+                linked_range.map_or(snapshot_height, |range| Height(range.start() - 1));
+            self.find_last_height(last_missing).filter(|_| last_missing >= base)
+        };
+        self.snapshot_gaps.iter().filter_map(find_height).max()
     }
 
     /// Forgets a segment whose records are all at or below `height`, and the heights up to it.

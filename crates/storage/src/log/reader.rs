@@ -86,8 +86,8 @@ impl StoreReader {
         self.read_catalog().get_contiguous_height(base)
     }
 
-    /// Returns the last height before a snapshot while its child is absent. Nothing then shows that
-    /// the blocks up to it are of the snapshot's branch.
+    /// Returns the last stored height below the gap that a snapshot has left. Nothing shows that the
+    /// blocks up to it are of the snapshot's branch.
     pub fn find_unlinked_height(&self) -> Option<Height> {
         self.read_catalog().find_unlinked_height()
     }

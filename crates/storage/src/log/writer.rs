@@ -25,7 +25,7 @@ const MAX_SEGMENT_LENGTH: u32 = 512 << 20;
 /// The end of the active segment stays in the page cache, for peers that fetch the latest blocks.
 const CACHED_TAIL_LENGTH: u32 = 1 << 20;
 const PRUNED_HEIGHT_FILE_NAME: &str = "pruned";
-const SNAPSHOT_BASES_FILE_NAME: &str = "unlinked";
+const SNAPSHOT_GAPS_FILE_NAME: &str = "unlinked";
 
 /// The writing half of the log. One thread owns it. After any error the node must stop, and every
 /// later call returns [`StorageError::Poisoned`].
@@ -98,12 +98,12 @@ impl Store {
     ) -> Result<(Self, StoreContents)> {
         let directory_lock = files::lock_directory(directory)?;
         let stored_pruned_height = read_envelope(&directory.join(PRUNED_HEIGHT_FILE_NAME))?;
-        let snapshot_bases = read_envelope(&directory.join(SNAPSHOT_BASES_FILE_NAME))?;
+        let snapshot_gaps = read_envelope(&directory.join(SNAPSHOT_GAPS_FILE_NAME))?;
         let location = LogLocation { directory: directory.into(), chain_id, node };
         let RecoveredLog { reader, contents, unfinalized_blocks, segment, summary } =
             recover_log(&location)?;
         reader.write_catalog().synced_end = segment.get_position(summary.length);
-        reader.write_catalog().snapshot_bases = snapshot_bases.unwrap_or_default();
+        reader.write_catalog().snapshot_gaps = snapshot_gaps.unwrap_or_default();
         let mut store = Self {
             location,
             segment_length: DEFAULT_SEGMENT_LENGTH,
@@ -199,9 +199,9 @@ impl Store {
             for (height, (position, block)) in mem::take(&mut store.unsynced_finalizations) {
                 catalog.insert_finalization(height, position, block);
             }
-            if !catalog.snapshot_bases.is_empty() && catalog.find_unlinked_height().is_none() {
+            if !catalog.snapshot_gaps.is_empty() && catalog.find_unlinked_height().is_none() {
                 drop(catalog);
-                store.store_snapshot_bases(Vec::new())?;
+                store.store_snapshot_gaps(Vec::new())?;
             }
             Ok(())
         })
@@ -213,19 +213,17 @@ impl Store {
         self.sync()?;
         let catalog = self.reader.read_catalog();
         let base = catalog.find_last_height(height).filter(|base| base.next() < height);
-        let Some(base) = base.filter(|base| !catalog.snapshot_bases.contains(base)) else {
-            return Ok(());
-        };
-        let bases = [&catalog.snapshot_bases[..], &[base]].concat();
+        let Some(base) = base else { return Ok(()) };
+        let gaps = [&catalog.snapshot_gaps[..], &[(base, height)]].concat();
         drop(catalog);
-        self.poison_on_error(|store| store.store_snapshot_bases(bases))
+        self.poison_on_error(|store| store.store_snapshot_gaps(gaps))
     }
 
-    fn store_snapshot_bases(&mut self, bases: Vec<Height>) -> Result<()> {
+    fn store_snapshot_gaps(&mut self, gaps: Vec<(Height, Height)>) -> Result<()> {
         let directory = &self.location.directory;
-        let path = directory.join(SNAPSHOT_BASES_FILE_NAME);
-        files::create_file_atomically(directory, &path, &encode_envelope(&bases))?;
-        self.reader.write_catalog().snapshot_bases = bases;
+        let path = directory.join(SNAPSHOT_GAPS_FILE_NAME);
+        files::create_file_atomically(directory, &path, &encode_envelope(&gaps))?;
+        self.reader.write_catalog().snapshot_gaps = gaps;
         Ok(())
     }
 
