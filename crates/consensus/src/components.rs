@@ -233,8 +233,9 @@ impl Components {
                 archives.handle_status(context, status, signature)?;
             }
             Message::Evidence(evidence) => replica.handle_evidence(context, &evidence)?,
-            // `epochs::filter_message` has handled them.
-            Message::EpochProof(_) | Message::EpochRequest(_) => {}
+            Message::EpochProof(proof) => replica.check_epoch_proof(context.chain, &proof)?,
+            // `epochs::filter_message` has handled it.
+            Message::EpochRequest(_) => {}
         }
         Ok(())
     }

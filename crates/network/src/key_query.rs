@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_types::{Chain, ChainId, GenesisNode, NodeId, NodePublicKeys, encode};
+use hinterland_types::{
+    BlockId, Chain, ChainId, Epoch, GenesisNode, NodeId, NodePublicKeys, encode,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
@@ -36,7 +38,7 @@ enum Refusal {
     MissingKeys,
 }
 
-/// Succeeds if `node` of `chain` runs at the address of `entry`, and holds its keys.
+/// Succeeds if `node` of `chain` runs at the address of `entry`, holds its keys, and is in an epoch of `chain`.
 pub async fn check_node_keys(chain: &Chain, node: NodeId, entry: &GenesisNode) -> io::Result<()> {
     let exchange = async {
         let mut socket =
@@ -44,7 +46,15 @@ pub async fn check_node_keys(chain: &Chain, node: NodeId, entry: &GenesisNode) -
         socket.write_all(&encode(&(REQUEST_TAG, encode(&(chain.id(), node, &entry.keys))))).await?;
         let mut response = Vec::new();
         socket.take(MAX_REQUEST_BYTES as u64).read_to_end(&mut response).await?;
-        borsh::from_slice::<Result<(), Refusal>>(&response)?.map_err(io::Error::other)
+        let response: Result<(Epoch, BlockId), Refusal> = borsh::from_slice(&response)?;
+        let (epoch, start_block_id) = response.map_err(io::Error::other)?;
+        if chain.find_epoch(epoch).is_none_or(|own| own.start_block().id != start_block_id) {
+            return Err(io::Error::other(format!(
+                "the node there is in an epoch {epoch} that this producer does not know; if a restore \
+                 has abandoned it, move the node's data_directory and epoch_floor_file aside"
+            )));
+        }
+        Ok(())
     };
     timeout(QUERY_TIMEOUT + DELAY_ALLOWANCE * chain.parameters().network_delay(), exchange).await?
 }
@@ -78,7 +88,9 @@ impl KeyQueryServer {
         } else {
             let handler = self.0.clone().lock_owned().await;
             let has_keys = tokio::task::spawn_blocking(move || handler.has_keys(&keys)).await?;
-            has_keys.then_some(()).ok_or(Refusal::MissingKeys)
+            has_keys
+                .then_some((config.chain.epoch(), config.chain.start_block().id))
+                .ok_or(Refusal::MissingKeys)
         };
         socket.write_all(&encode(&response)).await?;
         Ok(true)

@@ -50,7 +50,8 @@ pub enum NodeError {
     #[error(
         "a verified proof contradicts the final block at height {height}, so the chain has forked or \
          was restored; if the other nodes finalize blocks, move data_directory aside and start again, \
-         but keep it: it may hold the only copy of some blocks, and an archive's that of the pruned ones"
+         but keep it: it may hold the only copy of some blocks, and an archive's that of the pruned ones; \
+         if a restore has abandoned this node's epoch, move epoch_floor_file aside too"
     )]
     Fork { height: Height },
     #[error("the archive restarts to apply the blocks below its snapshot at height {height}")]

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use hinterland_types::{NodeKeys, PublicKey, Role, SigningKey};
+use hinterland_types::{NodeKeys, NodePublicKeys, PublicKey, Role, SigningKey};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{PUBLIC_MODE, SECRET_MODE, create_directory, create_json, read_json};
@@ -58,6 +58,17 @@ impl KeyFiles {
         create_json(&self.secret_file, secret, SECRET_MODE)?;
         create_json(&self.public_file, public, PUBLIC_MODE)
     }
+}
+
+/// Only its name tells a node's secret file from its public one, because both have the same fields.
+pub fn read_node_public_keys(path: &Path) -> Result<NodePublicKeys> {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    ensure!(
+        !name.contains(".secret.json"),
+        "{} holds secret keys; pass the .public.json file",
+        path.display()
+    );
+    read_json(path)
 }
 
 pub fn read_member_secret_key(path: &Path) -> Result<SigningKey> {

@@ -11,8 +11,8 @@ use hinterland_types::{
 use serde::Deserialize;
 use ureq::http::Uri;
 
-use crate::files::{read_json, read_toml};
-use crate::key_files::read_member_public_key;
+use crate::files::read_toml;
+use crate::key_files::{read_member_public_key, read_node_public_keys};
 
 /// [`Chain::new`] refuses a list that is absent or too short.
 #[derive(Debug, Default, Deserialize)]
@@ -88,7 +88,7 @@ impl Manifest {
         };
         let read_nodes = |entries: Vec<NodeEntry>| -> Result<Vec<GenesisNode>> {
             let read_node = |NodeEntry { public_key_file, address, api_url }| {
-                let keys = read_json(&base_directory.join(public_key_file))?;
+                let keys = read_node_public_keys(&base_directory.join(public_key_file))?;
                 Ok(GenesisNode { address, api_url, keys })
             };
             entries.into_iter().map(read_node).collect()

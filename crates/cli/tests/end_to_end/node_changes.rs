@@ -133,4 +133,24 @@ fn deploy_renews_an_expired_proposal_of_the_given_epoch() {
         assert_ne!(renewed["expires_at"], expired["transaction"]["expires_at"]);
         assert_eq!(renewed["action"]["updates"].as_array().unwrap().len(), expected_count);
     }
+    let renamed = "out/node-changes/epoch-1.json";
+    std::fs::rename(workspace.resolve_path(path), workspace.resolve_path(renamed)).unwrap();
+    deploy(None, " --epoch 1", 0);
+    let action = &workspace.read_json(renamed)["transaction"]["action"];
+    assert_eq!((&action["epoch"], action["updates"].as_array().unwrap().len()), (&1.into(), 2));
+}
+
+#[test]
+fn secret_key_file_of_a_node_is_neither_proposed_nor_printed() {
+    let workspace = Workspace::new();
+    let inventory = "[[hosts]]\nname = 'a'\nleaders = 1\nproducers = 1\nvalidators = 1\n";
+    workspace.write_file("inventory.toml", inventory);
+    workspace.run_command("deploy --inventory inventory.toml --output out --generate-test-keys", 0);
+    for role in ["validator", "producer"] {
+        workspace.run_command(&format!("keygen --role {role} --output {role}"), 0);
+        let propose = "transaction propose --genesis out/genesis.json --output change.json";
+        let set = format!("--set {role}-1 {role}.secret.json a.example:1 https://a.example:2");
+        let output = workspace.run_command(&format!("{propose} change-nodes --epoch 0 {set}"), 1);
+        assert!(output.stderr.contains("holds secret keys"), "{output:?}");
+    }
 }

@@ -26,8 +26,8 @@ pub(crate) use certificates::{Certificates, VerifiedQc};
 pub(crate) use execution::Demand;
 use hinterland_dissemination::BlockKey;
 use hinterland_types::{
-    Block, BlockRef, Chain, Directory, Evidence, FinalityProof, Height, NodeId, NodeState, Nonce,
-    ProducerIndex, VoteData,
+    Block, BlockRef, Chain, Directory, EpochProof, Evidence, FinalityProof, Height, NodeId,
+    NodeState, Nonce, ProducerIndex, VoteData,
 };
 pub(crate) use proposals::VerifiedProposal;
 pub(crate) use recovery::{check_status_quorum, hash_nonce};
@@ -57,6 +57,8 @@ pub(crate) struct Replica {
     has_safety_record: bool,
     /// Whether a final block of the next height and a later slot has another parent than the finalized block.
     has_conflicting_child: bool,
+    /// The height of an epoch's start block that a proof of a later slot contradicts.
+    abandoned_start_height: Option<Height>,
     /// The node answers reads once it has published this height, which covers any height that it has
     /// reported before its start. `None` until its first recovery. A new epoch does not reset it.
     read_height: Option<Height>,
@@ -121,6 +123,7 @@ impl Replica {
             },
             has_safety_record: setup.safety_record.is_some(),
             has_conflicting_child: false,
+            abandoned_start_height: None,
             missing_blocks: Vec::new(),
             catch_up: CatchUp::new(setup.snapshot_threshold),
             progress_poll: Ticker::default(),
@@ -162,6 +165,27 @@ impl Replica {
         }
         (is_after_end(final_block) || excludes(self.certificates.high_qc().block(), final_block))
             .then_some(final_block.height)
+            .or(self.abandoned_start_height)
+    }
+
+    /// Notes if `proof` ends an earlier epoch in a later slot than the stored proof, as after a restore.
+    /// A node that holds the stored proof's block ignores it, so that retired keys cannot stop a running chain.
+    pub fn check_epoch_proof(
+        &mut self,
+        chain: &Chain,
+        proof: &Arc<EpochProof>,
+    ) -> Result<(), PeerError> {
+        let epoch = proof.change.epoch;
+        if let Some(ended) = chain.find_epoch(epoch)
+            && let Some(own) = chain.find_epoch(epoch.next()).map(|next| next.start_block())
+            && self.tree.finalized().height < own.height
+            && let Some(other) = proof.finality_proof.certificate.get_finalized_block()
+            && other.slot > own.slot
+        {
+            ended.with_epoch(proof)?;
+            self.abandoned_start_height = Some(own.height);
+        }
+        Ok(())
     }
 
     pub fn certificates(&self) -> &Certificates {

@@ -69,6 +69,24 @@ fn node_ignores_the_end_of_an_epoch_that_a_restore_has_abandoned() {
     assert_eq!(node.get_status(), expected);
 }
 
+#[test]
+fn node_that_lacks_the_start_of_its_epoch_halts_only_if_another_branch_started_it_later() {
+    let start_node = || {
+        let chain = FIXTURE.chain.with_epoch(&end_epoch_on_other_branch(3, 5)).unwrap();
+        TestNode::start(VALIDATOR, |setup| setup.chain = chain.into())
+    };
+    let mut forged = EpochProof::clone(&end_epoch_on_other_branch(3, 6));
+    forged.finality_proof.certificate.data.view = create_view(99);
+    for proof in [end_epoch_on_other_branch(3, 4), end_epoch_on_other_branch(3, 5), forged.into()] {
+        let event =
+            Event::MessageReceived { sender: PRODUCER, message: Message::EpochProof(proof) };
+        let actions = start_node().list_actions(event);
+        assert!(!actions.iter().any(|action| matches!(action, Action::ReportFork { .. })));
+    }
+    let message = Message::EpochProof(end_epoch_on_other_branch(3, 6));
+    assert_halts(start_node(), PRODUCER, message, (Epoch(1), Height(3)));
+}
+
 /// Returns a node that knows a final block of height 2 and slot 10.
 fn start_restored(restore_slot: Option<Slot>) -> TestNode {
     let restored_at = restore_slot.map(|slot| FIXTURE.chain.get_slot_start(slot));

@@ -364,3 +364,25 @@ fn previous_floor_that_cannot_be_removed_does_not_withhold_the_keys() {
     assert!(!are_keys_withheld);
     node.running.stop_node();
 }
+
+#[test]
+fn node_of_an_abandoned_epoch_is_not_ready_for_a_change() {
+    let network = TestNetwork::new();
+    let config = network.create_config(PRODUCER);
+    let [own, other] = [LAST_VALIDATOR, VALIDATOR]
+        .map(|removed| network.fixture.change_nodes(vec![removed], vec![]));
+    store_epoch_file(&config.get_epoch_floor_path(), &own.chain, None).unwrap();
+    let mut entry = own.chain.get_node(PRODUCER).unwrap().clone();
+    entry.address = config.peer_listen_address.to_string();
+    let node = ScriptedNode::start(&network, config);
+    let later = own.change_nodes(vec![VALIDATOR], vec![]);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for (fixture, expected) in
+        [(&network.fixture, false), (&other, false), (&own, true), (&later, true)]
+    {
+        let query = hinterland_network::check_node_keys(&fixture.chain, PRODUCER, &entry);
+        let result = runtime.block_on(query);
+        assert_eq!(result.is_ok(), expected, "{:?}: {result:?}", fixture.chain);
+    }
+    node.running.stop_node();
+}

@@ -20,6 +20,7 @@ use crate::credit_limits::{create_proposal, get_proposal_expiry};
 use crate::files::{
     SECRET_MODE, create_json, create_private_directory, read_json, read_toml, replace_json,
 };
+use crate::key_files::read_node_public_keys;
 use crate::layout::{Layout, list_configured_nodes};
 use crate::manifest::{NodeEntry, check_node_addresses};
 
@@ -95,7 +96,8 @@ pub(super) fn extend_deployment(
     }
     ensure!(
         !instructions.is_empty(),
-        "{} exists and has every host and region of the inventory; --epoch renews an expired proposal",
+        "{} exists and has every host and region of the inventory; --epoch N renews \
+         node-changes/epoch-N.json if it has expired, or was renamed from an earlier epoch",
         output.directory.display()
     );
     let mut warnings = failure_domains::list_warnings(&placements);
@@ -169,7 +171,7 @@ fn create_change(
     let read_update = |(&Placement { node, .. }, entry)| {
         let NodeEntry { public_key_file, address, api_url } = entry;
         check_node_addresses(node, &address, &api_url)?;
-        let keys = read_json(&base_directory.join(public_key_file))?;
+        let keys = read_node_public_keys(&base_directory.join(public_key_file))?;
         Ok(NodeUpdate { node, address, api_url, keys })
     };
     let updates = placements.iter().zip(entries).map(read_update).collect::<Result<_>>()?;
@@ -182,12 +184,12 @@ fn get_proposal_path(output: &Layout, epoch: Epoch) -> PathBuf {
     output.directory.join(PROPOSAL_DIRECTORY).join(format!("epoch-{epoch}.json"))
 }
 
-/// Returns the change that an expired proposal for the current `epoch` has failed to make.
+/// Returns the change in the file of the current `epoch`, if it has expired or names another epoch.
 fn read_expired_change(output: &Layout, epoch: Epoch) -> Option<NodeChange> {
     let SignedTransaction { transaction, .. } =
         read_json(&get_proposal_path(output, epoch)).ok()?;
     let AdminAction::ChangeNodes(change) = transaction.action else { return None };
-    (transaction.expires_at.0 <= Timestamp::now()).then_some(change)
+    (transaction.expires_at.0 <= Timestamp::now() || change.epoch != epoch).then_some(change)
 }
 
 /// Returns what the operators have to do with the proposal, which includes and replaces `expired_change`.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
 use hinterland_client::{ChainReader, ClientOptions, Credentials};
-use hinterland_provisioning::files::read_json;
+use hinterland_provisioning::key_files::read_node_public_keys;
 use hinterland_provisioning::manifest::check_node_addresses;
 use hinterland_types::{Epoch, NodeChange, NodeId, NodeUpdate, Role, compute_fault_threshold};
 use tokio::time::{sleep, timeout};
@@ -37,7 +37,12 @@ impl NodeChangeArgs {
         let read_update = |[node, key_file, address, api_url]: [String; 4]| {
             let node = node.parse().map_err(|error| UsageError(format!("--set: {error}")))?;
             check_node_addresses(node, &address, &api_url)?;
-            Ok(NodeUpdate { node, address, api_url, keys: read_json(Path::new(&key_file))? })
+            Ok(NodeUpdate {
+                node,
+                address,
+                api_url,
+                keys: read_node_public_keys(Path::new(&key_file))?,
+            })
         };
         let updates = self.updates.as_chunks().0.iter().cloned().map(read_update);
         let updates = updates.collect::<Result<_>>()?;
