@@ -5,7 +5,7 @@ use std::fmt;
 
 use blst::min_sig;
 use hinterland_encoding::define_byte_string;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use zeroize::{Zeroize, Zeroizing};
 
 use crate::Hash;
@@ -40,10 +40,22 @@ impl PublicKey {
     }
 }
 
+/// The error of [`Hash`] would quote the secret.
+fn deserialize_seed<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Hash, D::Error> {
+    Hash::deserialize(deserializer)
+        .map_err(|_| de::Error::custom("a secret key is not 32 bytes of lowercase hex"))
+}
+
 /// An Ed25519 secret key. It is serialized as its seed, and zeroized on drop.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(from = "Hash", into = "Hash")]
+#[derive(Clone, Serialize)]
+#[serde(into = "Hash")]
 pub struct SigningKey(Box<ed25519_zebra::SigningKey>);
+
+impl<'de> Deserialize<'de> for SigningKey {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserialize_seed(deserializer).map(Self::from)
+    }
+}
 
 impl SigningKey {
     pub fn generate() -> Self {
@@ -88,13 +100,19 @@ impl fmt::Debug for SigningKey {
 }
 
 /// A validator's BLS secret key. It is serialized as its seed, and zeroized on drop.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(from = "Hash", into = "Hash")]
+#[derive(Clone, Serialize)]
+#[serde(into = "Hash")]
 pub struct VotingKey {
     /// The secrets are boxed, so that moving the key leaves no copy.
     seed: Box<Zeroizing<[u8; 32]>>,
     secret_key: Box<min_sig::SecretKey>,
     public_key: VotingPublicKey,
+}
+
+impl<'de> Deserialize<'de> for VotingKey {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserialize_seed(deserializer).map(Self::from)
+    }
 }
 
 impl VotingKey {

@@ -71,6 +71,12 @@ fn version_1_keeps_its_outcomes_and_its_references_count_afterwards() {
     harness.producer.set_build_version(RulesVersion::LATEST);
     let view = harness.append_block(4, &[]).view;
     assert_eq!(Vec::from_iter(view.iter_unrevealed_heights()), [1, 1, 1, 1, 3].map(Height));
+    for (reference, slot) in ["BANK-2", "BANK-2 ", "bank-3 ", "Ünusual", "BANK-4"].iter().zip(5..)
+    {
+        harness.append_block(slot, &[wrap_unsigned_reference(&harness, slot, reference)]);
+    }
+    let outcomes = submit_payments(&mut harness, 10, &[" bank-2", "BANK-3", "Ünusual", "BANK-5"]);
+    assert_eq!(outcomes, [DuplicateReference, DuplicateReference, DuplicateReference, Applied]);
 }
 
 #[test]

@@ -177,3 +177,14 @@ fn every_time_that_a_block_can_hold_survives_json() {
     assert!("quarter-hour 57".parse::<QuarterHour>().is_err());
     assert!("500 ms".parse::<DateTime>().is_err());
 }
+
+#[test]
+fn malformed_secret_key_is_not_quoted() {
+    let secret = "AB".repeat(32);
+    for field in ["network_key", "voting_key"] {
+        let mut keys = serde_json::to_value(NodeKeys::generate(Role::Validator)).unwrap();
+        keys[field] = secret.clone().into();
+        let error = serde_json::from_value::<NodeKeys>(keys).err().unwrap().to_string();
+        assert!(error.contains("lowercase hex") && !error.contains("ABAB"), "{error}");
+    }
+}
