@@ -110,19 +110,22 @@ Each file has one decision: the problem, the options with their numbers, and wha
 
 Each file has the finder, the cause, the fix, its cost and its test.
 
+- [A node served abandoned blocks while no archive answered it](bug-abandoned-blocks-below-snapshot.md)
 - [An abandoned snapshot kept the disk full](bug-abandoned-snapshot-kept-the-disk-full.md)
 - [`account` mixed two heights](bug-account-mixes-heights.md)
 - [The only honest producer's stream stopped](bug-acknowledgements-ignored.md)
 - [`audit replay --checkpoint` called an altered export valid](bug-altered-export-with-checkpoint.md)
+- [An archive's wrong clock stopped all pruning](bug-archive-clock-stops-pruning.md)
 - [An archive briefly denied a settled trade whose identity was reused](bug-archive-denied-a-reused-identity.md)
 - [An archive's memory grows with its chain](bug-archive-memory-grows.md)
 - [Two archives with different gaps blocked each other](bug-archives-blocked-each-other.md)
-- [Archives stay `syncing` after a restore that leaves blocks on no node](bug-archives-stuck-after-restore.md)
+- [Archives stayed `syncing` after a restore that left blocks on no node](bug-archives-stuck-after-restore.md)
 - [An attempt expired during a replay of 600 ms](bug-attempt-expires-during-replay.md)
 - [A revoked agent read later trades by delaying its request's body](bug-authority-checked-before-wait.md)
 - [`awaiting` listed a confirmation that its own block had cancelled](bug-awaiting-cancelled-confirmation.md)
 - [A backfill filled the disk of a pruning node](bug-backfill-fills-pruning-node.md)
 - [A backup of a validator that was catching up halted a restored network](bug-backup-during-catch-up.md)
+- [`bench` read no final balance after every node was replaced](bug-bench-readers-miss-node-change.md)
 - [A faulty producer could build under the old rules after an upgrade](bug-block-under-old-rules.md)
 - [A byte order mark became part of a trade id](bug-byte-order-mark-in-trade-id.md)
 - [A change to validators without a safety record halted the chain](bug-change-to-uninitialised-validators.md)
@@ -138,18 +141,23 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [The dashboard showed old figures as current](bug-dashboard-showed-old-figures.md)
 - [A delayed replacement reverted a later one](bug-delayed-replacement-reverts-correction.md)
 - [`deploy` could not replace an expired proposal](bug-deploy-after-expired-proposal.md)
+- [`devnet up` timed out with blocks of 60 s](bug-devnet-up-times-out.md)
 - [A directory was decoded before it was verified](bug-directory-decoded-before-verification.md)
 - [Errors showed anyone who is a member, an agent or an operator](bug-directory-readable-without-token.md)
 - [An outage of 1 s ended `audit export` and `statement`](bug-download-fails-after-short-outage.md)
 - [A snapshot download left its source in the node's own region](bug-download-leaves-near-source.md)
+- [An emptied node joined an epoch that a restore had abandoned](bug-emptied-node-joins-abandoned-epoch.md)
 - [The height of `/v1/epochs` decreased](bug-epochs-height-decreases.md)
 - [Pending trades expired after repeated or short outages, despite a waiting extension](bug-expiry-after-repeated-outages.md)
+- [`audit export` deleted verified blocks after a restore](bug-export-shrinks-after-restore.md)
 - [An export could not continue after a tail of zeros](bug-export-with-a-zero-tail.md)
 - [A fallback block took a backup's slot](bug-fallback-replaces-backup.md)
 - [One false chunk held a snapshot download for ever](bug-false-chunk-holds-snapshot.md)
 - [A delivery on 9999-12-31 had no readable JSON form](bug-far-delivery-in-json.md)
 - [A clock over 24 h ahead failed every command](bug-fast-clock-refuses-token.md)
+- [A feed that started at a damaged block answered 200](bug-feed-opens-at-damaged-block.md)
 - [A file was read with the names of the genesis file](bug-file-read-with-genesis-names.md)
+- [A first read of 100 validators failed at 100 kbit/s](bug-first-read-on-slow-link.md)
 - [Routes ignored the parameters of other routes](bug-foreign-query-parameters.md)
 - [Replacing two disks in turn forked the chain](bug-fork-after-sequential-disk-replacement.md)
 - [Restored validators resumed an earlier, smaller epoch](bug-fork-in-earlier-epoch.md)
@@ -177,9 +185,11 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [A change of leader cost a silent primary's slot](bug-new-leader-restarts-producer-timeout.md)
 - [A client of release 0.1.0 cannot read `withdrawn` or `outside_limits`](bug-new-outcomes-in-old-clients.md)
 - [A change to nodes without a working quorum was accepted](bug-node-change-without-quorum.md)
+- [A node of an abandoned epoch passed the check before a change](bug-node-of-abandoned-epoch-added-again.md)
 - [A node that was renamed with its keys could not take part](bug-node-renamed-with-its-keys.md)
 - [An emptied node stayed in an intermediate epoch](bug-node-stuck-in-intermediate-epoch.md)
 - [The replay of a final block kept a validator from voting for trades](bug-obsolete-replay.md)
+- [A client of release 0.1.0 cannot repeat a trade that came before its reused id was free](bug-old-client-repeats-early-trade.md)
 - [An old file settled a corrected trade a second time](bug-old-file-settles-replaced-terms.md)
 - [A settled trade was reported as `outside_window`](bug-old-result-reported-as-refusal.md)
 - [One archive could deny a settled trade](bug-one-archive-denies-trade.md)
@@ -188,6 +198,7 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [One server counted as several validators](bug-one-url-counts-as-quorum.md)
 - [Followed open items returned to older state](bug-open-items-go-backward.md)
 - [A watcher of open items slept for nine times an outage](bug-open-items-pause-after-outage.md)
+- [On a slow link, `submit` printed `unknown` for a settled file](bug-open-items-starve-submit.md)
 - [A node ignored its own log above a gap](bug-own-log-ignored-above-gap.md)
 - [A payment in the block of a member's admission was in no feed](bug-payment-in-admission-block.md)
 - [A reference with a lower-case look-alike was credited twice](bug-payment-look-alike.md)
@@ -195,6 +206,7 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [Commands mishandled pipes and `nohup`](bug-pipes-and-hangups.md)
 - [After a burst from 1,000 participants the chain finalized one block in 11 s](bug-producer-scans-signers-per-event.md)
 - [A lagging node could form proofs that nobody accepts](bug-proof-with-too-many-headers.md)
+- [A node served a pruned block from its cache](bug-pruned-block-in-cache.md)
 - [Pruning ignored changes of the archives](bug-pruning-ignored-changes-of-the-archives.md)
 - [Nodes pruned on the old statement of an archive that was down and empty](bug-pruning-on-a-stale-statement.md)
 - [Closing the Python client overwrote the application's files](bug-python-close-corrupts-files.md)
@@ -242,6 +254,8 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [Saturated links replaced a working leader](bug-saturated-links-replace-leader.md)
 - [A scrub never reached some blocks](bug-scrub-never-finished.md)
 - [An archive missed damage to its last segment](bug-scrubber-missed-damage.md)
+- [The manual's backup command kept the first backup](bug-second-backup-nests.md)
+- [A node's secret key file was read as its public one](bug-secret-file-read-as-public.md)
 - [A quorum waited 11 s after a paused validator had caught up](bug-slow-resumption-after-pause.md)
 - [A restored quorum waited for a lengthened attempt](bug-slow-resumption.md)
 - [A snapshot download restarted for ever](bug-snapshot-download-restarted-for-ever.md)
@@ -252,12 +266,14 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [`host start` exited 0 for a node that exited at once](bug-start-missed-an-exit.md)
 - [One node could omit trades from a verified statement](bug-statement-omission.md)
 - [A large statement never completed below 800 kbit/s](bug-statement-on-slow-link.md)
+- [A slow JSON or CSV statement sent nothing until 32 KiB were ready](bug-statement-silent-until-first-chunk.md)
 - [`status` passed in an epoch without a quorum](bug-status-passed-in-a-dead-epoch.md)
 - [`status` checked the nodes of an old epoch](bug-status-passed-in-an-old-epoch.md)
 - [Health checks passed before a node had read its log](bug-status-passes-before-first-scrub.md)
 - [`status` printed stale warnings](bug-status-printed-stale-warnings.md)
 - [A full disk or an early Ctrl-C left `submit` without output](bug-submit-loses-its-output.md)
 - [Python 3.13 refused the certificates of a test deployment](bug-test-certificates-not-strict.md)
+- [With 60 s blocks, `submit` printed `unknown` for trades that settled](bug-timeout-shorter-than-a-block.md)
 - [A read failed with 401 after an outage of over 5 minutes](bug-token-expires-during-read.md)
 - [The Rust client sent its token to removed nodes](bug-tokens-sent-to-removed-nodes.md)
 - [A payment was reported as expired, and then applied](bug-transaction-expired-then-applied.md)

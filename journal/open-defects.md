@@ -9,28 +9,27 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | Defect | Test |
 |---|---|
 | Fork of an isolated earlier epoch with old floor files | `isolated_quorum_of_an_earlier_epoch_with_rolled_back_floors…` |
-| An old payment reference with over ten ambiguous letters | `a_combination_of_a_revealed_reference_beyond_the_limit…` |
-| A refused row settles once its id is free | `terms_that_get_conflict_beyond_the_share…`. None for `--replace` and rotations |
+| A refused row settles once its id is free | `terms_beyond_the_horizon_and_the_share_of_tombstones…` |
 | A truncation before a trailing minus | `truncation_of_the_only_trailing_minus…` |
-| A block of another branch verifies | `block_of_another_branch_does_not_verify…`. None for the node that serves it |
+| A block of another branch verifies | `block_of_another_branch_does_not_verify…` |
 | A height alone misses a restore | `test_height_alone_shows_a_restore…` |
 | An agent's late first submission without archives | `late_first_submission_of_an_agent_gets…` |
-| A restore that stalls | `stored_epoch_proof_without_its_blocks…` |
+| A restore that stalls | `stored_finality_proof_of_a_missing_descendant…` |
+| A node that joins an abandoned epoch | `node_without_data_and_floor_does_not_enter…` |
 | A change to nodes that do not run | `validators_refuse_a_change_whose_quorum…` |
 | Gaps, missed slots and waiting trades | See [limits of P5](../docs/promises.md#limits-of-p5) |
 | Open items under constant replacement | `the_list_ends_while_a_counterparty_keeps_replacing`, `test_list_ends_while_a_counterparty…` |
 | A first read at 100 kbit/s | `first_read_of_100_validators…` |
 | Lying archives | `statement_has_the_trades_that_all_archives_omit` |
-| Archives after a restore, and their memory | `archive_that_cannot_catch_up…`, `filter_of_an_archive_does_not_grow…` |
-| 60 s blocks; connection buffers | None |
-| Refused Greek references; a late `withdraw`; a reused id in 0.1.0 | None; shown by testers (models) |
+| An archive's memory | `filter_of_an_archive_does_not_grow…` |
+| Connection buffers | `the_connections_of_one_client_fit_in_its_memory_budget` |
 | A slot without a backup's block | None; simulator seeds 10041412 and 11012547 at `ee44654` |
 | `bench`'s idle readers after all nodes are replaced; a node that hides `awaiting` from quota retries | None; reading |
 | Keys, agents and tokens from before rules version 3 | Three in `retired_keys.rs` |
 | A token for a removed node | `a_removed_node_gets_no_token_before…` |
 | One member's memory and pacing | `the_bound_on_the_sum_holds…`, `counterparty_that_withholds_does_not_throttle…`, `the_default_quota_of_one_member_fits…` |
 | A producer's flood | `relay_limits_the_rate…` |
-| Clients of 0.1.0 | Two in `released_clients.rs`, and `overloads_of_unnumbered_batches…` |
+| Clients of 0.1.0 | Three in `released_clients.rs`, and `overloads_of_unnumbered_batches…` |
 
 ## Consensus
 
