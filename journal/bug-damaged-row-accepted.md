@@ -15,7 +15,8 @@ property test found it. It also reported a possible truncation in place of the r
 The second version compared the last cell's length with the cells above it, which missed a file of one row and a price of 105 below prices of two digits.
 
 Another tester (a model) cut a file after `EPEX-`, which was skipped as a note with exit status 0. Such a row is now refused if its first cell, or the start of its id, is that of an
-earlier trade, or if there is none. Refusing every note without a line ending would refuse files that end with `EOF`.
+earlier trade, or if there is none and it has no other text under `buyer`. A reviewing tester (a model) showed that the first version missed `EPEX 4712`, and refused
+`TRL,0,0` on a day without trades. Refusing every note without a line ending would refuse files that end with `EOF`.
 
 **Cost.** A file that ends with a price such as `84.2`, an id or a local time needs a final line ending.
 

@@ -77,20 +77,28 @@ pub fn may_be_truncated(
 }
 
 /// Returns whether `text`, which ends the file without a line ending, starts like one of the trades in
-/// `earlier_text`: with its first cell, or with the part of its `trade_id` before the first digit.
-/// Without `earlier_rows`, any text may.
+/// `earlier_text`: up to its first cell that is not empty, or with its `trade_id` up to the first digit.
+/// Without `earlier_rows`, it does unless it has a `buyer` that starts no name.
 pub fn starts_like_trade(
     text: &str,
-    [trade_id, ..]: &Cells,
+    [trade_id, buyer, ..]: &Cells,
     earlier_text: &str,
     earlier_rows: &[Row],
+    names: &Names,
     separator: u8,
 ) -> bool {
-    let first_cell = text.split_inclusive(char::from(separator)).next().unwrap_or(text);
-    let id_prefix = trade_id.split(|c: char| c.is_ascii_digit()).next().unwrap_or_default();
-    // A first cell that is a `trade_id` and ends at a separator is whole, so it must match whole.
-    let has_id_prefix = !id_prefix.is_empty() && !first_cell.contains(&**trade_id);
-    earlier_rows.is_empty()
-        || earlier_text.lines().skip(1).any(|line| line.starts_with(first_cell))
-        || (has_id_prefix && earlier_rows.iter().any(|row| row.cells[0].starts_with(id_prefix)))
+    if earlier_rows.is_empty() {
+        return names.is_name_prefix(buyer, 0);
+    }
+    let separator = char::from(separator);
+    let (_, later_cells) =
+        text.trim_start_matches([separator, '"', ' ']).split_once(separator).unwrap_or_default();
+    let first_cells = &text[..text.len() - later_cells.len()];
+    // An id without a digit can continue only at the end of `text`.
+    let id_prefix = trade_id.split_once(|c: char| c.is_ascii_digit()).map(|(prefix, _)| prefix);
+    let id_prefix = id_prefix.or(text.ends_with(&**trade_id).then_some(trade_id));
+    earlier_text.lines().skip(1).any(|line| line.starts_with(first_cells))
+        || id_prefix.is_some_and(|prefix| {
+            !prefix.is_empty() && earlier_rows.iter().any(|row| row.cells[0].starts_with(prefix))
+        })
 }

@@ -144,7 +144,14 @@ impl Table {
             if trailer_count <= MAX_TRAILER_ROWS {
                 let is_cut_trade = trailer_count == 0
                     && ambiguity == Some(TRUNCATED)
-                    && starts_like_trade(text, &cells, &body[..start], &rows, header.separator);
+                    && starts_like_trade(
+                        text,
+                        &cells,
+                        &body[..start],
+                        &rows,
+                        names,
+                        header.separator,
+                    );
                 let is_trailer =
                     quote_defect.is_none() && !is_cut_trade && is_trailer(&record, &cells, names);
                 trailer_count = if is_trailer { trailer_count + 1 } else { 0 };

@@ -286,20 +286,27 @@ fn skips_control_records_but_never_a_damaged_trade() {
 #[test]
 fn refuses_a_last_row_that_starts_like_a_trade_and_has_no_line_ending() {
     let row = ROW.replace("T-1", "EPEX-4711");
-    for (start, cut_rows, trailers) in [
-        (format!("{HEADER}\n{row}"), &["E", "EPEX-"][..], &["EOF", "E,1,12.5", "EOF\nEOF"][..]),
+    let spaced_row = row.replace("EPEX-", "EPEX ");
+    let cases: [(_, &[_], &[_]); 5] = [
+        (format!("{HEADER}\n{row}"), &["E", "EPEX-"], &["EOF", "E,1,12.5", "EOF\nEOF"]),
+        (format!("{HEADER}\n{spaced_row}"), &["EPEX 4712", "EPEX 4712,"], &["Record count: 1"]),
         (
             format!("kind,{HEADER}\nDTL,{row}"),
             &["D", "DTL,", "DTL,4712", "ADD,EPEX-4712,"],
-            &["TRL,1"],
+            &["TRL,1", "TRL,EPEX,1"],
         ),
-    ] {
+        (format!("note,{HEADER}\n,{row}"), &[",EP"], &[",End of report"]),
+        (HEADER.to_owned(), &["EPEX-"], &["TRL,0,0"]),
+    ];
+    for (start, cut_rows, trailers) in cases {
+        let line_count = start.lines().count();
+        let expected = format!("row {}: the file may be cut off", line_count + 1);
         for cut_row in cut_rows {
-            assert_refused(&format!("{start}\n{cut_row}"), "row 3: the file may be cut off");
+            assert_refused(&format!("{start}\n{cut_row}"), &expected);
         }
         for trailer in trailers {
             let trades = parse_file(format!("{start}\n{trailer}"), &ReadOptions::default());
-            assert_eq!(trades.map(|trades| trades.len()), Ok(1), "{trailer}");
+            assert_eq!(trades.map(|trades| trades.len()), Ok(line_count - 1), "{trailer}");
         }
     }
 }
