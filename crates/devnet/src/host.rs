@@ -16,11 +16,13 @@ use hinterland_types::{Chain, Genesis, NodeId, Parameters};
 
 use crate::process::{
     STARTUP_OBSERVATION_TIME, check_running, find_unresponsive_node, is_running, observe_nodes,
-    spawn_node, stop_nodes, wait_for_responses,
+    spawn_node, stop_nodes, wait_for_response, wait_for_responses,
 };
 
 /// How long a node may take to load its data directory. In a restore, the next host must not start earlier.
 const LOAD_TIMEOUT: Duration = Duration::from_mins(10);
+/// A node whose API does not respond within this time is paused, and not loading.
+const API_TIMEOUT: Duration = Duration::from_secs(1);
 /// A validator's wait for epoch proofs and its recovery, which precede its first vote, in network delays.
 const STARTUP_DELAY_COUNT: u32 = 15;
 
@@ -66,6 +68,7 @@ impl Host {
             self.configs.iter().map(|(&node, config)| (node, config.peer_listen_address));
         wait_for_responses(&self.layout, &Vec::from_iter(addresses))?;
         let mut listeners = Vec::new();
+        let mut running_listeners = Vec::new();
         let mut failures = Vec::new();
         for (&node, config) in &self.configs {
             if !is_running(&self.layout, node)? {
@@ -77,6 +80,8 @@ impl Host {
                         "{node} cannot listen on peer_listen_address {address}: {error}"
                     )),
                 }
+            } else if wait_for_response(&config.api_listen_address, API_TIMEOUT).is_ok() {
+                running_listeners.push((node, config.peer_listen_address));
             }
         }
         for &(node, _) in &listeners {
@@ -86,7 +91,7 @@ impl Host {
         }
         let nodes = Vec::from_iter(listeners.iter().map(|&(node, _)| node));
         let result = self
-            .wait_for_loading(&listeners)
+            .wait_for_loading(&[listeners, running_listeners].concat())
             .and_then(|()| observe_nodes(&self.layout, &nodes, self.compute_observation_time()?));
         failures.extend(result.err().map(|error| format!("{error:#}")));
         ensure!(failures.is_empty(), "{}", failures.join("; "));

@@ -128,7 +128,7 @@ pub(crate) fn stop_nodes(layout: &Layout, mut nodes: Vec<NodeId>) -> Result<()> 
 
 /// Waits until the node closes a connection. It listens from its start, and serves its API early,
 /// but accepts peers only once it has restored its data directory.
-fn wait_for_response(peer_address: &SocketAddr, timeout: Duration) -> io::Result<()> {
+pub(crate) fn wait_for_response(peer_address: &SocketAddr, timeout: Duration) -> io::Result<()> {
     let mut stream = TcpStream::connect_timeout(peer_address, timeout)?;
     stream.set_read_timeout(Some(timeout))?;
     stream.shutdown(Shutdown::Write)?;

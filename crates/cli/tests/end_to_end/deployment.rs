@@ -351,3 +351,26 @@ fn host_start_waits_for_a_node_that_loads_slowly() {
         fs::read_to_string(workspace.resolve_path("out/hosts/b/logs/validator-3.log")).unwrap();
     assert!(log.contains("restored the ledger"), "{log}");
 }
+
+#[test]
+fn repeated_host_start_waits_for_a_node_that_is_still_loading() {
+    let TestNetwork(workspace) = &TestNetwork::start();
+    workspace.run_command("host stop --dir out/hosts/b validator-3", 0);
+    let log_path = workspace.resolve_path("out/hosts/b/logs/validator-3.log");
+    fs::write(&log_path, "").unwrap();
+    let has_logged = |text| fs::read_to_string(&log_path).unwrap().contains(text);
+    // The node blocks when it opens this FIFO.
+    let fifo = workspace.resolve_path("data/validator-3/unlinked");
+    assert!(std::process::Command::new("mkfifo").arg(&fifo).status().unwrap().success());
+    let mut first_start = workspace.create_command(START_VALIDATOR).spawn().unwrap();
+    wait_for_value("the API", || has_logged("limiting the API").then_some(()));
+    first_start.kill().and_then(|()| first_start.wait()).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            thread::sleep(Duration::from_secs(14));
+            fs::write(&fifo, "").unwrap();
+        });
+        workspace.run_command(START_VALIDATOR, 0);
+        assert!(has_logged("restored the ledger"));
+    });
+}
