@@ -12,7 +12,7 @@ use hinterland_consensus::{
 };
 use hinterland_network::Lane;
 use hinterland_storage::{StateDirectory, StorageError, StoreReader};
-use hinterland_types::{Directory, EpochRegistry, FinalizedBlock, Height, NodeId};
+use hinterland_types::{Directory, EpochRegistry, FinalizedBlock, Height, NodeId, Role};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -65,6 +65,10 @@ impl SyncServer {
     }
 
     pub fn serve_blocks(&mut self, peer: NodeId, first_height: Height, max_count: u32) {
+        // A backfill would store blocks of an abandoned branch. An archive may need their only copy.
+        let is_withheld =
+            peer.role != Role::Archive && Some(first_height) <= self.store.find_unlinked_height();
+        let max_count = if is_withheld { 0 } else { max_count };
         let history = self.create_history();
         self.serve_request(peer, move || answer_sync_request(&history, first_height, max_count));
     }

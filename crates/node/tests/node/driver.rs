@@ -283,3 +283,18 @@ fn reads_one_large_frame_for_each_request_and_discards_the_others() {
         assert_eq!([is_large_frame_delivered(), is_large_frame_delivered()], [true, false]);
     }
 }
+
+#[test]
+fn blocks_below_the_gap_of_a_snapshot_are_not_served_to_a_peer() {
+    let network = TestNetwork::new();
+    let nodes = start_pair(&network, network.create_config(VALIDATOR));
+    finalize_chain(&network.fixture, &nodes.0, 1);
+    assert_eq!(fetch_blocks(&nodes, Height(1), 1).len(), 1);
+    nodes.0.running.stop_node();
+    nodes.1.running.stop_node();
+    let directory = network.create_config(PRODUCER).data_directory;
+    let opened = hinterland_storage::Store::open(&directory, network.fixture.chain.id(), PRODUCER);
+    opened.and_then(|(mut store, _)| store.record_snapshot(Height(5))).unwrap();
+    let nodes = start_pair(&network, network.create_config(VALIDATOR));
+    assert_eq!(fetch_blocks(&nodes, Height(1), 1), []);
+}
