@@ -4,7 +4,7 @@
 
 **Cause.** The blocks in between exist nowhere. An archive loaded no snapshot, so it waited for the next one for ever, and a `syncing` node refuses every read. The pruned history was then unreadable, and no archive stored a new block.
 
-**Fix.** An archive loads a snapshot once the other archives are connected and all peers have refused its next block for 5 s. The file `imported` marks the new generation. Every entry of that index is the latest of its
+**Fix.** An archive loads a snapshot once the other archives are connected and all peers have refused its next block for 5 s. The name of the new generation marks it. A file did at first, and a reviewer (a model) showed that a kill during its deletion made the index look complete. Every entry of that index is the latest of its
 identity, but an absence proves nothing, so the archive answers it with 503.
 
 The conclusion can be wrong: a peer may still be fetching the block, or the operator may find a better backup. The archive therefore keeps its earlier generation, and returns to it when the gap closes.

@@ -486,8 +486,9 @@ fn archive_keeps_later_entries_after_a_snapshot_and_returns_to_its_own_state_wit
             |height| node.ledger.get_view().find_trade(&create_trades(height)[0].to_identity());
         [1, 10, 35, 40].map(|height| matches!(find_trade(height), TradeStatus::Final(_)))
     };
-    let mut node =
-        node.restart(|first| fs::remove_dir_all(first.with_file_name("000002/index")).unwrap());
+    let mut node = node.restart(|first| {
+        fs::remove_dir_all(first.with_file_name("000002-imported/index")).unwrap()
+    });
     assert_eq!(
         (node.restored_height, node.writer.get_imported_height()),
         (Height(70), Some(Height(35)))
@@ -496,7 +497,10 @@ fn archive_keeps_later_entries_after_a_snapshot_and_returns_to_its_own_state_wit
 
     chain[5..35].iter().for_each(|finalized| node.store.append_finalized(finalized).unwrap());
     node.store.sync().unwrap();
-    let node = node.restart(drop);
+    // An earlier start may have been killed while it deleted the generation.
+    let node = node.restart(|first| {
+        fs::remove_file(first.with_file_name("000002-imported/imported")).unwrap()
+    });
     assert_eq!((node.restored_height, node.writer.get_imported_height()), (Height(5), None));
     assert_eq!((node.get_height(), has_results(&node)), (Height(70), [true; 4]));
     assert_eq!(list_paths(node.state.path.clone(), "").len(), 1);

@@ -32,6 +32,9 @@ pub struct ImportRecord {
 
 pub struct Generation {
     pub number: u64,
+    /// Whether an archive has started it with a snapshot. The directory's name holds this, so that no
+    /// partial deletion makes its index look complete.
+    pub is_imported: bool,
     pub directory: PathBuf,
     /// Shared with the index that [`Self::open_index`] opens.
     pub index_failure: IndexFailure,
@@ -50,14 +53,10 @@ impl Generation {
         self.directory.join("imported")
     }
 
-    pub fn has_import_record(&self) -> bool {
-        self.get_import_path().exists()
-    }
-
     /// Returns whether an archive returns to `other` once its log has the blocks that the snapshot of
     /// this generation has skipped.
     pub fn depends_on(&self, other: &Self) -> bool {
-        other.number < self.number && self.has_import_record() && !other.has_import_record()
+        other.number < self.number && self.is_imported && !other.is_imported
     }
 
     pub fn write_import_record(&self, record: &ImportRecord) -> Result<()> {
@@ -68,7 +67,9 @@ impl Generation {
     pub fn read_import_record(&self) -> Result<Option<ImportRecord>> {
         let path = self.get_import_path();
         match read_envelope(&path)? {
-            None if self.has_import_record() => Err(StorageError::damaged(&path, "wrong checksum")),
+            None if self.is_imported => {
+                Err(StorageError::damaged(&path, "it is absent or has a wrong checksum"))
+            }
             record => Ok(record),
         }
     }

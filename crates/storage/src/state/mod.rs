@@ -33,6 +33,8 @@ use crate::files;
 use crate::index::{IndexLoader, check_index_versions};
 use crate::table::check_table_version;
 
+const IMPORTED_SUFFIX: &str = "-imported";
+
 /// The directory of a node's generations.
 #[derive(Clone)]
 pub struct StateDirectory {
@@ -132,7 +134,7 @@ impl StateDirectory {
                 }
             }
         }
-        let generation = self.locate_next_generation()?;
+        let generation = self.locate_next_generation(false)?;
         let index = self.start_index(generation.open_index(Height(0))?, Height(0))?;
         self.adopt_state(generation, None, Ledger::new(chain.clone(), index), None)
     }
@@ -230,21 +232,30 @@ impl StateDirectory {
         Ok(RestoredState { ledger, proof, writer })
     }
 
-    fn locate_generation(&self, number: u64) -> Generation {
+    fn locate_generation(&self, number: u64, is_imported: bool) -> Generation {
+        let suffix = if is_imported { IMPORTED_SUFFIX } else { "" };
         Generation {
             number,
-            directory: self.path.join(format!("{number:06}")),
+            is_imported,
+            directory: self.path.join(format!("{number:06}{suffix}")),
             index_failure: Default::default(),
         }
     }
 
-    fn locate_next_generation(&self) -> Result<Generation> {
-        Ok(self.locate_generation(self.list_generations()?.last().map_or(1, |g| g.number + 1)))
+    fn locate_next_generation(&self, is_imported: bool) -> Result<Generation> {
+        let number = self.list_generations()?.last().map_or(1, |g| g.number + 1);
+        Ok(self.locate_generation(number, is_imported))
     }
 
     fn list_generations(&self) -> Result<Vec<Generation>> {
-        let numbers = list_sorted(&self.path, |name| name.parse::<u32>().ok())?;
-        Ok(numbers.into_iter().map(|number| self.locate_generation(number.into())).collect())
+        let parse_name = |name: &str| {
+            let digits = name.strip_suffix(IMPORTED_SUFFIX);
+            Some((digits.unwrap_or(name).parse::<u32>().ok()?, digits.is_some()))
+        };
+        let names = list_sorted(&self.path, parse_name)?.into_iter();
+        Ok(names
+            .map(|(number, is_imported)| self.locate_generation(number.into(), is_imported))
+            .collect())
     }
 
     /// Skips a generation whose index a reader still has open.

@@ -69,7 +69,7 @@ pub struct SnapshotWriter {
 
 impl SnapshotWriter {
     pub fn create(state: &StateDirectory, height: Height) -> Result<Self> {
-        let generation = state.locate_next_generation()?;
+        let generation = state.locate_next_generation(state.keeps_expired)?;
         let mut loader = generation.open_index(Height(0))?;
         let journal = generation.get_journal();
         let partition_entries = move |receiver: Receiver<Chunks>| {
@@ -97,7 +97,7 @@ impl SnapshotWriter {
     /// Also makes the journal durable.
     pub fn build_index(&mut self) -> Result<Arc<dyn TradeIndex>> {
         let part_count = self.journal_worker.join()?;
-        if self.state.keeps_expired {
+        if self.generation.is_imported {
             self.generation
                 .write_import_record(&ImportRecord { height: self.height, part_count })?;
         }
@@ -107,7 +107,7 @@ impl SnapshotWriter {
     /// Writes the checkpoint of the imported `view`, which makes this the current generation.
     pub fn commit(self, view: LedgerView, proof: &FinalityProof) -> Result<CheckpointWriter> {
         self.generation.write_checkpoint(&view, proof)?;
-        let imported_height = self.state.keeps_expired.then_some(self.height);
+        let imported_height = self.generation.is_imported.then_some(self.height);
         Ok(CheckpointWriter::new(self.state, self.generation, view, imported_height))
     }
 
