@@ -13,6 +13,8 @@ use hinterland_types::{
 };
 
 const TRANSACTION_LIFETIME: Duration = Duration::from_mins(10);
+/// The default of `hinterland transaction submit`. The checks of the history judge the chain's speed.
+const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Operator {
     output_directory: PathBuf,
@@ -72,7 +74,7 @@ async fn submit_transaction(
     devnet: &Devnet,
     signed: &SignedTransaction,
 ) -> Result<TransactionReceipt> {
-    let options = ClientOptions::default();
+    let options = ClientOptions { read_timeout: SUBMISSION_TIMEOUT, ..ClientOptions::default() };
     let reader = ChainReader::new(devnet.chain().clone(), Credentials::Anonymous, &options)?;
     Ok(reader.submit_transaction(signed).await?)
 }
