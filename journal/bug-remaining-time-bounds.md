@@ -29,4 +29,8 @@ None of these cases affects safety. Unless an attempt is named, the entry is an 
 
 - **A backlog with six Byzantine producers.** The random seed that showed it belongs to an old commit. In a scripted version, 47 of 48 seeds settled 16,000 trades within 30 s, and the other had 900 left.
   We suspected that clients try the faulty producers in turn. Sending only to the honest one refuted that: four seeds took 28 to 32 s, against 22 to 39 s. In both, about a third of the blocks are empty, several slots
-  are skipped after each pair of those, and the others shrink to one batch. The probable cause, which was not traced, is that the Byzantine standbys lead in turn and producers take each stall for too large a block.
+  are skipped after each pair of those, and the others shrink to one batch. We then suspected the Byzantine standbys, but the trace has no change of term.
+  An equivocating primary split off one or two of five needed votes, and the leader [waited for more](bug-fallback-replaces-backup.md#with-byzantine-producers) until the fallback block was due. With that commit's fixes, six seeds take
+  13 to 20 s with 1 to 4 fallback blocks, instead of 15 to 37 s with 5 to 19. `backlog_settles_with_six_byzantine_producers…` limits their number.
+  The rest is no stall. A validator replays both blocks of an equivocating primary, and fetches a withheld block before it replays it, so a block of 360 ms takes about 600 ms. Its estimate of its capacity also
+  overshoots once, after a block of first confirmations, which settle nothing. Replaying rival blocks in parallel would let producers multiply a validator's work.

@@ -227,11 +227,19 @@ fn start_backlog_under_attack(seed: u64) -> Result<Cluster, Violation> {
 
 #[test]
 fn backlog_settles_with_six_byzantine_producers_and_a_slow_quorum() -> TestResult {
-    (0..8).into_par_iter().try_for_each(|seed| {
+    let count_fallback_blocks = |seed| {
         let mut cluster = start_backlog_under_attack(seed)?;
         cluster.run_for(BACKLOG_REPLAY_TIME)?;
-        cluster.run_until_converged()
-    })
+        cluster.run_until_converged()?;
+        Ok(cluster.final_blocks().iter().filter(|entry| entry.block.header().is_fallback()).count())
+    };
+    let counts: Vec<_> =
+        (0..8).into_par_iter().map(count_fallback_blocks).collect::<Result<_, Violation>>()?;
+    assert!(
+        counts.iter().sum::<usize>() <= 4 * counts.len(),
+        "fallback blocks per seed: {counts:?}"
+    );
+    Ok(())
 }
 
 #[test]
