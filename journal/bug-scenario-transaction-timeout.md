@@ -1,0 +1,10 @@
+# A scenario gave up on a transaction after 10 s
+
+**Found** by a model that ran nine scenarios at once on two cores: `validator-replaced` ended with "no node gave a verified answer to /v1/transactions". Five on one core repeat it.
+
+**Cause.** The runner used the library's `read_timeout` of 10 s. The payment after the change of nodes needs the vote of the added validator, which took 11 s to start and catch up on that core.
+The error named the killed producer only because that had failed last. With a longer wait, the receipt came after 13.4 s.
+
+**Fix.** The runner waits 60 s, like `hinterland transaction submit`. The check of P5 still reports the gap.
+
+**Test.** `payments_and_trades_are_kept_when_a_validator_is_replaced…` beside four other scenarios on one core: one run failed before the fix, and one passed after it.
