@@ -17,7 +17,7 @@ use hinterland_types::{Chain, Height, NodeKeys, Role, Timestamp};
 use nix::unistd::{AccessFlags, access};
 
 use crate::inbox::Inbox;
-use crate::key_rotation::KeyFiles;
+use crate::key_rotation::{KeyFiles, get_inode};
 use crate::{NodeConfig, NodeError};
 
 /// In place of a floor, it declares a restore of the whole network, so that no other node has one.
@@ -39,7 +39,7 @@ fn find_previous_floor(config: &NodeConfig) -> Result<Option<PathBuf>, StorageEr
     let Some(marker) = FloorMarker::load(&config.data_directory)? else { return Ok(None) };
     let epoch_floor_file = marker.configured_path.map(PathBuf::from);
     let path = NodeConfig { epoch_floor_file, ..config.clone() }.get_epoch_floor_path();
-    let is_other = path.canonicalize().ok() != config.get_epoch_floor_path().canonicalize().ok();
+    let is_other = get_inode(&path).ok() != get_inode(&config.get_epoch_floor_path()).ok();
     Ok((is_other && read_epoch_file(&path)?.is_some()).then_some(path))
 }
 
@@ -50,11 +50,16 @@ fn read_floor(config: &NodeConfig) -> Result<Option<EpochFile>, StorageError> {
 
 /// Returns `chain` in the epoch of the floor, if that is later. Fails if `chain` is in an abandoned epoch.
 pub(crate) fn load_floor(config: &NodeConfig, chain: &Chain) -> Result<Chain, NodeError> {
-    if let Some(EpochFile { proofs, abandoned_before: Some(time) }) = read_floor(config)?
-        && let Some(next) = chain.iter_epochs().nth(proofs.len() + 1)
-        && next.get_slot_start(next.start_block().slot) < time
-    {
-        return Err(NodeError::Fork { height: next.start_block().height });
+    if let Some(EpochFile { proofs, abandoned_before: Some(time) }) = read_floor(config)? {
+        for (index, stored) in chain.iter_epochs().skip(1).enumerate() {
+            let start_block = stored.start_block();
+            let certificate = proofs.get(index).map(|proof| &proof.finality_proof.certificate);
+            if certificate.and_then(|qc| qc.get_finalized_block()) != Some(start_block)
+                && stored.get_slot_start(start_block.slot) < time
+            {
+                return Err(NodeError::AbandonedEpoch { epoch: stored.epoch() });
+            }
+        }
     }
     let chain = load_epoch_file(&config.get_epoch_floor_path(), chain)?;
     Ok(match find_previous_floor(config)? {

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use hinterland_api::TlsError;
 use hinterland_consensus::{FaultError, RestoreError};
 use hinterland_storage::StorageError;
-use hinterland_types::{ChainId, GenesisError, Height, NodeId};
+use hinterland_types::{ChainId, Epoch, GenesisError, Height, NodeId};
 
 /// Each message includes its cause.
 #[derive(Debug, thiserror::Error)]
@@ -54,6 +54,11 @@ pub enum NodeError {
          if a restore has abandoned this node's epoch, move epoch_floor_file aside too"
     )]
     Fork { height: Height },
+    #[error(
+        "data_directory is in an epoch {epoch} that a restore has abandoned; move it aside, keep \
+         epoch_floor_file, and start again"
+    )]
+    AbandonedEpoch { epoch: Epoch },
     #[error("the archive restarts to apply the blocks below its snapshot at height {height}")]
     RestartRequired { height: Height },
     #[error("cannot listen on {field} {address}: {cause}")]

@@ -54,9 +54,8 @@ impl KeyFiles {
     fn replace_key_file(&self, chain: &Chain, loaded_keys: &NodeKeys) -> io::Result<()> {
         erase_previous_file(&self.key_file)?;
         if self.read_listed_keys(chain, &self.get_staged_path()).is_some() {
-            let get_inode = |path| fs::metadata(path).map(|file| (file.dev(), file.ino()));
             // The erasure would destroy the listed keys if one path is a link to the other.
-            if get_inode(self.key_file.clone())? == get_inode(self.get_staged_path())? {
+            if get_inode(&self.key_file)? == get_inode(&self.get_staged_path())? {
                 return Ok(());
             }
             return replace_and_erase(&self.key_file, &self.get_staged_path());
@@ -82,6 +81,11 @@ impl KeyFiles {
         file.write_all(&serde_json::to_vec(&remaining)?)?;
         replace_and_erase(&self.key_file, &temporary_path)
     }
+}
+
+/// Returns the device and the inode, which are equal for all paths to one file.
+pub(crate) fn get_inode(path: &Path) -> io::Result<(u64, u64)> {
+    fs::metadata(path).map(|file| (file.dev(), file.ino()))
 }
 
 fn remove_retired_keys(chain: &Chain, mut keys: NodeKeys) -> NodeKeys {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use hinterland_consensus::{Action, Event, ExecutionReport, Task};
 use hinterland_ledger::BlockTemplate;
-use hinterland_node::{NodeConfig, NodeError};
+use hinterland_node::NodeConfig;
 use hinterland_storage::{FloorMarker, store_epoch_file, store_epochs};
 use hinterland_types::testing::Fixture;
 use hinterland_types::{
@@ -289,7 +289,13 @@ fn another_path_to_the_same_floor_does_not_remove_it() {
     let path = network.create_config(VALIDATOR).get_epoch_floor_path();
     std::os::unix::fs::symlink(path.parent().unwrap(), network.get_path("link")).unwrap();
     let epoch_floor_file = Some(network.get_path("link").join(path.file_name().unwrap()));
-    ScriptedNode::start(&network, NodeConfig { epoch_floor_file, ..config }).running.stop_node();
+    ScriptedNode::start(&network, NodeConfig { epoch_floor_file, ..config.clone() })
+        .running
+        .stop_node();
+    assert!(path.exists());
+    // Like a bind mount, a hard link has another canonical path.
+    fs::hard_link(&path, config.get_epoch_floor_path()).unwrap();
+    ScriptedNode::start(&network, config).running.stop_node();
     assert!(path.exists());
 }
 
@@ -330,15 +336,17 @@ fn node_refuses_a_data_directory_of_an_epoch_that_its_floor_has_abandoned() {
     let chain = network.fixture.change_nodes(vec![LAST_VALIDATOR], vec![]).chain;
     fs::create_dir_all(&config.data_directory).unwrap();
     store_epochs(&config.data_directory, &chain).unwrap();
-    let store_floor = |slot| {
+    let store_floor = |floor: &Fixture, slot| {
         let abandoned_before = Some(chain.get_slot_start(slot));
-        store_epoch_file(&config.get_epoch_floor_path(), &network.fixture.chain, abandoned_before)
+        store_epoch_file(&config.get_epoch_floor_path(), &floor.chain, abandoned_before).unwrap();
     };
-    store_floor(chain.start_block().slot.next()).unwrap();
-    let error =
-        network.start_node(config.clone(), hinterland_consensus::create_node).wait_for_failure();
-    assert!(matches!(error, NodeError::Fork { .. }), "{error}");
-    store_floor(chain.start_block().slot).unwrap();
+    for floor in [&network.fixture, &network.fixture.change_nodes(vec![VALIDATOR], vec![])] {
+        store_floor(floor, chain.start_block().slot.next());
+        let node = network.start_node(config.clone(), hinterland_consensus::create_node);
+        let error = node.wait_for_failure().to_string();
+        assert!(error.contains("keep epoch_floor_file"), "{error}");
+    }
+    store_floor(&network.fixture, chain.start_block().slot);
     let node = ScriptedNode::start(&network, config);
     assert_eq!(node.setup.chain.epoch(), Epoch(1));
     node.running.stop_node();
@@ -384,5 +392,20 @@ fn node_of_an_abandoned_epoch_is_not_ready_for_a_change() {
         let result = runtime.block_on(query);
         assert_eq!(result.is_ok(), expected, "{:?}: {result:?}", fixture.chain);
     }
+    node.running.stop_node();
+}
+
+#[test]
+fn node_keeps_an_epoch_that_both_its_floor_and_its_data_had_before_the_restore() {
+    let network = TestNetwork::new();
+    let config = network.create_config(PRODUCER);
+    let chain = network.fixture.change_nodes(vec![LAST_VALIDATOR], vec![]).chain;
+    fs::create_dir_all(&config.data_directory).unwrap();
+    store_epochs(&config.data_directory, &chain).unwrap();
+    let abandoned_before = Some(chain.get_slot_start(Slot(100)));
+    store_epoch_file(&config.get_epoch_floor_path(), &chain, abandoned_before).unwrap();
+    let node = ScriptedNode::start(&network, config);
+    assert_eq!(node.setup.chain.epoch(), Epoch(1));
+    assert!(node.setup.has_resumed_after_restore);
     node.running.stop_node();
 }
