@@ -10,12 +10,15 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
 
 from devnet import BINARY, DELIVERY_START, create_trade, run_command, start_devnet
 from hinterland import Chain, Client, UnavailableError
+from hinterland.connections import Exchange, thread_state
+from hinterland.downloads import DownloadMonitor
+from hinterland.failover import Hedging, query_nodes
 
 
 @contextmanager
@@ -215,3 +218,23 @@ def test_response_that_takes_longer_than_the_read_timeout_arrives_over_a_slow_li
     proxy.intercept = pad_account
     proxy.write_body = write_slowly
     assert read(create_client("exchange", endpoints=proxy.endpoints, read_timeout_s=8)) == expected
+
+
+def test_copies_that_share_a_link_unevenly_extend_the_deadline():
+    running = {str(index): Exchange() for index in range(16)}
+    for index, exchange in enumerate(running.values()):
+        exchange.byte_count = index * 2000
+    monitor = DownloadMonitor(now=0)
+    monitor.record_copies(running, len(running), 0, now=8)
+    assert monitor.min_deadline > 30
+
+
+def test_no_further_copy_is_requested_before_the_first_answer():
+    def request(node):
+        thread_state.exchange.start_timer(10)
+        time.sleep(1)
+
+    asked = Mock(side_effect=request)
+    hedging = Hedging(initial_count=2, waits_for_copies=True)
+    next(query_nodes("abcd", asked, time.monotonic() + 10, hedging))
+    assert asked.call_count == 2

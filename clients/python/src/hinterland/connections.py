@@ -27,7 +27,9 @@ _pool_owners = WeakKeyDictionary[httpcore.ConnectionPool, int]()
 class Exchange:
     """The network activity of one thread."""
 
-    def __init__(self) -> None:
+    def __init__(self, copy_count: int = 1) -> None:
+        """`copy_count` bodies share the link, so each may take that many times longer to make progress."""
+        self._copy_count = copy_count
         self.blocked_since: float | None = None
         """When the current request started or last made progress, or `None` between requests."""
         self.byte_count = 0
@@ -43,7 +45,7 @@ class Exchange:
 
     def start_timer(self, timeout_s: float) -> None:
         """Lets reads fail after `timeout_s` without progress."""
-        self._timeout_s = timeout_s
+        self._timeout_s = timeout_s * self._copy_count
         self._overhead_bytes = 0
         self._record_progress()
 

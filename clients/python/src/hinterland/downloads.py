@@ -57,7 +57,9 @@ class DownloadMonitor:
 
         The link is the limit if that many arrive at once. Each further answer then extends the deadline too.
         """
-        copies = [item for item in running.values() if LONG_BODY_BYTES < item.byte_count < _MAX_COPY_BYTES]
+        # The link's shares are uneven, so before the first answer a copy counts however little of it has arrived.
+        min_bytes = LONG_BODY_BYTES if answer_count else 0
+        copies = [item for item in running.values() if min_bytes <= item.byte_count < _MAX_COPY_BYTES]
         allowance_s = sum(item.byte_count for item in copies) / _MIN_LINK_BYTES_PER_S
         is_saturated = len(copies) >= copy_count and _MIN_PROBE_INTERVAL_S < now - self._started_at < allowance_s
         if is_saturated or (answer_count > self._answer_count and now < self.min_deadline):

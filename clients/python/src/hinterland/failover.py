@@ -65,7 +65,8 @@ class Answer(Generic[T]):
 class _Requests(Generic[T]):
     """The requests of one round. They run in daemon threads, so a silent node does not delay the exit."""
 
-    def __init__(self, request: Callable[[str], T]) -> None:
+    def __init__(self, request: Callable[[str], T], copy_count: int) -> None:
+        self._copy_count = copy_count
         self.running: dict[str, Exchange] = {}
         self._request = request
         self._answers = SimpleQueue[tuple[Exchange, Answer[T]]]()
@@ -73,7 +74,7 @@ class _Requests(Generic[T]):
     def start_requests(self, nodes: deque[str], count: int) -> None:
         for _ in range(min(count, len(nodes))):
             node = nodes.popleft()
-            self.running[node] = Exchange()
+            self.running[node] = Exchange(self._copy_count)
             Thread(target=self._run_request, args=(node, self.running[node]), daemon=True).start()
 
     def cancel_request(self, node: str) -> None:
@@ -124,7 +125,7 @@ def query_nodes(
         deadline = time.monotonic() + _SINGLE_ATTEMPT_TIMEOUT_S
     unasked = deque(nodes)
     failed = deque[str]()
-    requests = _Requests(request)
+    requests = _Requests(request, hedging.initial_count if hedging.waits_for_copies else 1)
     running = requests.running
     monitor = DownloadMonitor(time.monotonic())
     hedge_delay_s = hedging.first_delay_s
@@ -140,7 +141,10 @@ def query_nodes(
             hedge_at = max(exchange.blocked_since or now for exchange in running.values()) + hedge_delay_s
             if hedge_at <= now:
                 # On a saturated link a download often pauses, and each further one would slow it down.
-                if not any(item.is_downloading and item.byte_count > LONG_BODY_BYTES for item in running.values()):
+                is_saturated = any(it.is_downloading and it.byte_count > LONG_BODY_BYTES for it in running.values())
+                # One of the first copies is an honest node's, so only the link delays them all.
+                awaits_first_copy = hedging.waits_for_copies and not failed
+                if not is_saturated and not awaits_first_copy:
                     start_requests(len(running))
                 hedge_delay_s = _HEDGE_DELAY_S
                 hedge_at = now + _HEDGE_DELAY_S
