@@ -124,11 +124,21 @@ impl ReceiptVerifier {
             let mut options = File::options();
             options.write(true).mode(SECRET_MODE);
             // Creating first spares a new file a lookup under the directory's lock.
-            let mut file = match options.clone().create_new(true).open(path) {
+            let (locked_file, is_new) = match options.clone().create_new(true).open(path) {
                 Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error)?,
-                Err(_) if !path.is_file() => options.create(true).open(path)?,
+                Err(_) if !path.is_file() => {
+                    options.create(true).open(path)?.write_all(text.as_bytes())?;
+                    return Ok(true);
+                }
                 Err(_) if has_text() => return Ok(true),
-                Err(_) => match self.verify_file(path) {
+                Err(_) => (File::open(path)?, false),
+                Ok(file) => (file, true),
+            };
+            // Another process may be writing another result of this identity.
+            locked_file.lock()?;
+            let mut file = match is_new && locked_file.metadata()?.len() == 0 {
+                true => locked_file,
+                false => match self.verify_file(path) {
                     Ok(VerifiedReceipt::Trade(saved))
                         if saved.trade.to_identity() == receipt.trade.to_identity() =>
                     {
@@ -142,7 +152,6 @@ impl ReceiptVerifier {
                         options.truncate(true).open(path)?
                     }
                 },
-                Ok(file) => file,
             };
             file.write_all(text.as_bytes())?;
             Ok(true)

@@ -45,3 +45,25 @@ fn a_reused_identity_never_replaces_a_receipt() {
         assert_eq!(&actual, expected);
     }
 }
+
+#[test]
+fn a_receipt_that_another_process_is_writing_is_not_replaced() {
+    let fixture = Fixture::default();
+    let directory = tempfile::tempdir().unwrap();
+    let verifier = ReceiptVerifier::new(Arc::clone(&fixture.chain)).unwrap();
+    let receipts = [1, 2].map(|height| create_receipt(&fixture, height));
+    let save = |receipt| verifier.save_in_directory(directory.path(), receipt).unwrap();
+    let first_path = save(&receipts[0]);
+    let text = fs::read(&first_path).unwrap();
+    let mut file = File::create(&first_path).unwrap();
+    file.lock().unwrap();
+    let second_path = std::thread::scope(|scope| {
+        let writer = scope.spawn(|| save(&receipts[1]));
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        file.write_all(&text).unwrap();
+        drop(file);
+        writer.join().unwrap()
+    });
+    assert_ne!(second_path, first_path);
+    assert_eq!(fs::read(first_path).unwrap(), text);
+}

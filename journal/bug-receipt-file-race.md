@@ -1,0 +1,9 @@
+# Two processes could overwrite each other's receipt
+
+Models found it by reading. It needs two results of one reused id, saved into one directory at the same moment.
+
+**Cause.** The second process took the first one's empty file for a damaged one, and both wrote to it.
+
+**Fix.** A process locks the file before it judges or writes it.
+
+**Test.** `a_receipt_that_another_process_is_writing_is_not_replaced`.
