@@ -13,12 +13,14 @@ archives. Without archives, `find_trade`, and so `trade` and `withdraw`, search 
 | Searching only after `outside_window` | A reused id gives `conflict` |
 | Reading the signer's feed over the delivery window | An agent's feed lacks a trade that the parties settled. `withdraw` knows no delivery. A trade without a result took up to 1.4 million blocks of 1.2 kB |
 | One window for all trades of a file | One mistyped year held the others |
+| Searching one party's results for the latest trade | Only the party that withdraws has that result, so a lookup returned an earlier trade |
+| Resolving the trades of a search together | One absence that needed a stopped archive held the settled trades |
 | Keeping expired index entries on a chain without archives (not built) | Existing chains have dropped them, and every validator's memory would grow with the chain |
 
-Testers (models) showed the first three.
+Testers (models) showed the first five.
 
 **Cost.** The clients need upgraded nodes for this. On a chain without archives that is over 1 h old, the lookup of an unknown trade makes f + 1
-validators read the party's entries in their member indexes, within its CPU budget. A long chain therefore needs archives, or a
+validators read both parties' entries in their member indexes, within its CPU budget. A long chain therefore needs archives, or a
 longer timeout, to answer `unknown`. A search covers 500 trades, so a late file's cost grows with its rows times the member's results. If the
 validators have pruned the window and an archive is down, only a party that uses the Rust library can establish an absence, from its feed.
 

@@ -264,6 +264,20 @@ def test_search_for_an_old_result_reads_only_its_delivery_window():
     assert 0 < block_count < 9 * 24 * 60
 
 
+def test_absence_that_cannot_be_confirmed_delays_no_result_of_the_same_search():
+    trades = [TRADE, OTHER_TRADE]
+    submission, reader, _ = start_submission(trades, height=10_000_000)
+
+    def search_results(search, deadline):
+        search.record_result(SETTLED_RESULT)
+        raise UnavailableError("too few validators answer")
+
+    reader.search_results.side_effect = search_results
+    leaves = [ResultLeaf(index, b"", TRADE.buyer, "outside_window", trade) for index, trade in enumerate(trades)]
+    apply_block(submission, reader, leaves, ["own"])
+    assert apply_block(submission, reader) == ["settled", "unknown"]
+
+
 def test_late_trade_gets_a_result_that_is_not_in_the_feed_of_its_signer():
     """An agent's feed lacks a trade that the parties have settled."""
     assert resubmit_late("outside_window", SETTLED_RESULT)[0] == "settled"

@@ -100,7 +100,9 @@ def test_resubmission_during_a_suspension_reports_pending_confirmations(devnet, 
 
 
 @pytest.mark.parametrize("trade_count", [1, 30])
-def test_resubmission_after_the_retention_finds_the_results_in_the_blocks(create_client, proxy, monkeypatch, trade_count):
+def test_resubmission_after_the_retention_finds_the_results_in_the_blocks(
+    create_client, proxy, monkeypatch, trade_count
+):
     """The ledger's answers of an hour after the gate are simulated: `outside_window`, and no lookup result."""
     client = create_client("exchange", endpoints=proxy.endpoints)
     trades = [create_trade() for _ in range(trade_count)]

@@ -39,6 +39,7 @@ impl TradeQuery {
 #[serde(deny_unknown_fields)]
 pub struct SearchRequest {
     /// 1 to 500 entries. The token's subject is a party to all, or all have one buyer.
+    /// Those without `delivery_start` have the same parties.
     pub trades: Vec<TradeQuery>,
     /// The lowest height to search.
     pub from_height: Height,

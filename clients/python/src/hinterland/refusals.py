@@ -158,6 +158,11 @@ class RefusalChecker:
     def _search_blocks(self, search: ResultSearch, refusals: dict[Trade, str], deadline: float) -> None:
         try:
             self.reader.search_results(search, deadline)
+        except UnavailableError:
+            # An absence that cannot be confirmed yet must not delay the results that have been found.
+            for trade in [trade for trade in refusals if trade.identity in search.results]:
+                self._resolve_original(trade, search.results[trade.identity], refusals.pop(trade))
+            raise
         except KeyRefusedError:
             raise
         except AccessDeniedError:

@@ -1,4 +1,4 @@
-//! Searches one party's stored results, latest first, for those that the trade index has dropped.
+//! Searches the parties' stored results, latest first, for those that the trade index has dropped.
 
 use std::collections::HashMap;
 use std::io;
@@ -7,14 +7,12 @@ use std::time::{Duration, Instant};
 
 use axum::extract::State;
 use axum::response::Response;
-use hinterland_api_types::{
-    ErrorCode, MAX_SEARCHED_TRADES, SearchRequest, SearchResponse, TradeQuery,
-};
-use hinterland_types::{Height, ProvenResults, ResultRef};
+use hinterland_api_types::{MAX_SEARCHED_TRADES, SearchRequest, SearchResponse, TradeQuery};
+use hinterland_types::{Height, Outcome, ProvenResults, ResultRef};
 
 use super::{JSON_MEDIA_TYPE, SharedState};
 use crate::blocks::MemberReader;
-use crate::error::{ApiError, ApiResult};
+use crate::error::ApiResult;
 use crate::extract::{Caller, QueryParameters, RequestBody, create_body_error};
 use crate::scan::stream_scan;
 use crate::state::ServerState;
@@ -58,24 +56,34 @@ pub async fn search_results(
         caller.get_readable_view(&state, query.min_height.max(Height(end_height.0 - 1))).await?;
     let (height, directory) = (view.block().height, view.directory());
     let party = trades[0].select_party(caller.subject());
+    let mut parties = vec![party];
     let mut queries = Queries::new();
     for trade in trades {
         caller.authorise_parties(directory, trade.buyer, trade.seller)?;
-        if trade.select_party(caller.subject()) != party {
+        // Only the party that has withdrawn a trade has that result, which may be the latest.
+        if trade.delivery_start.is_none() {
+            parties.push(if party == trade.buyer { trade.seller } else { trade.buyer });
+            parties.dedup();
+        }
+        if trade.select_party(caller.subject()) != party || parties.len() > 2 {
             return Err(create_body_error(
-                "the token's subject must be a party to all trades, or all must have one buyer",
+                "the token's subject must be a party to all trades, or all must have one buyer, \
+                 and those without delivery_start must have the same parties",
             ));
         }
         queries.entry(trade.trade_id.as_str().into()).or_default().push(trade);
     }
-    let Some(index) = directory.find_participant_index(party) else {
-        let message = format_args!("participant {party} does not exist");
-        return Err(ApiError::new(ErrorCode::UnknownParticipant, message));
+    // A name that is not in the directory has no trades.
+    let indexes =
+        Vec::from_iter(parties.iter().map_while(|&p| directory.find_participant_index(p)));
+    let admission_heights = indexes.iter().map(|&i| directory.participants()[i].admission_height);
+    let first_height = match indexes.len() == parties.len() {
+        true => admission_heights.map(Height::next).fold(from_height, Height::max),
+        false => end_height,
     };
-    let first_height = from_height.max(directory.participants()[index].admission_height.next());
     let response = stream_scan(state, &caller, JSON_MEDIA_TYPE, move |state, output| {
         let mut page = SearchResponse { height, end_height, blocks: Vec::new() };
-        fill_page(state, index, queries, first_height, &mut page)?;
+        fill_page(state, &indexes, queries, first_height, &mut page)?;
         if page.end_height <= first_height {
             page.end_height = from_height;
         }
@@ -87,7 +95,7 @@ pub async fn search_results(
 /// Lowers the `end_height` of `page` towards `first_height`, and adds the matches in between.
 fn fill_page(
     state: &ServerState,
-    participant_index: usize,
+    participant_indexes: &[usize],
     mut queries: Queries,
     first_height: Height,
     page: &mut SearchResponse,
@@ -100,24 +108,24 @@ fn fill_page(
             page.end_height.0.saturating_sub(length).max(first_height.0)..page.end_height.0;
         // Each page advances. A later window is left to the next page, which reports its error.
         let deadline = (length > MIN_WINDOW_LENGTH).then_some(deadline);
-        let reader = MemberReader::new(participant_index);
-        let blocks = match search_window(state, reader, &queries, window.clone(), deadline) {
+        let blocks = match search_window(state, participant_indexes, &queries, &window, deadline) {
             Ok(Some(blocks)) => blocks,
             Err(error) if deadline.is_none() => return Err(error),
             _ => break,
         };
         for block in blocks.into_iter().rev() {
+            let height = block.finality_proof.header().height;
+            if header_count >= MAX_PAGE_HEADERS && height < page.end_height {
+                return Ok(());
+            }
             for result in block.results.iter().map(|result| result.as_result()) {
                 if let Some(list) = queries.get_mut(result.trade.trade_id_bytes()) {
                     list.retain(|query| !query.matches_result(result));
                 }
             }
             header_count += block.finality_proof.headers.len();
-            page.end_height = block.finality_proof.header().height;
+            page.end_height = height;
             page.blocks.push(state.apply_fault(block));
-            if header_count >= MAX_PAGE_HEADERS {
-                return Ok(());
-            }
         }
         page.end_height = Height(window.start);
         length = MAX_WINDOW_LENGTH.min(2 * length);
@@ -125,34 +133,41 @@ fn fill_page(
     Ok(())
 }
 
-/// Proves the matches at `heights`, in ascending order. Returns `None` if `deadline` passes.
+/// Proves the matches at `heights`, in ascending order: those of the first participant, and the
+/// withdrawals of the second. Returns `None` if `deadline` passes.
 fn search_window(
     state: &ServerState,
-    mut reader: MemberReader,
+    participant_indexes: &[usize],
     queries: &Queries,
-    heights: Range<u64>,
+    heights: &Range<u64>,
     deadline: Option<Instant>,
 ) -> ApiResult<Option<Vec<ProvenResults>>> {
-    let is_match = |result: ResultRef| {
-        let list = queries.get(result.trade.trade_id_bytes());
-        list.is_some_and(|list| list.iter().any(|query| query.matches_result(result)))
-    };
     let mut blocks = Vec::new();
-    let mut height = reader.skip_empty_blocks(&state.blocks, Height(heights.start));
-    while height.0 < heights.end {
-        if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
-            return Ok(None);
+    for (rank, &participant_index) in participant_indexes.iter().enumerate() {
+        let is_match = |result: ResultRef| {
+            (rank == 0 || result.outcome == Outcome::Withdrawn)
+                && queries
+                    .get(result.trade.trade_id_bytes())
+                    .is_some_and(|list| list.iter().any(|query| query.matches_result(result)))
+        };
+        let mut reader = MemberReader::new(participant_index);
+        let mut height = reader.skip_empty_blocks(&state.blocks, Height(heights.start));
+        while height.0 < heights.end {
+            if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+                return Ok(None);
+            }
+            // A block outside the member index needs its result tree only if it has a match.
+            let mut has_match = false;
+            reader.visit_results(&state.blocks, height, |result| {
+                has_match |= is_match(result);
+                Ok(())
+            })?;
+            if has_match {
+                blocks.extend(reader.prove_selection(&state.blocks, height, is_match)?);
+            }
+            height = reader.skip_empty_blocks(&state.blocks, height.next());
         }
-        // A block outside the member index needs its result tree only if it has a match.
-        let mut has_match = false;
-        reader.visit_results(&state.blocks, height, |result| {
-            has_match |= is_match(result);
-            Ok(())
-        })?;
-        if has_match {
-            blocks.extend(reader.prove_selection(&state.blocks, height, is_match)?);
-        }
-        height = reader.skip_empty_blocks(&state.blocks, height.next());
     }
+    blocks.sort_by_key(|block| block.finality_proof.header().height);
     Ok(Some(blocks))
 }

@@ -43,7 +43,7 @@ async fn lookup_refuses_an_agent_that_is_revoked_in_the_answering_state() {
 
 /// Returns the heights of the results that a search of all blocks finds.
 async fn search_blocks(server: &TestServer, subject: &str) -> Vec<u64> {
-    let trades = ["0", "17", "18", "39", "pending", "absent"]
+    let trades = ["0", "17", "18", "39", "pending", "withdrawn", "absent"]
         .map(|id| json!({"buyer": "utility-000", "seller": "utility-001", "trade_id": id}));
     let mut end_height = server.ledger.get_view().block().height.next();
     let mut heights = Vec::new();
@@ -65,11 +65,18 @@ async fn search_finds_the_final_results_in_the_log_and_in_the_member_index() {
         server.confirm_trade("exchange", &index.to_string());
     }
     server.confirm_trade("utility-000", "pending");
+    let batch = server.confirm_trade("utility-001", "withdrawn").batches()[0].clone();
+    let (signer, trades) = (batch.signer(), vec![batch.get_trade(0).to_trade()]);
+    let content = BatchContent { signer, nonce: Nonce::ZERO, expiry_slot: EXPIRY_SLOT, trades };
+    let Fixture { chain, member_keys, .. } = &server.fixture;
+    let withdrawal =
+        Batch::sign_with_intent(chain, &member_keys[&signer], content, Intent::Withdraw);
+    server.finalize_block(&[withdrawal.into()]);
     let directory = tempfile::tempdir().unwrap();
     let mut indexer = server.api.open_indexer(directory.path()).unwrap();
     for _ in 0..3 {
         for subject in ["utility-000", "utility-001", "exchange", "auditor"] {
-            assert_eq!(search_blocks(&server, subject).await, [40, 19, 18, 1], "{subject}");
+            assert_eq!(search_blocks(&server, subject).await, [43, 40, 19, 18, 1], "{subject}");
         }
         for _ in 0..20 {
             assert!(indexer.index_next_block().is_ok());

@@ -20,6 +20,9 @@ use crate::{Resolution, TradeLookup};
 
 /// The number of lookups after which their resolutions are delivered.
 const LOOKUPS_PER_TASK: usize = 50;
+/// How long a search runs before the others continue. It doubles, for pages on a slow link.
+const MIN_TIME_SLICE: Duration = Duration::from_secs(2);
+const MAX_TIME_SLICE: Duration = Duration::from_secs(32);
 const QUARTER_HOURS_PER_DAY: u32 = 96;
 
 impl OriginalFetcher {
@@ -55,12 +58,12 @@ impl OriginalFetcher {
                 .extend(group.extract_if(.., |(queued, _)| !locations.contains_key(&queued.trade)));
             self.resolve_located(group, &locations, &mut fetches);
         }
-        // A search covers the delivery windows of all its trades, so they are of one day.
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for submission in submissions {
-            let query = create_query(&submission.0.trade);
-            let day = submission.0.trade.delivery_start.0 / QUARTER_HOURS_PER_DAY;
-            groups.entry((query.select_party(self.signer), day)).or_default().push(submission);
+            groups
+                .entry(get_group_key(self.signer, &submission.0.trade))
+                .or_default()
+                .push(submission);
         }
         for mut group in groups.into_values().rev() {
             while !group.is_empty() {
@@ -110,7 +113,6 @@ impl OriginalFetcher {
 
     /// Resolves `submissions` from the blocks of their delivery windows.
     async fn search_blocks(self: Arc<Self>, submissions: Vec<(QueuedTrade, Resolution)>) {
-        let _permit = self.search_permits.acquire().await;
         let chain = self.reader.chain();
         let windows = submissions.iter().map(|(queued, answer)| {
             compute_result_heights(&chain, &queued.trade, answer.result().results.header())
@@ -118,21 +120,31 @@ impl OriginalFetcher {
         let heights = windows.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
         let queries = Vec::from_iter(submissions.iter().map(|s| create_query(&s.0.trade)));
         let search = ResultSearch::new(&self.reader, &queries, heights.unwrap_or_default());
-        let Ok(results) = search.find_results().await else {
-            // A party may have revoked this agent, which the ledger then answers for each trade.
-            return submissions
-                .into_iter()
-                .for_each(|(queued, _)| _ = self.inbox.push_trade(queued));
-        };
-        let mut delivery = Delivery::new(Instant::now());
-        for ((queued, answer), result) in submissions.into_iter().zip(results) {
-            let original = result.filter(|result| {
-                let submitter = result.results.results()[result.index].submitter;
-                *result.trade() == queued.trade && self.is_original(result.outcome(), submitter)
-            });
-            delivery.add_resolution(queued, original.map_or(answer, Resolution::Final));
+        let mut submissions = Vec::from_iter(submissions.into_iter().map(Some));
+        // An absence can take long to confirm, which must delay neither the results that have been
+        // found nor other searches.
+        let mut time_slice = MIN_TIME_SLICE;
+        while submissions.iter().any(Option::is_some) {
+            let _permit = self.search_permits.acquire().await;
+            let status = timeout(time_slice, search.run_to_completion()).await;
+            time_slice = MAX_TIME_SLICE.min(2 * time_slice);
+            let mut delivery = Delivery::new(Instant::now());
+            for (submission, result) in submissions.iter_mut().zip(search.list_results()) {
+                let is_decided = result.is_some() || status.is_ok();
+                let Some((queued, answer)) = submission.take_if(|_| is_decided) else { continue };
+                // A party may have revoked this agent, which the ledger then answers for each trade.
+                if result.is_none() && matches!(status, Ok(Err(_))) {
+                    let _ = self.inbox.push_trade(queued);
+                    continue;
+                }
+                let original = result.filter(|result| {
+                    let submitter = result.results.results()[result.index].submitter;
+                    *result.trade() == queued.trade && self.is_original(result.outcome(), submitter)
+                });
+                delivery.add_resolution(queued, original.map_or(answer, Resolution::Final));
+            }
+            delivery.send_updates(&self.inbox.queued_bytes);
         }
-        delivery.send_updates(&self.inbox.queued_bytes);
     }
 
     fn resolve_located(
@@ -172,4 +184,30 @@ fn compute_result_heights(chain: &Chain, trade: &Trade, header: &BlockHeader) ->
 fn create_query(trade: &Trade) -> TradeQuery {
     let Trade { buyer, seller, ref trade_id, delivery_start, .. } = *trade;
     TradeQuery { buyer, seller, trade_id: trade_id.clone(), delivery_start: Some(delivery_start) }
+}
+
+/// A search reads one party's results in the delivery windows of all its trades, so they are of one day.
+fn get_group_key(signer: Name, trade: &Trade) -> (u32, Name) {
+    (trade.delivery_start.0 / QUARTER_HOURS_PER_DAY, create_query(trade).select_party(signer))
+}
+
+#[cfg(test)]
+mod tests {
+    use hinterland_types::QuarterHour;
+    use hinterland_types::testing::{Fixture, parse_name};
+
+    use super::*;
+
+    #[test]
+    fn searches_cover_one_party_and_one_day() {
+        let [trade, reversed] =
+            [(0, 1), (1, 0)].map(|(b, s)| Fixture::default().create_trade("a", b, s));
+        let delivery_start = QuarterHour(trade.delivery_start.0 - 365 * QUARTER_HOURS_PER_DAY);
+        let mistyped = Trade { delivery_start, ..trade.clone() };
+        let shares_search =
+            |signer, other| get_group_key(signer, &trade) == get_group_key(signer, other);
+        assert!(shares_search(trade.buyer, &reversed));
+        assert!(!shares_search(trade.buyer, &mistyped));
+        assert!(!shares_search(parse_name("exchange"), &reversed));
+    }
 }

@@ -48,9 +48,9 @@ impl<'a> ResultSearch<'a> {
         Self { reader, queries, heights, progress: progress.into() }
     }
 
-    /// Returns the latest result of each query, however long that takes. Fails only if no node can
-    /// complete the search and one refuses the credentials, as after the revocation of an agent.
-    pub async fn find_results(&self) -> Result<Vec<Option<ResultHandle>>, ReadError> {
+    /// Decides every query, however long that takes. Fails only if no node can complete the search
+    /// and one refuses the credentials, as after the revocation of an agent.
+    pub async fn run_to_completion(&self) -> Result<(), ReadError> {
         let query_nodes = async {
             loop {
                 match self.run_round().await {
@@ -67,10 +67,14 @@ impl<'a> ResultSearch<'a> {
             }
         };
         tokio::select! {
-            result = query_nodes => result?,
-            Some(()) = self.scan_feed() => {}
+            result = query_nodes => result,
+            Some(()) = self.scan_feed() => Ok(()),
         }
-        Ok(self.lock_progress().results.clone())
+    }
+
+    /// Returns the latest result of each query that has been found so far.
+    pub fn list_results(&self) -> Vec<Option<ResultHandle>> {
+        self.lock_progress().results.clone()
     }
 
     /// Returns the height from which on no result is hidden.

@@ -235,12 +235,14 @@ impl ChainReader {
         let TradeIdentity { buyer, seller, trade_id } = identity.clone();
         let queries = [TradeQuery { buyer, seller, trade_id, delivery_start: None }];
         let search = ResultSearch::new(self, &queries, first_height..last_height.0 + 1);
-        let Ok(results) = timeout_at(deadline, search.find_results()).await else {
+        let Ok(status) = timeout_at(deadline, search.run_to_completion()).await else {
             let error = NodeError::IncompleteSearch(Height(search.get_confirmed_height()));
             let answer = (NodeId::new(Role::Validator, 0), Err(error));
             return convert_answer(&format_trade_path(identity, last_height), answer);
         };
-        let later = results?.pop().flatten().map(|result| result.create_receipt().into());
+        status?;
+        let later =
+            search.list_results().pop().flatten().map(|result| result.create_receipt().into());
         Ok(later.or(known).map_or(TradeLookup::Unknown, TradeLookup::Final))
     }
 

@@ -196,3 +196,16 @@ async fn lookup_of_an_old_result_needs_only_one_archive() {
     cluster.kill_node(NodeId::new(Role::Archive, 0));
     assert_eq!(find_final_trade(&client, &trade).await, trade);
 }
+
+#[tokio::test]
+async fn absence_that_cannot_be_confirmed_delays_no_result_of_the_same_search() {
+    let (cluster, delivery_start) = start_old_chain(2);
+    let (settled, _) = settle_old_trade(&cluster, delivery_start).await;
+    let agent = cluster.create_client("exchange");
+    agent.wait_until_ready().await;
+    let validators = (1..4).map(|index| NodeId::new(Role::Validator, index));
+    validators.chain([NodeId::new(Role::Archive, 1)]).for_each(|node| cluster.kill_node(node));
+    let mut late = agent.submit(Trade { delivery_start, ..cluster.create_trade("b") }).unwrap();
+    assert_eq!(resolve_trade(&agent, settled).await.outcome(), Outcome::Settled);
+    assert!(tokio::time::timeout(Duration::from_millis(100), &mut late).await.is_err());
+}
