@@ -7,4 +7,8 @@ A tester (a model) found it.
 **Fix.** It is at least four block intervals, in the commands and in Python. A replacement waits for a block before it is signed, and a
 batch can miss a slot. An explicit timeout is unchanged.
 
-**Tests.** `default_timeout_covers_four_long_blocks` and `test_default_timeout_covers_four_long_blocks`.
+A run with 60 s blocks then showed that a new client always missed its first block. It took the latest block for a fresh one, and so its
+correct system clock for a wrong one. That clock may now be a block interval ahead of the first block.
+
+**Tests.** `default_timeout_covers_four_long_blocks`, `test_default_timeout_covers_four_long_blocks` and
+`uses_the_system_clock_if_the_first_block_is_almost_an_interval_old`.

@@ -4,12 +4,14 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use hinterland_types::{
     Chain, Directory, Intent, MAX_BATCH_CONFIRMATIONS, Name, SigningKey, Trade,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::delivery::{QueuedTrade, Recipient, UpdateSender};
 use crate::dispatcher::Dispatcher;
@@ -18,6 +20,10 @@ use crate::{
     ChainReader, ClientClosed, ClientOptions, ConfigError, Credentials, Resolution, SubmitError,
     Updates,
 };
+
+/// A feed that is this long and a block interval behind the chain is current.
+const MAX_FEED_LAG: Duration = Duration::from_secs(2);
+const FEED_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Submits the trades of one participant. Clones share one queue. The background tasks end when
 /// the last clone and the last [`BulkSubmitter`] are dropped.
@@ -111,6 +117,18 @@ impl Client {
             Some(cause) => cause,
             // The runtime is shutting down.
             None => std::future::pending().await,
+        }
+    }
+
+    /// Waits until `deadline`, and then while the results from before it are still arriving, as on
+    /// a slow link. That wait ends after `read_timeout` without progress.
+    pub async fn wait_for_results_until(&self, deadline: Instant) {
+        sleep_until(deadline).await;
+        let reader = self.reader();
+        let max_lag = MAX_FEED_LAG + reader.chain().parameters().block_interval();
+        let time = reader.read_clock().lower_bound.saturating_sub(deadline.elapsed() + max_lag);
+        while reader.feed_progress().is_approaching(time, reader.read_timeout()) {
+            sleep(FEED_POLL_INTERVAL).await;
         }
     }
 

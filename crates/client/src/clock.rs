@@ -4,7 +4,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use hinterland_types::{Chain, Slot, Timestamp};
 
-/// A system clock that is further than this ahead of every verified block is not used.
+/// A system clock that is further than this and a block interval ahead of every verified block is
+/// not used.
 const MAX_FINALITY_DELAY: Duration = Duration::from_secs(2);
 /// The assumed time from a slot's start to finality, when the system clock is not used. Too large
 /// a value makes a flush early, whereas too small a value makes it miss its slot.
@@ -37,9 +38,15 @@ pub(crate) fn get_slot_time(chain: &Chain, slot: Slot) -> Duration {
 pub(crate) struct ChainClock {
     /// The block that gives the greatest lower bound: when it was verified, and its timestamp.
     reference: Option<(Instant, Duration)>,
+    /// The latest block can be this old when a client starts.
+    block_interval: Duration,
 }
 
 impl ChainClock {
+    pub fn new(block_interval: Duration) -> Self {
+        Self { reference: None, block_interval }
+    }
+
     /// Records that a block with the timestamp `slot_time` was final at `instant`.
     pub fn observe_block(&mut self, instant: Instant, slot_time: Duration) {
         if self.get_lower_bound(instant).is_none_or(|bound| slot_time > bound) {
@@ -53,7 +60,8 @@ impl ChainClock {
 
     fn read_at(&self, instant: Instant, system_time: Duration) -> Now {
         let lower_bound = self.get_lower_bound(instant).unwrap_or(system_time);
-        let is_plausible = (lower_bound..lower_bound + MAX_FINALITY_DELAY).contains(&system_time);
+        let max_lag = MAX_FINALITY_DELAY + self.block_interval;
+        let is_plausible = (lower_bound..lower_bound + max_lag).contains(&system_time);
         let estimate =
             if is_plausible { system_time } else { lower_bound + ASSUMED_FINALITY_DELAY };
         Now { instant, estimate, lower_bound }
@@ -84,6 +92,14 @@ mod tests {
             assert_eq!(now.estimate, BLOCK_TIME + ASSUMED_FINALITY_DELAY);
             assert_eq!(now.lower_bound, BLOCK_TIME);
         }
+    }
+
+    #[test]
+    fn uses_the_system_clock_if_the_first_block_is_almost_an_interval_old() {
+        let mut clock = ChainClock::new(Duration::from_secs(60));
+        let (instant, system_time) = (Instant::now(), BLOCK_TIME + Duration::from_secs(59));
+        clock.observe_block(instant, BLOCK_TIME);
+        assert_eq!(clock.read_at(instant, system_time).estimate, system_time);
     }
 
     #[test]

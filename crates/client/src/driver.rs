@@ -11,6 +11,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
 
+use crate::clock::get_slot_time;
 use crate::delivery::{Delivery, QueuedTrade};
 use crate::dispatcher::{Dispatcher, Request, RequestId};
 use crate::feed::Feed;
@@ -145,6 +146,8 @@ pub(crate) async fn run_driver(
                 let mut delivery = Delivery::new(block.verified_at);
                     dispatcher.handle_block(reader.read_clock(), &block.results, &mut delivery);
                 delivery.send_updates(&inbox.queued_bytes);
+                let block_time = get_slot_time(&reader.chain(), block.results.header().slot);
+                reader.feed_progress().record_block(block_time);
                 has_block = true;
                 // Its next slot is the furthest away, so the probe takes no flush's connection.
                 probe_candidates.push(block.results.header().producer);

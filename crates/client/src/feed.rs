@@ -3,6 +3,7 @@
 mod frames;
 mod nearest;
 mod opening;
+mod progress;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ use tokio::time::{sleep, timeout};
 use self::frames::{FrameStream, SILENCE_TIMEOUT};
 use self::nearest::{NearestNodes, RoundTrips};
 use self::opening::{MAX_RECONNECT_DELAY, OpenFeed};
+pub(crate) use self::progress::FeedProgress;
 use crate::clock::get_slot_time;
 use crate::failover::{Answer, REQUEST_TIMEOUT};
 use crate::session::Session;
@@ -192,8 +194,7 @@ impl Feed {
     async fn follow_node(&mut self, opened: OpenFeed) -> Result<NodeId, NodeError> {
         let OpenFeed { node, body, duration } = opened;
         self.round_trip_timeout = SILENCE_TIMEOUT.max(duration * 3 / 2);
-        let epochs = self.reader.epochs().clone();
-        let mut stream = FrameStream::new(body, epochs, self.round_trip_timeout);
+        let mut stream = FrameStream::new(body, self.reader.clone(), self.round_trip_timeout);
         loop {
             let (result, faster_node) = tokio::select! {
                 biased;
@@ -235,8 +236,7 @@ impl Feed {
         let query = |node| async move {
             let token = reader.create_token();
             let body = reader.transport().send_request(node, path, token.as_ref(), Payload::None);
-            let mut stream =
-                FrameStream::new(body.await?, reader.epochs().clone(), REQUEST_TIMEOUT);
+            let mut stream = FrameStream::new(body.await?, reader.clone(), REQUEST_TIMEOUT);
             stream.read_results(height).await
         };
         let roles = [Role::Validator, Role::Producer, Role::Archive];

@@ -26,6 +26,7 @@ pub(crate) use self::search::ResultSearch;
 pub use self::trades::*;
 use crate::clock::{ChainClock, Now, get_slot_time};
 use crate::failover::{Answer, get_error_kind, query_nodes};
+use crate::feed::FeedProgress;
 use crate::limits::{JsonResponse, get_max_positions_bytes, get_max_results_bytes};
 use crate::transport::{NodeError, Payload, Transport, read_body};
 use crate::{ClientOptions, ConfigError, ReadError};
@@ -79,6 +80,8 @@ struct ReaderState {
     /// The index of the validator that is asked first.
     preferred_index: AtomicUsize,
     clock: Mutex<ChainClock>,
+    /// That of the client that owns this reader, if one does.
+    feed_progress: FeedProgress,
     /// The latest verified directory, with its height.
     directory: Mutex<(Height, Arc<Directory>)>,
 }
@@ -116,7 +119,8 @@ impl ChainReader {
             is_synchronized: OnceCell::new(),
             refreshed_at: Default::default(),
             preferred_index: AtomicUsize::new(rand::random::<u16>().into()),
-            clock: Mutex::default(),
+            clock: ChainClock::new(chain.parameters().block_interval()).into(),
+            feed_progress: FeedProgress::new(),
         })))
     }
 
@@ -222,6 +226,10 @@ impl ChainReader {
 
     pub(crate) fn transport(&self) -> &Transport {
         &self.0.transport
+    }
+
+    pub(crate) fn feed_progress(&self) -> &FeedProgress {
+        &self.0.feed_progress
     }
 
     pub(crate) fn read_clock(&self) -> Now {

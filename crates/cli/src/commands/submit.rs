@@ -129,7 +129,8 @@ pub fn run(args: Args) -> Result<()> {
     if let repeated_count @ 1.. = rows.len() - trades.len() {
         eprintln!("{repeated_count} rows repeat an earlier row, and are not further trades");
     }
-    let result = report_statuses(rows.iter().map(|trade| (trade, &statuses[indexes[trade]])));
+    let result =
+        report_statuses(rows.iter().map(|trade| (trade, &statuses[indexes[trade]])), args.replace);
     let context = "receipts are missing; run the command again to save them";
     write_error.map_or(result, |error| Err(error.context(context)))
 }
@@ -233,7 +234,10 @@ async fn submit_trades(
                 }
             },
             () = &mut watch, if has_all_answers => break,
-            () = tokio::time::sleep_until(deadline) => break,
+            () = client.wait_for_results_until(deadline) => match receiver.try_recv() {
+                Ok(updates) => updates,
+                Err(_) => break,
+            },
             () = wait_until_interrupted(is_interrupted) => break,
         };
         let mut has_progress = !resolutions.is_empty();
@@ -301,7 +305,10 @@ impl ReceiptOutput<'_> {
     }
 }
 
-fn report_statuses<'a>(rows: impl Iterator<Item = (&'a Trade, &'a TradeStatus)>) -> Result<()> {
+fn report_statuses<'a>(
+    rows: impl Iterator<Item = (&'a Trade, &'a TradeStatus)>,
+    is_replacement: bool,
+) -> Result<()> {
     let mut stdout = open_standard_output();
     let mut counts: BTreeMap<String, (usize, Option<Outcome>)> = BTreeMap::new();
     let mut counted_trades = HashSet::new();
@@ -322,7 +329,7 @@ fn report_statuses<'a>(rows: impl Iterator<Item = (&'a Trade, &'a TradeStatus)>)
     let mut trade_count = 0;
     let mut failed_count = 0;
     for (result, (count, outcome)) in counts {
-        eprintln!("{count} {result}{}", explain_outcome(outcome));
+        eprintln!("{count} {result}{}", explain_outcome(outcome, is_replacement));
         trade_count += count;
         failed_count += if outcome == Some(Outcome::Settled) { 0 } else { count };
     }
@@ -330,7 +337,7 @@ fn report_statuses<'a>(rows: impl Iterator<Item = (&'a Trade, &'a TradeStatus)>)
     Ok(())
 }
 
-fn explain_outcome(outcome: Option<Outcome>) -> &'static str {
+fn explain_outcome(outcome: Option<Outcome>, is_replacement: bool) -> &'static str {
     match outcome {
         None => ": no verified answer arrived; the trade may still execute, so submit it again",
         Some(Outcome::Pending) => {
@@ -338,6 +345,11 @@ fn explain_outcome(outcome: Option<Outcome>) -> &'static str {
         }
         Some(Outcome::CreditRejected) => ": the payer would exceed its credit limit",
         Some(Outcome::Expired) => ": the gate closed before the other party confirmed",
+        // The ledger now refuses these terms with every intent.
+        Some(Outcome::Conflict) if is_replacement => {
+            ": the trade_id has a final result with other terms, or was withdrawn; see `hinterland trade`. \
+             If the row is a new trade, give it a new trade_id"
+        }
         Some(Outcome::Conflict) => {
             ": the trade_id has a final result with other terms, or was withdrawn; see `hinterland trade`. \
              If the row is a new trade, give it a new trade_id, or pass --replace from 1 h after that result's gate"

@@ -10,7 +10,7 @@ use hinterland_types::{
 };
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 use super::UsageError;
 use crate::identity::{ConnectionArgs, Identity, IdentityArgs};
@@ -135,7 +135,11 @@ async fn collect_statuses(
         });
     }
     let mut deadline = Instant::now() + timeout;
-    while let Ok(Some(joined)) = timeout_at(deadline, withdrawals.join_next()).await {
+    while let Some(joined) = tokio::select! {
+        biased;
+        joined = withdrawals.join_next() => joined,
+        () = client.wait_for_results_until(deadline) => None,
+    } {
         match joined? {
             (index, Ok(status)) => {
                 statuses[index] = Some(status);

@@ -5,11 +5,12 @@ use std::time::{Duration, Instant};
 use borsh::BorshDeserialize;
 use bytes::{Buf, BytesMut};
 use hinterland_api_types::FeedFrame;
-use hinterland_types::{CompactResults, EpochRegistry, FinalityProof, Height, ProofError};
+use hinterland_types::{CompactResults, FinalityProof, Height, ProofError};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::time::timeout;
 
+use crate::ChainReader;
 use crate::failover::record_received_bytes;
 use crate::limits::{MAX_BYTES_PER_LEAF, MAX_PROOF_BYTES};
 use crate::transport::NodeError;
@@ -23,7 +24,7 @@ const MAX_BYTES_PER_CONFIRMATION: usize = 64;
 
 pub(super) struct FrameStream {
     body: Incoming,
-    epochs: EpochRegistry,
+    reader: ChainReader,
     buffer: BytesMut,
     /// The timeout within a frame, whose remainder may wait for a TCP acknowledgement.
     round_trip_timeout: Duration,
@@ -36,10 +37,10 @@ pub(super) struct FrameStream {
 }
 
 impl FrameStream {
-    pub fn new(body: Incoming, epochs: EpochRegistry, round_trip_timeout: Duration) -> Self {
+    pub fn new(body: Incoming, reader: ChainReader, round_trip_timeout: Duration) -> Self {
         Self {
             body,
-            epochs,
+            reader,
             buffer: BytesMut::new(),
             round_trip_timeout,
             is_length_verified: false,
@@ -83,6 +84,7 @@ impl FrameStream {
             }
             record_received_bytes(self.buffer.len().saturating_sub(max_length));
             max_length = max_length.max(self.buffer.len());
+            self.reader.feed_progress().record_frame_length(height, self.buffer.len());
             if self.buffer.len() >= MAX_PROOF_BYTES && !self.is_length_verified {
                 self.verify_length(height)?;
                 self.is_length_verified = true;
@@ -106,7 +108,7 @@ impl FrameStream {
     fn verify_length(&self, height: Height) -> Result<(), NodeError> {
         let (length, _tag, proof) = <(u32, u8, FinalityProof)>::deserialize(&mut &self.buffer[..])
             .map_err(NodeError::from_malformed)?;
-        let header = proof.verify(&self.epochs.get_chain())?;
+        let header = proof.verify(&self.reader.chain())?;
         ProofError::check_field("height", header.height, height)?;
         let limit = MAX_PROOF_BYTES
             + MAX_BYTES_PER_LEAF * header.leaf_count as usize

@@ -117,7 +117,7 @@ async fn read_frame(fixture: &Fixture, bytes: Vec<u8>, height: Height) -> Result
         connect_to_mock(fixture.chain.clone(), Duration::ZERO, move |_| bytes.clone()).await;
     let node = NodeId::new(Role::Producer, 0);
     let body = reader.transport().send_request(node, "/v1/feed", None, Payload::None).await?;
-    let mut stream = FrameStream::new(body, reader.epochs().clone(), SILENCE_TIMEOUT);
+    let mut stream = FrameStream::new(body, reader.clone(), SILENCE_TIMEOUT);
     let results = stream.read_results(height).await?;
     Ok(results.other_results.unwrap().len())
 }
@@ -255,9 +255,8 @@ async fn a_long_round_trip_does_not_extend_the_timeout_between_frames() {
     let reader = connect_to_mock(chain.clone(), 8 * SILENCE_TIMEOUT, create_body).await;
     let node = NodeId::new(Role::Producer, 0);
     let body = reader.transport().send_request(node, "/v1/feed", None, Payload::None).await;
-    let result = FrameStream::new(body.unwrap(), reader.epochs().clone(), hour)
-        .read_results(Height(1))
-        .await;
+    let result =
+        FrameStream::new(body.unwrap(), reader.clone(), hour).read_results(Height(1)).await;
     assert!(matches!(result, Err(NodeError::Timeout)));
 }
 

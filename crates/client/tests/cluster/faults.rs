@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use futures_util::future::join_all;
 use hinterland_api::ApiConfig;
 use hinterland_client::Client;
 use hinterland_types::testing::{FixtureConfig, parse_name};
@@ -161,4 +163,51 @@ async fn settles_when_the_system_clock_is_an_hour_off() {
         let cluster = Cluster::start_with(genesis_time, |_| ApiConfig::default());
         assert_settles(&cluster, &cluster.create_client("exchange"), "a").await;
     }
+}
+
+/// Returns the URL of a proxy to `url` that passes its responses at about 50 kB/s.
+async fn start_slow_proxy(url: &str) -> String {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy_url = format!("http://{}", listener.local_addr().unwrap());
+    let address = url.trim_start_matches("http://").to_owned();
+    let forward = async |client: tokio::net::TcpStream, address: String| {
+        let (mut node_reader, mut node_writer) =
+            tokio::net::TcpStream::connect(address).await?.into_split();
+        let (mut client_reader, mut client_writer) = client.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut client_reader, &mut node_writer).await });
+        let mut buffer = [0; 1_000];
+        while let length @ 1.. = node_reader.read(&mut buffer).await? {
+            client_writer.write_all(&buffer[..length]).await?;
+            tokio::time::sleep(Duration::from_micros(20) * length as u32).await;
+        }
+        std::io::Result::Ok(())
+    };
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(forward(client, address.clone()));
+        }
+    });
+    proxy_url
+}
+
+#[tokio::test]
+async fn a_deadline_waits_for_the_earlier_results_that_a_slow_link_is_delivering() {
+    let cluster = Cluster::start();
+    let mut options = cluster.options.clone();
+    for url in options.endpoints.values_mut() {
+        *url = start_slow_proxy(url).await;
+    }
+    let buyer = cluster.create_client_with("utility-000", options);
+    let trades = Vec::from_iter((0..1_500).map(|i| cluster.create_trade(&format!("{i:0100}"))));
+    let mut submissions = Vec::from_iter(trades.iter().map(|t| buyer.submit(t.clone()).unwrap()));
+    for submission in &mut submissions {
+        assert!(wait_for(submission.wait_until_pending()).await);
+    }
+    let seller = cluster.create_client("utility-001");
+    join_all(trades.into_iter().map(|trade| resolve_trade(&seller, trade))).await;
+    wait_for(buyer.wait_for_results_until(tokio::time::Instant::now() + Duration::from_secs(3)))
+        .await;
+    let is_resolved = |submission| tokio::task::unconstrained(submission).now_or_never().is_some();
+    assert!(submissions.into_iter().all(is_resolved));
 }
