@@ -62,7 +62,7 @@ impl Host {
     /// Launches the stopped nodes as `executable run`, and returns them. If one cannot start, it
     /// launches the others and then fails.
     pub fn start_nodes(&self, executable: &Path) -> Result<Vec<NodeId>> {
-        let _lock = self.lock_processes()?;
+        let lock = self.lock_processes()?;
         // A process that has been killed holds its lock until it has exited, and does not respond.
         let addresses =
             self.configs.iter().map(|(&node, config)| (node, config.peer_listen_address));
@@ -89,6 +89,8 @@ impl Host {
             option.push(&self.configs[&node].data_directory);
             spawn_node(&self.layout, Command::new(executable), node, Some(option))?;
         }
+        // `host stop` must not wait for the loading.
+        drop(lock);
         let nodes = Vec::from_iter(listeners.iter().map(|&(node, _)| node));
         let result = self
             .wait_for_loading(&[listeners, running_listeners].concat())

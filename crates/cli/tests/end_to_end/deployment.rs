@@ -368,6 +368,7 @@ fn repeated_host_start_waits_for_a_node_that_is_still_loading() {
     thread::scope(|scope| {
         scope.spawn(|| {
             thread::sleep(Duration::from_secs(14));
+            workspace.run_command("host stop --dir out/hosts/b validator-2", 0);
             fs::write(&fifo, "").unwrap();
         });
         workspace.run_command(START_VALIDATOR, 0);
