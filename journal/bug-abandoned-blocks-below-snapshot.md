@@ -11,8 +11,10 @@ A gap alone cannot be the signal, because one damaged block would then hide all 
 Of the peers only archives get those blocks, because they may need the only copy. At first all did, and a reviewer (a model) showed that a stalled backfill stored them in the middle of its gap, where no neighbour contradicts them. An archive hides nothing, or [lost blocks](bug-archives-stuck-after-restore.md) would make all older ones unreadable.
 The others prune only up to its statements, so they keep the child of an abandoned archive's last block.
 
+The same reviewer showed that without archives one lost block then hid the whole history on every node. Nobody prunes there, so a forked node gets its child within seconds, and hiding ends after 12 s in the state `active`.
+
 **Cost.** After a snapshot, reads of the node's older blocks get 503 until its backfill ends, and clients ask another node. If the gap reaches beyond the retention, those blocks are pruned anyway.
 
 **Not covered.** A faulty peer, or one that has not yet loaded its snapshot, can still pass such a block to a stalled backfill. Storing only linked blocks was rejected: one lost block would then prevent the repair of all earlier ones.
 
-**Tests.** `blocks_below_the_gap_of_a_snapshot_are_not_served_to_a_peer`, `node_serves_no_abandoned_block_below_a_snapshot…`, `blocks_below_a_snapshot_are_absent_until_the_gap_is_closed` and `repair_ends_at_a_block_with_another_parent`.
+**Tests.** `lost_block_below_a_snapshot_does_not_hide…`, `blocks_below_the_gap_of_a_snapshot_are_not_served_to_a_peer`, `node_serves_no_abandoned_block_below_a_snapshot…`, `blocks_below_a_snapshot_are_absent_until_the_gap_is_closed` and `repair_ends_at_a_block_with_another_parent`.

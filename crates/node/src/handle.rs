@@ -64,6 +64,7 @@ impl SharedHandle {
             status.state = NodeState::Syncing;
         }
         let NodeStatus { state, term, leader, finalized_height, .. } = status;
+        self.health.set_active(state == NodeState::Active);
         let previous = std::mem::replace(&mut *self.lock_status(), status);
         if state != previous.state {
             tracing::info!(%state, %finalized_height, "state changed");

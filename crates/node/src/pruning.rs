@@ -71,6 +71,11 @@ impl Pruner {
             .then(|| if configured.is_subset(&current) { configured.clone() } else { current })
     }
 
+    /// Returns whether the epoch has the archives that any node needs to prune.
+    pub fn may_peers_prune(&self) -> bool {
+        self.epochs.get_chain().count_nodes(Role::Archive) >= MIN_ARCHIVE_COUNT
+    }
+
     /// Makes the pruned blocks missing, so that they are fetched, if the epoch has too few archives.
     pub fn follow_epoch(&self, store: &mut Store) -> Result<(), StorageError> {
         if self.select_archives().is_some() {

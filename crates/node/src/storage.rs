@@ -27,6 +27,8 @@ use crate::timing::read_unix_us;
 const GAP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// The backfill yields one second in this many to the child of the last block before a snapshot.
 const LINK_PERIOD_S: u64 = 4;
+/// Where no node prunes, an active node of an abandoned branch gets that child, and exits, within this time.
+const LINK_TIMEOUT: Duration = Duration::from_secs(3 * LINK_PERIOD_S);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) enum Write {
@@ -90,6 +92,7 @@ impl StorageThread {
         let mut gap_check_at = Instant::now();
         let mut space_check_at = Instant::now();
         let mut has_gap = true;
+        let mut link_wait_start = Instant::now();
         let mut unlinked_height =
             reader.find_next_height(Height(0)).and_then(|base| find_unlinked_height(&reader, base));
         let health = self.health.clone();
@@ -113,6 +116,17 @@ impl StorageThread {
                 }
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
+            }
+            // Otherwise one block that no node has would hide all earlier ones for ever.
+            if reader.find_unlinked_height().is_none()
+                || !health.is_active()
+                || self.pruner.may_peers_prune()
+            {
+                link_wait_start = Instant::now();
+            } else if link_wait_start.elapsed() > LINK_TIMEOUT
+                && let Err(error) = health.time_write(|| self.store.forget_snapshots())
+            {
+                return self.inbox.push_failure(error);
             }
             if let Some(height) = health.get_imported_height()
                 && reader.get_contiguous_height(Height(0)) >= height

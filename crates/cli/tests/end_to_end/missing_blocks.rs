@@ -244,3 +244,20 @@ fn nodes_prune_although_the_clocks_of_the_archives_are_a_minute_off() {
     let height = workspace.get_status("producer-0").unwrap().finalized_height.0 + 10;
     workspace.wait_until_pruned("validator-3", &serde_json::json!({ "height": height }));
 }
+
+#[test]
+fn lost_block_below_a_snapshot_does_not_hide_the_history_of_a_chain_without_archives() {
+    let (workspace, receipt) = start_devnet("");
+    workspace.signal_node("validator-1", Signal::SIGKILL);
+    workspace.wait_for_blocks(120);
+    workspace.restart_network(|| {
+        for name in VOTING_NODES.replace("validator-1", "validator-3").split(' ') {
+            let segments = find_files(&workspace.get_node(name).data_directory, "log");
+            let lost_segments = &segments[..segments.len() / 2];
+            lost_segments.iter().for_each(|path| fs::remove_file(path).unwrap());
+        }
+    });
+    workspace.assert_serves_old_trade("validator-1", &receipt);
+    let status = workspace.read_body("validator-1", "/v1/status").unwrap();
+    assert!(status["missing_block_count"].as_u64().unwrap() > 0, "{status}");
+}

@@ -16,6 +16,7 @@ pub(crate) struct LocalHealth {
     clock_correction_ms: AtomicI64,
     lacks_keys: AtomicBool,
     has_scrubbed: AtomicBool,
+    is_active: AtomicBool,
     /// The height of the snapshot from which the state of an archive descends, or 0.
     imported_height: AtomicU64,
     disk: Mutex<Disk>,
@@ -71,6 +72,14 @@ impl LocalHealth {
 
     pub fn has_scrubbed(&self) -> bool {
         self.has_scrubbed.load(Ordering::Acquire)
+    }
+
+    pub fn set_active(&self, is_active: bool) {
+        self.is_active.store(is_active, Ordering::Relaxed);
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.is_active.load(Ordering::Relaxed)
     }
 
     pub fn set_imported_height(&self, height: Option<Height>) {

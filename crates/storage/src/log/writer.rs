@@ -219,6 +219,11 @@ impl Store {
         self.poison_on_error(|store| store.store_snapshot_gaps(gaps))
     }
 
+    /// Durably declares that no stored block is unlinked.
+    pub fn forget_snapshots(&mut self) -> Result<()> {
+        self.poison_on_error(|store| store.store_snapshot_gaps(Vec::new()))
+    }
+
     fn store_snapshot_gaps(&mut self, gaps: Vec<(Height, Height)>) -> Result<()> {
         let directory = &self.location.directory;
         let path = directory.join(SNAPSHOT_GAPS_FILE_NAME);
