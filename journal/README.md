@@ -221,6 +221,7 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [Python reported `outside_window` for a settled trade](bug-python-late-resubmission.md)
 - [Python missed a restore, or reported it late](bug-python-missed-restore.md)
 - [Three near producers kept a Python batch from the honest ones](bug-python-near-producers-starve-batch.md)
+- [Python could not list 180 open items from 46 validators at 256 kbit/s](bug-python-open-items-on-slow-link.md)
 - [Python kept `pending` after a rotation had cancelled the confirmation](bug-python-pending-after-rotation.md)
 - [One pruned duplicate left a Python submission's other trades unknown](bug-python-pruned-duplicate.md)
 - [Python gave up on trades over the quota while quota was being released](bug-python-quota-exceeded-in-large-submission.md)
@@ -238,6 +239,7 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [Python raised exceptions that its manual excludes](bug-python-wrong-exceptions.md)
 - [A full client returned `QueueFull` after a rotation](bug-queue-full-after-rotation.md)
 - [`quota_exceeded` was reported for a confirmation that was pending](bug-quota-refusal-after-withdrawal.md)
+- [Two processes could overwrite each other's receipt](bug-receipt-file-race.md)
 - [A refused trade was signed again in every block](bug-refusal-signed-again-without-end.md)
 - [Where P5 and P6 still fail](bug-remaining-time-bounds.md)
 - [A signature under a replaced key voided a proposal](bug-replaced-operator-key.md)
@@ -252,6 +254,7 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [One retransmission cost a live producer its slot, or failed an attempt](bug-retransmission-costs-slot-or-attempt.md)
 - [The Rust client made no progress on slow links](bug-rust-client-on-slow-links.md)
 - [Saturated links replaced a working leader](bug-saturated-links-replace-leader.md)
+- [A scenario gave up on a transaction after 10 s](bug-scenario-transaction-timeout.md)
 - [A scrub never reached some blocks](bug-scrub-never-finished.md)
 - [An archive missed damage to its last segment](bug-scrubber-missed-damage.md)
 - [The manual's backup command kept the first backup](bug-second-backup-nests.md)
@@ -272,6 +275,7 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [Health checks passed before a node had read its log](bug-status-passes-before-first-scrub.md)
 - [`status` printed stale warnings](bug-status-printed-stale-warnings.md)
 - [A full disk or an early Ctrl-C left `submit` without output](bug-submit-loses-its-output.md)
+- [`submit` printed `pending` for settled trades while their results were arriving](bug-submit-times-out-while-results-arrive.md)
 - [Python 3.13 refused the certificates of a test deployment](bug-test-certificates-not-strict.md)
 - [With 60 s blocks, `submit` printed `unknown` for trades that settled](bug-timeout-shorter-than-a-block.md)
 - [A read failed with 401 after an outage of over 5 minutes](bug-token-expires-during-read.md)

@@ -13,18 +13,14 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | A truncation before a trailing minus | `truncation_of_the_only_trailing_minus…` |
 | A block of another branch verifies | `block_of_another_branch_does_not_verify…` |
 | A height alone misses a restore | `test_height_alone_shows_a_restore…` |
-| An agent's late first submission without archives | `late_first_submission_of_an_agent_gets…` |
 | A restore that stalls | `stored_finality_proof_of_a_missing_descendant…` |
 | A node that joins an abandoned epoch | `node_without_data_and_floor_does_not_enter…` |
 | A change to nodes that do not run | `validators_refuse_a_change_whose_quorum…` |
 | Gaps, missed slots and waiting trades | See [limits of P5](../docs/promises.md#limits-of-p5) |
 | Open items under constant replacement | `the_list_ends_while_a_counterparty_keeps_replacing`, `test_list_ends_while_a_counterparty…` |
-| A first read at 100 kbit/s | `first_read_of_100_validators…` |
 | Lying archives | `statement_has_the_trades_that_all_archives_omit` |
 | An archive's memory | `filter_of_an_archive_does_not_grow…` |
 | Connection buffers | `the_connections_of_one_client_fit_in_its_memory_budget` |
-| A slot without a backup's block | None; simulator seeds 10041412 and 11012547 at `ee44654` |
-| `bench`'s idle readers after all nodes are replaced; a node that hides `awaiting` from quota retries | None; reading |
 | Keys, agents and tokens from before rules version 3 | Three in `retired_keys.rs` |
 | A token for a removed node | `a_removed_node_gets_no_token_before…` |
 | One member's memory and pacing | `the_bound_on_the_sum_holds…`, `counterparty_that_withholds_does_not_throttle…`, `the_default_quota_of_one_member_fits…` |
@@ -47,7 +43,7 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | Defect | Evidence |
 |---|---|
 | Six fault scenarios miss a latency target on loopback or on `ordinary`. With 100 validators, `load-step` stalled once for 1.9 s and changed the term, for no known cause | [One run each](../docs/performance.md#fault-scenarios) |
-| CI skips the four `long_full_size` tests, and checks gaps and slots on real processes only while the host does not stall. The simulator does not check P6 while a faulty node leads, and allows skipped slots with short blocks or several late producers | [Reasons](bug-checkers-excuse-time-promises.md) |
+| CI skips the four `long_full_size` tests, and checks gaps and slots on real processes only while the host does not stall. The simulator does not check P6 while a faulty node leads, and allows skipped slots after its term, with short blocks or with several late producers | [Reasons](bug-checkers-excuse-time-promises.md). Four expected failures in `time_bounds.rs` |
 | The simulator's scripted scenarios and the `data_path` fuzzer's producer do not compress their streams | Reading. Half of the random schedules do |
 
 ## Data path
@@ -70,7 +66,6 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 
 | Defect | Evidence |
 |---|---|
-| Without archives, a trade without a result that is over 1 h past its gate stays `unknown` until a scan of up to 1.4 million blocks ends | `test_late_trade_is_refused_without_a_scan…` |
 | Two colluding nodes can delay the error of a Python read that no honest node can answer | Reading |
 
 ## Members and storage
