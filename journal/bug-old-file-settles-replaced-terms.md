@@ -22,7 +22,8 @@ So do those refused with `replace`: a reviewing tester (a model) settled a secon
 ways: rows that got `outside_window`, `suspended`, `outside_limits` or `quota_exceeded` left none, nor did a `conflict` beyond the signer's share, and terms that
 were declared a new trade and then replaced still passed with `replace`, which another tester (a model) also showed. A provisional tombstone now needs no pending confirmation: every such refusal and every
 cancelled confirmation leaves one, and it waits for the identity's next result or expires with its gate. Beyond the share, a `conflict` adds an entry to the
-trade index, which is on disk. Only trades of a signer that has such entries are looked up a second time.
+trade index, which is on disk. Only trades of a signer that has such entries are looked up a second time. The first version made an active tombstone provisional when its terms were declared a new trade, so a
+rotation then freed them. It now stays active (`a_replacement_that_a_rotation_cancels_does_not_free_refused_terms`).
 
 **Rejected.** Retaining every result for the whole horizon ends the daily reuse of ids and multiplies the index. A check in `submit` would cover neither a
 second machine nor the libraries, and cannot tell the two meanings apart either. Dropping a stolen key's active tombstones at its rotation would drop the

@@ -22,7 +22,8 @@ took 1 s per build, and held up all trades on two cores for over 90 s.
 
 **Fix.** Resemblance is not transitive, so the ledger compares texts instead of hashes. It stores the references as a prefix tree with one record per character, and
 searches the branches whose forms match. That needs no limit, and allows two rules that a hash cannot express: different letters of one alphabet never
-match, and a look-alike of the lower case counts only if the case has changed.
+match, and a look-alike of the lower case counts only if the case has changed. The same reviewing tester showed that the first rule also kept `Ы` from `ЬI`, so it now applies only
+to forms that end together (`a_letter_is_a_duplicate_of_two_characters_that_start_with_another_letter`).
 
 **Cost.** Up to 101 records for a payment, fewer with shared prefixes. `Θ` and `Ο`, which rules version 2 equated, are now distinct. `З` still equals `3`.
 

@@ -19,6 +19,10 @@ use crate::state::State;
 const PROVISIONAL_TAG: u8 = 1;
 const ACTIVE_TAG: u8 = 2;
 const COUNTER_TAG: u8 = 3;
+/// Values of `quantity_mwh`. With the second, an active tombstone refuses the intent `replace` only
+/// from its identity's next result.
+const REFUSES_REPLACE: Quantity = Quantity(1);
+const DEFERRED_REFUSAL: Quantity = Quantity(2);
 /// The bits of a key that depend on the terms. The tombstones of one identity are thus adjacent.
 const TERMS_MASK: u128 = (1 << 40) - 1;
 /// The key of a signer's overflow marker is this plus its participant index. The marker is an active
@@ -90,7 +94,7 @@ impl MismatchDraft<'_> {
         self.find_entry(get_tombstone_key(identity, trade_digest)).map(|entry| Tombstone {
             submitter: entry.submitter as usize,
             delivery_start: entry.delivery_start,
-            refuses_replace: entry.quantity_mwh.0 != 0,
+            refuses_replace: entry.quantity_mwh == REFUSES_REPLACE,
             is_active: entry.duration_min == ACTIVE_TAG,
         })
     }
@@ -103,17 +107,21 @@ impl MismatchDraft<'_> {
         mut tombstone: Tombstone,
         limit: i64,
     ) -> bool {
+        let mut quantity_mwh =
+            if tombstone.refuses_replace { REFUSES_REPLACE } else { Quantity(0) };
         match self.find_tombstone(identity, trade_digest) {
             Some(stored) if stored.refuses_replace || !tombstone.refuses_replace => return true,
+            Some(stored) if stored.is_active && !tombstone.is_active => {
+                (tombstone, quantity_mwh) = (stored, DEFERRED_REFUSAL);
+            }
             Some(stored) => tombstone.submitter = stored.submitter,
             None if self.count_tombstones(tombstone.submitter as u32) >= limit => return false,
             None => self.change_tombstone_count(tombstone.submitter as u32, 1),
         }
-        let Tombstone { submitter, delivery_start, refuses_replace, is_active } = tombstone;
+        let Tombstone { submitter, delivery_start, is_active, .. } = tombstone;
         let key = get_tombstone_key(identity, trade_digest);
         let tag = if is_active { ACTIVE_TAG } else { PROVISIONAL_TAG };
-        let entry =
-            MismatchEntry::create_tagged(key, tag, submitter as u32, refuses_replace.into());
+        let entry = MismatchEntry::create_tagged(key, tag, submitter as u32, quantity_mwh.0);
         self.changes.insert(key, Some(MismatchEntry { delivery_start, ..entry }));
         true
     }
@@ -149,7 +157,12 @@ impl MismatchDraft<'_> {
         let mut keys = BTreeSet::from_iter(inherited.take_while(|key| range.contains(key)));
         keys.extend(self.changes.range(range).map(|(&key, _)| key));
         for key in keys {
-            match self.find_entry(key).filter(|entry| entry.duration_min == PROVISIONAL_TAG) {
+            match self.find_entry(key).filter(|entry| entry.is_tombstone()) {
+                Some(&entry) if entry.quantity_mwh == DEFERRED_REFUSAL => {
+                    let refusing = MismatchEntry { quantity_mwh: REFUSES_REPLACE, ..entry };
+                    self.changes.insert(key, Some(refusing));
+                }
+                Some(entry) if entry.duration_min == ACTIVE_TAG => {}
                 Some(&entry) if result_delivery < entry.delivery_start => {
                     let active = MismatchEntry { duration_min: ACTIVE_TAG, ..entry };
                     self.changes.insert(key, Some(active));

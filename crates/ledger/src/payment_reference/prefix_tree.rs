@@ -84,9 +84,7 @@ impl FormCache {
                 let stored = self.get_forms(character);
                 let mut alignment = alignment.clone();
                 if let Some(new) = new.as_ref().filter(|_| alignment.new_rest.is_empty()) {
-                    if stored.is_other_letter(new) {
-                        continue;
-                    }
+                    alignment.is_other_letter = stored.is_other_letter(new);
                     alignment.has_case_change |= stored.has_other_case(new);
                 }
                 unvisited
@@ -107,6 +105,8 @@ struct Alignment {
     /// What each prefix's form has beyond the other's. At least one is empty.
     stored_rest: String,
     new_rest: String,
+    /// Whether the last stored character and the next new one start together, and are different letters.
+    is_other_letter: bool,
     needs_case_change: bool,
     has_case_change: bool,
 }
@@ -119,7 +119,12 @@ impl Alignment {
 
     fn append_new(&self, form: &CharacterForm) -> Option<Self> {
         let new_rest = self.new_rest.clone() + &form.text;
-        Self { new_count: self.new_count + 1, new_rest, ..self.clone() }.remove_common_prefix(form)
+        // A letter can still match two characters that start with another letter.
+        if self.is_other_letter && new_rest == self.stored_rest {
+            return None;
+        }
+        Self { new_count: self.new_count + 1, new_rest, is_other_letter: false, ..self.clone() }
+            .remove_common_prefix(form)
     }
 
     /// Returns `None` if the prefixes differ after the addition of `form`.
@@ -159,10 +164,14 @@ mod tests {
                 decode_mapping(character, unicode_case_mapping::to_lowercase(character));
             let cases = [lowercase.collect(), convert_to_uppercase(&text), text.clone()];
             let skeletons = cases.each_ref().map(|case| compute_skeleton(case));
+            let [lowercase_skeleton, skeletons @ ..] = skeletons;
             let mut variants = BTreeSet::from_iter(cases.into_iter().chain(skeletons));
             variants.insert(text.nfkd().collect());
+            let needs_case_change = variants.insert(lowercase_skeleton.clone());
             for variant in variants.iter().filter(|&variant| *variant != text) {
-                let [first, second] = [format!("A{text}"), format!("a{variant}")];
+                let prefix =
+                    if needs_case_change && *variant == lowercase_skeleton { 'a' } else { 'A' };
+                let [first, second] = [format!("A{text}"), format!("{prefix}{variant}")];
                 assert!(
                     is_duplicate(&first, &second) && is_duplicate(&second, &first),
                     "{text:?} and {variant:?}"

@@ -634,3 +634,17 @@ fn a_rotation_beyond_the_share_of_tombstones_keeps_the_same_ones_after_a_snapsho
     harness.run_until(REUSE_SLOT);
     assert_eq!(harness.submit_confirmations(REUSE_SLOT, &[(0, &trades[9_999])]), [Conflict]);
 }
+
+#[test]
+fn a_replacement_that_a_rotation_cancels_does_not_free_refused_terms() {
+    let mut harness = Harness::default();
+    let (old, new) = &create_late_and_corrected(&harness);
+    assert_eq!(harness.submit_confirmations(1, &[(AGENT, new), (1, old)]), [Settled, Conflict]);
+    harness.run_until(REUSE_SLOT);
+    assert_eq!(harness.submit_intents(REUSE_SLOT, &[(0, Replace, old)]), [Pending]);
+    let rotation = harness.rotate_key(REUSE_SLOT + 1, 0);
+    harness.append_block(REUSE_SLOT + 1, &rotation);
+    let entries = [(0, Confirm, old), (1, Confirm, old), (0, Replace, old), (1, Confirm, old)];
+    let outcomes = harness.submit_intents(REUSE_SLOT + 2, &entries);
+    assert_eq!(outcomes, [Conflict, Conflict, Pending, Settled]);
+}

@@ -147,7 +147,7 @@ impl Model {
         self.refused.remove(&identity);
         self.corrections.remove(&identity);
         for (terms, refuses_replace) in self.candidates.remove(&identity).unwrap_or_default() {
-            self.superseded.entry(terms).or_insert(refuses_replace);
+            *self.superseded.entry(terms).or_default() |= refuses_replace;
         }
         self.results.insert(identity, (trade.clone(), location));
     }
@@ -209,9 +209,6 @@ impl Model {
                 | Outcome::QuotaExceeded => {
                     let refuses_replace =
                         outcome == Outcome::Pending || batch.intent() == Intent::Replace;
-                    if refuses_replace && self.superseded.get(&trade) == Some(&false) {
-                        self.superseded.remove(&trade);
-                    }
                     let candidates = self.candidates.entry(trade.to_identity()).or_default();
                     *candidates.entry(trade).or_default() |= refuses_replace;
                 }

@@ -209,6 +209,16 @@ fn references_that_differ_in_one_letter_of_an_alphabet_are_distinct() {
 }
 
 #[test]
+fn a_letter_is_a_duplicate_of_two_characters_that_start_with_another_letter() {
+    for second in ["ВЬIПЛАТА 17", "Вьiплата 17", "ВЬ1ПЛАТА 17"] {
+        for references in [["ВЫПЛАТА 17", second], [second, "ВЫПЛАТА 17"]] {
+            let outcomes = submit_payments(&mut Harness::default(), 1, &references);
+            assert_eq!(outcomes, [Applied, DuplicateReference], "{references:?}");
+        }
+    }
+}
+
+#[test]
 fn a_look_alike_of_the_lower_case_counts_only_if_the_case_has_changed() {
     for (first, second, expected) in [
         ("ДОГОВОР 12Б", "ДОГОВОР 126", Applied),
