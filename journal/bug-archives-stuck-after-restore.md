@@ -8,7 +8,7 @@
 identity, but an absence proves nothing, so the archive answers it with 503.
 
 The conclusion can be wrong: a peer may still be fetching the block, or the operator may find a better backup. The archive therefore keeps its earlier generation, and returns to it when the gap closes.
-A statement's search for its first and last block also failed on a gap outside its window, and now passes over it.
+A statement's search for its first and last block also failed on a gap outside its window, and now passes over it. A feed page ends before a gap, where it failed as a whole.
 
 | Rejected option | Why |
 |---|---|
@@ -16,7 +16,9 @@ A statement's search for its first and last block also failed on a gap outside i
 | Merge the earlier index into the new one | A lost block may have reused an id, so an old result need not be the latest |
 | Apply the log from height 1 when the gap closes | A wrong conclusion would cost days on a long chain |
 
-**Cost.** While blocks are lost, a lookup of a trade that had expired by the snapshot, or never existed, fails. Feeds, statements and exports still give the old trades. The health checks fail and pruning pauses, as for any lost block.
+**Cost.** While blocks are lost, a lookup of a trade that had expired by the snapshot, or never existed, fails. Feeds still give the old trades, as do statements whose days the gap does not touch. An export fails at the gap, and can lack the last blocks before it. The health checks fail and pruning pauses, as for any lost block.
 When the gap closes, the archive is `recovering` while it applies the blocks again.
 
-**Tests.** `archives_skip_blocks_that_no_node_has_and_apply_them_once_one_does`, `archive_keeps_later_entries_after_a_snapshot…` and `statement_ignores_missing_blocks_after_its_trading_window`.
+**Not covered.** A reviewer (a model) restored a network, and later the archives from a backup of the abandoned branch that was older than the retention. They then serve that branch below the gap. No fix is possible: only the lost blocks could tell the branches apart.
+
+**Tests.** `feed_page_ends_before_a_missing_block`, `archives_skip_blocks_that_no_node_has_and_apply_them_once_one_does`, `archive_keeps_later_entries_after_a_snapshot…` and `statement_ignores_missing_blocks_after_its_trading_window`.

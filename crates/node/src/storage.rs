@@ -241,7 +241,8 @@ impl StorageThread {
     }
 
     /// An archive loads a snapshot only if no node has its next block. The others have then pruned that
-    /// on this archive's own statement, so its blocks are of their branch.
+    /// on this archive's own statement, so its blocks are of their branch, unless it was
+    /// restored from a backup of an abandoned one.
     fn record_snapshot(&mut self, height: Height) -> Result<(), StorageError> {
         if self.node.role == Role::Archive { Ok(()) } else { self.store.record_snapshot(height) }
     }

@@ -78,7 +78,11 @@ fn read_page(
     let start = Instant::now();
     let mut entry_count = 0;
     for height in (first_height.0..=last_height.0).map(Height).take(MAX_PAGE_BLOCKS) {
-        let (proven, awaiting) = reader.prove_block(&state.blocks, height)?;
+        let (proven, awaiting) = match reader.prove_block(&state.blocks, height) {
+            // The next page reports the error.
+            Err(_) if height > first_height => break,
+            result => result?,
+        };
         let page_block =
             FeedPageBlock { height, proven_results: state.apply_fault(proven), awaiting };
         entry_count += page_block.count_entries();

@@ -246,3 +246,15 @@ async fn pruned_block_is_not_served_from_a_cache() {
     while server.store.prune_segment(Height(1)).unwrap() {}
     server.get("/v1/blocks/1", "").await.assert_error(410, "pruned", "height 1");
 }
+
+#[tokio::test]
+async fn feed_page_ends_before_a_missing_block() {
+    let mut server = TestServer::start().await;
+    server.confirm_trade("exchange", "a");
+    server.execute_block(&[]);
+    server.finalize_block(&[]);
+    let page: FeedPage = server.get("/v1/feed/page?from_height=1", "utility-000").await.parse();
+    assert_eq!((page.blocks.len(), page.next_height), (1, Height(2)));
+    let answer = server.get("/v1/feed/page?from_height=2", "utility-000").await;
+    answer.assert_error(503, "storage_unavailable", "height 2");
+}
