@@ -24,6 +24,9 @@ validators read both parties' entries in their member indexes, within its CPU bu
 longer timeout, to answer `unknown`. A search covers 500 trades, so a late file's cost grows with its rows times the member's results. If the
 validators have pruned the window and an archive is down, only a party that uses the Rust library can establish an absence, from its feed.
 
+A reviewing tester (a model) noted that a page failed if any of its first 16 blocks was pruned, even with the match above it. That window now shrinks
+until it can be read (`search_finds_a_result_just_above_a_missing_block`).
+
 **Tests.** `late_first_submission_of_an_agent_gets_the_result_without_archives`, `…_of_a_reused_identity`,
 `lookup_without_archives_finds_a_result_that_the_validators_have_dropped`, `trade_is_not_unknown_on_the_search_of_one_validator` and
 `search_finds_the_final_results_in_the_log_and_in_the_member_index`.

@@ -103,13 +103,19 @@ fn fill_page(
     let deadline = Instant::now() + MAX_PAGE_DURATION;
     let mut length = MIN_WINDOW_LENGTH;
     let mut header_count = 0;
+    let initial_end_height = page.end_height;
     while page.end_height > first_height && queries.values().any(|list| !list.is_empty()) {
         let window =
             page.end_height.0.saturating_sub(length).max(first_height.0)..page.end_height.0;
         // Each page advances. A later window is left to the next page, which reports its error.
-        let deadline = (length > MIN_WINDOW_LENGTH).then_some(deadline);
+        let deadline = (page.end_height < initial_end_height).then_some(deadline);
         let blocks = match search_window(state, participant_indexes, &queries, &window, deadline) {
             Ok(Some(blocks)) => blocks,
+            // The blocks above a missing one can hold the match.
+            Err(_) if deadline.is_none() && length > 1 => {
+                length /= 2;
+                continue;
+            }
             Err(error) if deadline.is_none() => return Err(error),
             _ => break,
         };

@@ -83,3 +83,25 @@ async fn search_finds_the_final_results_in_the_log_and_in_the_member_index() {
         }
     }
 }
+
+#[tokio::test]
+async fn search_finds_a_result_just_above_a_missing_block() {
+    let config = create_config(|limits| limits.max_cache_bytes = 0);
+    let mut server = TestServer::start_with(config).await;
+    // The store lacks the first block, as after pruning.
+    let (finalized, finalization) = server.execute_block(&[]);
+    server.api.publish_block(finalized, finalization.tree, finalization.view, None);
+    server.confirm_trade("exchange", "kept");
+    (0..5).for_each(|_| drop(server.finalize_block(&[])));
+    let trades = [json!({"buyer": "utility-000", "seller": "utility-001", "trade_id": "kept"})];
+    let search = |end_height: Height| {
+        let body = json!({"trades": trades, "from_height": 1, "end_height": end_height});
+        server.post("/v1/results/search", "utility-000", body)
+    };
+    let mut page: SearchResponse = search(Height(8)).await.parse();
+    while page.blocks.is_empty() {
+        page = search(page.end_height).await.parse();
+    }
+    assert_eq!(page.blocks[0].finality_proof.header().height, Height(2));
+    search(Height(2)).await.assert_error(503, "storage_unavailable", "height 1");
+}
