@@ -144,3 +144,8 @@ shows that the fix broke no other schedule, and is no independent sample. About 
 
 Only reasoned about: a leader that restarts before any round of its term is certified, with its clock set back to
 exactly the millisecond of its first round, repeats that view. That is evidence against it, and no threat to safety.
+
+## The simulated backfill was ten times slower than a node's
+
+Seed 12047103 of 50,000 did not converge: a validator loaded a snapshot after a replay of 21 s, and had 5 s left for about 390 blocks. The trace shows 64 more each second, because the simulator
+reported gaps once a second. A node reports them every 100 ms while it has one, and the simulator now does the same. The checker's limit is unchanged.

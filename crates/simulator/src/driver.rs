@@ -20,6 +20,8 @@ use crate::host::{Input, Process};
 const MAX_TASK_OVERHEAD: Duration = Duration::from_millis(1);
 const EXECUTION_TIME_PER_CONFIRMATION: Duration = Duration::from_micros(2);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
+/// A node reports its gaps this often while it has one, which paces the backfill.
+const GAP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const TIMER_RESOLUTION: Duration = Duration::from_micros(100);
 const MAX_IMMEDIATE_TICK_COUNT: u32 = 100;
 
@@ -134,7 +136,8 @@ impl Cluster {
                 let time = host.read_clock(now);
                 let gaps = host.disk.list_gaps();
                 let heights = host.get_process().gap_selector.select_heights(time.monotonic, &gaps);
-                self.schedule_input(now + SCRUB_INTERVAL, index, Input::Scrub);
+                let interval = if gaps.is_empty() { SCRUB_INTERVAL } else { GAP_CHECK_INTERVAL };
+                self.schedule_input(now + interval, index, Input::Scrub);
                 heights.map(|heights| Event::BlocksMissing { heights })
             }
         };
