@@ -161,6 +161,8 @@ impl Producer {
     fn complain_if_omitted(&mut self, context: &mut Context, replica: &Replica) {
         if context.connected_peers.len() < context.chain.quorum_threshold()
             || !replica.is_caught_up(context.chain, context.timing)
+            // Connections can survive a partition, and would deliver the complaints at its end.
+            || context.is_due(replica.progress_at() + context.timing.write_refusal_timeout)
         {
             self.waiting_since = context.now.monotonic;
         }

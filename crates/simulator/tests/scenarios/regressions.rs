@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use hinterland_consensus::{BackupReason, Decision, ReplacementReason};
+use hinterland_consensus::{BackupReason, Decision, ReplacementReason, TimeoutReason};
 use hinterland_dissemination::RelayDuty;
 
 use crate::support::*;
@@ -277,4 +277,23 @@ fn schedules_that_lost_a_slot_to_a_fallback_block_keep_every_promise() {
     for seed in [9_019_153, 9_025_544, 10_041_412, 11_012_547] {
         assert_eq!(run_schedule(seed, ScheduleOptions::default()).result, Ok(()), "seed {seed}");
     }
+}
+
+/// The connections of `producer-0` survive the partition, and deliver everything at its end.
+#[test]
+fn producer_that_was_cut_off_does_not_end_the_term_of_a_healthy_leader() -> TestResult {
+    let mut cluster = start_cluster(ClusterConfig {
+        load: Load { trade_count: 2, ..FULL_LOAD },
+        ..create_config(4)
+    })?;
+    let healed_at = cluster.now() + 12 * SECOND;
+    cluster.set_interceptor(move |Envelope { now, sender, recipient, .. }| {
+        let is_blocked = [sender, recipient].contains(&producer(0));
+        Some(healed_at.saturating_sub(now) * u32::from(is_blocked))
+    });
+    cluster.run_for_ms(16_000)?;
+    assert_eq!(cluster.count_decisions(Decision::Timeout(TimeoutReason::ProducerComplaint)), 0);
+    assert_eq!(cluster.final_blocks().last().unwrap().term, Term(0));
+    assert_slots_filled(&cluster, &[producer(0)]);
+    Ok(())
 }
