@@ -82,12 +82,9 @@ impl OriginalFetcher {
         let _permit = self.search_permits.acquire().await;
         let mut can_look_up = true;
         let mut locations = HashMap::new();
-        for (QueuedTrade { trade, .. }, _) in submissions {
+        for (QueuedTrade { trade, .. }, answer) in submissions {
             if can_look_up {
-                let identity = trade.to_identity();
-                let lookup = self.reader.find_trade_or_terms(&identity, Some(trade));
-                let lookup = timeout(self.reader.get_status_timeout(), lookup);
-                match lookup.await.ok().and_then(Result::ok) {
+                match self.reader.find_archived_trade(trade, answer.result().height()).await {
                     Some(TradeLookup::Unknown) => _ = locations.insert(trade.clone(), None),
                     // A later trade with the identity has a later delivery.
                     Some(TradeLookup::Final(receipt))

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -70,26 +70,45 @@ impl ChainReader {
     /// Fails if an archive that does not answer may be the only node that knows the latest trade, or
     /// if there is no archive and the search of the blocks exceeds `read_timeout`.
     pub async fn find_trade(&self, identity: &TradeIdentity) -> Result<TradeLookup, ReadError> {
-        self.find_trade_or_terms(identity, None).await
-    }
-
-    /// Like [`ChainReader::find_trade`], but an archive's result of `terms` needs no other archive,
-    /// because the same terms become final only once.
-    pub(crate) async fn find_trade_or_terms(
-        &self,
-        identity: &TradeIdentity,
-        terms: Option<&Trade>,
-    ) -> Result<TradeLookup, ReadError> {
         let min_height = self.refresh_height().await;
         // A retained result is the latest at any height.
         if !self.has_min_height()
-            && let Ok(TradeLookup::Final(receipt)) =
-                self.query_trade(identity, terms, min_height).await
+            && let Ok(TradeLookup::Final(receipt)) = self.query_trade(identity, min_height).await
             && self.is_retained(&receipt.trade)
         {
             return Ok(TradeLookup::Final(receipt));
         }
-        self.query_trade(identity, terms, self.select_min_height().await?).await
+        self.query_trade(identity, self.select_min_height().await?).await
+    }
+
+    /// Asks only the archives, for terms whose result the ledger no longer retained at `min_height`.
+    /// A result of `terms` needs no other archive, because the same terms become final only once.
+    pub(crate) async fn find_archived_trade(
+        &self,
+        terms: &Trade,
+        min_height: Height,
+    ) -> Option<TradeLookup> {
+        let identity = &terms.to_identity();
+        let (old_results, is_pending) = (Mutex::new(OldResults::default()), AtomicBool::new(false));
+        let lock_results = || old_results.lock().expect("no holder of the results panics");
+        let query_archive = async |node| {
+            match self.fetch_trade(node, identity, min_height).await?.map(|found| found.receipt) {
+                Some(Some(receipt)) => lock_results().insert_receipt(node, receipt.into()),
+                Some(None) => is_pending.store(true, Ordering::Relaxed),
+                None => {}
+            }
+            Ok(())
+        };
+        let has_result = || lock_results().latest.as_ref().is_some_and(|r| r.trade == *terms);
+        let deadline = Instant::now() + self.get_status_timeout();
+        let query = self.query_archives(deadline, query_archive, has_result);
+        let has_failed =
+            timeout_at(deadline, query).await.map_or(true, |failure| failure.is_some());
+        if has_failed || self.list_archives().is_empty() {
+            return None;
+        }
+        let is_hidden = is_pending.load(Ordering::Relaxed) && !has_result();
+        Some(if is_hidden { TradeLookup::Pending } else { lock_results().take_lookup() })
     }
 
     /// Returns the terms of the pending confirmation of `identity` if `signer` has signed it. The
@@ -134,7 +153,6 @@ impl ChainReader {
     async fn query_trade(
         &self,
         identity: &TradeIdentity,
-        terms: Option<&Trade>,
         min_height: Height,
     ) -> Result<TradeLookup, ReadError> {
         let path = format_trade_path(identity, min_height);
@@ -180,13 +198,9 @@ impl ChainReader {
             }
             Ok(())
         };
-        let has_result = || {
-            lock_results().latest.as_ref().is_some_and(|latest| {
-                self.is_retained(&latest.trade) || Some(&latest.trade) == terms
-            })
-        };
-        // A result needs no further archive if no later block has another. A caller with `terms`
-        // searches by itself.
+        let has_result =
+            || lock_results().latest.as_ref().is_some_and(|r| self.is_retained(&r.trade));
+        // A result needs no further archive if no later block has another.
         let search_later_result = async || {
             let known = lock_results().latest.clone();
             self.search_latest_result(identity, known, min_height, deadline).await
@@ -196,7 +210,7 @@ impl ChainReader {
         }
         let replace_archive = async {
             sleep(HEDGE_DELAY).await;
-            while terms.is_some() || lock_results().latest.is_none() {
+            while lock_results().latest.is_none() {
                 sleep(HEDGE_DELAY).await;
             }
             search_later_result().await

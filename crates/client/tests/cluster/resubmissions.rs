@@ -209,3 +209,12 @@ async fn absence_that_cannot_be_confirmed_delays_no_result_of_the_same_search() 
     assert_eq!(resolve_trade(&agent, settled).await.outcome(), Outcome::Settled);
     assert!(tokio::time::timeout(Duration::from_millis(100), &mut late).await.is_err());
 }
+
+#[tokio::test]
+async fn late_resubmission_gets_its_result_while_a_later_trade_with_its_identity_is_pending() {
+    let (cluster, delivery_start) = start_old_chain(1);
+    let (settled, buyer) = settle_old_trade(&cluster, delivery_start).await;
+    assert!(wait_for(buyer.submit(cluster.create_trade("a")).unwrap().wait_until_pending()).await);
+    let resolution = resolve_trade(&cluster.create_client("exchange"), settled).await;
+    assert_eq!(resolution.outcome(), Outcome::Settled);
+}
