@@ -20,12 +20,13 @@ const LAST_READ_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct MismatchReporter<'a> {
     reader: &'a ChainReader,
     name: Name,
+    is_replacement: bool,
     printed: HashSet<String>,
 }
 
 impl<'a> MismatchReporter<'a> {
-    pub fn new(reader: &'a ChainReader, name: Name) -> Self {
-        Self { reader, name, printed: HashSet::new() }
+    pub fn new(reader: &'a ChainReader, name: Name, is_replacement: bool) -> Self {
+        Self { reader, name, is_replacement, printed: HashSet::new() }
     }
 
     /// Reports the other parties' mismatches with those of `trades` that are pending, until dropped.
@@ -82,7 +83,10 @@ impl<'a> MismatchReporter<'a> {
     }
 
     fn print_explanation(&mut self, submitted: &Trade, item: &OpenItem) {
-        let Some(explanation) = explain_item(self.name, submitted, item) else { return };
+        let Some(explanation) = explain_item(self.name, self.is_replacement, submitted, item)
+        else {
+            return;
+        };
         let line = format!("trade {}: {explanation}", submitted.to_identity());
         if self.printed.insert(line.clone()) {
             eprintln!("{line}");
@@ -91,15 +95,23 @@ impl<'a> MismatchReporter<'a> {
 }
 
 /// Returns `None` if the confirmation of `name` is pending and the other party has not answered it.
-fn explain_item(name: Name, submitted: &Trade, item: &OpenItem) -> Option<String> {
+fn explain_item(
+    name: Name,
+    is_replacement: bool,
+    submitted: &Trade,
+    item: &OpenItem,
+) -> Option<String> {
     let first = item.submitter;
     let second = item.trade.get_other_party(item.submitter);
     if first == name && item.trade != *submitted {
         let differences =
             format_differences([&item.trade, submitted], ["on the ledger", "in the file"]);
+        let advice = match is_replacement {
+            true => "A later replacement has superseded the row",
+            false => "If the file is right, submit it with --replace",
+        };
         return Some(format!(
-            "the pending confirmation of {name} has other terms: {differences}. If the file is right, \
-             submit it with --replace"
+            "the pending confirmation of {name} has other terms: {differences}. {advice}"
         ));
     }
     let refused = if first == name { item.refused_trade.as_ref()? } else { submitted };

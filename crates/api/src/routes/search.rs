@@ -76,11 +76,8 @@ pub async fn search_results(
     // A name that is not in the directory has no trades.
     let indexes =
         Vec::from_iter(parties.iter().map_while(|&p| directory.find_participant_index(p)));
-    let admission_heights = indexes.iter().map(|&i| directory.participants()[i].admission_height);
-    let first_height = match indexes.len() == parties.len() {
-        true => admission_heights.map(Height::next).fold(from_height, Height::max),
-        false => end_height,
-    };
+    let admission_height = indexes.first().map(|&i| directory.participants()[i].admission_height);
+    let first_height = admission_height.map_or(end_height, |height| from_height.max(height.next()));
     let response = stream_scan(state, &caller, JSON_MEDIA_TYPE, move |state, output| {
         let mut page = SearchResponse { height, end_height, blocks: Vec::new() };
         fill_page(state, &indexes, queries, first_height, &mut page)?;

@@ -105,3 +105,17 @@ async fn search_finds_a_result_just_above_a_missing_block() {
     assert_eq!(page.blocks[0].finality_proof.header().height, Height(2));
     search(Height(2)).await.assert_error(503, "storage_unavailable", "height 1");
 }
+
+#[tokio::test]
+async fn search_with_an_unknown_party_finds_the_other_trades() {
+    let mut server = TestServer::start().await;
+    server.confirm_trade("exchange", "t");
+    let delivery_start = server.fixture.create_trade("t", 0, 1).delivery_start;
+    let trades = json!([
+        {"buyer": "utility-000", "seller": "utility-001", "trade_id": "t", "delivery_start": delivery_start},
+        {"buyer": "utility-000", "seller": "nobody", "trade_id": "t"},
+    ]);
+    let body = json!({"trades": trades, "from_height": 1, "end_height": 2});
+    let page: SearchResponse = server.post("/v1/results/search", "utility-000", body).await.parse();
+    assert_eq!((page.end_height, page.blocks.len()), (Height(1), 1));
+}

@@ -196,7 +196,7 @@ async fn submit_trades(
     progress_bar.enable_steady_tick(Duration::from_millis(200));
     let mut deadline = tokio::time::Instant::now() + timeout;
     let mut write_error = None;
-    let mut reporter = MismatchReporter::new(client.reader(), name);
+    let mut reporter = MismatchReporter::new(client.reader(), name, args.replace);
     let (awaiting_sender, mut awaiting_tags) = mpsc::unbounded_channel();
     let mut watch = Box::pin(reporter.watch_pending(trades, awaiting_sender));
     let mut quota_retries = QuotaRetries::new(client.reader(), name, trades);
@@ -277,6 +277,7 @@ async fn submit_trades(
     for (trade, status) in trades.iter().zip(&mut statuses) {
         if replaced.contains(trade) {
             status.outcome = Some(Outcome::Mismatch);
+            status.is_superseded = args.replace;
         }
     }
     Ok((statuses, write_error))

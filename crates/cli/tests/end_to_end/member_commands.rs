@@ -199,6 +199,23 @@ fn submit_reads_no_open_items_while_it_waits_for_original_results() {
 }
 
 #[test]
+fn waiting_replacement_that_a_later_one_overtakes_is_superseded() {
+    let workspace = Workspace::with_devnet("");
+    workspace.write_trades("first.csv", &[("a", "50")]);
+    workspace.write_trades("second.csv", &[("a", "51")]);
+    let mut command =
+        workspace.create_command(&format!("{SUBMIT} utility-000 --replace first.csv"));
+    let first = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let list_items = || workspace.run_command("open-items --dir net --as utility-000", 0).stdout;
+    wait_for_value("the open item", || (!list_items().is_empty()).then_some(()));
+    workspace.run_command(&format!("{SUBMIT} utility-000 --replace --timeout-s 4 second.csv"), 1);
+    wait_for_value("the replacement", || list_items().contains("51.00").then_some(()));
+    nix::sys::signal::kill(nix::unistd::Pid::from_raw(first.id() as i32), Signal::SIGINT).unwrap();
+    let output = first.wait_with_output().unwrap();
+    assert!(output.stdout.starts_with(b"a\tsuperseded"), "{output:?}");
+}
+
+#[test]
 fn in_a_stall_reads_need_a_height_and_withdraw_has_one_timeout() {
     let workspace = Workspace::with_devnet("");
     workspace.submit_as_agent("out", &[("a", "50")], 0);
