@@ -15,9 +15,10 @@ archives. Without archives, `find_trade`, and so `trade` and `withdraw`, search 
 | One window for all trades of a file | One mistyped year held the others |
 | Searching one party's results for the latest trade | Only the party that withdraws has that result, so a lookup returned an earlier trade |
 | Resolving the trades of a search together | One absence that needed a stopped archive held the settled trades |
+| Time slices, so that searches take turns | They cancelled every page on a slow link |
 | Keeping expired index entries on a chain without archives (not built) | Existing chains have dropped them, and every validator's memory would grow with the chain |
 
-Testers (models) showed the first five.
+Testers (models) showed the first six.
 
 **Cost.** The clients need upgraded nodes for this. On a chain without archives that is over 1 h old, the lookup of an unknown trade makes f + 1
 validators read both parties' entries in their member indexes, within its CPU budget. A long chain therefore needs archives, or a
@@ -28,5 +29,6 @@ A reviewing tester (a model) noted that a page failed if any of its first 16 blo
 until it can be read (`search_finds_a_result_just_above_a_missing_block`).
 
 **Tests.** `late_first_submission_of_an_agent_gets_the_result_without_archives`, `…_of_a_reused_identity`,
-`lookup_without_archives_finds_a_result_that_the_validators_have_dropped`, `trade_is_not_unknown_on_the_search_of_one_validator` and
+`lookup_without_archives_finds_a_result_that_the_validators_have_dropped`, `trade_is_not_unknown_on_the_search_of_one_validator`,
+`absence_that_cannot_be_confirmed_delays_no_result_of_the_same_search`, `search_downloads_its_results_from_one_node_over_a_slow_link` and
 `search_finds_the_final_results_in_the_log_and_in_the_member_index`.

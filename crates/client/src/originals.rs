@@ -18,6 +18,8 @@ use crate::{ChainReader, Resolution, ResultHandle};
 
 const MAX_CONCURRENT_FETCHES: usize = 8;
 const MAX_CONCURRENT_SEARCHES: usize = 4;
+/// Their requests and results are large, and share the link.
+const MAX_CONCURRENT_FIRST_PASSES: usize = 2;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Repeats a read on which a resolution depends, until it succeeds.
@@ -39,6 +41,9 @@ pub(crate) struct OriginalFetcher {
     inbox: Arc<Inbox>,
     permits: Semaphore,
     search_permits: Semaphore,
+    first_pass_permits: Semaphore,
+    /// Separate, because the confirmation of an absence can wait for a node indefinitely.
+    absence_permits: Semaphore,
 }
 
 impl OriginalFetcher {
@@ -49,6 +54,8 @@ impl OriginalFetcher {
             inbox,
             permits: Semaphore::new(MAX_CONCURRENT_FETCHES),
             search_permits: Semaphore::new(MAX_CONCURRENT_SEARCHES),
+            first_pass_permits: Semaphore::new(MAX_CONCURRENT_FIRST_PASSES),
+            absence_permits: Semaphore::new(MAX_CONCURRENT_SEARCHES),
         })
     }
 

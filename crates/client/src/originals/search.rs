@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use hinterland_api_types::{MAX_SEARCHED_TRADES, TradeQuery};
 use hinterland_types::{
     BlockHeader, Chain, MAX_GATE_EXTENSION, Name, Outcome, ResultLocation, Timestamp, Trade,
@@ -16,13 +17,13 @@ use super::OriginalFetcher;
 use crate::delivery::{Delivery, QueuedTrade};
 use crate::reader::ResultSearch;
 use crate::tracker::Duplicate;
-use crate::{Resolution, TradeLookup};
+use crate::{ReadError, Resolution, TradeLookup};
 
 /// The number of lookups after which their resolutions are delivered.
 const LOOKUPS_PER_TASK: usize = 50;
-/// How long a search runs before the others continue. It doubles, for pages on a slow link.
-const MIN_TIME_SLICE: Duration = Duration::from_secs(2);
-const MAX_TIME_SLICE: Duration = Duration::from_secs(32);
+/// After this time, further nodes join the first one of a search, which may be faulty.
+const FIRST_PASS_TIMEOUT: Duration = Duration::from_secs(20);
+const DELIVERY_INTERVAL: Duration = Duration::from_millis(500);
 const QUARTER_HOURS_PER_DAY: u32 = 96;
 
 impl OriginalFetcher {
@@ -118,13 +119,10 @@ impl OriginalFetcher {
         let queries = Vec::from_iter(submissions.iter().map(|s| create_query(&s.0.trade)));
         let search = ResultSearch::new(&self.reader, &queries, heights.unwrap_or_default());
         let mut submissions = Vec::from_iter(submissions.into_iter().map(Some));
-        // An absence can take long to confirm, which must delay neither the results that have been
-        // found nor other searches.
-        let mut time_slice = MIN_TIME_SLICE;
+        let mut run = std::pin::pin!(self.run_search(&search));
+        // An absence can take long to confirm, which must not delay the results that have been found.
         while submissions.iter().any(Option::is_some) {
-            let _permit = self.search_permits.acquire().await;
-            let status = timeout(time_slice, search.run_to_completion()).await;
-            time_slice = MAX_TIME_SLICE.min(2 * time_slice);
+            let status = timeout(DELIVERY_INTERVAL, &mut run).await;
             let mut delivery = Delivery::new(Instant::now());
             for (submission, result) in submissions.iter_mut().zip(search.list_results()) {
                 let is_decided = result.is_some() || status.is_ok();
@@ -142,6 +140,25 @@ impl OriginalFetcher {
             }
             delivery.send_updates(&self.inbox.queued_bytes);
         }
+    }
+
+    /// Cancels no page, because one can take long on a slow link.
+    async fn run_search(&self, search: &ResultSearch<'_>) -> Result<(), ReadError> {
+        let permit = self.first_pass_permits.acquire().await;
+        let mut first_pass = std::pin::pin!(search.query_single_node().fuse());
+        let _ = timeout(FIRST_PASS_TIMEOUT, &mut first_pass).await;
+        drop(permit);
+        let mut completion = std::pin::pin!(async {
+            let _permit = self.absence_permits.acquire().await;
+            search.run_to_completion().await
+        });
+        while !search.is_complete() {
+            tokio::select! {
+                result = &mut completion => return result,
+                () = &mut first_pass => {}
+            }
+        }
+        Ok(())
     }
 
     fn resolve_located(

@@ -13,7 +13,7 @@ use hinterland_api_types::{
     ErrorCode, MAX_PAGE_BLOCKS, ResultsRequest, SearchRequest, SearchResponse, TradeQuery,
 };
 use hinterland_types::{Height, Name, NodeId, Role, VerifiedResults};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::{ChainReader, convert_answer};
 use crate::failover::{Answer, HEDGE_DELAY, run_until_silent};
@@ -21,8 +21,8 @@ use crate::transport::{NodeError, Payload};
 use crate::{Credentials, FeedError, ReadError, ResultHandle};
 
 const PATH: &str = "/v1/results/search";
-/// How long a cheaper source is used alone: one node before f + 1, and those before the feed.
-const ESCALATION_DELAY: Duration = Duration::from_secs(1);
+/// How long the nodes search before the feed is read too.
+const FEED_DELAY: Duration = Duration::from_secs(1);
 
 /// The queries share [`TradeQuery::select_party`]. Cancellation loses no progress.
 pub(crate) struct ResultSearch<'a> {
@@ -46,6 +46,17 @@ impl<'a> ResultSearch<'a> {
         let progress =
             Progress { results, node_heights: BTreeMap::new(), feed_height: heights.end };
         Self { reader, queries, heights, progress: progress.into() }
+    }
+
+    /// Asks one node at a time until one has searched all heights. Its proofs decide the queries that
+    /// have a delivery, so that no other node has to send them.
+    pub async fn query_single_node(&self) {
+        let roles = [Role::Archive, Role::Validator];
+        for node in self.reader.list_nodes(&roles, rand::random::<u16>().into()) {
+            if self.query_node(node).await.is_ok() {
+                return;
+            }
+        }
     }
 
     /// Decides every query, however long that takes. Fails only if no node can complete the search
@@ -94,7 +105,7 @@ impl<'a> ResultSearch<'a> {
         heights.fold(progress.feed_height, u64::min)
     }
 
-    fn is_complete(&self) -> bool {
+    pub fn is_complete(&self) -> bool {
         self.list_open_queries(self.get_confirmed_height()).is_empty()
     }
 
@@ -114,10 +125,6 @@ impl<'a> ResultSearch<'a> {
         let list_nodes = |role| self.reader.list_nodes(&[role], rand::random::<u16>().into());
         let (archives, validators) = (list_nodes(Role::Archive), list_nodes(Role::Validator));
         let mut answer = (NodeId::new(Role::Validator, 0), Err(NodeError::Timeout));
-        // One node's proofs decide the queries that have a delivery.
-        if let Some(&node) = archives.first().or(validators.first()) {
-            let _ = timeout(ESCALATION_DELAY, self.query_node(node)).await;
-        }
         let query_nodes = |nodes: Vec<NodeId>, max_count| {
             let query = |node| async move { (node, self.query_node(node).await) };
             stream::iter(nodes).map(query).buffer_unordered(max_count)
@@ -188,7 +195,7 @@ impl<'a> ResultSearch<'a> {
         if self.queries[0].select_party(name) != name || self.reader.list_archives().is_empty() {
             return None;
         }
-        sleep(ESCALATION_DELAY).await;
+        sleep(FEED_DELAY).await;
         while !self.is_complete() {
             let end = self.get_confirmed_height();
             let start = end.saturating_sub(MAX_PAGE_BLOCKS as u64).max(self.heights.start);

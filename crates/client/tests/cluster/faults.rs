@@ -166,16 +166,26 @@ async fn settles_when_the_system_clock_is_an_hour_off() {
 }
 
 /// Returns the URL of a proxy to `url` that passes its responses at about 50 kB/s.
-async fn start_slow_proxy(url: &str) -> String {
+pub async fn start_slow_proxy(
+    url: &str,
+    observe_request: impl Fn(&[u8]) + Clone + Send + 'static,
+) -> String {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let proxy_url = format!("http://{}", listener.local_addr().unwrap());
     let address = url.trim_start_matches("http://").to_owned();
-    let forward = async |client: tokio::net::TcpStream, address: String| {
+    let forward = move |client: tokio::net::TcpStream| async move {
         let (mut node_reader, mut node_writer) =
             tokio::net::TcpStream::connect(address).await?.into_split();
         let (mut client_reader, mut client_writer) = client.into_split();
-        tokio::spawn(async move { tokio::io::copy(&mut client_reader, &mut node_writer).await });
+        tokio::spawn(async move {
+            let mut buffer = vec![0; 65_536];
+            while let length @ 1.. = client_reader.read(&mut buffer).await? {
+                observe_request(&buffer[..length]);
+                node_writer.write_all(&buffer[..length]).await?;
+            }
+            std::io::Result::Ok(())
+        });
         let mut buffer = [0; 1_000];
         while let length @ 1.. = node_reader.read(&mut buffer).await? {
             client_writer.write_all(&buffer[..length]).await?;
@@ -185,7 +195,7 @@ async fn start_slow_proxy(url: &str) -> String {
     };
     tokio::spawn(async move {
         while let Ok((client, _)) = listener.accept().await {
-            tokio::spawn(forward(client, address.clone()));
+            tokio::spawn(forward.clone()(client));
         }
     });
     proxy_url
@@ -196,7 +206,7 @@ async fn a_deadline_waits_for_the_earlier_results_that_a_slow_link_is_delivering
     let cluster = Cluster::start();
     let mut options = cluster.options.clone();
     for url in options.endpoints.values_mut() {
-        *url = start_slow_proxy(url).await;
+        *url = start_slow_proxy(url, |_| ()).await;
     }
     let buyer = cluster.create_client_with("utility-000", options);
     let trades = Vec::from_iter((0..1_500).map(|i| cluster.create_trade(&format!("{i:0100}"))));

@@ -218,3 +218,31 @@ async fn late_resubmission_gets_its_result_while_a_later_trade_with_its_identity
     let resolution = resolve_trade(&cluster.create_client("exchange"), settled).await;
     assert_eq!(resolution.outcome(), Outcome::Settled);
 }
+
+#[tokio::test]
+async fn search_downloads_its_results_from_one_node_over_a_slow_link() {
+    let (cluster, delivery_start) = start_old_chain(0);
+    let create_trade =
+        |index| Trade { delivery_start, ..cluster.create_trade(&format!("{index:0100}")) };
+    let trades = Vec::from_iter((0..400).map(create_trade));
+    let agent = cluster.create_client("exchange");
+    join_all(trades.iter().map(|trade| resolve_trade(&agent, trade.clone()))).await;
+    cluster.resume_chain(CHAIN_AGE);
+    resolve_trade(&agent, cluster.create_trade("later")).await;
+    let mut options = cluster.options.clone();
+    let (sender, searched_nodes) = std::sync::mpsc::channel();
+    for (&node, url) in &mut options.endpoints {
+        let sender = sender.clone();
+        let record_search = move |request: &[u8]| {
+            if request.starts_with(b"POST /v1/results/search") {
+                let _ = sender.send(node);
+            }
+        };
+        *url = crate::faults::start_slow_proxy(url, record_search).await;
+    }
+    let slow_agent = cluster.create_client_with("exchange", options);
+    slow_agent.wait_until_ready().await;
+    let resolutions = join_all(trades.into_iter().map(|t| resolve_trade(&slow_agent, t))).await;
+    assert!(resolutions.iter().all(|resolution| resolution.outcome() == Outcome::Settled));
+    assert_eq!(std::collections::BTreeSet::from_iter(searched_nodes.try_iter()).len(), 1);
+}
