@@ -16,9 +16,10 @@ archives. Without archives, `find_trade`, and so `trade` and `withdraw`, search 
 | Searching one party's results for the latest trade | Only the party that withdraws has that result, so a lookup returned an earlier trade |
 | Resolving the trades of a search together | One absence that needed a stopped archive held the settled trades |
 | Time slices, so that searches take turns | They cancelled every page on a slow link |
+| Asking further nodes after a fixed time, or running several searches at once | At 256 kbit/s the copies left 2,500 of 3,000 rows without a result |
 | Keeping expired index entries on a chain without archives (not built) | Existing chains have dropped them, and every validator's memory would grow with the chain |
 
-Testers (models) showed the first six.
+Testers (models) showed all but the last.
 
 **Cost.** The clients need upgraded nodes for this. On a chain without archives that is over 1 h old, the lookup of an unknown trade makes f + 1
 validators read both parties' entries in their member indexes, within its CPU budget. A long chain therefore needs archives, or a

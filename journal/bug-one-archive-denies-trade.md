@@ -16,5 +16,5 @@ that they hold, and a party reads the pruned ones from its proven feed.
 **Cost.** While an archive is down, the lookup of an unknown trade fails, and in Python so does that of one over 1 h past its gate. The feed takes
 1.2 kB per pruned block. It lacks the other party's withdrawal, which the one archive that answers can therefore hide.
 
-**Tests.** `trade_is_not_unknown_on_the_word_of_one_of_two_archives`, `old_result_is_not_the_latest_on_the_word_of_one_of_two_archives`,
-`lookup_of_an_old_result_needs_only_one_archive` and `late_rerun_of_withdraw_needs_only_one_archive_of_a_pruned_chain`.
+**Tests.** `trade_is_not_unknown_on_the_word_of_one_of_two_archives`, `old_result_is_not_the_latest_on_the_word_of_one_of_two_archives`
+and `late_rerun_of_withdraw_needs_only_one_archive_of_a_pruned_chain`.

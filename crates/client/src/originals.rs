@@ -19,7 +19,7 @@ use crate::{ChainReader, Resolution, ResultHandle};
 const MAX_CONCURRENT_FETCHES: usize = 8;
 const MAX_CONCURRENT_SEARCHES: usize = 4;
 /// Their requests and results are large, and share the link.
-const MAX_CONCURRENT_FIRST_PASSES: usize = 2;
+const MAX_CONCURRENT_FIRST_PASSES: usize = 1;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Repeats a read on which a resolution depends, until it succeeds.

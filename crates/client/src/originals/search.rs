@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
@@ -15,6 +16,7 @@ use tokio::time::timeout;
 
 use super::OriginalFetcher;
 use crate::delivery::{Delivery, QueuedTrade};
+use crate::failover::TIME_PER_BYTE;
 use crate::reader::ResultSearch;
 use crate::tracker::Duplicate;
 use crate::{ReadError, Resolution, TradeLookup};
@@ -23,6 +25,8 @@ use crate::{ReadError, Resolution, TradeLookup};
 const LOOKUPS_PER_TASK: usize = 50;
 /// After this time, further nodes join the first one of a search, which may be faulty.
 const FIRST_PASS_TIMEOUT: Duration = Duration::from_secs(20);
+/// Up to this length, its responses extend that time.
+const MAX_FIRST_PASS_BYTES: usize = 512 * 1_024;
 const DELIVERY_INTERVAL: Duration = Duration::from_millis(500);
 const QUARTER_HOURS_PER_DAY: u32 = 96;
 
@@ -145,8 +149,16 @@ impl OriginalFetcher {
     /// Cancels no page, because one can take long on a slow link.
     async fn run_search(&self, search: &ResultSearch<'_>) -> Result<(), ReadError> {
         let permit = self.first_pass_permits.acquire().await;
-        let mut first_pass = std::pin::pin!(search.query_single_node().fuse());
-        let _ = timeout(FIRST_PASS_TIMEOUT, &mut first_pass).await;
+        let (started_at, received_bytes) = (Instant::now(), Arc::<AtomicUsize>::default());
+        let mut first_pass =
+            std::pin::pin!(search.query_single_node(received_bytes.clone()).fuse());
+        let get_timeout = || {
+            let byte_count = received_bytes.load(Ordering::Relaxed).min(MAX_FIRST_PASS_BYTES);
+            FIRST_PASS_TIMEOUT + TIME_PER_BYTE * byte_count as u32
+        };
+        while timeout(DELIVERY_INTERVAL, &mut first_pass).await.is_err()
+            && started_at.elapsed() < get_timeout()
+        {}
         drop(permit);
         let mut completion = std::pin::pin!(async {
             let _permit = self.absence_permits.acquire().await;

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -50,10 +51,10 @@ impl<'a> ResultSearch<'a> {
 
     /// Asks one node at a time until one has searched all heights. Its proofs decide the queries that
     /// have a delivery, so that no other node has to send them.
-    pub async fn query_single_node(&self) {
+    pub async fn query_single_node(&self, received_bytes: Arc<AtomicUsize>) {
         let roles = [Role::Archive, Role::Validator];
         for node in self.reader.list_nodes(&roles, rand::random::<u16>().into()) {
-            if self.query_node(node).await.is_ok() {
+            if self.query_node(node, received_bytes.clone()).await.is_ok() {
                 return;
             }
         }
@@ -126,7 +127,7 @@ impl<'a> ResultSearch<'a> {
         let (archives, validators) = (list_nodes(Role::Archive), list_nodes(Role::Validator));
         let mut answer = (NodeId::new(Role::Validator, 0), Err(NodeError::Timeout));
         let query_nodes = |nodes: Vec<NodeId>, max_count| {
-            let query = |node| async move { (node, self.query_node(node).await) };
+            let query = |node| async move { (node, self.query_node(node, Arc::default()).await) };
             stream::iter(nodes).map(query).buffer_unordered(max_count)
         };
         let validators = query_nodes(validators, self.reader.chain().fault_threshold() + 1);
@@ -142,7 +143,11 @@ impl<'a> ResultSearch<'a> {
     }
 
     /// Requests the pages of `node` until it has decided every query.
-    async fn query_node(&self, node: NodeId) -> Result<(), NodeError> {
+    async fn query_node(
+        &self,
+        node: NodeId,
+        received_bytes: Arc<AtomicUsize>,
+    ) -> Result<(), NodeError> {
         loop {
             let end = *self.lock_progress().node_heights.entry(node).or_insert(self.heights.end);
             let trades = self.list_open_queries(end);
@@ -151,7 +156,8 @@ impl<'a> ResultSearch<'a> {
             }
             let (from_height, end_height) = (Height(self.heights.start), Height(end));
             let request = SearchRequest { trades, from_height, end_height };
-            let page = run_until_silent(Arc::default(), self.fetch_page(node, request)).await;
+            let page =
+                run_until_silent(received_bytes.clone(), self.fetch_page(node, request)).await;
             if let Err(error) = &page {
                 self.reader.follow_epochs(node, error).await;
             }

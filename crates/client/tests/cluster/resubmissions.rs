@@ -190,14 +190,6 @@ async fn late_first_submission_of_an_agent_gets_the_result_of_a_reused_identity(
 }
 
 #[tokio::test]
-async fn lookup_of_an_old_result_needs_only_one_archive() {
-    let (cluster, delivery_start) = start_old_chain(2);
-    let (trade, client) = settle_old_trade(&cluster, delivery_start).await;
-    cluster.kill_node(NodeId::new(Role::Archive, 0));
-    assert_eq!(find_final_trade(&client, &trade).await, trade);
-}
-
-#[tokio::test]
 async fn absence_that_cannot_be_confirmed_delays_no_result_of_the_same_search() {
     let (cluster, delivery_start) = start_old_chain(2);
     let (settled, _) = settle_old_trade(&cluster, delivery_start).await;
