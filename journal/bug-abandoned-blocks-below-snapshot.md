@@ -15,6 +15,6 @@ The same reviewer showed that without archives one lost block then hid the whole
 
 **Cost.** After a snapshot, reads of the node's older blocks get 503 until its backfill ends, and clients ask another node. If the gap reaches beyond the retention, those blocks are pruned anyway.
 
-**Not covered.** A faulty peer, or one that has not yet loaded its snapshot, can still pass such a block to a stalled backfill. Storing only linked blocks was rejected: one lost block would then prevent the repair of all earlier ones.
+**Not covered.** A faulty peer, or one that has not yet loaded its snapshot, can still pass such a block to a stalled backfill. Storing only linked blocks was rejected: one lost block would then prevent the repair of all earlier ones. `block_of_another_branch_in_the_middle_of_a_gap…` is an expected failure.
 
 **Tests.** `lost_block_below_a_snapshot_does_not_hide…`, `blocks_below_the_gap_of_a_snapshot_are_not_served_to_a_peer`, `node_serves_no_abandoned_block_below_a_snapshot…`, `blocks_below_a_snapshot_are_absent_until_the_gap_is_closed` and `repair_ends_at_a_block_with_another_parent`.

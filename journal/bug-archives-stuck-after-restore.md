@@ -19,6 +19,6 @@ A statement's search for its first and last block also failed on a gap outside i
 **Cost.** While blocks are lost, a lookup of a trade that had expired by the snapshot, or never existed, fails. Feeds still give the old trades, as do statements whose days the gap does not touch. An export fails at the gap, and can lack the last blocks before it. The health checks fail and pruning pauses, as for any lost block.
 When the gap closes, the archive is `recovering` while it applies the blocks again.
 
-**Not covered.** A reviewer (a model) restored a network, and later the archives from a backup of the abandoned branch that was older than the retention. They then serve that branch below the gap. No fix is possible: only the lost blocks could tell the branches apart.
+**Not covered.** A reviewer (a model) restored a network, and later the archives from a backup of the abandoned branch that was older than the retention. They then serve that branch below the gap. No fix is possible: only the lost blocks could tell the branches apart. `archives_that_are_restored_from_an_abandoned_branch…` is an expected failure.
 
 **Tests.** `feed_page_ends_before_a_missing_block`, `archives_skip_blocks_that_no_node_has_and_apply_them_once_one_does`, `archive_keeps_later_entries_after_a_snapshot…` and `statement_ignores_missing_blocks_after_its_trading_window`.

@@ -258,3 +258,20 @@ async fn feed_page_ends_before_a_missing_block() {
     let answer = server.get("/v1/feed/page?from_height=2", "utility-000").await;
     answer.assert_error(503, "storage_unavailable", "height 2");
 }
+
+/// An open defect. A stalled backfill stores a block that has no neighbour in the log.
+#[tokio::test]
+#[should_panic(expected = "the node serves a block of another branch")]
+async fn block_of_another_branch_in_the_middle_of_a_gap_is_not_served() {
+    let mut abandoned = TestServer::start().await;
+    abandoned.confirm_trade("exchange", "lost");
+    let (foreign_block, _) = abandoned.execute_block(&[]);
+    let mut server = TestServer::start().await;
+    let skipped_blocks = [(); 3].map(|()| server.execute_block(&[]).0);
+    assert_ne!(skipped_blocks[1].block.id(), foreign_block.block.id());
+    server.store.record_snapshot(Height(4)).unwrap();
+    server.finalize_block(&[]);
+    server.store.append_finalized(&foreign_block).and_then(|()| server.store.sync()).unwrap();
+    let status = server.get("/v1/blocks/2", "").await.status;
+    assert_ne!(status, 200, "the node serves a block of another branch");
+}

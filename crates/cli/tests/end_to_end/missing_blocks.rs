@@ -261,3 +261,31 @@ fn lost_block_below_a_snapshot_does_not_hide_the_history_of_a_chain_without_arch
     let status = workspace.read_body("validator-1", "/v1/status").unwrap();
     assert!(status["missing_block_count"].as_u64().unwrap() > 0, "{status}");
 }
+
+/// An open defect. Only the pruned blocks could show that the backups are of another branch.
+#[test]
+#[should_panic(expected = "the archive serves an abandoned block")]
+fn archives_that_are_restored_from_an_abandoned_branch_do_not_serve_it() {
+    let (workspace, _) = start_devnet("--archives 2");
+    workspace.restart_network(|| copy_directory(&workspace, "net/data", "backup"));
+    workspace.submit_as_agent("lost", &[("lost", "50")], 0);
+    let receipt = workspace.read_json(&workspace.list_files("lost")[0]);
+    workspace.read_buyer_balance("archive-0", &receipt["height"]);
+    workspace.run_command("devnet down --dir net", 0);
+    copy_directory(&workspace, "net/data", "abandoned");
+    restore_backups(&workspace);
+    workspace.run_command(&format!("devnet start --dir net archive-0 archive-1 {VOTING_NODES}"), 0);
+    let pruned_height = serde_json::json!({ "height": receipt["height"].as_u64().unwrap() + 60 });
+    for name in VOTING_NODES.split(' ') {
+        workspace.wait_until_pruned(name, &pruned_height);
+    }
+    workspace.run_command("devnet down --dir net", 0);
+    for name in ["archive-0", "archive-1"] {
+        copy_directory(&workspace, &format!("abandoned/{name}"), &format!("net/data/{name}"));
+    }
+    workspace.run_command(&format!("devnet start --dir net archive-0 archive-1 {VOTING_NODES}"), 0);
+    let path = format!("/v1/blocks/{}", receipt["height"]);
+    read_status_code(&workspace, "archive-0", &path);
+    let block = workspace.read_body("archive-0", &path).unwrap();
+    assert_ne!(block["block_id"], receipt["block_id"], "the archive serves an abandoned block");
+}
