@@ -28,3 +28,10 @@ Seed 9019153 is in that test too, but later changes have moved it away from the 
 position omitted the batches that clients had just resent (`backup_of_a_mute_primary_takes_the_few_batches…`). Applying the rule to every late block let one height get a third block in `at_most_one_backup_builds…`.
 
 **Cost.** Withheld batches wait for a later block. A faulty validator that votes for another block adds a round when the quorum's last vote is 150 ms behind its first.
+
+## With wrong clocks
+
+| Seed | Cause | Fix | Test, which fails without it |
+|---|---|---|---|
+| 13030646 | The leader chose a slot while its clock was 50 s ahead, and kept waiting for it after the clock was corrected | It chooses again when the slot is in the future | `leader_fills_the_next_slot_once_its_clock…` |
+| 13039247 | A primary whose clock was ahead got its block final before its slot. The fallback block of the next, silent primary was then due before the backups were asked | That timeout counts from the parent's slot, if that is up to 100 ms later | `backup_fills_the_slot_of_a_silent_primary_after_an_early_block` |

@@ -188,7 +188,12 @@ impl Proposer {
         let replica = inputs.replica;
         let OpenProposal { phase, proposal, proposed_at, .. } = self.open.as_ref()?;
         let parent = proposal.justify.block();
-        let mut fallback_at = replica.progress_at() + context.timing.fallback_proposal_delay;
+        // A parent that was final before its own slot must not shorten the time of the backups.
+        let final_age = context.now.monotonic.duration_since(replica.progress_at());
+        let lead_time = final_age.saturating_sub(context.get_slot_age(parent.slot));
+        let mut fallback_at = replica.progress_at()
+            + lead_time.min(context.timing.clock_skew_allowance)
+            + context.timing.fallback_proposal_delay;
         // A backup's block gets a round trip for its certificate, however late it was proposed. Once a
         // validator has voted for it, the others also get the repair delay and a round trip to fetch it.
         if matches!(phase, Phase::Named(_)) {

@@ -73,7 +73,9 @@ impl Scheduler {
         {
             *self.miss_counts.entry(producer).or_default() += 1;
         }
-        self.assignment.take_if(|assignment| assignment.parent != parent);
+        // A slot beyond `last_slot` was chosen while this node's clock was ahead.
+        let last_slot = chain.get_slot_at(context.now.wall).max(parent.slot).next();
+        self.assignment.take_if(|old| old.parent != parent || old.slot > last_slot);
         let assignment = self.assignment.get_or_insert_with(|| {
             let slot = choose_slot(context, parent);
             let deadline = get_first_deadline(context, replica, parent, slot);

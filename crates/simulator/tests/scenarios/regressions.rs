@@ -274,7 +274,7 @@ fn backup_fills_an_overdue_slot_although_all_validators_but_one_must_fetch_its_b
 /// A change of the protocol may move these schedules away from their faults, which the scripts above keep.
 #[test]
 fn schedules_that_lost_a_slot_to_a_fallback_block_keep_every_promise() {
-    for seed in [9_019_153, 9_025_544, 10_041_412, 11_012_547] {
+    for seed in [9_019_153, 9_025_544, 10_041_412, 11_012_547, 13_030_646, 13_039_247] {
         assert_eq!(run_schedule(seed, ScheduleOptions::default()).result, Ok(()), "seed {seed}");
     }
 }
@@ -295,5 +295,29 @@ fn producer_that_was_cut_off_does_not_end_the_term_of_a_healthy_leader() -> Test
     assert_eq!(cluster.count_decisions(Decision::Timeout(TimeoutReason::ProducerComplaint)), 0);
     assert_eq!(cluster.final_blocks().last().unwrap().term, Term(0));
     assert_slots_filled(&cluster, &[producer(0)]);
+    Ok(())
+}
+
+/// The leader asks for a slot 50 s ahead, and its clock is then corrected.
+#[test]
+fn leader_fills_the_next_slot_once_its_clock_is_corrected() -> TestResult {
+    let mut cluster = start_cluster(create_config(4))?;
+    for offset_ms in [50_000, 0] {
+        cluster.run_for_ms(300)?;
+        cluster.set_clock_offset(leader(0), offset_ms);
+    }
+    cluster.run_for_ms(3_000)?;
+    assert_slots_filled(&cluster, &[]);
+    Ok(())
+}
+
+/// The block of `producer-0` is final before its slot, and `producer-1` builds nothing.
+#[test]
+fn backup_fills_the_slot_of_a_silent_primary_after_an_early_block() -> TestResult {
+    let mut cluster = start_cluster(create_config(4))?;
+    cluster.set_clock_offset(producer(0), 250);
+    cluster.set_clock_offset(producer(1), -19_000);
+    cluster.run_for_ms(4_000)?;
+    assert_slots_filled(&cluster, &[producer(1)]);
     Ok(())
 }
