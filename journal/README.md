@@ -169,9 +169,11 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [Statements and local times depended on the host's tzdata](bug-host-time-zone-rules.md)
 - [A node with 1,024 file descriptors could not rebuild its index](bug-index-rebuild-exhausted-descriptors.md)
 - [`init` refused a new volume](bug-init-refused-lost-and-found.md)
+- [A producer that had been cut off ended a healthy term](bug-isolated-producer-complains.md)
 - [Removed and keyless nodes reported `active`](bug-keyless-and-removed-nodes-look-healthy.md)
 - [Lagging feeds each rebuilt every block](bug-lagging-feeds-rebuild-every-block.md)
 - [Two large files got `quota_exceeded` for up to half of their rows](bug-large-files-exceed-quota.md)
+- [After the clocks had jumped by hours, `bench` lacked thousands of results](bug-late-trades-wait-for-lookups.md)
 - [Paused and mute leaders timed out one after another](bug-leaders-time-out-in-turn.md)
 - [A payment of release 0.1.0 was credited twice, or blocked all others](bug-legacy-payment-credited-twice.md)
 - [A peer could add mismatches to a snapshot of rules version 1](bug-legacy-snapshot-mismatches.md)

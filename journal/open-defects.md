@@ -11,7 +11,7 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | Fork of an isolated earlier epoch with old floor files | `isolated_quorum_of_an_earlier_epoch_with_rolled_back_floors…` |
 | A refused row settles once its id is free | `terms_beyond_the_horizon_and_the_share_of_tombstones…` |
 | A truncation before a trailing minus | `truncation_of_the_only_trailing_minus…` |
-| A block of another branch verifies | `block_of_another_branch_does_not_verify…` |
+| A block of another branch verifies | `block_of_another_branch_does_not_verify…`, `block_of_another_branch_in_the_middle_of_a_gap…`, `archives_that_are_restored_from_an_abandoned_branch…` |
 | A height alone misses a restore | `test_height_alone_shows_a_restore…` |
 | A restore that stalls | `stored_finality_proof_of_a_missing_descendant…` |
 | A node that joins an abandoned epoch | `node_without_data_and_floor_does_not_enter…` |
@@ -77,3 +77,6 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | An archive's memory grows with its chain | [The soak](baseline-0.1.0.md#long-operation): 542 MiB with 37 GiB of data |
 | In the soak, 8 of 22 segments without a fault had a p99 between 0.9 and 1.6 s, for no known cause | [Release 0.1.0](soak.md#what-the-soak-found) |
 | `audit export` took 151 s for 118 MB on the `ordinary` network, for no known cause | [Separate machines](promise-audit.md) |
+| An export can lack the last blocks before a permanent gap | [Reading](bug-abandoned-blocks-below-snapshot.md) |
+| An archive whose clock is 10 min fast stays `active` and refuses reads with a token, so lookups of unknown trades fail | One run by a tester (a model) |
+| The error for a one-line secret file that is passed as a TOML file quotes that line | Reading |
