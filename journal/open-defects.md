@@ -77,6 +77,6 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | An archive's memory grows with its chain | [The soak](baseline-0.1.0.md#long-operation): 542 MiB with 37 GiB of data |
 | In the soak, 8 of 22 segments without a fault had a p99 between 0.9 and 1.6 s, for no known cause | [Release 0.1.0](soak.md#what-the-soak-found) |
 | `audit export` took 151 s for 118 MB on the `ordinary` network, for no known cause | [Separate machines](promise-audit.md) |
-| An export can lack the last blocks before a permanent gap | [Reading](bug-abandoned-blocks-below-snapshot.md) |
+| An export can lack the last blocks before a permanent gap | [Reading](bug-archives-stuck-after-restore.md) |
 | An archive whose clock is 10 min fast stays `active` and refuses reads with a token, so lookups of unknown trades fail | One run by a tester (a model) |
 | The error for a one-line secret file that is passed as a TOML file quotes that line | Reading |
