@@ -178,6 +178,7 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [A payment of release 0.1.0 was credited twice, or blocked all others](bug-legacy-payment-credited-twice.md)
 - [A peer could add mismatches to a snapshot of rules version 1](bug-legacy-snapshot-mismatches.md)
 - [Behind nginx, a settled trade with `//` in its id was unknown](bug-lookup-behind-normalizing-proxy.md)
+- [After slow transfers, one lost answer delays a node's catch-up by up to two minutes](bug-lost-answer-delays-catch-up.md)
 - [Too low a network delay could not be corrected](bug-low-network-delay-halts-chain.md)
 - [Many clients in one process used up its descriptors](bug-many-clients-exhaust-descriptors.md)
 - [A file of the member index could hide a member's trades](bug-member-index-file-of-another-range.md)

@@ -17,6 +17,7 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | A node that joins an abandoned epoch | `node_without_data_and_floor_does_not_enter…` |
 | A change to nodes that do not run | `validators_refuse_a_change_whose_quorum…` |
 | Gaps, missed slots and waiting trades | See [limits of P5](../docs/promises.md#limits-of-p5) |
+| A delayed catch-up | `node_catches_up_soon_after_slow_transfers…` |
 | Open items under constant replacement | `the_list_ends_while_a_counterparty_keeps_replacing`, `test_list_ends_while_a_counterparty…` |
 | Lying archives | `statement_has_the_trades_that_all_archives_omit` |
 | An archive's memory | `filter_of_an_archive_does_not_grow…` |
