@@ -238,3 +238,16 @@ def test_no_further_copy_is_requested_before_the_first_answer():
     hedging = Hedging(initial_count=2, waits_for_copies=True)
     next(query_nodes("abcd", asked, time.monotonic() + 10, hedging))
     assert asked.call_count == 2
+
+
+@pytest.mark.parametrize(("waits_for_copies", "copy_count"), [(True, 3), (False, 1)])
+def test_timeout_of_a_copy_grows_with_the_number_of_copies(waits_for_copies, copy_count):
+    stream = Mock(**{"read.return_value": b""})
+
+    def request(node):
+        thread_state.exchange.start_timer(100)
+        thread_state.exchange.read_stream(stream, 1)
+
+    hedging = Hedging(initial_count=3, waits_for_copies=waits_for_copies)
+    next(query_nodes("abc", request, time.monotonic() + 10, hedging))
+    assert stream.read.call_args.args[1] == pytest.approx(100 * copy_count, abs=20)

@@ -113,6 +113,33 @@ def test_trade_is_not_unknown_on_the_search_of_one_validator():
         find_trade(["unknown"] * 4, [], read_timeout_s=1, stored=["unknown"] + ["storage_unavailable"] * 3)
 
 
+def search_empty_blocks(answering_nodes, timeout_s):
+    """Searches 9 blocks on a chain with two archives, on which only `answering_nodes` return pages."""
+    chain = Chain(GENESIS)
+    names = [*(f"validator-{index}" for index in range(4)), "archive-0", "archive-1"]
+    chain.node_sets = [NodeSet({name: {"api_url": name} for name in names})]
+
+    def search_blocks(node, path, max_bytes, body):
+        if node not in answering_nodes:
+            raise NodeError("refused", "storage_unavailable")
+        return {"end_height": body["end_height"] - 3, "blocks": []}
+
+    with (
+        patch.object(Reader, "_request_json", side_effect=search_blocks),
+        patch("hinterland.epochs.EpochFinder.start_search"),
+        Client(chain, SIGNER) as client,
+    ):
+        search = ResultSearch({TRADE.identity: None}, range(1, 10))
+        client._reader.search_results(search, time.monotonic() + timeout_s)
+
+
+def test_absence_needs_every_archive_or_two_validators():
+    search_empty_blocks(["archive-0", "archive-1"], timeout_s=30)
+    search_empty_blocks(["validator-0", "validator-3"], timeout_s=30)
+    with pytest.raises(UnavailableError):
+        search_empty_blocks(["archive-0", "validator-0"], timeout_s=1)
+
+
 def test_lookup_asks_an_archive_that_was_added_after_genesis(monkeypatch):
     request_json = Transport.request_json
 

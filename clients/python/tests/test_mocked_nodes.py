@@ -179,12 +179,25 @@ def test_trade_over_the_quota_is_sent_again_although_the_feed_hides_its_match():
     assert "quota_exceeded" not in outcomes
 
 
-def test_default_timeout_covers_four_long_blocks():
-    chain = Chain(GENESIS | {"parameters": GENESIS["parameters"] | {"block_interval_ms": 60_000}})
+@pytest.mark.parametrize("method_name", ["submit", "withdraw", "wait_until_executed", "wait_until_resolved"])
+@pytest.mark.parametrize(
+    ("block_interval_ms", "options", "expected_s"), [(500, {}, 60), (60_000, {}, 240), (60_000, {"timeout_s": 5}, 5)]
+)
+def test_default_timeout_covers_four_long_blocks(method_name, block_interval_ms, options, expected_s):
+    chain = Chain(GENESIS | {"parameters": GENESIS["parameters"] | {"block_interval_ms": block_interval_ms}})
     submission, _, _ = start_submission([TRADE], chain=chain)
-    with patch.object(submission, "_run_until") as run_until:
-        submission.wait_until_resolved()
-    assert run_until.call_args.args[1] > time.monotonic() + 3 * 60
+    with (
+        patch.object(Submission, "_run_until") as run_until,
+        patch.object(Reader, "refresh_height"),
+        patch.object(Reader, "check_directory", return_value=(create_header(10), {})),
+        Client(chain, SIGNER) as client,
+    ):
+        start = time.monotonic()
+        if hasattr(client, method_name):
+            getattr(client, method_name)([], **options)
+        else:
+            getattr(submission, method_name)(**options)
+    assert start + expected_s <= run_until.call_args.args[1] <= time.monotonic() + expected_s
 
 
 def test_trade_over_the_quota_is_sent_once_more_when_the_other_party_confirms_it():
@@ -262,6 +275,25 @@ def test_search_for_an_old_result_reads_only_its_delivery_window():
     outcome, block_count = resubmit_late("outside_window")
     assert outcome == "outside_window"
     assert 0 < block_count < 9 * 24 * 60
+
+
+def test_searches_cover_one_party_and_one_day():
+    """A search of both deliveries would read the 30 days between their windows."""
+    chain = Chain(GENESIS | {"parameters": GENESIS["parameters"] | {"block_interval_ms": 60_000}})
+    trades = [
+        TRADE,
+        dataclasses.replace(TRADE, trade_id="reversed", buyer=TRADE.seller, seller=TRADE.buyer),
+        dataclasses.replace(TRADE, trade_id="later", delivery_start=TRADE.delivery_start + timedelta(days=38)),
+        dataclasses.replace(TRADE, trade_id="of-other-parties", buyer="utility-002"),
+    ]
+    submission, reader, _ = start_submission(trades, height=100_000, chain=chain)
+    leaves = [ResultLeaf(index, b"", TRADE.buyer, "conflict", trade) for index, trade in enumerate(trades)]
+    apply_block(submission, reader, leaves, ["own"])
+    assert apply_block(submission, reader) == ["conflict"] * 4
+    searches = [call.args[0] for call in reader.search_results.call_args_list]
+    groups = sorted(sorted(trade_id for _, _, trade_id in search.deliveries) for search in searches)
+    assert groups == [[TRADE.trade_id, "reversed"], ["later"], ["of-other-parties"]]
+    assert all(0 < len(search.heights) < 9 * 24 * 60 for search in searches)
 
 
 def test_absence_that_cannot_be_confirmed_delays_no_result_of_the_same_search():
