@@ -76,7 +76,13 @@ impl ChainClock {
 
 #[cfg(test)]
 mod tests {
+    use hinterland_types::Parameters;
+    use hinterland_types::testing::{Fixture, FixtureConfig, get_utility_name};
+
     use super::*;
+    use crate::dispatcher::tests::harness::{create_ledger, finalize_results};
+    use crate::mock_node::connect_to_mock;
+    use crate::session::Session;
 
     const BLOCK_TIME: Duration = Duration::from_secs(1_000_000);
 
@@ -100,6 +106,21 @@ mod tests {
         let (instant, system_time) = (Instant::now(), BLOCK_TIME + Duration::from_secs(59));
         clock.observe_block(instant, BLOCK_TIME);
         assert_eq!(clock.read_at(instant, system_time).estimate, system_time);
+    }
+
+    #[tokio::test]
+    async fn reader_uses_the_system_clock_in_the_middle_of_a_long_slot() {
+        let parameters = Parameters { block_interval_ms: 60_000, ..Default::default() };
+        let genesis_time = Timestamp(Timestamp::now().0 - 80_000);
+        let fixture =
+            Fixture::new(&FixtureConfig { parameters, genesis_time, ..Default::default() });
+        let session = (get_utility_name(0), Session::new().id, false);
+        let block =
+            finalize_results(&fixture, &mut create_ledger(&fixture), (Slot(1), 0, 0), &[], session);
+        let reader = connect_to_mock(fixture.chain.clone(), Duration::ZERO, |_| Vec::new()).await;
+        reader.observe_header(block.finality_proof.header());
+        let now = reader.read_clock();
+        assert!(now.estimate >= now.lower_bound + Duration::from_secs(10), "{now:?}");
     }
 
     #[test]

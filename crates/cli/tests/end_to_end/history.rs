@@ -265,12 +265,16 @@ fn node_without_its_epoch_proofs_recovers_them_and_keeps_its_checkpoints() {
         workspace.run_command(&format!("devnet change --dir net --rekey {node}"), 0);
     }
     workspace.wait_for_blocks(30);
-    let assert_recovery = |read_log: &dyn Fn() -> String| {
+    let assert_restores_checkpoint = |read_log: &dyn Fn() -> String| {
         let log = wait_for_value("a restore", || {
             Some(read_log()).filter(|log| log.contains("restored the ledger"))
         });
-        assert!(log.contains("recovering the lost proof"), "{log}");
         assert!(!log.contains("checkpoint_height=0") && !log.contains("skipping a check"), "{log}");
+        log
+    };
+    let assert_recovery = |read_log: &dyn Fn() -> String| {
+        let log = assert_restores_checkpoint(read_log);
+        assert!(log.contains("recovering the lost proof"), "{log}");
     };
     let remove_floor = |name| {
         let config = NodeConfig::load(&workspace.get_node(name).config_file).unwrap();
@@ -293,6 +297,15 @@ fn node_without_its_epoch_proofs_recovers_them_and_keeps_its_checkpoints() {
     fs::write(&node.log_file, "").unwrap();
     workspace.run_command("devnet start --dir net validator-0", 0);
     assert_recovery(&|| fs::read_to_string(&node.log_file).unwrap());
+
+    // With an intact floor, they come from that.
+    let node = workspace.get_node("validator-2");
+    corrupt_file(&node.data_directory.join("epochs"));
+    fs::write(&node.log_file, "").unwrap();
+    workspace.run_command("devnet start --dir net validator-2", 0);
+    assert_restores_checkpoint(&|| fs::read_to_string(&node.log_file).unwrap());
+    let (_, body) = wait_for_value("an epoch", || workspace.send_read("validator-2", "/v1/epochs"));
+    assert_eq!(body["epoch"], 2);
 }
 
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
