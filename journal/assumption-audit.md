@@ -25,13 +25,13 @@ and a peer may send 96 MiB. A block's outcomes are now limited before they are r
 `outcomes_without_confirmations_do_not_inflate_a_decoded_frame`.
 
 **A `BatchRequest` had several encodings.** Without the feature `de_strict_order`, Borsh sorts and deduplicates a set. Nothing signs
-that message. The wire fuzzer found it within 45 s once its seeds covered all 29 messages. Test:
-`batch_request_decodes_only_if_its_indexes_increase`.
+that message. The wire fuzzer found it within 45 s once its seeds covered all 29 messages. The message and its test
+went with the data path of that time.
 
 **The validators of an ended epoch could still prove new blocks.** `FinalityProof::verify` accepted a certificate of any known
 epoch at any height. A quorum of retired keys could therefore give a false snapshot to a lagging node, or false results to a
 client, although both knew where that epoch had ended. A proof of an ended epoch must now finalize its last block or a lower
-height. Test: `ended_epoch_finalizes_no_rival_of_its_last_block_and_no_later_block`.
+height. Test: `ended_epoch_finalizes_no_conflicting_or_later_block`.
 
 **The key file of a removed node was briefly readable by others.** It was created under the umask and restricted afterwards,
 which does not revoke an open descriptor. It is now created with mode 0600. The race has no test.

@@ -13,4 +13,6 @@
 | Move expired entries to a second index without a filter, with its page summaries on disk | It would work. It changes the stored index that keeps a trade from settling twice |
 | Execute on a second, expiring index, and keep the present one without a filter for lookups | The summaries would still grow by 0.14 bytes per trade, and the first start would read the whole journal |
 
+**Cost.** None so far, because no fix was built.
+
 **Test.** `filter_of_an_archive_does_not_grow_with_its_expired_entries` is expected to fail.

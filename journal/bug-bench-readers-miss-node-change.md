@@ -6,4 +6,6 @@ A model found it by reading.
 
 **Fix.** They take the epochs that the clients have verified.
 
+**Cost.** None: the epochs are copied in memory, from clients that have already verified them.
+
 **Test.** `bench_checks_the_balances_after_every_node_is_replaced`.

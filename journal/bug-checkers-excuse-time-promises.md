@@ -36,4 +36,6 @@ The variant `no-size-reduction` of `scripts/check_liveness_variants.py` survived
 | `a_slow_request_succeeds_after_repeated_timeouts` | `opens_the_feed_when_every_node_answers_after_600_ms` |
 | `block_that_is_far_larger_than_its_header_states…` | None: it tested the leader's size limit, which no longer exists |
 
+**Cost.** None for the product, because only checkers and tests changed. CI runs more scenarios on real processes.
+
 **Tests.** `checker_reports_a_gap_in_a_later_epoch…`, `checker_reports_a_missed_slot_in_a_later_epoch…`, `checker_reports_a_missed_slot_under_a_standby…`, `complaint_excuses_no_fallback_block_in_a_later_term_change`, `term_of_the_only_faulty_standby_excuses_no_slot…` and `late_report_and_late_refusal_in_a_stall_depend_on_speed`.

@@ -4,4 +4,6 @@ Found by reading, by a model. Both runs of `transaction sign` exited 0 and the f
 
 **Fix.** `sign` locks the file's directory from its read to its write. `submit` does so for a receipt.
 
+**Cost.** Runs of `sign` in one directory wait for each other, and its file system must support locks.
+
 **Test.** `concurrent_signers_of_one_file_keep_both_signatures` failed in 2 of 5 runs before the fix.

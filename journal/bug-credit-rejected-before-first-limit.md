@@ -10,4 +10,6 @@ not final. A new outcome would be clearer, but released clients could not read t
 proposal for a limit of 0 too. A chain that has executed any transaction before the upgrade gets no marks, because its limits of 0 may be
 intended.
 
+**Cost.** It needs rules version 3, and the operators must also sign the limits of 0. `suspended` has one more meaning.
+
 **Test.** `a_trade_before_the_first_credit_limit_of_its_payer_settles_afterwards` failed before the fix.

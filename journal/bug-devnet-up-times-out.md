@@ -6,4 +6,6 @@
 
 **Fix.** The default adds five block intervals.
 
+**Cost.** A start that hangs is reported five block intervals later, which is 2.5 s by default.
+
 **Test.** `launch_timeout_covers_the_first_three_blocks_of_the_longest_interval`.

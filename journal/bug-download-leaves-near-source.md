@@ -4,4 +4,6 @@ Found by `snapshot_and_backfill_come_from_the_own_region`, which failed once a n
 
 **Cause.** After four near peers had refused a chunk, the downloader asked another region. Few peers have a snapshot of the same height, so it skipped the near one that had sent the other chunks.
 
-**Fix.** A near peer that has supplied its latest item is asked however many others have refused. A faulty one can cost one more timeout per item that it has supplied.
+**Fix.** A near peer that has supplied its latest item is asked however many others have refused.
+
+**Cost.** A faulty one can cause one more timeout per item that it has supplied.

@@ -11,5 +11,7 @@ refuses a data directory in such an epoch. Refusing by the time alone, from the 
 in an accidental fork, where it must follow the proof. A client cannot tell which branch the operators
 mean, so it refuses the restored chain, and gives no wrong answer, if any node that it asks supplies the abandoned proof.
 
+**Cost.** One more write of the floor after a restore, and the restore's time in that file. A node whose data directory is in an abandoned epoch no longer starts.
+
 **Tests.** `emptied_node_of_a_restored_network_does_not_enter…` failed before the fix. `node_refuses_a_data_directory_of_an_epoch…` covers the second check.
 `node_without_data_and_floor_does_not_enter…` is an expected failure.

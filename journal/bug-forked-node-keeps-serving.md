@@ -34,5 +34,7 @@ No fix is possible for a block of another branch whose height and slot both prec
 keep verifying offline. The end's header depends on the true block only through the hashes of the headers in between, which an offline verifier lacks. An accumulator in the header would not help, because
 a receipt cannot hold a path to a later root.
 
+Cost: availability: a node on another branch exits until its operator restores or empties it. After a snapshot, a node prunes nothing until it has fetched the child of its last block.
+
 Tests: `tests::epochs::` in `hinterland-consensus`, `ended_epoch_finalizes_no_conflicting_or_later_block`, `test_lower_block_of_a_slot_after…`, and `…_abandoned_…` in the end-to-end tests.
 `block_of_another_branch_does_not_verify…` is an expected failure.

@@ -9,4 +9,6 @@ The validators had seen no block of theirs for 12 s and accepted them. The next 
 
 **Limits.** With a `network_delay_ms` over about 70, writes are refused only after the 7 s. A producer that receives but cannot send still complains, and its standby is then up to date.
 
+**Cost.** After a stall of over 5 s, a producer that the leader omits waits its 7 s again before it complains.
+
 **Test.** `producer_that_was_cut_off_does_not_end_the_term_of_a_healthy_leader` fails without the fix.

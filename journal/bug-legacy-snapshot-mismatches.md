@@ -7,4 +7,6 @@ two to be empty.
 
 **Fix.** It requires all three. Version 3 adds no field to the manifest.
 
+**Cost.** None: it is one more check of a manifest, and an honest one of version 1 has no mismatches.
+
 **Test.** `a_manifest_of_version_1_with_mismatches_is_malformed` failed before the fix.

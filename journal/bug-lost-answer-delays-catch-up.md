@@ -8,4 +8,6 @@ computation. A faulty peer that announces an answer and sends none has the same 
 
 **Open.** No fix was attempted. The timeout must measure silence, for which the protocol needs the progress of a frame from the network layer.
 
+**Cost.** None so far, because no fix was built.
+
 **Test.** `node_catches_up_soon_after_slow_transfers_and_a_lost_answer` is expected to fail.

@@ -11,4 +11,6 @@ would take a documented outcome from all newer clients, because a batch does not
 would lose its other trades. The old client gets an error and never a wrong result, and an upgrade of it reads
 the same blocks.
 
-**Tests.** Both in `crates/ledger/tests/ledger/released_clients.rs` are expected failures.
+**Cost.** None so far, because no fix was built.
+
+**Tests.** `release_0_1_0_reads_the_refusal_of_a_trade_beyond_a_lowered_limit` and `release_0_1_0_looks_up_a_trade_that_the_other_party_withdrew` are expected failures.

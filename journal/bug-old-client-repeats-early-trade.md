@@ -17,5 +17,7 @@ Only the signer knows which, and release 0.1.0 has one intent. One of the two mu
 
 The trade settles under a new id, or once the other party or an agent has sent it with `replace`.
 
+**Cost.** None of its own, because no fix was built. The defect is a cost of the fix for old files.
+
 **Test.** `release_0_1_0_repeats_a_trade_that_it_sent_before_its_reused_id_was_free` is an expected failure. Its confirmations are those that
 `terms_that_first_arrive_after_the_result_never_settle_as_a_new_trade` requires to be refused.

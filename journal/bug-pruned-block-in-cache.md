@@ -6,4 +6,6 @@
 
 **Fix.** A read ignores a cached block that the log has pruned.
 
+**Cost.** A read from the cache also compares its height with the log's pruned height.
+
 **Test.** `pruned_block_is_not_served_from_a_cache`.

@@ -4,4 +4,6 @@ A tester (a model) got `JSONDecodeError` from every node. httpcore omits the bra
 
 The client now sets `Host` itself, and names the status of a response that is not JSON.
 
+Cost: none: the same header is sent, with the brackets.
+
 Test: `test_host_header_keeps_the_brackets_of_an_ipv6_literal`.

@@ -8,4 +8,6 @@ A tester (a model) then showed that a reused id gives `conflict`, which was not 
 
 Without archives, or if the identity was reused, the client at first read its own feed, at 0.12 ms of CPU per block. The nodes now [search their blocks](bug-old-result-reported-as-refusal.md) instead.
 
+Cost: one lookup or search per late trade. The trade stays `unknown` until enough nodes have answered.
+
 Tests: `test_resubmission_after_the_retention_gets_the_result_of_the_archives`, `test_late_trade_gets_a_result_that_is_not_in_the_feed_of_its_signer`, `test_lookup_without_archives_finds_the_latest_result_in_the_blocks` and `test_trade_is_not_unknown_while_an_archive_does_not_answer`.

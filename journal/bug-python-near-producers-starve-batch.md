@@ -4,4 +4,6 @@ A tester (a model) let three near producers answer 429 after 0.6 s. The first on
 
 A batch now remembers who refused or omitted it, and returns to those only after all the others. Under overload it reaches distant producers sooner.
 
+Cost: a refused batch can take the longer round trip to a distant producer, although a near one would accept it by then.
+
 Test: `test_near_producers_that_refuse_slowly_do_not_keep_a_batch_from_the_others`.

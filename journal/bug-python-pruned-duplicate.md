@@ -4,4 +4,6 @@ A tester (a model) submitted one old trade and 20,000 new ones while the archive
 
 Such reads now go through `ReadQueue`, newest block first. One that fails goes to the end with a longer timeout, and the feed gets as much time as the failure took. Short timeouts would have discarded responses whose verification is slow, so a response that has fully arrived is now verified even after its deadline.
 
+Cost: a call can return after its deadline, by the time that it takes to verify a response.
+
 Test: `test_unavailable_original_result_leaves_only_its_own_trade_unknown`.

@@ -12,4 +12,6 @@ Uploads had a fixed timeout of 1 s. Their timeout and concurrency now follow an 
 
 With `tc` on loopback and 30,000 trades, one run each: the feed took 25 s at 4 Mbit/s, a resubmission 24 s at 10 Mbit/s, and a submission 53 s over an uplink of 0.5 Mbit/s.
 
+Cost: a long download shares the link with a further node's answer every 1 to 8 s.
+
 Tests: `test_endless_response_of_the_preferred_validator_does_not_hold_a_read`, `test_response_that_takes_longer_than_the_read_timeout_arrives_over_a_slow_link` and `test_full_batches_leave_over_a_slow_uplink`.

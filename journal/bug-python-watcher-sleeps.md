@@ -4,4 +4,6 @@ A tester (a model) stopped all nodes for 15 s, and the next change arrived after
 
 It now depends on the number of items, from 2 s to 20 s.
 
+Cost: a watcher no longer polls less often when the nodes answer slowly.
+
 Test: `test_outage_does_not_prolong_the_pause_after_a_poll`.

@@ -8,6 +8,6 @@ The correction now marks those trades as superseded. They are never signed or se
 
 The first fix also superseded the unchanged trades of a list that was sent again with `replace=True`, which a tester (a model) found.
 
-A correction can now wait 30 s for an expiry. Two tests had used an unsent submission as their earlier one, and now use a sent one.
+Cost: a correction can now wait 30 s for an expiry. Two tests had used an unsent submission as their earlier one, and now use a sent one.
 
 Tests: `test_correction_does_not_execute_the_earlier_terms` and `test_only_a_correction_supersedes_an_unsent_trade`.

@@ -6,4 +6,6 @@ Models found it by reading. It needs two results of one reused id, saved into on
 
 **Fix.** A process locks the file before it judges or writes it.
 
+**Cost.** A `flock` and an `fstat` per new receipt, and the file system must support locks. A process waits while another one writes the same file.
+
 **Test.** `a_receipt_that_another_process_is_writing_is_not_replaced`.

@@ -3,6 +3,8 @@
 Found by reading, by a model, and reproduced in the simulator. [Promises](../docs/promises.md#limits-of-p5) has the figures and the tests, which are expected to fail.
 None of these cases affects safety. Unless an attempt is named, the entry is an argument and no fix was built.
 
+**Cost.** None of its own: these cases are open, and the linked entries have the costs of the partial fixes.
+
 ## No protocol of this design can meet the bound
 
 - **A slow network or too little processor time.** A block needs three message delays and a replay by a quorum, however long those take. What can be avoided is a wait afterwards:

@@ -6,4 +6,6 @@
 
 **Fix.** The command uses `-T` and a dated destination, and the manual gives the commands of a restore.
 
+**Cost.** Each backup is a separate copy, so the operator must delete old ones.
+
 **Test.** `backup_and_restore_commands_of_the_manual_can_be_repeated` runs them.

@@ -6,4 +6,6 @@ Found by reading, by a model. With a hard link, the node's next start filled its
 
 **Fix.** The node does nothing if both paths lead to one inode.
 
+**Cost.** None: the node only compares the inodes of two paths.
+
 **Test.** `staged_link_to_the_key_file_does_not_erase_the_keys` failed before the fix.

@@ -6,4 +6,6 @@ Found by a tester (a model). Every call failed with `Missing Authority Key Ident
 
 **Fix.** `deploy` writes both. Existing certificates stay as they are.
 
+**Cost.** None: the certificates have two more extensions. An existing test deployment needs new ones for Python 3.13.
+
 **Test.** `certificates_have_the_extensions_that_rfc_5280_requires`. It fails without the fix.

@@ -10,5 +10,7 @@ transaction was also called expired once its record was dropped.
 transaction up at or above it. After the record's retention, the result is unknown and the error says why. In a stall the answer is now
 unknown, after the whole timeout.
 
+**Cost.** A transaction that seems expired needs a round of statuses, a block and a lookup. In a stall, the caller waits for the whole timeout.
+
 **Tests.** Those of `crates/client/tests/cluster/transactions.rs`, and `only_a_final_block_makes_a_transaction_expire`, failed before the
 fix.

@@ -6,4 +6,6 @@ Found by a tester (a model). With its clock 30 s ahead, a producer settled trade
 
 **Fix.** The API reads the corrected clock, also for tokens.
 
+**Cost.** None: the API reads a clock that the node already keeps.
+
 **Test.** `the_batch_of_a_transaction_expires_by_the_corrected_clock` failed before the fix.

@@ -6,4 +6,6 @@ Found by a tester (a model). The batch held a new trade, and one whose original 
 
 **Fix.** That entry has its outcome and location, and a null receipt, which an archive supplies.
 
+**Cost.** A client must accept a null receipt for a duplicate, and ask an archive for it.
+
 **Test.** `a_missing_original_of_a_duplicate_leaves_the_other_results` failed before the fix.
