@@ -7,6 +7,7 @@ The error named the killed producer only because that had failed last. With a lo
 
 **Fix.** The runner waits 60 s, like `hinterland transaction submit`. The check of P5 still reports the gap.
 
-**Cost.** None for the product. The test is weaker: a transaction that takes 10 to 60 s no longer fails a scenario while blocks are final, and CI requires the check of P5 only on a host that has not stalled.
+**Cost.** None for the product. The runner no longer fails on a transaction that takes 10 to 60 s while blocks are final. No check of the history covers that, so the test below requires each receipt within 10 s,
+plus the fraction of a second that `expires_at` omits. It can therefore still fail on a starved core.
 
-**Test.** `payments_and_trades_are_kept_when_a_validator_is_replaced…` beside four other scenarios on one core: one run failed before the fix, and one passed after it.
+**Test.** `payments_and_trades_are_kept_when_a_validator_is_replaced…`. Beside four other scenarios on one core, one run ended without a verdict before the fix, and one completed after it.

@@ -2,19 +2,27 @@
 //! because Cargo builds the `hinterland` binary only for the tests of this package.
 
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use hinterland_devnet::DevnetOptions;
+use hinterland_provisioning::files::read_json;
 use hinterland_scenarios::catalog::list_scenarios;
 use hinterland_scenarios::check::Check;
+use hinterland_scenarios::history::TRANSACTIONS_DIRECTORY;
 use hinterland_scenarios::run::{Options, run_scenario};
 use hinterland_scenarios::scenario::Topology;
 use hinterland_scenarios::soak::{SoakOptions, run_soak};
+use hinterland_types::TransactionReceipt;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// The scheduler prefers a thread that only sleeps, so such a probe would miss a saturated processor.
 const PROBE_PROCESSOR_TIME: Duration = Duration::from_millis(10);
+/// The runner's transactions expire this long after the whole second in which it signs them.
+const TRANSACTION_LIFETIME: Duration = Duration::from_mins(10);
+/// 10 s, and the fraction of that second.
+const MAX_TRANSACTION_LATENCY: Duration = Duration::from_secs(11);
 
 /// Spins until this thread has run for `PROBE_PROCESSOR_TIME`. A preemption counts as 10 µs.
 fn consume_processor_time() {
@@ -51,7 +59,20 @@ fn is_required(check: Check, host_delay: Duration) -> bool {
     !check.depends_on_speed() || host_delay.as_millis() <= max_delay_ms
 }
 
-fn assert_promises_hold(name: &str) {
+/// Returns the time from the signing of each transaction until the runner saved its receipt.
+fn list_transaction_latencies(history_directory: &Path) -> Vec<Duration> {
+    let entries = history_directory.join(TRANSACTIONS_DIRECTORY).read_dir().into_iter().flatten();
+    let compute_latency = |path: &Path| {
+        let receipt: TransactionReceipt = read_json(path).unwrap();
+        let expires_at = UNIX_EPOCH + Duration::from_millis(receipt.transaction.expires_at.0.0);
+        let saved_at = path.metadata().unwrap().modified().unwrap();
+        saved_at.duration_since(expires_at - TRANSACTION_LIFETIME).unwrap()
+    };
+    entries.map(|entry| compute_latency(&entry.unwrap().path())).collect()
+}
+
+/// Returns the latencies of the scenario's transactions.
+fn assert_promises_hold(name: &str) -> Vec<Duration> {
     let devnet = DevnetOptions {
         validator_count: 4,
         producer_count: 3,
@@ -79,6 +100,7 @@ fn assert_promises_hold(name: &str) {
         !failed_checks.iter().any(|&check| is_required(check, host_delay)),
         "{failed_checks:?}"
     );
+    list_transaction_latencies(directory.path())
 }
 
 #[test]
@@ -118,7 +140,9 @@ fn isolated_minority_catches_up_after_a_partition() {
 
 #[test]
 fn payments_and_trades_are_kept_when_a_validator_is_replaced_while_others_are_down() {
-    assert_promises_hold("validator-replaced");
+    let latencies = assert_promises_hold("validator-replaced");
+    assert_eq!(latencies.len(), 4);
+    assert!(latencies.iter().all(|&latency| latency < MAX_TRANSACTION_LATENCY), "{latencies:?}");
 }
 
 #[test]
