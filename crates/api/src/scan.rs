@@ -150,7 +150,11 @@ pub async fn stream_scan(
         let _permit = &member_permit;
         queued_bytes.send_modify(|bytes| *bytes -= chunk.len());
     });
-    let body = Body::from_stream(chunks.map_err(|_| io::Error::other("the scan failed")));
+    let body = Body::from_stream(chunks.or_else(|_| async {
+        // The server writes its buffer while the body is pending, and discards it at an error.
+        tokio::task::yield_now().await;
+        Err(io::Error::other("the scan failed"))
+    }));
     Ok(([(header::CONTENT_TYPE, media_type)], crate::routes::NO_PROXY_BUFFERING, body)
         .into_response())
 }

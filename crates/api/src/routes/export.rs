@@ -1,5 +1,7 @@
 //! The final blocks with their proofs, for an auditor.
 
+use std::io::Write;
+
 use axum::extract::State;
 use axum::response::Response;
 use hinterland_api_types::BINARY_MEDIA_TYPE;
@@ -30,7 +32,12 @@ pub async fn export_chain(
         write_export_header(output, &state.chain)?;
         for height in (first_height.0..=last_height.0).map(Height) {
             output.get_ref().wait_for_capacity()?;
-            let FinalizedBlock { block, proof, .. } = state.blocks.read_finalized(height)?;
+            let finalized = state.blocks.read_finalized(height);
+            // Otherwise no request would get the buffered blocks before a missing one.
+            if finalized.is_err() && height > first_height {
+                output.flush()?;
+            }
+            let FinalizedBlock { block, proof, .. } = finalized?;
             ExportRecord { block, proof }.write_to(output)?;
         }
         Ok(())

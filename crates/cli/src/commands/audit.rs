@@ -126,7 +126,9 @@ fn export_chain(session: &SessionArgs, path: &Path) -> Result<()> {
     progress_bar.finish_and_clear();
     writer.flush()?;
     file.sync_all()?;
-    result?;
+    result.with_context(|| {
+        format!("{} is incomplete, and ends at height {}", path.display(), last_block.height)
+    })?;
     let block_count = last_block.height.0 - start_height.0;
     // Otherwise the first appended block has proven that the chain contains the earlier ones.
     if block_count == 0 {
