@@ -21,7 +21,7 @@ pub struct Catalog {
     pub pruned_height: Height,
     /// An earlier run may have pruned up to this height without storing it.
     pub estimated_pruned_height: Height,
-    /// The last stored height before each snapshot and the snapshot's height, until the gap is closed.
+    /// The last stored height before each snapshot, or 0, and the snapshot's height, until the gap is closed.
     pub snapshot_gaps: Vec<(Height, Height)>,
     /// The greatest sequence of a segment in which a read has found damage, or 0.
     pub last_damaged_sequence: u32,
@@ -93,14 +93,25 @@ impl Catalog {
         Some(limit.min(Height(*range.end())))
     }
 
-    pub fn find_unlinked_height(&self) -> Option<Height> {
+    /// Returns the greatest absent height in any of `snapshot_gaps`.
+    fn find_snapshot_gap_end(&self) -> Option<Height> {
         let find_height = |&(base, snapshot_height): &(Height, Height)| {
             let linked_range = self.stored_heights.get(&snapshot_height.0);
             let last_missing =
                 linked_range.map_or(snapshot_height, |range| Height(range.start() - 1));
-            self.find_last_height(last_missing).filter(|_| last_missing >= base)
+            (last_missing >= base).then_some(last_missing)
         };
         self.snapshot_gaps.iter().filter_map(find_height).max()
+    }
+
+    pub fn find_unlinked_height(&self) -> Option<Height> {
+        self.find_last_height(self.find_snapshot_gap_end()?)
+    }
+
+    /// Returns whether a stored block is unlinked, or one that the backfill adds can be.
+    pub fn has_open_snapshot_gap(&self) -> bool {
+        self.find_unlinked_height().is_some()
+            || self.find_snapshot_gap_end() > Some(self.pruned_height)
     }
 
     /// Forgets a segment whose records are all at or below `height`, and the heights up to it.

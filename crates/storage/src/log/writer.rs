@@ -199,7 +199,7 @@ impl Store {
             for (height, (position, block)) in mem::take(&mut store.unsynced_finalizations) {
                 catalog.insert_finalization(height, position, block);
             }
-            if !catalog.snapshot_gaps.is_empty() && catalog.find_unlinked_height().is_none() {
+            if !catalog.snapshot_gaps.is_empty() && !catalog.has_open_snapshot_gap() {
                 drop(catalog);
                 store.store_snapshot_gaps(Vec::new())?;
             }
@@ -212,8 +212,10 @@ impl Store {
     pub fn record_snapshot(&mut self, height: Height) -> Result<()> {
         self.sync()?;
         let catalog = self.reader.read_catalog();
-        let base = catalog.find_last_height(height).filter(|base| base.next() < height);
-        let Some(base) = base else { return Ok(()) };
+        let base = catalog.find_last_height(height).unwrap_or_default();
+        if base.next() >= height {
+            return Ok(());
+        }
         let gaps = [&catalog.snapshot_gaps[..], &[(base, height)]].concat();
         drop(catalog);
         self.poison_on_error(|store| store.store_snapshot_gaps(gaps))
