@@ -15,6 +15,7 @@ use hinterland_network::{Network, NetworkConfig, PeerScope};
 use hinterland_storage::{Scrubber, load_epochs};
 use hinterland_types::{Chain, EpochRegistry, NodeKeys, Nonce, Role};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -66,9 +67,15 @@ pub fn run_node(config: &NodeConfig, fault: Option<Fault>) -> Result<(), NodeErr
     let duplicate = |listener: &TcpListener| {
         listener.try_clone().map_err(NodeError::during("duplicate a socket"))
     };
+    // This runtime outlives those of each run, so it also receives a signal between two runs.
+    let signal_runtime =
+        Builder::new_multi_thread().worker_threads(1).thread_name("signal").enable_io().build();
+    let signal_runtime = signal_runtime.map_err(NodeError::during("start a runtime"))?;
+    let mut signal_task = signal_runtime.spawn(wait_for_signal());
     loop {
         let listeners = Listeners { peer: duplicate(&peer)?, api: duplicate(&api)? };
-        match run_node_until(&config, listeners, create_node, wait_for_signal()) {
+        let shutdown = async { (&mut signal_task).await? };
+        match run_node_until(&config, listeners, create_node, shutdown) {
             Err(error @ NodeError::RestartRequired { .. }) => tracing::warn!("{error}"),
             result => return result,
         }
@@ -259,6 +266,8 @@ impl<'a> Startup<'a> {
             checkpoint_jobs,
             pruner,
             data_directory: config.data_directory.clone(),
+            state: state.clone(),
+            complete_index_height: None,
             health: handle.health.clone(),
             inbox: inbox.clone(),
             metrics: metrics.clone(),

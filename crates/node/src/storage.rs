@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 use hinterland_api::Api;
 use hinterland_api_types::BlockTiming;
 use hinterland_consensus::{Event, GapSelector, Message, Publication};
-use hinterland_storage::{CheckpointWriter, StorageError, Store, StoreReader, ignore_corruption};
+use hinterland_storage::{
+    CheckpointWriter, StateDirectory, StorageError, Store, StoreReader, ignore_corruption,
+};
 use hinterland_types::{Block, Evidence, FinalizedBlock, Height, NodeId, Role, SafetyRecord};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -78,6 +80,9 @@ pub(crate) struct StorageThread {
     pub checkpoint_jobs: SyncSender<CheckpointJob>,
     pub pruner: Pruner,
     pub data_directory: PathBuf,
+    pub state: StateDirectory,
+    /// Caches [`StateDirectory::find_complete_index_height`] once an archive has skipped blocks.
+    pub complete_index_height: Option<Height>,
     pub health: Arc<LocalHealth>,
     pub inbox: Inbox,
     pub metrics: Arc<Metrics>,
@@ -128,10 +133,8 @@ impl StorageThread {
             {
                 return self.inbox.push_failure(error);
             }
-            if let Some(height) = health.get_imported_height()
-                && reader.get_contiguous_height(Height(0)) >= height
-            {
-                return self.inbox.push_failure(NodeError::RestartRequired { height });
+            if let Err(error) = self.check_skipped_blocks(&reader) {
+                return self.inbox.push_failure(error);
             }
             if space_check_at <= Instant::now() {
                 space_check_at = Instant::now() + SPACE_CHECK_INTERVAL;
@@ -160,6 +163,20 @@ impl StorageThread {
                 }
             }
         }
+    }
+
+    /// Fails with [`NodeError::RestartRequired`] once the log of an archive has the blocks that its
+    /// snapshot has skipped.
+    fn check_skipped_blocks(&mut self, reader: &StoreReader) -> Result<(), NodeError> {
+        let Some(height) = self.health.get_imported_height() else { return Ok(()) };
+        let base = match self.complete_index_height {
+            Some(base) => base,
+            None => *self.complete_index_height.insert(self.state.find_complete_index_height()?),
+        };
+        if reader.get_contiguous_height(base) >= height {
+            return Err(NodeError::RestartRequired { height });
+        }
+        Ok(())
     }
 
     fn commit_group(&mut self, group: Vec<Write>, may_prune: bool) -> Result<(), StorageError> {

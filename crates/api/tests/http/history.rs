@@ -1,6 +1,8 @@
+use axum::body::Body;
 use hinterland_api_types::*;
 use hinterland_reports::{ExportRecord, read_export_header};
 use hinterland_types::*;
+use http_body_util::BodyExt;
 use serde_json::Value;
 
 use crate::harness::*;
@@ -259,19 +261,53 @@ async fn feed_page_ends_before_a_missing_block() {
     answer.assert_error(503, "storage_unavailable", "height 2");
 }
 
-/// An open defect. A stalled backfill stores a block that has no neighbour in the log.
 #[tokio::test]
-#[should_panic(expected = "the node serves a block of another branch")]
-async fn block_of_another_branch_in_the_middle_of_a_gap_is_not_served() {
+async fn export_sends_every_block_before_a_missing_one_and_then_fails() {
+    let mut server = TestServer::start().await;
+    let blocks = ["a", "b"].map(|trade_id| server.confirm_trade("exchange", trade_id));
+    server.execute_block(&[]);
+    server.finalize_block(&[]);
+    let request = server.create_request("GET", "/v1/chain", "auditor").body(Body::empty());
+    let stream = tokio::net::TcpStream::connect(server.address).await.unwrap();
+    let mut body = send_request(stream, request.unwrap()).await.into_body();
+    let mut received = Vec::new();
+    while let Ok(frame) = body.frame().await.expect("the body does not end") {
+        received.extend(frame.into_data().unwrap());
+    }
+    let mut bytes = &received[..];
+    read_export_header(&mut bytes, &server.fixture.chain).unwrap();
+    let records = std::iter::from_fn(|| ExportRecord::read_from(&mut bytes).unwrap());
+    assert_eq!(Vec::from_iter(records.map(|record| record.block)), blocks);
+    let answer = server.get("/v1/chain?from_height=3", "auditor").await;
+    answer.assert_error(503, "storage_unavailable", "height 3");
+}
+
+/// Stores block 2 of another branch in the gap below block 4, as a stalled backfill does.
+async fn assert_unlinked_block_is_not_served(has_snapshot_record: bool) {
     let mut abandoned = TestServer::start().await;
     abandoned.confirm_trade("exchange", "lost");
     let (foreign_block, _) = abandoned.execute_block(&[]);
     let mut server = TestServer::start().await;
     let skipped_blocks = [(); 3].map(|()| server.execute_block(&[]).0);
     assert_ne!(skipped_blocks[1].block.id(), foreign_block.block.id());
-    server.store.record_snapshot(Height(4)).unwrap();
+    if has_snapshot_record {
+        server.store.record_snapshot(Height(4)).unwrap();
+    }
     server.finalize_block(&[]);
     server.store.append_finalized(&foreign_block).and_then(|()| server.store.sync()).unwrap();
     let status = server.get("/v1/blocks/2", "").await.status;
     assert_ne!(status, 200, "the node serves a block of another branch");
+}
+
+#[tokio::test]
+async fn block_of_another_branch_in_the_gap_of_a_snapshot_is_not_served() {
+    assert_unlinked_block_is_not_served(true).await;
+}
+
+/// An open defect. Damage leaves no record of a snapshot, an archive writes none, and a chain without two
+/// archives deletes it after 12 s.
+#[tokio::test]
+#[should_panic(expected = "the node serves a block of another branch")]
+async fn block_of_another_branch_in_the_middle_of_a_gap_is_not_served() {
+    assert_unlinked_block_is_not_served(false).await;
 }

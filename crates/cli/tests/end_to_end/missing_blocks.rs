@@ -1,9 +1,12 @@
 //! The health checks while blocks have too few copies, and the repairs that restore the copies.
 
 use std::fs;
+use std::io::Write;
+use std::process::Command;
 
 use hinterland_api_types::ProblemKind;
 use hinterland_devnet::Signal;
+use hinterland_node::NodeConfig;
 use hinterland_types::Role;
 use serde_json::Value;
 
@@ -140,6 +143,8 @@ fn archive_applies_the_blocks_above_its_gap_from_its_own_log() {
 const VOTING_NODES: &str =
     "leader-0 leader-1 producer-0 producer-1 producer-2 validator-0 validator-1 validator-2";
 
+const UNKNOWN_TRADE: &str = "/v1/trades/utility-000/utility-001/unknown";
+
 /// Restores every node but validator-3.
 fn restore_backups(workspace: &Workspace) {
     for name in VOTING_NODES.split(' ').chain(["archive-0", "archive-1"]) {
@@ -151,6 +156,10 @@ fn restore_backups(workspace: &Workspace) {
 /// every other node, keeps their data in `newest`, and returns the receipt of the trade `old`.
 fn restore_all_nodes_but_one() -> (Workspace, Value) {
     let (workspace, old_receipt) = start_devnet("--archives 2");
+    (restore_running_nodes_but_one(workspace), old_receipt)
+}
+
+fn restore_running_nodes_but_one(workspace: Workspace) -> Workspace {
     workspace.restart_network(|| copy_directory(&workspace, "net/data", "backup"));
     workspace.submit_as_agent("later", &[("later", "50")], 0);
     let later_receipt = workspace.read_json(&workspace.list_files("later")[0]);
@@ -161,7 +170,7 @@ fn restore_all_nodes_but_one() -> (Workspace, Value) {
     workspace.run_command("devnet down --dir net", 0);
     copy_directory(&workspace, "net/data", "newest");
     restore_backups(&workspace);
-    (workspace, old_receipt)
+    workspace
 }
 
 /// Returns the status of a read of `path`, once `node` answers reads.
@@ -192,12 +201,107 @@ fn archives_skip_blocks_that_no_node_has_and_apply_them_once_one_does() {
     assert_eq!(["old", "new", "later", "unknown"].map(read_trade), [200, 200, 503, 503]);
     workspace.run_command("status --genesis net/genesis.json", 1);
 
-    let install_newest =
-        |_: &_| copy_directory(&workspace, "newest/archive-1", "net/data/archive-1");
-    drop(workspace.restart_node("archive-1", &install_newest));
+    install_newest_archive(&workspace);
     wait_for_value("a complete index", || (read_trade("unknown") == 404).then_some(()));
     assert_eq!(["old", "new", "later"].map(read_trade), [200; 3]);
     workspace.wait_until_status_passes();
+}
+
+/// Starts the nodes after [`restore_all_nodes_but_one`], and waits until `archives` have skipped the gap.
+fn start_restored_nodes(workspace: &Workspace, archives: &str) {
+    workspace.run_command("devnet start --dir net validator-3", 0);
+    workspace.run_command(&format!("devnet start --dir net {archives} {VOTING_NODES}"), 0);
+    for archive in archives.split_whitespace() {
+        assert_eq!(read_status_code(workspace, archive, UNKNOWN_TRADE), 503);
+    }
+}
+
+fn install_newest_archive(workspace: &Workspace) {
+    let install = |_: &_| copy_directory(workspace, "newest/archive-1", "net/data/archive-1");
+    drop(workspace.restart_node("archive-1", &install));
+}
+
+#[test]
+fn export_holds_every_block_before_lost_ones_and_fails() {
+    let (workspace, _) = restore_all_nodes_but_one();
+    start_restored_nodes(&workspace, "archive-0 archive-1");
+    let export = "audit export --dir net --as auditor --timeout-s 5 --output chain.bin";
+    let stderr = workspace.run_command(export, 1).stderr;
+    let (_, end) =
+        stderr.split_once("chain.bin is incomplete, and ends at height ").expect(&stderr);
+    let height: u64 = end.split(':').next().unwrap().parse().unwrap();
+    let replay = workspace.run_command("audit replay --genesis net/genesis.json chain.bin", 0);
+    assert!(replay.stdout.contains(&format!("up to height {height},")), "{replay:?}");
+    let next_block = format!("/v1/blocks/{}", height + 1);
+    assert_eq!(read_status_code(&workspace, "archive-0", &next_block), 503, "{stderr}");
+}
+
+#[test]
+fn archive_returns_to_its_index_although_an_older_block_is_lost() {
+    let (workspace, _) = start_devnet("--archives 2");
+    // Only the archives then hold their first segments, and their checkpoints are above those.
+    workspace.wait_for_deletions(3);
+    let workspace = restore_running_nodes_but_one(workspace);
+    for directory in ["net/data/archive-0", "net/data/archive-1", "newest/archive-1"] {
+        fs::remove_file(&find_files(&workspace.resolve_path(directory), "log")[0]).unwrap();
+    }
+    start_restored_nodes(&workspace, "archive-0 archive-1");
+    install_newest_archive(&workspace);
+    wait_for_value("a complete index", || {
+        (read_status_code(&workspace, "archive-0", UNKNOWN_TRADE) == 404).then_some(())
+    });
+    assert_eq!(read_status_code(&workspace, "archive-0", "/v1/blocks/1"), 503);
+}
+
+#[test]
+fn archive_stops_on_a_signal_during_its_restart() {
+    let (workspace, _) = restore_all_nodes_but_one();
+    let node = workspace.get_node("archive-0");
+    let mut config = NodeConfig::load(&node.config_file).unwrap();
+    let genesis = fs::read(&config.genesis_file).unwrap();
+    config.genesis_file = workspace.resolve_path("genesis-copy.json");
+    fs::write(&config.genesis_file, &genesis).unwrap();
+    config.save(&node.config_file).unwrap();
+    start_restored_nodes(&workspace, "archive-0 archive-1");
+    // The restart blocks at this FIFO.
+    fs::remove_file(&config.genesis_file).unwrap();
+    assert!(Command::new("mkfifo").arg(&config.genesis_file).status().unwrap().success());
+    install_newest_archive(&workspace);
+    let has_logged = |text| fs::read_to_string(&node.log_file).unwrap().find(text);
+    wait_for_value("the restart", || has_logged("the archive restarts"));
+    fs::write(&node.log_file, "").unwrap();
+    let mut fifo = fs::File::options().write(true).open(&config.genesis_file).unwrap();
+    workspace.signal_node("archive-0", Signal::SIGTERM);
+    wait_for_value("the receipt of the signal", || has_logged("stopping on SIGTERM"));
+    fifo.write_all(&genesis).unwrap();
+    drop(fifo);
+    wait_for_value("an exit", || {
+        (!workspace.list_running_nodes().contains(&node.name)).then_some(())
+    });
+}
+
+#[test]
+fn archive_skips_lost_blocks_only_once_a_dead_archive_is_removed() {
+    let (workspace, old_receipt) = restore_all_nodes_but_one();
+    start_restored_nodes(&workspace, "");
+    workspace.run_command("devnet start --dir net archive-0", 0);
+    workspace.wait_for_blocks(100);
+    assert!(!workspace.get_status("archive-0").unwrap().state.may_answer_reads());
+    workspace.run_command("devnet change --dir net --remove archive-1", 0);
+    let old_block = format!("/v1/blocks/{}", old_receipt["height"]);
+    assert_eq!(read_status_code(&workspace, "archive-0", &old_block), 200);
+}
+
+/// An open defect. An archive states only the height below its first gap.
+#[test]
+#[should_panic(expected = "lost blocks pause the pruning of later ones")]
+fn nodes_prune_the_blocks_after_lost_ones() {
+    let (workspace, _) = restore_all_nodes_but_one();
+    start_restored_nodes(&workspace, "archive-0 archive-1");
+    let height = workspace.get_status("archive-0").unwrap().finalized_height.next();
+    workspace.wait_for_blocks(100);
+    let status = read_status_code(&workspace, "validator-3", &format!("/v1/blocks/{height}"));
+    assert_eq!(status, 410, "lost blocks pause the pruning of later ones");
 }
 
 #[test]

@@ -93,7 +93,8 @@ impl StateDirectory {
 
     /// Loads the latest intact checkpoint, or else genesis, and deletes whatever is newer. If
     /// `chain` cannot verify that checkpoint, it fails and deletes nothing. An archive skips the
-    /// checkpoints that descend from a snapshot if `log` has every block up to that.
+    /// checkpoints that descend from a snapshot if `log` has every block from
+    /// [`Self::find_complete_index_height`] up to that.
     pub fn restore_ledger(&self, chain: &Arc<Chain>, log: &StoreReader) -> Result<RestoredState> {
         self.restore_state(chain, |height| log.get_contiguous_height(height))
     }
@@ -101,6 +102,13 @@ impl StateDirectory {
     /// Does the same for a caller that stores no blocks, so the index ends at the checkpoint.
     pub fn restore_without_log(&self, chain: &Arc<Chain>) -> Result<RestoredState> {
         self.restore_state(chain, |height| height)
+    }
+
+    /// Returns the height of the latest checkpoint that descends from no snapshot of an archive, or 0.
+    pub fn find_complete_index_height(&self) -> Result<Height> {
+        let generation = self.list_generations()?.into_iter().rfind(|g| !g.is_imported);
+        let heights = generation.map(|generation| generation.list_checkpoints()).transpose()?;
+        Ok(heights.into_iter().flatten().max().unwrap_or_default())
     }
 
     /// `get_index_limit` maps the height of a checkpoint to the greatest that the index may hold.
@@ -112,9 +120,10 @@ impl StateDirectory {
         let _directory_lock = files::lock_directory(&self.path)?;
         self.inspect_checkpoints(chain)?;
         self.remove_unfinished_files()?;
+        let reachable_height = get_index_limit(self.find_complete_index_height()?);
         for generation in self.list_generations()?.into_iter().rev() {
             let import = match generation.read_import_record() {
-                Ok(Some(import)) if get_index_limit(Height(0)) >= import.height => continue,
+                Ok(Some(import)) if reachable_height >= import.height => continue,
                 Err(error @ StorageError::DamagedState { .. }) => {
                     tracing::warn!(%error, "skipping a generation");
                     continue;
