@@ -16,9 +16,15 @@ The second version compared the last cell's length with the cells above it, whic
 
 Another tester (a model) cut a file after `EPEX-`, which was skipped as a note with exit status 0. Such a row is now refused if its first cell, or the start of its id, is that of an
 earlier trade, or if there is none and it has no other text under `buyer`. A reviewing tester (a model) showed that the first version missed `EPEX 4712`, and refused
-`TRL,0,0` on a day without trades. Refusing every note without a line ending would refuse files that end with `EOF`.
+`TRL,0,0` on a day without trades. That version still skipped `OTC-` below ids that all start with `EPEX-`. A single word without a line ending is now refused too, unless it is an end
+marker such as `EOF`.
 
-**Cost.** A file that ends with a price such as `84.2`, an id or a local time needs a final line ending.
+**Cost.** A file that ends with a price such as `84.2`, an id, a local time or a word such as `Confidential` needs a final line ending.
+
+**A cut that stays open.** A `trade_id` is any text, so `OTC 47` and `END` are each a complete note and the start of a row. Released versions document
+such notes, so a reader either skips the cut row or refuses files that programs send today. Refusing them would gain little: the same file, cut a few bytes earlier, is valid
+under any rule and lacks the same rows. No wrong trade is sent, and standard error names the skipped row.
+`truncation_within_the_only_trade_id_with_a_space_is_refused` is an expected failure.
 
 **What stays open.** A file that is cut between rows is byte for byte a valid file. So is one that is cut just before the minus of `84.20-`; it is refused only
 if an earlier price has a trailing minus. Closing that would refuse every file that ends with a positive price and no line ending, which CSV
@@ -26,5 +32,6 @@ allows and many programs write. Refusing the trailing minus does not help, becau
 convention: most files have no negative price. The cut must fall on that one byte, the price must be the last column, and a party's confirmation still
 needs the other party's match. `truncation_of_the_only_trailing_minus_changes_no_trade` is an expected failure.
 
-**Tests.** `truncation_at_any_byte_changes_no_trade`, `truncation_of_the_only_row_changes_no_trade`, `refuses_a_last_row_that_starts_like_a_trade_and_has_no_line_ending` and `stray_quotes_change_or_hide_no_trade`, which puts one or two
+**Tests.** `truncation_at_any_byte_changes_no_trade`, `truncation_of_the_only_row_changes_no_trade`, `refuses_a_last_row_that_starts_like_a_trade_and_has_no_line_ending`,
+`refuses_a_last_word_without_a_line_ending_unless_it_is_an_end_marker` and `stray_quotes_change_or_hide_no_trade`, which puts one or two
 quotes at every cell boundary of 18 layouts, fail without the fix.

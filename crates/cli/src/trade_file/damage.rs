@@ -4,8 +4,11 @@ use csv::StringRecord;
 
 use super::names::Names;
 use super::number::{DecimalMark, NumberFormat};
-use super::table::{COLUMNS, Cells, Header, Row, create_reader};
+use super::table::{COLUMNS, Cells, Header, Row, create_reader, normalize_name};
 use super::time::has_complete_offset;
+
+/// The first words of the notes that may consist of one word and lack a line ending.
+const END_MARKERS: [&str; 8] = ["end", "ende", "eod", "eof", "eot", "fin", "trailer", "trl"];
 
 /// `text` is the part of the file that `record` was read from.
 pub fn find_quote_defect(
@@ -78,7 +81,8 @@ pub fn may_be_truncated(
 
 /// Returns whether `text`, which ends the file without a line ending, starts like one of the trades in
 /// `earlier_text`: up to its first cell that is not empty, or with its `trade_id` up to the first digit.
-/// Without `earlier_rows`, it does unless it has a `buyer` that starts no name.
+/// So does a single word, unless it is an end marker. Without `earlier_rows`, any text does unless it
+/// has a `buyer` that starts no name.
 pub fn starts_like_trade(
     text: &str,
     [trade_id, buyer, ..]: &Cells,
@@ -91,8 +95,15 @@ pub fn starts_like_trade(
         return names.is_name_prefix(buyer, 0);
     }
     let separator = char::from(separator);
+    let padding = [separator, '"', ' '];
+    let word = text.trim_matches(padding);
+    let is_end_marker =
+        normalize_name(word).split('_').next().is_some_and(|start| END_MARKERS.contains(&start));
+    if !word.contains([separator, ' ', '=']) && !is_end_marker {
+        return true;
+    }
     let (_, later_cells) =
-        text.trim_start_matches([separator, '"', ' ']).split_once(separator).unwrap_or_default();
+        text.trim_start_matches(padding).split_once(separator).unwrap_or_default();
     let first_cells = &text[..text.len() - later_cells.len()];
     // An id without a digit can continue only at the end of `text`.
     let id_prefix = trade_id.split_once(|c: char| c.is_ascii_digit()).map(|(prefix, _)| prefix);

@@ -312,6 +312,26 @@ fn refuses_a_last_row_that_starts_like_a_trade_and_has_no_line_ending() {
 }
 
 #[test]
+fn refuses_a_last_word_without_a_line_ending_unless_it_is_an_end_marker() {
+    let start = format!("{HEADER}\n{ROW}");
+    for cut_row in ["O", "OTC-", "OTC,", "\"OTC\"", "fe", "ENDEX-"] {
+        assert_refused(&format!("{start}\n{cut_row}"), "row 3: the file may be cut off");
+    }
+    for trailer in ["EOF", "<EOF>", "End", "END-OF-FILE", "Trailer,", "Count=1", "Confidential\n"] {
+        let trades = parse_file(format!("{start}\n{trailer}"), &ReadOptions::default());
+        assert_eq!(trades.map(|trades| trades.len()), Ok(1), "{trailer}");
+    }
+}
+
+/// A known defect: the truncated row has the form of the note `Records 47`.
+#[test]
+#[should_panic(expected = "the truncated row is skipped")]
+fn truncation_within_the_only_trade_id_with_a_space_is_refused() {
+    let result = parse_file(format!("{HEADER}\n{ROW}\nOTC 47"), &ReadOptions::default());
+    assert!(result.is_err(), "the truncated row is skipped");
+}
+
+#[test]
 fn never_reads_a_commented_row_or_a_total_as_a_trade() {
     let text = format!("{HEADER}\n# {ROW}\n\u{feff}# a, b, c, d\n{ROW}\n");
     assert_eq!(parse_file(text, &ReadOptions::default()).unwrap().len(), 1);
