@@ -22,7 +22,8 @@ archives. Without archives, `find_trade`, and so `trade` and `withdraw`, search 
 Testers (models) showed all but the last.
 
 **Cost.** The clients need upgraded nodes for this. On a chain without archives that is over 1 h old, the lookup of an unknown trade makes f + 1
-validators read both parties' entries in their member indexes, within its CPU budget. With 300,000 trades and four validators on two cores,
+validators read both parties' entries in their member indexes. As for every scan, that counts against the member's disk reads and its two scans, and runs at a low
+priority in pages of 100 ms. It is not charged to the CPU budget, which would make a search delay the member's batches. With 300,000 trades and four validators on two cores,
 one such `trade` took 0.36 s instead of 0.02 s. A long chain therefore needs archives, or a
 longer timeout, to answer `unknown`. A search covers 500 trades, so a late file's cost grows with its rows times the member's results. If the
 validators have pruned the window and an archive is down, only a party that uses the Rust library can establish an absence, from its feed.

@@ -13,7 +13,7 @@ use hinterland_reports::{
 use hinterland_types::{Height, Name, ResultRef, Slot};
 
 use super::{JSON_MEDIA_TYPE, SharedState};
-use crate::blocks::{MemberReader, create_missing_error};
+use crate::blocks::{BlockSource, MemberReader, create_missing_error};
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Caller, PathParameters, TypedQuery, create_parameter_error};
 use crate::scan::{ChunkSender, ScanOutput, stream_scan};
@@ -191,24 +191,25 @@ fn visit_blocks(
 fn find_trading_heights(state: &ServerState, scope: &StatementScope) -> ApiResult<Range<u64>> {
     let chain = &state.chain;
     let end = scope.header.height.0 + 1;
-    let first = find_first_height(state, 1..end, |slot| scope.has_trading_started(chain, slot))?;
-    Ok(first..find_first_height(state, first..end, |slot| scope.has_trading_ended(chain, slot))?)
+    let blocks = &state.blocks;
+    let first = find_first_height(blocks, 1..end, |slot| scope.has_trading_started(chain, slot))?;
+    Ok(first..find_first_height(blocks, first..end, |slot| scope.has_trading_ended(chain, slot))?)
 }
 
 /// Searches `heights` for the first block whose slot satisfies the monotonic `predicate`.
 fn find_first_height(
-    state: &ServerState,
+    blocks: &BlockSource,
     heights: Range<u64>,
     predicate: impl Fn(Slot) -> bool,
 ) -> ApiResult<u64> {
-    let store = state.blocks.get_store();
+    let store = blocks.get_store();
     let Range { start: mut low, end: mut high } = heights;
-    let unlinked_height = state.blocks.get_unlinked_height();
+    let unlinked_height = blocks.get_unlinked_height();
     let find_stored = |height: u64| store.find_next_height(unlinked_height.max(Height(height - 1)));
     while low < high {
         let middle = low.midpoint(high);
         match find_stored(middle).filter(|height| height.0 < high) {
-            Some(height) if !predicate(state.blocks.read_proof(height)?.header().slot) => {
+            Some(height) if !predicate(blocks.read_proof(height)?.header().slot) => {
                 low = height.0 + 1;
             }
             _ => high = middle,
@@ -218,5 +219,53 @@ fn find_first_height(
     if low < heights.end && find_stored(low) != Some(Height(low)) {
         return Err(create_missing_error(Height(low), &store));
     }
+    // A backfill may have stored the block after the search found it absent.
+    if low < heights.end && !predicate(blocks.read_proof(Height(low))?.header().slot) {
+        return find_first_height(blocks, low + 1..heights.end, predicate);
+    }
     Ok(low)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+    use std::sync::Arc;
+
+    use hinterland_ledger::{BlockTemplate, Ledger, MemoryIndex};
+    use hinterland_storage::Store;
+    use hinterland_types::testing::Fixture;
+    use hinterland_types::{EpochRegistry, FinalizedBlock, ProducerIndex};
+
+    use super::*;
+
+    #[test]
+    fn backfill_during_the_search_does_not_end_the_trading_window_early() {
+        let fixture = Fixture::default();
+        let (chain, producer) = (&fixture.chain, ProducerIndex(0));
+        let key = fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
+        let mut ledger = Ledger::new(chain.clone(), Arc::new(MemoryIndex::default()));
+        let finalized_blocks = Vec::from_iter((1..=8).map(|slot| {
+            let (parent, slot) = (ledger.get_view().block(), Slot(slot));
+            let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit: 1 };
+            let block = ledger.build_block(&template, &[], key).unwrap();
+            let results = ledger.finalize_block(block.id()).tree.results().clone();
+            FinalizedBlock { proof: fixture.prove_finality(&block), block, results }
+        }));
+        let directory = tempfile::tempdir().unwrap();
+        let (store, _) = Store::open(directory.path(), chain.id(), producer.into()).unwrap();
+        let blocks = BlockSource::new(EpochRegistry::new(chain.clone()), &Default::default());
+        blocks.set_store(store.create_reader());
+        let store = RefCell::new(store);
+        let store_block = |block| {
+            let mut store = store.borrow_mut();
+            store.append_finalized(block).and_then(|()| store.sync()).unwrap();
+        };
+        [&finalized_blocks[0], &finalized_blocks[7]].into_iter().for_each(store_block);
+        let missing_blocks = RefCell::new(finalized_blocks[1..7].iter());
+        let predicate = |slot| {
+            missing_blocks.borrow_mut().by_ref().for_each(store_block);
+            slot >= Slot(7)
+        };
+        assert_eq!(find_first_height(&blocks, 1..9, predicate).unwrap(), 7);
+    }
 }

@@ -249,6 +249,27 @@ async fn slow_statement_sends_its_rows_before_a_chunk_is_full() {
     }
 }
 
+/// An open defect. Padding would change the bytes of the statement.
+#[tokio::test]
+#[should_panic(expected = "the statement is silent")]
+async fn slow_statement_shows_progress_while_it_finds_no_row() {
+    let mut server = TestServer::start_with(create_config(|limits| {
+        limits.max_cache_bytes = 0;
+        limits.disk_read_bytes = Rate { per_second: 1, burst: 1 };
+    }))
+    .await;
+    // The scan overdraws the budget in its first time slice, and then waits for 5 s.
+    server.settle_large_blocks(99);
+    let path = "/v1/accounts/utility-002/statements/2030-01-02?time_zone=UTC&format=csv";
+    let request = server.create_request("GET", path, "utility-002").body(Body::empty()).unwrap();
+    let read_frame = async {
+        let response = send_request(server.connect_from(1).await, request).await;
+        response.into_body().frame().await
+    };
+    let frame = tokio::time::timeout(Duration::from_secs(3), read_frame).await;
+    assert!(frame.is_ok(), "the statement is silent");
+}
+
 #[tokio::test]
 async fn member_that_uses_up_its_disk_reads_is_refused_alone() {
     let mut server = TestServer::start_with(create_config(|limits| {
