@@ -155,7 +155,7 @@ impl Caller {
     ) -> ApiResult<LedgerView> {
         let view = state.get_readable_view(min_height).await?;
         if view.directory().digest() != self.directory.digest()
-            || state.get_token_time() >= self.expiry
+            || state.get_token_time(self.expiry) >= self.expiry
         {
             Self::verify_token(state, self.token.clone(), &view)?;
         }
@@ -164,7 +164,7 @@ impl Caller {
 
     fn verify_token(state: &ServerState, token: Token, view: &LedgerView) -> ApiResult<Self> {
         let directory = view.directory().clone();
-        let now = state.get_token_time();
+        let now = state.get_token_time(token.expiry());
         if now >= token.expiry() {
             state.check_clock(token.expiry())?;
         }

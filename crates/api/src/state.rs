@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Display;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hinterland_api_types::{BlockTiming, ErrorCode, TimingRecord};
 use hinterland_ledger::LedgerView;
@@ -24,6 +24,8 @@ use crate::{ApiConfig, Limits, NodeHandle};
 
 /// Exceeds the time without a final block after which a node is stalled.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(10);
+/// The monotonic clock is assumed to gain less than one part in this number.
+const DRIFT_DIVISOR: u32 = 1_000;
 const MAX_TIMING_COUNT: usize = 4_096;
 
 pub struct ServerState {
@@ -41,6 +43,8 @@ pub struct ServerState {
     pub recent_blocks: RecentBlocks,
     /// The only source of reported heights, which therefore never decrease.
     view: watch::Sender<Option<LedgerView>>,
+    /// The block that gives the latest chain time: when it was published, and its timestamp.
+    clock_reference: Mutex<Option<(Instant, Timestamp)>>,
     timings: Mutex<VecDeque<TimingRecord>>,
     falsify_reads: bool,
 }
@@ -59,6 +63,7 @@ impl ServerState {
             scan_permits: Arc::new(Semaphore::new(limits.max_scans)),
             recent_blocks: RecentBlocks::default(),
             view: watch::Sender::new(None),
+            clock_reference: Mutex::default(),
             timings: Mutex::default(),
             chain: Arc::new(epochs.get_chain().to_genesis()),
             epochs,
@@ -98,6 +103,10 @@ impl ServerState {
             }
             timings.push_back(TimingRecord { height, trade_count, timing });
         }
+        let timestamp = self.chain.get_slot_start(view.block().slot);
+        if self.estimate_chain_time() < Some(timestamp) {
+            *self.clock_reference.lock() = Some((Instant::now(), timestamp));
+        }
         self.blocks.set_directory(view.directory());
         self.recent_blocks.record_block(&self.epochs.get_chain(), &finalized.proof, &*self.node);
         self.blocks.insert_published(ProvableBlock::new(finalized, tree));
@@ -136,10 +145,29 @@ impl ServerState {
         self.chain.get_slot_start(slot.unwrap_or_default())
     }
 
-    /// Returns the time against which tokens expire. The latest final block bounds it from below,
-    /// so a slow system clock does not extend a token's lifetime.
-    pub fn get_token_time(&self) -> Timestamp {
-        self.node.read_time().max(self.get_block_timestamp())
+    /// Returns a time that has passed whatever the system clock says, once a block is published.
+    fn estimate_chain_time(&self) -> Option<Timestamp> {
+        let (published_at, timestamp) = (*self.clock_reference.lock())?;
+        let elapsed = published_at.elapsed();
+        Some(timestamp + (elapsed - elapsed / DRIFT_DIVISOR))
+    }
+
+    fn get_max_clock_skew(&self) -> Duration {
+        MAX_CLOCK_SKEW + self.chain.parameters().block_interval()
+    }
+
+    /// Returns the time against which a token with `expiry` is checked. The latest final block bounds
+    /// it from below, so a slow system clock does not extend the token's lifetime. While the node is
+    /// active the chain's time bounds it from above, so a fast one does not end it.
+    pub fn get_token_time(&self, expiry: Timestamp) -> Timestamp {
+        let mut time = self.node.read_time();
+        if time >= expiry
+            && let Some(chain_time) = self.estimate_chain_time()
+            && self.get_status().state == NodeState::Active
+        {
+            time = time.min(chain_time + self.get_max_clock_skew());
+        }
+        time.max(self.get_block_timestamp())
     }
 
     /// Refuses to call a token expired at `expiry` if only a system clock that is far ahead of the
@@ -150,7 +178,7 @@ impl ServerState {
         }
         let block_timestamp = self.get_block_timestamp();
         let skew = self.node.read_time().duration_since(block_timestamp);
-        let max_skew = MAX_CLOCK_SKEW + self.chain.parameters().block_interval();
+        let max_skew = self.get_max_clock_skew();
         let NodeStatus { name, state, .. } = self.get_status();
         if state == NodeState::Active && block_timestamp < expiry && skew > max_skew {
             let message =

@@ -40,16 +40,16 @@ impl Connection {
     ) -> Option<Arc<Account>> {
         let header = headers.get(header::AUTHORIZATION)?;
         let directory = state.blocks.get_directory();
-        let now = state.get_token_time();
         let directory_digest = directory.digest();
         let mut cached = self.verified_token.lock();
         if let Some(token) = &*cached
             && (&token.header, token.directory_digest) == (header, directory_digest)
-            && now < token.expiry
+            && state.get_token_time(token.expiry) < token.expiry
         {
             return Some(token.account.clone());
         }
         let token = parse_token(headers).ok()?;
+        let now = state.get_token_time(token.expiry());
         let (Reader::Participant(subject) | Reader::Auditor(subject)) =
             token.verify(&state.chain, &directory, now).ok()?;
         let account = self.budgets.get_account(ClientId::Member(subject));

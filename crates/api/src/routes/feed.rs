@@ -207,7 +207,7 @@ impl Feed {
         };
         let current_key =
             self.state.blocks.get_directory().participants()[self.participant_index].public_key;
-        (self.state.get_token_time() < self.expiry && current_key == self.public_key)
+        (self.state.get_token_time(self.expiry) < self.expiry && current_key == self.public_key)
             .then_some(frame)
     }
 }

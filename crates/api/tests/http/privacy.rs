@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use axum::body::Body;
 use hinterland_api_types::*;
 use hinterland_types::testing::parse_name;
@@ -189,4 +191,44 @@ async fn node_whose_clock_is_behind_the_chain_refuses_a_token_that_expired_by_bl
     let request =
         server.create_request("GET", ACCOUNT_PATH, "").header("authorization", authorization);
     server.send(request, Body::empty()).await.assert_error(401, "unauthenticated", "expired");
+}
+
+#[tokio::test]
+async fn active_node_whose_clock_is_far_ahead_expires_tokens_by_its_blocks() {
+    let mut server = TestServer::start().await;
+    let chain = server.fixture.chain.clone();
+    let block_time = chain.genesis().genesis_time_ms + Duration::from_hours(1);
+    server.min_slot = chain.get_slot_at(block_time);
+    server.finalize_block(&[]);
+    *server.node.corrected_time.lock().unwrap() = Some(block_time + Duration::from_mins(10));
+    let valid_expiry = block_time + Duration::from_mins(5);
+    let read_account = async |expiry| {
+        let authorization = format!("Bearer {}", server.sign_token("utility-000", expiry));
+        let request =
+            server.create_request("GET", ACCOUNT_PATH, "").header("authorization", authorization);
+        server.send(request, Body::empty()).await
+    };
+    assert_eq!(read_account(valid_expiry).await.status, 200);
+    read_account(block_time).await.assert_error(401, "unauthenticated", "expired");
+    // The tolerance is 10 s and a block interval, and the block's age adds to it.
+    tokio::time::sleep(Duration::from_millis(600)).await;
+    let answer = read_account(block_time + Duration::from_secs(11)).await;
+    answer.assert_error(503, "syncing", "ahead of its latest block");
+    server.set_state(NodeState::Stalled);
+    read_account(valid_expiry).await.assert_error(401, "unauthenticated", "expired");
+}
+
+/// A node that was paused publishes the blocks that it has missed while it is still `active`.
+#[tokio::test]
+async fn late_block_does_not_revive_an_expired_token() {
+    let mut server = TestServer::start().await;
+    let header = server.finalize_block(&[]).header().clone();
+    let expiry = server.fixture.chain.get_slot_start(header.slot) + Duration::from_millis(11_500);
+    *server.node.corrected_time.lock().unwrap() = Some(expiry);
+    tokio::time::sleep(Duration::from_millis(1_100)).await;
+    server.finalize_block(&[]);
+    let authorization = format!("Bearer {}", server.sign_token("utility-000", expiry));
+    let request =
+        server.create_request("GET", ACCOUNT_PATH, "").header("authorization", authorization);
+    server.send(request, Body::empty()).await.assert_error(503, "syncing", "ahead of its latest");
 }

@@ -350,6 +350,16 @@ fn nodes_prune_although_the_clocks_of_the_archives_are_a_minute_off() {
 }
 
 #[test]
+fn archive_whose_clock_is_ten_minutes_ahead_answers_a_lookup() {
+    let (workspace, _) = start_devnet("--archives 2");
+    workspace.restart_on_faulty_host(&["archive-0"], ("CLOCK_OFFSET_MS", "600000"));
+    workspace.wait_for_blocks(20);
+    let command = "trade --dir net --as exchange --buyer utility-000 --seller utility-001 absent";
+    let output = workspace.run_command(command, 1);
+    assert!(output.stderr.contains("has no confirmation or result"), "{}", output.stderr);
+}
+
+#[test]
 fn lost_block_below_a_snapshot_does_not_hide_the_history_of_a_chain_without_archives() {
     let (workspace, receipt) = start_devnet("");
     workspace.signal_node("validator-1", Signal::SIGKILL);
