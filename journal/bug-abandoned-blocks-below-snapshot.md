@@ -13,8 +13,10 @@ The others prune only up to its statements, so they keep the child of an abandon
 
 The same reviewer showed that without archives one lost block then hid the whole history on every node. Nobody prunes there, so a forked node gets its child within seconds, and hiding ends after 12 s in the state `active`.
 
-**Cost.** After a snapshot, reads of the node's older blocks get 503 until its backfill ends, and clients ask another node. If the gap reaches beyond the retention, those blocks are pruned anyway.
+At first an empty log recorded no gap, so a node that had lost its disk served whatever its backfill stored. It now records one from height 0.
 
-**Not covered.** A faulty peer, or one that has not yet loaded its snapshot, can still pass such a block to a stalled backfill. Storing only linked blocks was rejected: one lost block would then prevent the repair of all earlier ones. `block_of_another_branch_in_the_middle_of_a_gap…` is an expected failure.
+**Cost.** After a snapshot, reads of the node's older blocks get 503 until its backfill ends, and clients ask another node. If the gap reaches beyond the retention, those blocks are pruned anyway. With two archives, a node that has lost its disk serves no block below one that no node has.
 
-**Tests.** `lost_block_below_a_snapshot_does_not_hide…`, `blocks_below_the_gap_of_a_snapshot_are_not_served_to_a_peer`, `node_serves_no_abandoned_block_below_a_snapshot…`, `blocks_below_a_snapshot_are_absent_until_the_gap_is_closed` and `repair_ends_at_a_block_with_another_parent`.
+**Not covered.** A faulty peer, or one that has not yet loaded its snapshot, can still pass such a block to a stalled backfill that hides nothing: on an archive, in a gap that damage has left, or after the 12 s. Below a lost block, a valid block and an abandoned one both have a proof and no stored child, so a node must serve both or neither. Serving neither was tried twice, [on archives](bug-archives-stuck-after-restore.md) and on chains without them, and each time one lost block made the whole earlier history unreadable. Hiding for a limited time would only delay the wrong answer, because the peer can wait. `block_of_another_branch_in_the_middle_of_a_gap…` is an expected failure.
+
+**Tests.** `block_of_another_branch_in_the_gap_of_a_snapshot…`, `lost_block_below_a_snapshot_does_not_hide…`, `blocks_below_the_gap_of_a_snapshot_are_not_served_to_a_peer`, `node_serves_no_abandoned_block_below_a_snapshot…`, `blocks_below_a_snapshot_are_absent_until_the_gap_is_closed` and `repair_ends_at_a_block_with_another_parent`.

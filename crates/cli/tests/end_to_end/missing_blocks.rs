@@ -223,13 +223,14 @@ fn install_newest_archive(workspace: &Workspace) {
 
 #[test]
 fn export_holds_every_block_before_lost_ones_and_fails() {
-    let (workspace, _) = restore_all_nodes_but_one();
+    let (workspace, old_receipt) = restore_all_nodes_but_one();
     start_restored_nodes(&workspace, "archive-0 archive-1");
     let export = "audit export --dir net --as auditor --timeout-s 5 --output chain.bin";
     let stderr = workspace.run_command(export, 1).stderr;
     let (_, end) =
         stderr.split_once("chain.bin is incomplete, and ends at height ").expect(&stderr);
     let height: u64 = end.split(':').next().unwrap().parse().unwrap();
+    assert!(height >= old_receipt["height"].as_u64().unwrap(), "{stderr}");
     let replay = workspace.run_command("audit replay --genesis net/genesis.json chain.bin", 0);
     assert!(replay.stdout.contains(&format!("up to height {height},")), "{replay:?}");
     let next_block = format!("/v1/blocks/{}", height + 1);
