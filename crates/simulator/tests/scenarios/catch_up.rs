@@ -129,6 +129,42 @@ fn answers_that_take_three_times_their_timeout_are_not_multiplied() -> TestResul
     cluster.run_until_converged()
 }
 
+/// The link has an eighth of the rate that is expected within a region.
+#[test]
+fn large_blocks_arrive_over_a_link_of_1_mbit_per_s() -> TestResult {
+    let config = ClusterConfig { participant_count: 24, load: NO_LOAD, ..create_config(4) };
+    let mut cluster = start_cluster(config)?;
+    cluster.kill_process(LAGGARD);
+    cluster.add_burst(&Market { uses_agent: true, ..Market::new(0..2, 0) }, 10_000);
+    cluster.run_for_ms(6_000)?;
+    cluster.restore_process(LAGGARD);
+    cluster.set_bandwidth(LAGGARD, Bandwidth::from_mbit_per_s(1));
+    assert_catches_up(&mut cluster, &[LAGGARD], 120 * SECOND)
+}
+
+/// Each of f peers announces the first missing block and withholds it, which doubles the next timeout.
+#[test]
+#[should_panic(expected = "the lag is still")]
+fn node_catches_up_within_10_s_although_seven_peers_withhold_their_answers() {
+    let mut cluster = start_laggard(create_config(22)).unwrap();
+    let mut withheld_height = None;
+    let mut faulty_peers = BTreeSet::new();
+    cluster.set_interceptor(move |Envelope { sender, message, .. }| {
+        if let Message::FinalizedBlocks(blocks) = message
+            && let Some(height) = blocks.first().map(|first| first.block.header().height)
+            && *withheld_height.get_or_insert(height) == height
+            && faulty_peers.len() < 7
+        {
+            faulty_peers.insert(sender);
+            return None;
+        }
+        Some(Duration::ZERO)
+    });
+    cluster.run_for_ms(10_000).unwrap();
+    let lag = get_lag(&cluster, LAGGARD);
+    assert!(lag <= 1, "the lag is still {lag} blocks");
+}
+
 /// A burst makes the blocks of one request exceed the size of an answer.
 #[test]
 fn partial_answer_is_not_requested_again_while_an_earlier_one_is_overdue() -> TestResult {

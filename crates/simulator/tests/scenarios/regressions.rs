@@ -324,9 +324,6 @@ fn backup_fills_the_slot_of_a_silent_primary_after_an_early_block() -> TestResul
 
 /// Slow links have multiplied the transfer timeout of `producer-3`, and then an announced answer is lost.
 #[test]
-#[should_panic(expected = "P5: expected height 18 after healing")]
-fn node_catches_up_soon_after_slow_transfers_and_a_lost_answer() {
-    if let Err(violation) = run_schedule(14_024_923, ScheduleOptions::default()).result {
-        panic!("{violation}");
-    }
+fn node_catches_up_soon_after_slow_transfers_and_a_lost_answer() -> TestResult {
+    run_schedule(14_024_923, ScheduleOptions::default()).result
 }

@@ -226,7 +226,13 @@ impl Downloader {
             Selection::Peer(peer) => {
                 let timeout_factor = 1 << download.slow_transfer_count.min(4);
                 let request = (demand.item, demand.is_repair);
-                self.transfers.start_transfer(context, peer, request, timeout_factor);
+                self.transfers.start_transfer(
+                    context,
+                    peer,
+                    request,
+                    timeout_factor,
+                    download.missing_since,
+                );
             }
             Selection::Wait => {}
             Selection::Exhausted => {

@@ -46,6 +46,9 @@ pub struct Transfer {
     is_near: bool,
     /// Multiplies the time that the answer may take.
     timeout_factor: u32,
+    /// How long the item had been missing at the request. It limits the effect of `timeout_factor`, because
+    /// concurrent transfers, and those that had a shorter timeout, have raised that as well.
+    missing_time: Duration,
     stage: Stage,
     stage_start: Instant,
     deadline: Deadline,
@@ -116,6 +119,7 @@ impl Transfers {
         peer: NodeId,
         (item, is_repair): (SyncItem, bool),
         timeout_factor: u32,
+        missing_since: Instant,
     ) {
         let stage_start = context.now.monotonic;
         let is_near = is_near(context, peer);
@@ -124,10 +128,16 @@ impl Transfers {
         context.send(peer, item.create_request());
         // After a slow transfer, every other item would otherwise time out once more.
         let timeout_factor = timeout_factor.max(1 + u32::from(self.limit_reduction > 0));
-        let stage = Stage::Requested;
-        let deadline = Deadline::Active(deadline);
-        let transfer =
-            Transfer { item, is_repair, is_near, timeout_factor, stage, stage_start, deadline };
+        let transfer = Transfer {
+            item,
+            is_repair,
+            is_near,
+            timeout_factor,
+            missing_time: stage_start.duration_since(missing_since),
+            stage: Stage::Requested,
+            stage_start,
+            deadline: Deadline::Active(deadline),
+        };
         self.transfers.insert(peer, transfer);
     }
 
@@ -153,7 +163,8 @@ impl Transfers {
             SyncProgress::Reading => (Stage::Reading, READ_TIMEOUT),
             SyncProgress::Sending { byte_count } => {
                 let transfer_time = estimate_transfer_time(context, byte_count, transfer.is_near);
-                (Stage::Sending, transfer_time * transfer.timeout_factor)
+                let max_timeout = 2 * transfer_time + transfer.missing_time;
+                (Stage::Sending, max_timeout.min(transfer_time * transfer.timeout_factor))
             }
         };
         if stage > transfer.stage {
