@@ -133,6 +133,14 @@ impl Timing {
         timing
     }
 
+    /// Returns the gap between final blocks that restarts a producer's `omission_timeout`, 5 s. A leader
+    /// that causes one exceeds `stall_timeout` and loses its term without a complaint.
+    pub fn get_isolation_timeout(&self) -> Duration {
+        (self.omission_timeout - ms(2_000))
+            .max(2 * self.stall_timeout)
+            .min(self.write_refusal_timeout)
+    }
+
     /// A standby waits 2δ for the validators to report a finality proof themselves.
     pub fn get_forwarding_delay(&self, role: Role) -> Duration {
         let round_trip = 2 * self.network_delay * u32::from(role == Role::Producer);

@@ -162,7 +162,7 @@ impl Producer {
         if context.connected_peers.len() < context.chain.quorum_threshold()
             || !replica.is_caught_up(context.chain, context.timing)
             // Connections can survive a partition, and would deliver the complaints at its end.
-            || context.is_due(replica.progress_at() + context.timing.write_refusal_timeout)
+            || context.is_due(replica.progress_at() + context.timing.get_isolation_timeout())
         {
             self.waiting_since = context.now.monotonic;
         }

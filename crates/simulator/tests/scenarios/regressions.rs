@@ -280,9 +280,9 @@ fn schedules_that_lost_a_slot_to_a_fallback_block_keep_every_promise() {
 }
 
 /// The connections of `producer-0` survive the partition, and deliver everything at its end.
-#[test]
-fn producer_that_was_cut_off_does_not_end_the_term_of_a_healthy_leader() -> TestResult {
+fn check_term_after_isolation(network_delay_ms: u64) -> TestResult {
     let mut cluster = start_cluster(ClusterConfig {
+        parameters: Parameters { network_delay_ms, ..Parameters::default() },
         load: Load { trade_count: 2, ..FULL_LOAD },
         ..create_config(4)
     })?;
@@ -292,10 +292,23 @@ fn producer_that_was_cut_off_does_not_end_the_term_of_a_healthy_leader() -> Test
         Some(healed_at.saturating_sub(now) * u32::from(is_blocked))
     });
     cluster.run_for_ms(16_000)?;
-    assert_eq!(cluster.count_decisions(Decision::Timeout(TimeoutReason::ProducerComplaint)), 0);
+    let timeout_count =
+        cluster.count_decisions(Decision::Timeout(TimeoutReason::ProducerComplaint));
+    assert_eq!(timeout_count, 0, "timeouts after a complaint at {network_delay_ms} ms");
     assert_eq!(cluster.final_blocks().last().unwrap().term, Term(0));
     assert_slots_filled(&cluster, &[producer(0)]);
     Ok(())
+}
+
+#[test]
+fn producer_that_was_cut_off_does_not_end_the_term_of_a_healthy_leader() -> TestResult {
+    [50, 100, 240].into_iter().try_for_each(check_term_after_isolation)
+}
+
+#[test]
+#[should_panic(expected = "timeouts after a complaint")]
+fn isolated_producer_ends_no_term_at_any_configured_network_delay() {
+    check_term_after_isolation(400).unwrap();
 }
 
 /// The leader asks for a slot 50 s ahead, and its clock is then corrected.

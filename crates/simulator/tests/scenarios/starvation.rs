@@ -3,6 +3,8 @@
 
 use std::collections::BTreeMap;
 
+use hinterland_consensus::{Decision, TimeoutReason};
+
 use crate::support::*;
 
 /// Each of the nine faulty leaders and standbys asks `producer-6` for no block. `intercept` sees all
@@ -126,5 +128,27 @@ fn only_producer_complains_although_its_fallback_blocks_are_final() -> TestResul
     let is_own_fallback =
         |header: &BlockHeader| header.is_fallback() && header.producer == ProducerIndex(6);
     assert!(cluster.final_blocks()[..3].iter().all(|entry| is_own_fallback(entry.block.header())));
+    Ok(())
+}
+
+/// Recurring partitions restart the honest producer's omission timeout.
+#[test]
+fn censoring_leaders_lose_their_terms_although_long_gaps_suppress_every_complaint() -> TestResult {
+    for network_delay_ms in [50, 150] {
+        let parameters = Parameters { network_delay_ms, ..Parameters::default() };
+        let config = ClusterConfig { parameters, ..create_config(4) };
+        let mut cluster = start_censoring_cluster(config, |_, _| Some(Duration::ZERO));
+        let side = vec![validator(0).into(), validator(1).into()];
+        let partition = Partition { side, is_one_way: false, detection_time: None };
+        while cluster.client_statistics().latencies.is_empty() {
+            assert!(cluster.now() < 120 * SECOND, "no trade has settled at {network_delay_ms} ms");
+            cluster.add_partition(&partition);
+            cluster.run_for_ms(5_200)?;
+            cluster.heal_partitions();
+            cluster.run_for_ms(1_000)?;
+        }
+        let complaint = Decision::Timeout(TimeoutReason::ProducerComplaint);
+        assert_eq!(cluster.count_decisions(complaint), 0, "the gaps have suppressed no complaint");
+    }
     Ok(())
 }
