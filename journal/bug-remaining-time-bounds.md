@@ -16,6 +16,7 @@ None of these cases affects safety. Unless an attempt is named, the entry is an 
 - **Clocks that are set back.** Timestamps decide gate closures, so they must rise and must not be in the future. Empty blocks ahead of the clocks would meet the 5 s, and make trades wait even longer.
 - **Seven producers of 450 ms.** Each block needs its parent, so a block takes 450 ms, one delay, a build and a replay. Beyond 500 ms the chain must skip slots or fall ever further behind.
   At 3,000 trades/s it skipped none of 240 at a delay of 30 or 40 ms, three at 45 ms and six at 48 ms.
+  `producers-slow` with 25 validators on the `ordinary` network and six cores fell behind by 25 ms per slot, and skipped three, early because its start had left it 1.4 s behind.
 - **One slow standby at long delays.** Each block needs its parent's certificate, which takes that standby 450 ms and a round trip. Beyond 500 ms it must skip slots too. Its first block takes 450 ms and two such
   certificates, which exceeds the stall timeout. [It now keeps its term](bug-leaders-time-out-in-turn.md#each-of-their-terms-still-took-a-round-trip) afterwards, and at 50 ms skips 3 of every 29 slots.
 
@@ -36,3 +37,8 @@ None of these cases affects safety. Unless an attempt is named, the entry is an 
   13 to 20 s with 1 to 4 fallback blocks, instead of 15 to 37 s with 5 to 19. `backlog_settles_with_six_byzantine_producers…` limits their number.
   The rest is no stall. A validator replays both blocks of an equivocating primary, and fetches a withheld block before it replays it, so a block of 360 ms takes about 600 ms. Its estimate of its capacity also
   overshoots once, after a block of first confirmations, which settle nothing. Replaying rival blocks in parallel would let producers multiply a validator's work.
+- **The same under Byzantine standbys.** Seed 14046959 has six Byzantine producers, one of 344 ms, and 30,000 trades, which have all settled 42 s after the last disruption. Replay is not the limit: the blocks of the last 15 s
+  are almost empty. Complaints start the terms of Byzantine standbys, and two stalls of 3.5 s follow. Batches expire meanwhile, and clients then offer each new one to the faulty producers in turn, for 2 s each.
+  Sending every batch to all producers would multiply the load. `backlog_settles_within_30_s_of_its_replay_time…` is expected to fail.
+- **A leader that is catching up, with a mute primary.** It can assign slots, also around a dead producer, but names a backup's block only after it has replayed it. The slot gets a fallback block.
+  It could stop its heartbeats, but a leader that lags under load would then change the term as well. `backup_fills_the_slot_of_a_mute_primary_while_the_leader_catches_up` is expected to fail.

@@ -250,6 +250,15 @@ fn backlog_settles_within_5_s_of_its_replay_time_with_six_byzantine_producers() 
     assert_max_latency(&cluster, BACKLOG_REPLAY_TIME + MAX_FINALITY_GAP);
 }
 
+/// Byzantine standbys cause stalls, and the clients then try the faulty producers in turn, 2 s each.
+#[test]
+#[should_panic(expected = "trades are unsettled after healing")]
+fn backlog_settles_within_30_s_of_its_replay_time_under_byzantine_standbys() {
+    if let Err(violation) = run_schedule(14_046_959, ScheduleOptions::default()).result {
+        panic!("{violation}");
+    }
+}
+
 /// For 42 s the 14 nodes share one processor, in time slices of 150 ms.
 fn run_on_one_processor() -> Result<Cluster, Violation> {
     let mut cluster = start_cluster(ClusterConfig { load: NO_LOAD, ..create_config(4) })?;
@@ -413,4 +422,27 @@ fn no_slot_is_skipped_when_six_producers_take_630_ms() {
     let first_index = cluster.final_blocks().len();
     cluster.run_for_ms(20_000).unwrap();
     assert_no_skipped_slot(&cluster.final_blocks()[first_index..]);
+}
+
+/// `leader-1` starts its term before it has the latest blocks, so it cannot replay and name a backup's block.
+#[test]
+#[should_panic(expected = "missed slots")]
+fn backup_fills_the_slot_of_a_mute_primary_while_the_leader_catches_up() {
+    let mut cluster =
+        start_cluster(create_config(4).with_fault([producer(2)], Fault::Mute)).unwrap();
+    cluster.kill_process(leader(1));
+    cluster.run_for_ms(4_000).unwrap();
+    let arrival = cluster.now() + 2 * SECOND;
+    cluster.set_interceptor(move |Envelope { now, recipient, message, .. }| {
+        let is_late = recipient == leader(1) && carries_data(message);
+        Some(arrival.saturating_sub(now) * u32::from(is_late))
+    });
+    cluster.restore_process(leader(1));
+    cluster.run_for_ms(300).unwrap();
+    assert_eq!(list_irregular_slots(&cluster), [(Slot(9), Some(1))]);
+    cluster.kill_process(leader(0));
+    cluster.run_for_ms(300).unwrap();
+    assert_eq!(cluster.get_leader(), leader(1));
+    cluster.run_for_ms(5_000).unwrap();
+    assert_slots_filled(&cluster, &[producer(2)]);
 }
