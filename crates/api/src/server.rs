@@ -1,13 +1,18 @@
 //! Connections: accepting, TLS, timeouts and the limit on their number.
 
 mod metered_stream;
+mod resetting_stream;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::Router;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper::{Request, Version};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
@@ -15,6 +20,7 @@ use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
 use self::metered_stream::MeteredStream;
+use self::resetting_stream::ResettingStream;
 use crate::routes;
 use crate::state::ServerState;
 use crate::tls::TlsServer;
@@ -45,7 +51,13 @@ async fn serve_connection(
         socket.set_tcp_user_timeout(Some(timeout))?;
         socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     }
-    let service = TowerToHyperService::new(router);
+    let is_reset_requested = Arc::new(AtomicBool::new(false));
+    let stream = ResettingStream::new(stream, is_reset_requested.clone());
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |request: Request<Incoming>| {
+        is_reset_requested.store(request.version() == Version::HTTP_10, Ordering::Relaxed);
+        router.call(request)
+    });
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(timeout);
     // Without `writev`, hyper copies a body, which would release its reservation too early.

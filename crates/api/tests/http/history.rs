@@ -4,6 +4,7 @@ use hinterland_reports::{ExportRecord, read_export_header};
 use hinterland_types::*;
 use http_body_util::BodyExt;
 use serde_json::Value;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::harness::*;
 
@@ -280,6 +281,37 @@ async fn export_sends_every_block_before_a_missing_one_and_then_fails() {
     assert_eq!(Vec::from_iter(records.map(|record| record.block)), blocks);
     let answer = server.get("/v1/chain?from_height=3", "auditor").await;
     answer.assert_error(503, "storage_unavailable", "height 3");
+}
+
+async fn read_with_http_1_0(server: &TestServer, path: &str) -> std::io::Result<Vec<u8>> {
+    let token = server.sign_token("auditor", server.get_token_expiry());
+    let mut stream = tokio::net::TcpStream::connect(server.address).await?;
+    let request = format!("GET {path} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n");
+    stream.write_all(request.as_bytes()).await?;
+    let mut response = Vec::new();
+    // Reads of one byte are slow, so the server closes its socket while that has unsent bytes.
+    let mut byte = [0];
+    while stream.read(&mut byte).await? > 0 {
+        response.extend(byte);
+        tokio::task::yield_now().await;
+    }
+    Ok(response)
+}
+
+#[tokio::test]
+async fn http_1_0_connection_is_reset_only_if_its_scan_fails() {
+    let mut server = TestServer::start().await;
+    server.confirm_trade("exchange", "a");
+    server.execute_block(&[]);
+    let create_trade = |index| server.fixture.create_trade(&format!("{index:0>100}"), 0, 1);
+    let trades = Vec::from_iter((0..2_000).map(create_trade));
+    let batches = trades.chunks(250).map(|trades| server.sign_batch("exchange", trades.to_vec()));
+    server.finalize_block(&Vec::from_iter(batches));
+    let path = "/v1/chain?from_height=3";
+    let response = read_with_http_1_0(&server, path).await.unwrap();
+    assert!(response.ends_with(&server.get(path, "auditor").await.body));
+    let result = read_with_http_1_0(&server, "/v1/chain").await;
+    assert_eq!(result.err().map(|error| error.kind()), Some(std::io::ErrorKind::ConnectionReset));
 }
 
 /// Stores block 2 of another branch in the gap below block 4, as a stalled backfill does.
