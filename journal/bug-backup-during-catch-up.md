@@ -19,17 +19,37 @@ A node stores an epoch proof before the blocks up to it. From such a backup the 
 With that declaration a node now drops the proofs whose start block is above its log, and a safety record of such an epoch, which `53f6384` stored. A network that has already stalled needs only a restart.
 Doing so without the declaration was rejected: the proof shows that later blocks were final, a node that starts later may hold them, and the old keys may be erased.
 
-## Still open: a finality proof that names a later block
+## A finality proof that names a later block
 
-Found by reading, by a model, and shown only in a unit test. A lagging node proves a block by the certificate of a descendant, and stores the descendant later. If a backup ends in between and is the newest,
-every restored node waits for that descendant. The operators restore again without that backup. No design was built:
+Found by reading, by a model. A lagging node proves a block by the certificate of a descendant, and stored the descendant later. If a backup ends in between and is the newest,
+every restored node waits for that descendant. To show it on real processes, a validator was paused four times, and its log was cut after such a proof, as a file system snapshot can.
+
+**Fix.** Before a proof, a node stores the later blocks that it names, if it holds them in its tree or has fetched them. After a restore it replays them.
+
+| Block interval | Proofs that name a later block | Of those, stored before that block | Restore |
+|---|---|---|---|
+| 500 ms, before | 8 of 34 | 6 | Stalls |
+| 500 ms, after | 7 of 34 | 0 | Resumes |
+| 100 ms, before | 79 of 135 | 32 | Stalls |
+| 100 ms, after | 81 of 139 | 0 | Resumes |
+
+Each row is one run of four validators on two cores.
+
+**Cost.** The same bytes are written earlier, with at most one more fsync per block. A fetched descendant's signature is verified twice.
+
+## Still open: a named block that the node does not hold yet
+
+That is the case at the end of what a node has fetched, after a snapshot, for a certified child that has not arrived, and in backups of the releases. The node warns of it at its start,
+so the operators can choose another backup before the others start.
+
+Once such a backup exists, no fix keeps every final block. Its proof shows that a block is final, or locks the validators on one, that no disk has:
 
 | Design | Why not |
 |---|---|
-| Store the descendants first | A node that fetches blocks does not hold them yet, and a certified block that never became final is on no peer |
-| Continue from the last stored block | A proposal needs a certificate of its parent, which the proof lacks |
+| Continue from the last stored block | A proposal needs a certificate of its parent, which the proof lacks. With a new voting rule, the chain would contradict a proof that it keeps serving in the receipts of that block |
 | Withhold the certificate | The others would then abandon that backup's blocks without a word, even where another backup completes them |
-| Truncate the log to the last complete proof, on a declaration | It would work, but the log, the checkpoints and both indexes only grow, and it saves only the second restore and the blocks since the previous backup |
+| Truncate the log to the last complete proof, on a declaration | It drops final blocks that the backup holds, if fewer than an older backup does. Not built |
 
-**Tests.** `validator_stores_the_recovered_lock_only_with_its_blocks`, `stored_epoch_proof_without_its_blocks…`, `restored_network_abandons_an_epoch_without_blocks…` and
-`declaration_abandons_exactly_the_epochs…` failed before their fixes. `stored_finality_proof_of_a_missing_descendant…` is an expected failure.
+**Tests.** `validator_stores_the_recovered_lock_only_with_its_blocks`, `stored_epoch_proof_without_its_blocks…`, `restored_network_abandons_an_epoch_without_blocks…`,
+`declaration_abandons_exactly_the_epochs…`, `node_that_replays_several_final_blocks…` and `node_stores_the_fetched_blocks_that_a_proof_names…` failed before their fixes.
+`node_stores_no_proof_before_it_has_fetched…` and `stored_finality_proof_of_a_missing_descendant…` are expected failures.

@@ -117,7 +117,7 @@ pub enum Action {
         record: SafetyRecord,
     },
     /// Stores and syncs a block that is being executed, so that the `Persist` before a vote on it
-    /// has little left to write. Nothing depends on it.
+    /// has little left to write, or one that the proof of a later `Task::Finalize` names.
     StoreBlock(Arc<Block>),
     /// Sends `peer` one [`Message::FinalizedBlocks`] with consecutive stored blocks from
     /// `first_height`: at most `max_count`, and no more once they exceed

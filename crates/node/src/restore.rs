@@ -1,5 +1,6 @@
 //! Opens the data directory, and restores the epochs and the ledger from it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,6 +83,15 @@ pub(crate) fn restore_ledger(
     {
         return Err(NodeError::Fork { height: proof.header().height });
     }
+    if let Some(proof) = finalized.as_ref().filter(|proof| proof.get_epoch() == chain.epoch())
+        && lacks_descendants(proof, &contents)
+    {
+        tracing::warn!(
+            certified_height = %proof.certificate.block().height,
+            "the last finality proof names a later block that data_directory lacks; in a restore of \
+             the whole network, use this backup only if another reaches certified_height"
+        );
+    }
     if chain.epoch() > stored_epoch {
         tracing::warn!(%stored_epoch, epoch = %chain.epoch(), "data_directory lacked epoch proofs");
         store_epochs(&config.data_directory, &chain)?;
@@ -100,6 +110,14 @@ pub(crate) fn restore_ledger(
         "restored the ledger"
     );
     Ok(Some(Restored { chain, keys, store, contents, executor, checkpoints, finalized }))
+}
+
+/// Returns whether `proof` names a block above its own that is not stored.
+fn lacks_descendants(proof: &FinalityProof, contents: &StoreContents) -> bool {
+    let stored_ids = BTreeSet::from_iter(contents.unfinalized_blocks.iter().map(|b| b.id()));
+    let own_id = proof.header().compute_id();
+    let ids = proof.headers.iter().map(|header| header.compute_id());
+    ids.chain([proof.certificate.block().id]).any(|id| id != own_id && !stored_ids.contains(&id))
 }
 
 /// Removes the proofs and the safety record of the epochs that start above the stored blocks, whose last is

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use hinterland_dissemination::BlockKey;
 use hinterland_ledger::{BlockTemplate, ExecutionError};
 use hinterland_types::{Batch, Block, BlockRef, Evidence, FinalityProof, QuorumCertificate};
 
@@ -59,10 +60,41 @@ impl Replica {
 
     fn finalize_block(&mut self, context: &mut Context, block: Arc<Block>, proof: FinalityProof) {
         self.tree.finalize_block(&block);
+        self.store_descendants(context, &proof);
         self.finalized_block_size = block.header().confirmation_count;
         context.emit(Action::Execute(Task::Finalize(proof)));
         context.data.handle_final_block(&block);
         self.new_final_blocks.push(block);
+    }
+
+    /// Stores the held blocks above the finalized one that its `proof` names, before that proof. A
+    /// network that is restored from a backup with the proof cannot resume without them.
+    fn store_descendants(&mut self, context: &mut Context, proof: &FinalityProof) {
+        self.stored_final_height = self.stored_final_height.max(self.tree.finalized().height);
+        for header in proof.headers.iter().rev() {
+            if header.height > self.stored_final_height {
+                if !self.store_held_block(context, (header.height, header.compute_id())) {
+                    return;
+                }
+                self.stored_final_height = header.height;
+            }
+        }
+        let certified = proof.certificate.block();
+        if certified.height > self.stored_final_height {
+            self.store_held_block(context, get_key(certified));
+        }
+    }
+
+    /// Returns whether the tree or the catch-up holds the block at `key`.
+    fn store_held_block(&self, context: &mut Context, key: BlockKey) -> bool {
+        let block = match self.tree.get_entry(key) {
+            Some(entry) if entry.voted_view.is_some() => return true,
+            Some(entry) => Some(&entry.block),
+            // The id does not cover the producer's signature.
+            None => (self.catch_up.find_buffered_block(key.0))
+                .filter(|block| block.id() == key.1 && block.signed_header().verify(context.chain)),
+        };
+        block.map(|block| context.emit(Action::StoreBlock(block.clone()))).is_some()
     }
 
     fn can_start_task(&self) -> bool {

@@ -75,6 +75,8 @@ pub(crate) struct Replica {
     /// The `confirmation_count` of the finalized block.
     finalized_block_size: u32,
     early_stored_height: Height,
+    /// The final blocks up to this height have been passed to the store, or need not be.
+    stored_final_height: Height,
     published_height: Height,
     /// The greatest height known to be final, and when the node learned of it or recovered.
     progress: (Height, Instant),
@@ -133,6 +135,7 @@ impl Replica {
             new_final_blocks: Vec::new(),
             finalized_block_size: 0,
             early_stored_height: Height(0),
+            stored_final_height: Height(0),
             published_height: tree.finalized().height,
             progress: (certificates.final_block().height, now.monotonic),
             certificates,

@@ -134,6 +134,10 @@ pub struct TestNode {
     pub is_disk_responsive: bool,
     pub pending_writes: Vec<Event>,
     pub sent_messages: Vec<(Vec<NodeId>, Message)>,
+    /// The blocks of each `Action::StoreBlock` and `Action::Persist`, in order.
+    pub stored_block_ids: Vec<BlockId>,
+    /// Each proof has the length that `stored_block_ids` had before it.
+    pub stored_proofs: Vec<(FinalityProof, usize)>,
 }
 
 impl TestNode {
@@ -149,6 +153,8 @@ impl TestNode {
             is_disk_responsive: true,
             pending_writes: Vec::new(),
             sent_messages: Vec::new(),
+            stored_block_ids: Vec::new(),
+            stored_proofs: Vec::new(),
         };
         let peers = FIXTURE.node_keys.keys().filter(|&&peer| peer != id);
         peers.for_each(|&peer| node.deliver_event(Event::PeerConnected(peer)));
@@ -241,12 +247,16 @@ impl TestNode {
             Action::Send { recipients, message } => self.sent_messages.push((recipients, message)),
             Action::AnswerSubmission { result, .. } => self.submission_result = Some(result),
             Action::VerifyBatches(task) => return Some(Event::BatchesVerified(task.run())),
-            Action::Persist { sequence, .. } => {
+            Action::StoreBlock(block) => self.stored_block_ids.push(block.id()),
+            Action::Persist { sequence, blocks, .. } => {
+                self.stored_block_ids.extend(blocks.iter().map(|block| block.id()));
                 self.pending_writes.push(Event::Persisted { sequence });
             }
             Action::Execute(task) => match self.executor.run_task(task)? {
                 TaskOutput::Report(report) => return Some(Event::Executed(report)),
                 TaskOutput::Finalized(publication) => {
+                    let proof = publication.finalized.proof.clone();
+                    self.stored_proofs.push((proof, self.stored_block_ids.len()));
                     self.pending_writes.push(publication.create_event());
                 }
             },

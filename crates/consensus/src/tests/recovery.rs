@@ -133,7 +133,73 @@ fn validator_stores_the_recovered_lock_only_with_its_blocks() {
     assert!(has_durable_record(&mut validator));
 }
 
-/// An open defect. A lagging node stores a final block before the later ones that its proof names.
+fn assert_stores_descendants_first(node: &TestNode) {
+    let mut descendant_count = 0;
+    for (proof, block_count) in &node.stored_proofs {
+        let stored_ids = &node.stored_block_ids[..*block_count];
+        let ids = proof.headers.iter().map(BlockHeader::compute_id);
+        let own_id = proof.header().compute_id();
+        for id in ids.chain([proof.certificate.block().id]).filter(|&id| id != own_id) {
+            assert!(stored_ids.contains(&id), "a backup can end before a block that it names");
+            descendant_count += 1;
+        }
+    }
+    assert!(descendant_count > 0);
+}
+
+/// Returns a certificate that finalizes the last but one block of `chain`, and certifies the last.
+fn certify_last_block(chain: &[FinalizedBlock]) -> QuorumCertificate {
+    let [.., parent, last] = chain else { panic!("chain must have two blocks") };
+    let justify = &parent.proof.certificate;
+    FIXTURE.certify(create_vote_data(justify.view().round.0 + 1, last.block.to_ref(), justify))
+}
+
+#[test]
+fn node_that_replays_several_final_blocks_stores_them_before_the_first_proof() {
+    let chain = build_chain(4, 0);
+    let mut node = TestNode::start_recovered(VALIDATOR);
+    node.deliver_message(
+        LEADER,
+        Message::Progress(create_progress(certify_last_block(&chain)).into()),
+    );
+    for finalized in chain.iter().rev() {
+        node.deliver_message(LEADER, Message::Block(finalized.block.clone()));
+    }
+    assert_eq!(node.get_status().finalized_height, Height(3));
+    assert_stores_descendants_first(&node);
+}
+
+/// Returns a node that has fetched eight blocks. The proofs from `first_index` to index 4 name the
+/// blocks up to index 5.
+fn fetch_blocks_with_later_proof(first_index: usize) -> TestNode {
+    let mut chain = build_chain(8, 0);
+    let certificate = certify_last_block(&chain[..6]);
+    for index in first_index..5 {
+        let headers = chain[index..5].iter().rev().map(|later| later.block.header().clone());
+        chain[index].proof =
+            FinalityProof { certificate: certificate.clone(), headers: headers.collect() };
+    }
+    let mut node = TestNode::start_recovered(VALIDATOR);
+    let progress = create_progress(chain[7].proof.certificate.clone());
+    node.deliver_message(LEADER, Message::Progress(progress.into()));
+    node.serve_blocks(&chain);
+    assert_eq!(node.get_status().finalized_height, Height(8));
+    node
+}
+
+#[test]
+fn node_stores_the_fetched_blocks_that_a_proof_names_before_that_proof() {
+    assert_stores_descendants_first(&fetch_blocks_with_later_proof(2));
+}
+
+/// An open defect. The first request after a start is for one block.
+#[test]
+#[should_panic(expected = "a backup can end before a block that it names")]
+fn node_stores_no_proof_before_it_has_fetched_the_blocks_that_it_names() {
+    assert_stores_descendants_first(&fetch_blocks_with_later_proof(0));
+}
+
+/// An open defect. To resume, the network would have to replace a block that the proof shows to be final.
 #[test]
 #[should_panic(expected = "waits for a block that no backup has")]
 fn stored_finality_proof_of_a_missing_descendant_does_not_stall_a_restored_network() {

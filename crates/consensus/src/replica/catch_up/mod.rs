@@ -25,7 +25,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_types::{BlockRef, Directory, FinalizedBlock, Height, NodeId, Role};
+use hinterland_types::{Block, BlockRef, Directory, FinalizedBlock, Height, NodeId, Role};
 
 use self::blocks::{BlockWindow, MAX_BLOCKS_PER_RESPONSE};
 use self::downloader::Downloader;
@@ -241,6 +241,11 @@ impl CatchUp {
         let (sender, finalized) = self.window.get_block(height)?;
         self.waiting_since = context.now.monotonic;
         Some((sender, finalized.clone()))
+    }
+
+    /// Returns the unverified block at `height`, without counting it as progress.
+    pub fn find_buffered_block(&self, height: Height) -> Option<&Arc<Block>> {
+        self.window.get_block(height).map(|(_, finalized)| &finalized.block)
     }
 
     /// Forgets the unapplied blocks of `sender`. It may be honest and have relayed a false block, so
