@@ -57,6 +57,12 @@ pub(crate) struct Link {
     pub is_inbound: bool,
 }
 
+impl Link {
+    pub fn has_same_peer(&self, other: &Self) -> bool {
+        (self.peer_key, &self.address) == (other.peer_key, &other.address)
+    }
+}
+
 /// One accepted lane of a session.
 pub(crate) struct Connection {
     pub peer: NodeId,

@@ -8,6 +8,7 @@ use hinterland_types::NodeId;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::error::ConnectionError;
 use crate::frame::{ReceiveWindow, write_frames};
@@ -17,6 +18,8 @@ use crate::{Handler, Lane, Lanes};
 
 const MIN_RECONNECT_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_RECONNECT_BACKOFF: Duration = Duration::from_millis(250);
+/// How long a session outlasts this node's own key, unless the peer ends it first.
+const REKEY_LINGER_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) struct Peer {
     id: NodeId,
@@ -47,6 +50,16 @@ impl Peer {
         let mut endpoint = self.endpoint.clone();
         if endpoint.wait_for(|endpoint| endpoint.links.get(&self.id) != link).await.is_err() {
             pending().await
+        }
+    }
+
+    /// Completes once a session over `link` must end. A peer discards its unread frames at that end, and
+    /// refuses this node's new key without the epoch proof among them.
+    async fn wait_for_expiry(&self, link: &Link) {
+        self.wait_for_change(Some(link)).await;
+        let next = self.endpoint.borrow().links.get(&self.id).cloned();
+        if let Some(next) = next.filter(|next| next.has_same_peer(link)) {
+            let _ = timeout(REKEY_LINGER_TIME, self.wait_for_change(Some(&next))).await;
         }
     }
 
@@ -120,7 +133,7 @@ impl Peer {
             () = replaced => ConnectionError::Replaced,
             error = self.serve_lane(Lane::Control, streams.control, queues.control) => error,
             // It follows the control lane, so that a queued epoch proof is written first.
-            () = self.wait_for_change(Some(link)) => ConnectionError::Replaced,
+            () = self.wait_for_expiry(link) => ConnectionError::Replaced,
         };
         self.outbox.close_queues();
         // No frame may follow the disconnection event.

@@ -2,8 +2,9 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::Duration;
 
-use hinterland_network::PeerScope;
+use hinterland_network::{Lane, PeerScope};
 use hinterland_types::testing::Fixture;
 use hinterland_types::{Epoch, Hash, NodeId, NodeKeys, NodeUpdate, Role};
 
@@ -121,4 +122,21 @@ fn starting_node_closes_connections_without_a_tls_alert() {
     let mut socket = TcpStream::connect(network.get_address(ACCEPTOR)).unwrap();
     socket.write_all(&[0x16, 3, 1, 0, 4, 1, 0, 0, 0]).unwrap();
     assert_eq!(socket.read(&mut [0; 8]).unwrap_or(0), 0);
+}
+
+#[test]
+fn busy_peer_receives_the_last_frame_before_a_rekeyed_node_ends_the_session() {
+    let network = TestNetwork::new();
+    let (rekeyed, peer) = network.start_pair();
+    let keys = NodeKeys::generate(ACCEPTOR.role);
+    let (address, api_url) = (network.get_address(ACCEPTOR).to_string(), String::new());
+    let update = NodeUpdate { node: ACCEPTOR, address, api_url, keys: keys.public_keys() };
+    let chain = network.fixture.change_nodes(vec![], vec![update]).chain;
+    let pause = peer.pause_lane(Lane::Control);
+    assert!(rekeyed.send_frame(DIALLER, Lane::Control, b"proof"));
+    rekeyed.network.set_epoch(chain, keys.network_key, PeerScope::Members);
+    std::thread::sleep(Duration::from_millis(100));
+    drop(pause);
+    peer.expect_event(Event::Frame(ACCEPTOR, Lane::Control, b"proof".to_vec()));
+    rekeyed.expect_event(Event::Disconnected(DIALLER));
 }
