@@ -28,9 +28,14 @@ With a lost floor the n − f − 1 statuses come from validators that have thei
 
 Reading, by a model, found two more ways. A node ignored the floor at its previous path, so a restore together with a change of the setting lost the epoch. And that file stayed behind, so a backup from
 before the change took it as proof that no floor was lost. A node now loads the previous floor, writes the new one, and deletes the previous one. At first it withheld its keys until the deletion succeeded. A tester (a model) showed that a read-only
-key directory, which is the setting's purpose, then stalled the chain at the next change. A failed deletion is now only logged, so the second way remains if the operator leaves that file.
+key directory, which is the setting's purpose, then stalled the chain at the next change. A failed deletion is now only logged.
 Another tester (a model) reached the same file through a bind mount, and the node deleted its only floor. It now compares inodes, not paths.
-`restored_validator_adopts_the_floor_at_its_previous_path`, `previous_floor_that_cannot_be_removed…` and `backup_from_before_a_change_of_the_floor_path…` failed before.
+
+A file that the operator left could then still hide a lost floor. That restore has the same files as the first start with the new setting, so a validator now treats both as a lost floor: only the configured path counts.
+Trusting the previous file if its directory is writable was rejected, because that does not show that it was writable earlier. The cost is that the operator copies the file, or restarts the validators one at a time.
+Otherwise they withhold their keys, and log the remedy.
+
+`floor_at_the_previous_path_does_not_hide…`, `restored_validator_adopts_the_floor_at_its_previous_path`, `previous_floor_that_cannot_be_removed…` and `backup_from_before_a_change_of_the_floor_path…` failed before.
 
 ## What cannot be fixed
 

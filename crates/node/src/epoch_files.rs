@@ -71,7 +71,7 @@ pub(crate) fn load_floor(config: &NodeConfig, chain: &Chain) -> Result<Chain, No
 #[derive(Clone)]
 pub(crate) struct EpochFloor {
     path: PathBuf,
-    /// It is removed, because it would become outdated, and hide a lost floor from an earlier backup.
+    /// It is removed, because it would be outdated if the setting returned to it.
     previous_path: Option<PathBuf>,
     data_directory: PathBuf,
     marker: FloorMarker,
@@ -110,14 +110,19 @@ impl EpochFloor {
             marker.store(&data_directory)?;
         }
         let has_resumed = abandoned_before.is_some() && abandoned_before == marker.restored_at;
-        let is_missing = config.node.role == Role::Validator && !is_declared && floor.is_none();
+        // The previous floor may have outlived its removal, so only the current one shows that none is lost.
+        let is_missing = config.node.role == Role::Validator
+            && !is_declared
+            && read_epoch_file(&path)?.is_none();
         let is_lost = is_missing && stored.is_some();
         if is_lost {
             inbox.push_event(Event::KeysWithheld(true));
             tracing::error!(
                 epoch_floor_file = %path.display(),
+                previous_file = previous_path.as_ref().map(|path| display(path.display())),
                 "epoch_floor_file is lost, so the node uses no keys until other validators confirm its \
-                 epoch; if the whole network has lost it, write `{RESTORE_DECLARATION}` to it and start again"
+                 epoch; if the whole network has lost it, write `{RESTORE_DECLARATION}` to it and start again; \
+                 if only its path has just changed, copy previous_file to it and start again"
             );
         }
         let awaits_recovery = Arc::new((is_lost || is_missing && !has_safety_record).into());

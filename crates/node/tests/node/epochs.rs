@@ -282,6 +282,26 @@ fn backup_from_before_a_change_of_the_floor_path_shows_a_lost_floor() {
     node.running.stop_node();
 }
 
+/// The files are those of a backup from before the change, with a lost floor and a previous one that
+/// the node could not remove.
+#[test]
+fn floor_at_the_previous_path_does_not_hide_a_lost_floor() {
+    let network = TestNetwork::new();
+    let node = ScriptedNode::start(&network, change_floor_path(&network, Epoch(0)));
+    assert!(are_keys_withheld(&node));
+    node.running.stop_node();
+}
+
+fn are_keys_withheld(node: &ScriptedNode) -> bool {
+    let record = SafetyRecord::for_genesis(&node.setup.chain);
+    node.output_action(Action::Persist { sequence: 1, blocks: Vec::new(), record });
+    node.wait_for_event(|event| match event {
+        Event::KeysWithheld(_) => Some(true),
+        Event::Persisted { .. } => Some(false),
+        _ => None,
+    })
+}
+
 #[test]
 fn another_path_to_the_same_floor_does_not_remove_it() {
     let network = TestNetwork::new();
@@ -357,19 +377,14 @@ fn node_refuses_a_data_directory_of_an_epoch_that_its_floor_has_abandoned() {
 fn previous_floor_that_cannot_be_removed_does_not_withhold_the_keys() {
     let network = TestNetwork::new();
     let config = change_floor_path(&network, Epoch(1));
-    let floor = fs::File::open(network.create_config(VALIDATOR).get_epoch_floor_path()).unwrap();
+    let previous_path = network.create_config(VALIDATOR).get_epoch_floor_path();
+    fs::copy(&previous_path, config.get_epoch_floor_path()).unwrap();
+    let floor = fs::File::open(previous_path).unwrap();
     let configured_path = Some(format!("/proc/self/fd/{}", floor.as_raw_fd()));
     FloorMarker { configured_path, restored_at: None }.store(&config.data_directory).unwrap();
     let node = ScriptedNode::start(&network, config);
     assert_eq!(node.setup.chain.epoch(), Epoch(1));
-    let record = SafetyRecord::for_genesis(&node.setup.chain);
-    node.output_action(Action::Persist { sequence: 1, blocks: Vec::new(), record });
-    let are_keys_withheld = node.wait_for_event(|event| match event {
-        Event::KeysWithheld(_) => Some(true),
-        Event::Persisted { .. } => Some(false),
-        _ => None,
-    });
-    assert!(!are_keys_withheld);
+    assert!(!are_keys_withheld(&node));
     node.running.stop_node();
 }
 

@@ -287,6 +287,8 @@ fn validator_neither_votes_nor_answers_until_it_can_write_its_floor() {
     let epoch_floor_file = Some(workspace.resolve_path("floors/validator-0"));
     let config = NodeConfig { epoch_floor_file, ..load_config(&workspace, "validator-0") };
     config.save(&workspace.get_node("validator-0").config_file).unwrap();
+    // A node that has never written a floor has not lost one.
+    fs::remove_file(config.data_directory.join("floor-marker")).unwrap();
     start_nodes(&workspace, "validator-0");
     for (name, expected) in
         [("validator-0", NodeState::Syncing), ("producer-0", NodeState::Stalled)]
