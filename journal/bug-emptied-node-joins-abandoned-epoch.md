@@ -11,6 +11,10 @@ refuses a data directory in such an epoch. Refusing by the time alone, from the 
 in an accidental fork, where it must follow the proof. A client cannot tell which branch the operators
 mean, so it refuses the restored chain, and gives no wrong answer, if any node that it asks supplies the abandoned proof.
 
+No fix is possible while only the abandoned nodes answer: the node's files and messages equal those on a chain that was never restored, where it must enter the epoch to catch up. Asking the restored
+nodes first would not help either. Their later certificate is also what the restored quorum of an [accidental fork](bug-fork-in-earlier-epoch.md) shows, and the declaration is a local file that nobody has signed.
+A declaration that the operators sign would tell the two apart, but only for a node that reaches a restored one first, and it would let the operators' keys alone void final blocks.
+
 **Cost.** One more write of the floor after a restore, and the restore's time in that file. A node whose data directory is in an abandoned epoch no longer starts.
 
 **Tests.** `emptied_node_of_a_restored_network_does_not_enter…` failed before the fix. `node_refuses_a_data_directory_of_an_epoch…` covers the second check.

@@ -23,6 +23,11 @@ then has over f validators down, so it stalls as P5 allows, and resumes when the
 | Validators query before they vote | They need not reach each other's ports, and the query can take 2 s. They would refuse honest blocks, which breaks P6 in plain use, and nodes could still fail after the vote |
 | The old epoch resumes after a timeout | It cannot tell a dead successor from one beyond a partition, so the chain forks |
 
+No design removes the stall. Take a run in which the new quorum answers every check, and another that differs only in that it crashes just before the last vote that finalizes the change. The old validators have the
+same inputs in both, so the change is final in both, and in the second nobody may continue. A check only shortens the time in which a failure matters. A Byzantine producer cannot make that time long in plain use: `submit`
+sends the file to no node until enough of the new `api_url`s answer, and the transaction expires. What it can skip is the check of the keys and peer ports, as for a missing `.next` file, and then
+running those nodes with their keys resumes the chain without loss.
+
 **The way out** is in [the manual](../docs/operator.md#a-stalled-change). Validators dial the leaders and producers, so their keys vote from any address. With the keys lost, only a restore remains:
 replacing the set outside the chain would let the operators alone finalize a second branch.
 
