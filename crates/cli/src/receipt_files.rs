@@ -12,7 +12,7 @@ use hinterland_provisioning::files::SECRET_MODE;
 use hinterland_types::{
     Chain, CompressedSignature, EpochRegistry, Hash, Receipt, Signature, SignatureClaim,
     SignatureScheme, SignatureShare, SigningKey, Trade, TransactionReceipt, ValidatorIndex,
-    VotingKey, VotingPublicKey,
+    VotingKey, VotingPublicKey, parse_json_file,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -75,8 +75,7 @@ impl ReceiptVerifier {
         let size = fs::metadata(path)?.len();
         ensure!(size <= MAX_RECEIPT_BYTES, "it has {size} bytes; the limit is {MAX_RECEIPT_BYTES}");
         let bytes = fs::read(path)?;
-        let json: serde_json::Value =
-            serde_json::from_slice(&bytes).context("it is not a receipt")?;
+        let json: serde_json::Value = parse_json_file(&bytes).context("it is not a receipt")?;
         if json.get("transaction").is_some() {
             let receipt: Box<TransactionReceipt> = parse_canonical(&bytes, &json)?;
             receipt.verify(&self.epochs.get_chain())?;

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use hinterland_types::{Chain, SigningKey};
+use hinterland_types::{Chain, SigningKey, parse_json_file};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -28,7 +28,7 @@ pub fn load_signing_key(key_file: impl AsRef<Path>) -> Result<SigningKey, LoadEr
 fn read_json<T: DeserializeOwned>(path: &Path, expected: &'static str) -> Result<T, LoadError> {
     let bytes =
         std::fs::read(path).map_err(|source| LoadError::Io { path: path.into(), source })?;
-    serde_json::from_slice(&bytes).map_err(|source| LoadError::Malformed {
+    parse_json_file(&bytes).map_err(|source| LoadError::Malformed {
         path: path.into(),
         expected,
         source,
@@ -50,5 +50,15 @@ mod tests {
         assert!(
             load_chain(&path).unwrap_err().to_string().contains("a.json is not a genesis file")
         );
+    }
+
+    #[test]
+    fn error_does_not_quote_a_file_that_is_only_a_secret_key() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("a.json");
+        let secret = "5e".repeat(32);
+        std::fs::write(&path, format!(" \"{secret}\"\n")).unwrap();
+        let error = format!("{:?}", load_signing_key(&path).err().unwrap());
+        assert!(error.contains("Malformed") && !error.contains(&secret), "{error}");
     }
 }

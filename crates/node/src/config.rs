@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use hinterland_consensus::Fault;
 use hinterland_storage::{DEFAULT_SEGMENT_LENGTH, StateDirectory};
-use hinterland_types::{Chain, ChainId, Genesis, NodeId, NodeKeys, Regions, Role};
+use hinterland_types::{Chain, ChainId, Genesis, NodeId, NodeKeys, Regions, Role, parse_json_file};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -88,9 +88,8 @@ pub struct ApiTlsConfig {
 impl NodeConfig {
     /// Reads a configuration file and resolves its relative paths against the file's directory.
     pub fn load(path: &Path) -> Result<Self, NodeError> {
-        let mut config: Self = toml::from_str(&read_text(path)?).map_err(|cause| {
-            NodeError::MalformedConfig { path: path.into(), cause: cause.into() }
-        })?;
+        let mut config: Self = parse_toml(read_text(path)?.as_bytes())
+            .map_err(|cause| NodeError::MalformedConfig { path: path.into(), cause })?;
         let directory = path.parent().unwrap_or(Path::new(""));
         let mut paths =
             vec![&mut config.genesis_file, &mut config.key_file, &mut config.data_directory];
@@ -183,7 +182,18 @@ fn read_text(path: &Path) -> Result<String, NodeError> {
     fs::read_to_string(path).map_err(|cause| NodeError::File { path: path.into(), cause })
 }
 
+/// The error gives the number of a line and not its text, because a secret file may be passed by mistake.
+pub fn parse_toml<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    toml::from_slice(bytes).map_err(|mut error| {
+        error.set_input(None);
+        let message = error.to_string().trim_end().replace('\n', ", ");
+        let Some(span) = error.span() else { return message };
+        let line_number = bytes.iter().take(span.start).filter(|&&byte| byte == b'\n').count() + 1;
+        format!("line {line_number}: {message}")
+    })
+}
+
 pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, NodeError> {
-    serde_json::from_str(&zeroize::Zeroizing::new(read_text(path)?))
+    parse_json_file(zeroize::Zeroizing::new(read_text(path)?).as_bytes())
         .map_err(|cause| NodeError::MalformedJson { path: path.into(), cause })
 }

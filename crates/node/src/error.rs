@@ -15,7 +15,7 @@ pub enum NodeError {
     #[error("cannot access {path}: {cause}")]
     File { path: PathBuf, cause: io::Error },
     #[error("{path} is not a valid configuration file: {cause}")]
-    MalformedConfig { path: PathBuf, cause: Box<toml::de::Error> },
+    MalformedConfig { path: PathBuf, cause: String },
     #[error("cannot parse {path}: {cause}")]
     MalformedJson { path: PathBuf, cause: serde_json::Error },
     #[error(transparent)]

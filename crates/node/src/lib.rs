@@ -46,7 +46,7 @@ mod serving;
 mod storage;
 mod timing;
 
-pub use config::{ApiTlsConfig, HistoryConfig, NodeConfig};
+pub use config::{ApiTlsConfig, HistoryConfig, NodeConfig, parse_toml};
 pub use error::NodeError;
 pub use hinterland_api::install_panic_policy;
 pub use hinterland_consensus::Fault;

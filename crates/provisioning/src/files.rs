@@ -6,7 +6,9 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use hinterland_node::parse_toml;
 use hinterland_storage::{commit_file, sync_parent};
+use hinterland_types::parse_json_file;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -18,12 +20,13 @@ pub fn read_file(path: &Path) -> Result<Vec<u8>> {
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    serde_json::from_slice(&zeroize::Zeroizing::new(read_file(path)?))
+    parse_json_file(&zeroize::Zeroizing::new(read_file(path)?))
         .with_context(|| format!("cannot parse {}", path.display()))
 }
 
 pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    toml::from_slice(&read_file(path)?).with_context(|| format!("cannot parse {}", path.display()))
+    let result = parse_toml(&read_file(path)?).map_err(anyhow::Error::msg);
+    result.with_context(|| format!("cannot parse {}", path.display()))
 }
 
 pub fn create_directory(path: &Path) -> Result<()> {

@@ -53,6 +53,22 @@ fn a_malformed_file_gives_a_message_that_names_the_cause() {
 }
 
 #[test]
+fn toml_error_gives_the_line_number_and_does_not_quote_a_secret_file() {
+    let network = TestNetwork::new();
+    let path = network.get_path("secret");
+    let secret = "5ec2e7".repeat(10);
+    for (text, expected) in [
+        (format!(r#"{{"network_key":"{secret}"}}"#), "line 1: "),
+        (format!("{secret}.{secret}\n"), "line 1: "),
+        (format!("# A token\n\ntoken = \"{secret}\"\n"), "line 3: "),
+    ] {
+        fs::write(&path, text).unwrap();
+        let message = NodeConfig::load(&path).unwrap_err().to_string();
+        assert!(message.contains(expected) && !message.contains(&secret), "{message}");
+    }
+}
+
+#[test]
 fn init_creates_a_safety_record_for_validators_only() {
     let network = TestNetwork::new();
     let genesis_record = SafetyRecord::for_genesis(&network.fixture.chain);
