@@ -304,6 +304,37 @@ fn validator_neither_votes_nor_answers_until_it_can_write_its_floor() {
     wait_until_healthy(&workspace);
 }
 
+/// The validators start while the node with the newest backup is unreachable.
+#[test]
+fn restore_in_the_order_of_the_manual_keeps_the_blocks_of_the_newest_backup() {
+    let (workspace, _) = start_devnet("--archives 1");
+    back_up_network(&workspace);
+    workspace.wait_for_blocks(25);
+    workspace.submit_as_agent("first", &[("a", "50")], 0);
+    let height = &workspace.read_json(&workspace.list_files("first")[0])["height"];
+    workspace.read_buyer_balance("archive-0", height);
+    workspace.run_command("devnet down --dir net", 0);
+    let validators = "validator-0 validator-1 validator-2 validator-3";
+    restore_backups(&workspace, &format!("{COORDINATORS} {validators}"));
+    start_nodes(&workspace, "archive-0");
+    start_nodes(&workspace, COORDINATORS);
+    for name in COORDINATORS.split(' ') {
+        wait_for_value(&format!("{name} to reach the height of the backup"), || {
+            let status = workspace.get_status(name)?;
+            (Some(status.finalized_height.0) >= height.as_u64()).then_some(())
+        });
+    }
+    workspace.signal_node("archive-0", Signal::SIGSTOP);
+    start_nodes(&workspace, validators);
+    for name in validators.split(' ') {
+        wait_for_value(&format!("{name} to recover"), || {
+            workspace.get_status(name).filter(|status| status.state != NodeState::Recovering)
+        });
+    }
+    workspace.signal_node("archive-0", Signal::SIGCONT);
+    assert_eq!(workspace.submit_as_agent("second", &[("a", "70")], 1).list_results(), ["conflict"]);
+}
+
 /// Returns a running network that was restored without validator-3, which holds later blocks.
 fn restore_all_but_one_validator(archives: &str) -> Workspace {
     let (workspace, _) =
