@@ -50,6 +50,10 @@ Once such a backup exists, no fix keeps every final block. Its proof shows that 
 | Withhold the certificate | The others would then abandon that backup's blocks without a word, even where another backup completes them |
 | Truncate the log to the last complete proof, on a declaration | It drops final blocks that the backup holds, if fewer than an older backup does. Not built |
 
+Prevention was attempted: a fetched block was applied only once the node held a block at every height that its proof names, and the window grew to that height. The first expected failure below then passed, as did 1,000 seeds.
+But `finality_proof_with_too_many_headers…` failed, because a valid block waited for 1,023 others. Any peer can form such a proof from the real chain, and so make a lagging node buffer 1,024 blocks of up to 64 MiB in place of 64 MiB in all.
+It was discarded. With a limit on that wait the case remains. It also remains for a snapshot, and for a certified child that never became final, which is in no peer's log.
+
 **Tests.** `validator_stores_the_recovered_lock_only_with_its_blocks`, `stored_epoch_proof_without_its_blocks…`, `restored_network_abandons_an_epoch_without_blocks…`,
 `declaration_abandons_exactly_the_epochs…`, `node_that_replays_several_final_blocks…` and `node_stores_the_fetched_blocks_that_a_proof_names…` failed before their fixes.
 `node_stores_no_proof_before_it_has_fetched…` and `stored_finality_proof_of_a_missing_descendant…` are expected failures.
