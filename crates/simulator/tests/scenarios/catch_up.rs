@@ -193,6 +193,29 @@ fn partial_answer_is_not_requested_again_while_an_earlier_one_is_overdue() -> Te
     cluster.run_until_converged()
 }
 
+/// Every node but `archive-0` has lost the blocks, as after pruning, and cannot repair them.
+#[test]
+fn archive_gets_pruned_blocks_from_a_remote_archive_without_asking_every_peer() -> TestResult {
+    let laggard = NodeId::new(Role::Archive, 1);
+    let region_delay = Duration::from_millis(40);
+    let config = ClusterConfig { archive_count: 2, region_delay, ..create_regional_config() };
+    let mut cluster = Cluster::new(ClusterConfig { load: FULL_LOAD, ..config });
+    cluster.kill_process(laggard);
+    cluster.run_for_ms(15_000)?;
+    cluster.stop_load();
+    let last_height = cluster.get_final_height();
+    cluster.run_for_ms(1_000)?;
+    for node in list_nodes(0..3, 0..7, 0..24) {
+        (1..=last_height.0).for_each(|height| cluster.corrupt_block(node, Height(height)));
+    }
+    cluster.set_interceptor(move |Envelope { sender, message, .. }| {
+        (sender == laggard || !matches!(message, Message::SyncRequest { .. }))
+            .then_some(Duration::ZERO)
+    });
+    cluster.restore_process(laggard);
+    assert_catches_up(&mut cluster, &[laggard], 3 * SECOND)
+}
+
 #[test]
 fn snapshot_and_backfill_come_from_the_own_region() -> TestResult {
     let mut cluster =

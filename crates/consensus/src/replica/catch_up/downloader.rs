@@ -318,9 +318,12 @@ impl Downloader {
         }
         let topology = context.topology;
         let own_region = context.topology.find_region(context.node);
-        let get_cost = |peer| {
+        // If a remote peer lacks the item too, all but the archives have probably pruned it.
+        let may_be_pruned = download.refusers.iter().any(|&peer| !is_near(context, peer));
+        let get_cost = |peer: NodeId| {
             let is_near = topology.find_region(peer) == own_region;
-            (self.transfers.is_suspected(peer), is_near, is_coordinator(peer))
+            let may_have_pruned = may_be_pruned && peer.role != Role::Archive;
+            (self.transfers.is_suspected(peer), may_have_pruned, is_near, is_coordinator(peer))
         };
         let peer = self.select_ready_peer(context, &others, get_cost);
         let rank_delay = RANK_DELAY * self.compute_rank(context, item);

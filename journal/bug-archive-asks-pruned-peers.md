@@ -1,0 +1,12 @@
+# A new archive asked every remote peer for each pruned block
+
+**Found** by a tester (a model). With 28 validators that had pruned, and the other archive 100 ms away, an emptied archive fetched 4.6 blocks/s, against 22 without pruning. The time grew with the number of peers, so with
+100 validators it would probably never have caught up.
+
+**Cause.** A node remembers a useful peer only within its region. For each range it asked random remote peers, one round trip per refusal, until it drew the archive.
+
+**Fix.** Once a remote peer has refused an item, archives come first. While they are busy the node still asks the others. This also covers a validator's backfill.
+
+**Cost.** Archives get the requests that another remote peer has refused or left unanswered. One archive still sends one range per round trip.
+
+**Test.** `archive_gets_pruned_blocks_from_a_remote_archive…` takes 1.5 s, and 6.9 s without the fix, against its limit of 3 s. The tester's script now applies 175 blocks in 13 s.
