@@ -39,6 +39,6 @@ None of these cases affects safety. Unless an attempt is named, the entry is an 
   overshoots once, after a block of first confirmations, which settle nothing. Replaying rival blocks in parallel would let producers multiply a validator's work.
 - **The same under Byzantine standbys.** Seed 14046959 has six Byzantine producers, one of 344 ms, and 30,000 trades, which have all settled 42 s after the last disruption. Replay is not the limit: the blocks of the last 15 s
   are almost empty. Complaints start the terms of Byzantine standbys, and two stalls of 3.5 s follow. Batches expire meanwhile, and clients then offer each new one to the faulty producers in turn, for 2 s each.
-  Sending every batch to all producers would multiply the load. `backlog_settles_within_30_s_of_its_replay_time…` is expected to fail.
+  Sending every batch to all producers would multiply the load. The seed depends on the exact trace, so the expected failure is scripted: `backlog_settles_within_5_s_although_six_producers_drop…` takes 14 s.
 - **A leader that is catching up, with a mute primary.** It can assign slots, also around a dead producer, but names a backup's block only after it has replayed it. The slot gets a fallback block.
   It could stop its heartbeats, but a leader that lags under load would then change the term as well. `backup_fills_the_slot_of_a_mute_primary_while_the_leader_catches_up` is expected to fail.

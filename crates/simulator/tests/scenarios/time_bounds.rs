@@ -250,13 +250,17 @@ fn backlog_settles_within_5_s_of_its_replay_time_with_six_byzantine_producers() 
     assert_max_latency(&cluster, BACKLOG_REPLAY_TIME + MAX_FINALITY_GAP);
 }
 
-/// Byzantine standbys cause stalls, and the clients then try the faulty producers in turn, 2 s each.
+/// The clients try the producers in turn, 2 s each, and the Byzantine standbys lead.
 #[test]
-#[should_panic(expected = "trades are unsettled after healing")]
-fn backlog_settles_within_30_s_of_its_replay_time_under_byzantine_standbys() {
-    if let Err(violation) = run_schedule(14_046_959, ScheduleOptions::default()).result {
-        panic!("{violation}");
-    }
+#[should_panic(expected = "the longest latency")]
+fn backlog_settles_within_5_s_although_six_producers_drop_their_batches() {
+    let config = ClusterConfig { participant_count: 24, load: NO_LOAD, ..create_config(4) };
+    let mut cluster =
+        start_cluster(config.with_fault((0..6).map(producer), Fault::Censor)).unwrap();
+    (0..3).for_each(|index| cluster.kill_process(leader(index)));
+    cluster.add_burst(&Market::new(0..24, 0), 1_000);
+    cluster.run_until_converged().unwrap();
+    assert_max_latency(&cluster, MAX_FINALITY_GAP);
 }
 
 /// For 42 s the 14 nodes share one processor, in time slices of 150 ms.
