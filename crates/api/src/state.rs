@@ -26,6 +26,9 @@ use crate::{ApiConfig, Limits, NodeHandle};
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(10);
 /// The monotonic clock is assumed to gain less than one part in this number.
 const DRIFT_DIVISOR: u32 = 1_000;
+/// The blocks of a stalled chain arrive at once, so only a node that has published blocks over this
+/// time while it was active knows the chain's time.
+const MIN_PUBLICATION_SPAN: Duration = Duration::from_secs(3);
 const MAX_TIMING_COUNT: usize = 4_096;
 
 pub struct ServerState {
@@ -45,6 +48,8 @@ pub struct ServerState {
     view: watch::Sender<Option<LedgerView>>,
     /// The block that gives the latest chain time: when it was published, and its timestamp.
     clock_reference: Mutex<Option<(Instant, Timestamp)>>,
+    /// When the node first and last published a block while it was active.
+    publication_span: Mutex<Option<(Instant, Instant)>>,
     timings: Mutex<VecDeque<TimingRecord>>,
     falsify_reads: bool,
 }
@@ -64,6 +69,7 @@ impl ServerState {
             recent_blocks: RecentBlocks::default(),
             view: watch::Sender::new(None),
             clock_reference: Mutex::default(),
+            publication_span: Mutex::default(),
             timings: Mutex::default(),
             chain: Arc::new(epochs.get_chain().to_genesis()),
             epochs,
@@ -106,6 +112,10 @@ impl ServerState {
         let timestamp = self.chain.get_slot_start(view.block().slot);
         if self.estimate_chain_time() < Some(timestamp) {
             *self.clock_reference.lock() = Some((Instant::now(), timestamp));
+        }
+        if self.node.get_status().state == NodeState::Active {
+            let now = Instant::now();
+            self.publication_span.lock().get_or_insert((now, now)).1 = now;
         }
         self.blocks.set_directory(view.directory());
         self.recent_blocks.record_block(&self.epochs.get_chain(), &finalized.proof, &*self.node);
@@ -152,6 +162,12 @@ impl ServerState {
         Some(timestamp + (elapsed - elapsed / DRIFT_DIVISOR))
     }
 
+    fn has_followed_chain(&self) -> bool {
+        self.publication_span
+            .lock()
+            .is_some_and(|(first, last)| last - first >= MIN_PUBLICATION_SPAN)
+    }
+
     fn get_max_clock_skew(&self) -> Duration {
         MAX_CLOCK_SKEW + self.chain.parameters().block_interval()
     }
@@ -162,6 +178,7 @@ impl ServerState {
     pub fn get_token_time(&self, expiry: Timestamp) -> Timestamp {
         let mut time = self.node.read_time();
         if time >= expiry
+            && self.has_followed_chain()
             && let Some(chain_time) = self.estimate_chain_time()
             && self.get_status().state == NodeState::Active
         {

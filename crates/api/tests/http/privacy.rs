@@ -198,6 +198,8 @@ async fn active_node_whose_clock_is_far_ahead_expires_tokens_by_its_blocks() {
     let mut server = TestServer::start().await;
     let chain = server.fixture.chain.clone();
     let block_time = chain.genesis().genesis_time_ms + Duration::from_hours(1);
+    server.finalize_block(&[]);
+    tokio::time::sleep(Duration::from_secs(3)).await;
     server.min_slot = chain.get_slot_at(block_time);
     server.finalize_block(&[]);
     *server.node.corrected_time.lock().unwrap() = Some(block_time + Duration::from_mins(10));
@@ -223,9 +225,21 @@ async fn active_node_whose_clock_is_far_ahead_expires_tokens_by_its_blocks() {
 async fn late_block_does_not_revive_an_expired_token() {
     let mut server = TestServer::start().await;
     let header = server.finalize_block(&[]).header().clone();
-    let expiry = server.fixture.chain.get_slot_start(header.slot) + Duration::from_millis(11_500);
+    let expiry = server.fixture.chain.get_slot_start(header.slot) + Duration::from_secs(13);
     *server.node.corrected_time.lock().unwrap() = Some(expiry);
-    tokio::time::sleep(Duration::from_millis(1_100)).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    server.finalize_block(&[]);
+    let authorization = format!("Bearer {}", server.sign_token("utility-000", expiry));
+    let request =
+        server.create_request("GET", ACCOUNT_PATH, "").header("authorization", authorization);
+    server.send(request, Body::empty()).await.assert_error(503, "syncing", "ahead of its latest");
+}
+
+#[tokio::test]
+async fn node_that_catches_up_with_a_stalled_chain_accepts_no_expired_token() {
+    let mut server = TestServer::start().await;
+    let expiry = server.fixture.chain.genesis().genesis_time_ms + Duration::from_mins(5);
+    *server.node.corrected_time.lock().unwrap() = Some(expiry);
     server.finalize_block(&[]);
     let authorization = format!("Bearer {}", server.sign_token("utility-000", expiry));
     let request =
