@@ -8,6 +8,9 @@ silence for that of its peers.
 **Fix.** The page drops its blocks and says so while the node recovers, syncs or is isolated. It also drops them when the chain id changes or the height falls. A node whose monitor has not run for 1.25 s reports nothing for
 1.5 s, as after a start.
 
+Another tester (a model) showed that the blocks that a snapshot sync had skipped appeared as empty slots. The node now drops its recent blocks when the height jumps
+(`overview_has_no_block_from_before_a_snapshot`).
+
 **Cost.** A real fault is diagnosed up to 1.5 s later by a node that was just paused.
 
 **Tests.** "a node that recovers, syncs or is isolated shows no old figure as current" and "an open page drops the blocks of a chain that was replaced or restored" in `browser.test.js`, and

@@ -30,6 +30,10 @@ impl RecentBlocks {
             signers: proof.certificate.votes.signers.clone(),
         };
         let mut blocks = self.0.lock();
+        // The slots of the blocks that a snapshot has skipped are unknown, not empty.
+        if blocks.back().is_some_and(|last| last.height.next() != height) {
+            blocks.clear();
+        }
         if blocks.len() == MAX_BLOCK_COUNT {
             blocks.pop_front();
         }

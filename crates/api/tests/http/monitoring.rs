@@ -93,3 +93,14 @@ async fn blocks_that_an_earlier_release_may_have_pruned_are_missing_but_leave_th
         assert_eq!(response.missing_block_count, 5);
     }
 }
+
+#[tokio::test]
+async fn overview_has_no_block_from_before_a_snapshot() {
+    let mut server = TestServer::start().await;
+    server.finalize_block(&[]);
+    server.execute_block(&[]);
+    server.finalize_block(&[]);
+    let overview: serde_json::Value = server.get("/v1/overview", "").await.parse();
+    let blocks = overview["blocks"].as_array().unwrap();
+    assert_eq!(Vec::from_iter(blocks.iter().map(|block| &block["height"])), [3]);
+}
