@@ -5,7 +5,7 @@ Testers (models) saw it in a random fault run. `bench` keeps its deliveries, so 
 **Cause.** Each such `outside_window` needs proof that the trade has no earlier result. Without archives that was a scan of the feed. With them
 it was a lookup on f + 1 validators and then on the archives: 5,826 of 15,000 trades had no result 30 s after the load.
 
-**Fix.** The [search](bug-old-result-reported-as-refusal.md) replaces the scan, and the Rust client looks such a trade up only on the archives. One
+**Fix.** The [search](bug-old-result-reported-as-refusal.md) replaces the scan, and the Rust client looks such a trade up only on the archives, whose [denial needs two](bug-only-archive-denies-result.md). One
 run with archives and one without then lacked no result. The run with archives had the two cores to itself, and the failing one had shared them.
 
 **Cost.** The Rust client no longer asks the validators' indexes for such a trade. Without archives, each search makes validators read their stored blocks.

@@ -5,8 +5,8 @@ A tester (a model) found it. From 1 h after its gate, a resubmission got a refus
 **Cause.** The ledger no longer retains the result, and the client reported its answer.
 
 **Fix.** Both libraries look the trade up in the archives. Without their answer, or if the id was reused, they ask the nodes to search the
-delivery window of one party's stored results (`POST /v1/results/search`). A result has a proof. Its absence needs f + 1 validators or all
-archives. Without archives, `find_trade`, and so `trade` and `withdraw`, search the whole chain in the same way, and fail if that times out.
+delivery window of one party's stored results (`POST /v1/results/search`). A result has a proof. Its absence needs f + 1 validators or all of
+at least two archives. Without archives, `find_trade`, and so `trade` and `withdraw`, search the whole chain in the same way, and fail if that times out.
 
 | Attempt | Why it was not enough |
 |---|---|

@@ -4,7 +4,7 @@ A tester (a model) let one validator send an endless body at 2 MiB/s. That count
 
 Only the body counts as progress now, 4 KiB at a time, and framing has its own limit. During a download a further node is asked every 1 to 8 s, including nodes that failed before. A short honest answer wins at once. A long one continues if it is over twice as fast as the leading one, and is otherwise cancelled. Requests also end with their call.
 
-Extending the deadline for any progress would have let one node hold a call. It is extended only by such a cancellation, which takes two nodes at similar rates. Two colluding nodes can therefore delay the error of a read that no honest node can answer, by the response's limit at 16 KiB/s.
+Extending the deadline for any progress would have let one node hold a call. It is extended only by such a cancellation, which takes two nodes at similar rates. Two colluding nodes can therefore delay the error of a read that no honest node can answer, by the response's limit at 16 KiB/s. Until the body ends, the client sees the same from two honest nodes behind a slow link, so any earlier end would fail those reads. The answer is an error in either case. `test_two_nodes_that_send_endless_responses_do_not_extend_the_deadline` is an expected failure.
 
 The first version still doubled the requests whenever all downloads paused for 250 ms, which on a lossy link kept up to ten of them competing. It no longer does during a long body.
 

@@ -251,3 +251,38 @@ def test_timeout_of_a_copy_grows_with_the_number_of_copies(waits_for_copies, cop
     hedging = Hedging(initial_count=3, waits_for_copies=waits_for_copies)
     next(query_nodes("abc", request, time.monotonic() + 10, hedging))
     assert stream.read.call_args.args[1] == pytest.approx(100 * copy_count, abs=20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two nodes at one rate look like a slow link")
+def test_two_nodes_that_send_endless_responses_do_not_extend_the_deadline():
+    running = {"a": Exchange(), "b": Exchange()}
+    monitor = DownloadMonitor(now=0)
+    for now in (29, 30):
+        for exchange, started_at in zip(running.values(), (0, 28), strict=True):
+            exchange.start_timer(10)
+            exchange.byte_count = (now - started_at) * 20_000
+        monitor.take_redundant_nodes(running, now)
+    assert monitor.min_deadline <= 30
+
+
+def test_rerun_of_withdraw_reads_results_before_it_has_looked_up_all_terms(devnet, create_client, proxy, tmp_path):
+    trades = [create_trade() for _ in range(60)]
+    create_client("exchange").submit(trades).get_resolutions()
+    genesis = devnet.read_json("genesis.json")
+    for index, node in enumerate(genesis["validators"]):
+        node["api_url"] = proxy.endpoints[f"validator-{index}"]
+    (tmp_path / "genesis.json").write_text(json.dumps(genesis))
+    requests = []
+
+    def record_lookup(node, path, forward):
+        if path.startswith("/v1/trades"):
+            requests.append(path.split("?")[0])
+        return forward()
+
+    proxy.intercept = record_lookup
+    command = [BINARY, "withdraw", "--genesis", tmp_path / "genesis.json", "--as", "utility-000"]
+    command += ["--key", devnet.directory / "keys/utility-000.secret.json"]
+    command += ["--buyer", "utility-000", "--seller", "utility-001", *(trade.trade_id for trade in trades)]
+    assert subprocess.run(command, capture_output=True, text=True, timeout=60).stdout.count("\tsettled\t") == 60
+    first_result_index = min({path: index for index, path in enumerate(requests)}.values())
+    assert len(set(requests[:first_result_index])) < 50

@@ -169,3 +169,28 @@ def test_search_finds_the_proven_results_in_the_blocks_of_real_nodes(devnet):
         search = ResultSearch(deliveries, range(1, client.verified_height + 1))
         client._reader.search_results(search, time.monotonic() + 30)
     assert search.results == {result.trade.identity: result for result in results[:2]}
+
+
+def test_search_of_the_only_archive_confirms_no_absence():
+    chain = Chain(GENESIS)
+    names = ["archive-0", *(f"validator-{index}" for index in range(4))]
+    chain.node_sets = [NodeSet({name: {"api_url": name} for name in names})]
+
+    def search_blocks(node, path, max_bytes, body):
+        if node != "archive-0":
+            raise NodeError("refused", "storage_unavailable")
+        return {"end_height": 1, "blocks": []}
+
+    with (
+        patch.object(Reader, "_request_json", side_effect=search_blocks),
+        patch("hinterland.epochs.EpochFinder.start_search"),
+        Client(chain, SIGNER) as client,
+        pytest.raises(UnavailableError, match="determined"),
+    ):
+        client._reader.search_results(ResultSearch({TRADE.identity: None}, range(1, 10)), time.monotonic() + 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lookup accepts an absence from all archives")
+def test_lookup_finds_a_result_that_all_archives_deny():
+    with patch("hinterland.reader._RESULT_RETENTION_S", 0):
+        assert find_trade(["unknown"] * 4, ["unknown"], stored=["old"] * 4) == REPLIES["old"]

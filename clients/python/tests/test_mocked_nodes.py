@@ -240,9 +240,10 @@ def test_refused_trade_that_settles_before_its_lookup_is_settled():
 )
 def test_resubmission_after_the_retention_gets_the_result_of_the_archives(lookup, expected):
     chain = Chain(GENESIS)
-    chain.node_sets[0].nodes["archive-0"] = None
+    chain.node_sets[0].nodes.update({"archive-0": None, "archive-1": None})
     submission, reader, _ = start_submission([TRADE], height=10_000_000, chain=chain)
     reader.find_trade.side_effect = [lookup]
+    reader.search_results.side_effect = UnavailableError("the validators have pruned the blocks")
     apply_block(submission, reader, create_leaves(["outside_window"]), ["own"])
     assert apply_block(submission, reader) == [expected]
 
@@ -358,3 +359,20 @@ def test_result_with_other_terms_is_a_conflict_only_for_an_executed_confirmation
     for (is_executed, key, outcome), expected in zip(blocks, expected_outcomes, strict=True):
         results = [Mock(trade=terms[key], outcome=outcome)] if key else []
         assert apply_block(submission, reader, batch_ids=["own"] * is_executed, results=results) == [expected]
+
+
+def test_the_only_archive_cannot_deny_the_result_of_a_late_resubmission():
+    assert resubmit_late("outside_window", SETTLED_RESULT, TradeStatus("unknown"))[0] == "settled"
+
+
+def test_late_trades_are_searched_for_after_one_lookup_has_failed():
+    chain = Chain(GENESIS)
+    chain.node_sets[0].nodes.update({"archive-0": None, "archive-1": None})
+    trades = [TRADE, OTHER_TRADE]
+    submission, reader, _ = start_submission(trades, height=10_000_000, chain=chain)
+    reader.find_trade.side_effect = UnavailableError("an archive is down")
+    reader.search_results.side_effect = lambda search, _: search.record_result(SETTLED_RESULT)
+    leaves = [ResultLeaf(index, b"", TRADE.buyer, "conflict", trade) for index, trade in enumerate(trades)]
+    apply_block(submission, reader, leaves, ["own"])
+    assert apply_block(submission, reader) == ["settled", "conflict"]
+    assert reader.find_trade.call_count == 1

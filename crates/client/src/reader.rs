@@ -22,6 +22,7 @@ use tokio::sync::{Notify, OnceCell};
 
 pub use self::download::*;
 pub use self::history::*;
+pub use self::search::MIN_ARCHIVE_COUNT;
 pub(crate) use self::search::ResultSearch;
 pub use self::trades::*;
 use crate::clock::{ChainClock, Now, get_slot_time};
@@ -77,6 +78,8 @@ struct ReaderState {
     is_synchronized: OnceCell<()>,
     /// When a read last ended a synchronization, with or without success.
     refreshed_at: tokio::sync::Mutex<Option<tokio::time::Instant>>,
+    /// Held by a search's request to a node that has timed out.
+    search_retry_lock: tokio::sync::Mutex<()>,
     /// The index of the validator that is asked first.
     preferred_index: AtomicUsize,
     clock: Mutex<ChainClock>,
@@ -118,6 +121,7 @@ impl ChainReader {
             has_unproven_height: AtomicBool::new(false),
             is_synchronized: OnceCell::new(),
             refreshed_at: Default::default(),
+            search_retry_lock: Default::default(),
             preferred_index: AtomicUsize::new(rand::random::<u16>().into()),
             clock: ChainClock::new(chain.parameters().block_interval()).into(),
             feed_progress: FeedProgress::new(),

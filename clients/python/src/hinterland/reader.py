@@ -26,7 +26,7 @@ from hinterland.errors import AccessDeniedError, KeyRefusedError, UnavailableErr
 from hinterland.failover import DEFAULT_HEDGING, Failover, Hedging, TokenExpiryError, UnconfirmedError
 from hinterland.open_items import OpenItem, select_agreed_items
 from hinterland.results import Confirmation, FinalResult, ProvenResults, TradeParser, verify_receipt
-from hinterland.search import ResultSearch
+from hinterland.search import MIN_ARCHIVE_COUNT, ResultSearch
 from hinterland.trade import Identity, Trade
 from hinterland.transport import TOKEN_LIFETIME_S, NodeError, Transport
 
@@ -172,7 +172,7 @@ class Reader:
         def is_complete() -> bool:
             validators = self._select_validators(self._validators.list_nodes())
             heights = sorted(map(search.get_node_height, validators))[self._get_agreement_count() - 1 :]
-            archive_heights = map(search.get_node_height, self._archives.list_nodes())
+            archive_heights = sorted(map(search.get_node_height, self._archives.list_nodes()))[MIN_ARCHIVE_COUNT - 1 :]
             return not search.list_open_queries(min([*heights, max(archive_heights, default=search.heights.stop)]))
 
         def request(node: str) -> None:

@@ -14,9 +14,9 @@ from hinterland.chain import Chain
 from hinterland.encoding import Json
 from hinterland.errors import AccessDeniedError, KeyRefusedError, UnavailableError
 from hinterland.read_queue import ReadQueue
-from hinterland.reader import Reader, is_retained
+from hinterland.reader import Reader, TradeStatus, is_retained
 from hinterland.results import Confirmation, FinalResult, ResultLeaf
-from hinterland.search import MAX_SEARCHED_TRADES, ResultSearch
+from hinterland.search import MAX_SEARCHED_TRADES, MIN_ARCHIVE_COUNT, ResultSearch
 from hinterland.signing import Intent
 from hinterland.trade import Trade
 
@@ -39,6 +39,8 @@ class RefusalChecker:
     queue_trades: Callable[[list[Trade]], None]
     held_refusals: list[tuple[int, list[ResultLeaf]]] = field(default_factory=list)
     """Refusals whose trades were not pending at some height up to the given one, so the feed may have their results."""
+    _has_lookup_failed: bool = False
+    """Whether old results are searched for without a lookup, of which each would wait for the same archive."""
 
     def add_refusals(self, leaves: list[ResultLeaf], header: Json) -> None:
         """`leaves` are from the block of `header`."""
@@ -115,14 +117,25 @@ class RefusalChecker:
     def _find_original(
         self, trade: Trade, refusal: str, reused: dict[Trade, str], header: Json, deadline: float
     ) -> None:
-        """`reused` collects the trades whose result a later trade with the identity hides from a lookup."""
-        status = self.reader.find_trade(trade.identity, deadline, trade)
-        if status.status == "unknown" or (status.result and status.result.trade.delivery_start <= trade.delivery_start):
+        """`reused` collects the trades that a lookup does not decide, as when a later trade has the identity."""
+        try:
+            status = None if self._has_lookup_failed else self.reader.find_trade(trade.identity, deadline, trade)
+        except UnavailableError:
+            status = None
+            self._has_lookup_failed = True
+        if status and self._is_decided(trade, status):
             self._resolve_original(trade, status.result, refusal)
             return
         if not reused:
             self.reads.add_read(lambda _: self._queue_searches(reused, header))
         reused[trade] = refusal
+
+    def _is_decided(self, trade: Trade, status: TradeStatus) -> bool:
+        accepts_absence = len(self.chain.node_sets[-1].list_names("archive")) >= MIN_ARCHIVE_COUNT
+        if not status.result:
+            return accepts_absence and status.status == "unknown"
+        found = status.result.trade
+        return found == trade or (accepts_absence and found.delivery_start <= trade.delivery_start)
 
     def _resolve_original(self, trade: Trade, result: FinalResult | None, refusal: str) -> None:
         if not result or result.trade != trade:

@@ -1,7 +1,7 @@
 """The progress of a search of the nodes' stored blocks, for final results that no trade index returns.
 
 A result has a proof, and its absence has none. So a range of heights is confirmed only by f + 1 validators or by all
-archives. Several threads update one search, and a read that times out loses no progress.
+of at least two archives. Several threads update one search, and a read that times out loses no progress.
 """
 
 from dataclasses import dataclass, field
@@ -13,6 +13,8 @@ from hinterland.results import FinalResult
 from hinterland.trade import Identity
 
 MAX_SEARCHED_TRADES = 500
+# One archive's word proves no absence, and validators prune only if there are this many.
+MIN_ARCHIVE_COUNT = 2
 
 
 @dataclass

@@ -6,6 +6,7 @@ use std::io;
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use hinterland_api_types::FeedCursor;
+use hinterland_client::MIN_ARCHIVE_COUNT;
 use hinterland_reports::{StatementScope, StatementWriter};
 use hinterland_types::{Height, Role, Slot};
 use tokio::time::{Instant, timeout_at};
@@ -13,8 +14,6 @@ use tokio::time::{Instant, timeout_at};
 use super::statement_frames::TIME_PER_FRAME;
 use crate::session::Session;
 
-/// One archive's word does not suffice, and nodes prune only if there are this many.
-const MIN_ARCHIVE_COUNT: usize = 2;
 const MAX_COUNT_LENGTH: usize = 20;
 
 /// Returns whether f + 1 validators confirm that the statement at `path` has no more than

@@ -124,7 +124,8 @@ async fn collect_statuses(
     let (options, timeout) =
         (args.connection.create_options(&chain)?, args.connection.timeout(&chain));
     let client = Client::connect(chain, name, key, options).await?;
-    let lookup_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_LOOKUPS));
+    // Two queues, so that no result waits for the terms of all trades, and no withdrawal for a result.
+    let lookup_permits = Arc::new([(); 2].map(|()| Semaphore::new(MAX_CONCURRENT_LOOKUPS)));
     // The client libraries sign batches for half of the maximum lifetime.
     let watch_end = Instant::now() + MAX_BATCH_LIFETIME.min(timeout) / 2;
     let mut withdrawals = JoinSet::new();
@@ -156,12 +157,12 @@ async fn withdraw_trade(
     client: &Client,
     name: Name,
     identity: &TradeIdentity,
-    lookup_permits: &Semaphore,
+    [terms_permits, result_permits]: &[Semaphore; 2],
     watch_end: Instant,
 ) -> Result<Status> {
     let reader = client.reader();
     loop {
-        let permit = lookup_permits.acquire().await?;
+        let permit = terms_permits.acquire().await?;
         let pending_terms = reader.find_pending_terms(name, identity).await?;
         drop(permit);
         if let Some(trade) = pending_terms {
@@ -173,7 +174,7 @@ async fn withdraw_trade(
                 Resolution::Conflict(_) => {}
             }
         }
-        let permit = lookup_permits.acquire().await?;
+        let permit = result_permits.acquire().await?;
         let receipt = match reader.find_trade(identity).await? {
             TradeLookup::Final(receipt) => receipt,
             TradeLookup::Pending if reader.find_pending_terms(name, identity).await?.is_some() => {

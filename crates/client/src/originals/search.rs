@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
@@ -19,14 +19,17 @@ use crate::delivery::{Delivery, QueuedTrade};
 use crate::failover::TIME_PER_BYTE;
 use crate::reader::ResultSearch;
 use crate::tracker::Duplicate;
-use crate::{ReadError, Resolution, TradeLookup};
+use crate::{MIN_ARCHIVE_COUNT, ReadError, Resolution, TradeLookup};
 
 /// The number of lookups after which their resolutions are delivered.
 const LOOKUPS_PER_TASK: usize = 50;
+/// The searches follow the lookups of a block, so those end once the ones that decided nothing have
+/// taken this long in all.
+const MAX_UNDECIDED_LOOKUP_MS: u64 = 10_000;
 /// After this time, further nodes join the first one of a search, which may be faulty.
 const FIRST_PASS_TIMEOUT: Duration = Duration::from_secs(20);
-/// Up to this length, its responses extend that time.
-const MAX_FIRST_PASS_BYTES: usize = 512 * 1_024;
+/// Up to this length, its responses extend that time, which stays below the commands' default timeout.
+const MAX_FIRST_PASS_BYTES: usize = 160_000;
 const DELIVERY_INTERVAL: Duration = Duration::from_millis(500);
 const QUARTER_HOURS_PER_DAY: u32 = 96;
 
@@ -52,10 +55,13 @@ impl OriginalFetcher {
     async fn search_originals(self: Arc<Self>, mut submissions: Vec<(QueuedTrade, Resolution)>) {
         let has_archives = !self.reader.list_archives().is_empty();
         let mut lookups = JoinSet::new();
+        let undecided_ms = Arc::<AtomicU64>::default();
         while has_archives && !submissions.is_empty() {
             let group = submissions.split_off(submissions.len().saturating_sub(LOOKUPS_PER_TASK));
-            let fetcher = self.clone();
-            lookups.spawn(async move { (fetcher.look_up_originals(&group).await, group) });
+            let (fetcher, undecided_ms) = (self.clone(), undecided_ms.clone());
+            lookups.spawn(async move {
+                (fetcher.look_up_originals(&group, &undecided_ms).await, group)
+            });
         }
         let mut fetches = JoinSet::new();
         while let Some(Ok((locations, mut group))) = lookups.join_next().await {
@@ -83,17 +89,24 @@ impl OriginalFetcher {
     async fn look_up_originals(
         &self,
         submissions: &[(QueuedTrade, Resolution)],
+        undecided_ms: &AtomicU64,
     ) -> HashMap<Trade, Option<ResultLocation>> {
         let _permit = self.search_permits.acquire().await;
         let mut can_look_up = true;
         let mut locations = HashMap::new();
+        let accepts_absence = self.reader.list_archives().len() >= MIN_ARCHIVE_COUNT;
         for (QueuedTrade { trade, .. }, answer) in submissions {
-            if can_look_up {
+            if can_look_up && undecided_ms.load(Ordering::Relaxed) < MAX_UNDECIDED_LOOKUP_MS {
+                let started_at = Instant::now();
                 match self.reader.find_archived_trade(trade, answer.result().height()).await {
-                    Some(TradeLookup::Unknown) => _ = locations.insert(trade.clone(), None),
+                    Some(TradeLookup::Unknown) if accepts_absence => {
+                        _ = locations.insert(trade.clone(), None)
+                    }
                     // A later trade with the identity has a later delivery.
                     Some(TradeLookup::Final(receipt))
-                        if receipt.trade.delivery_start <= trade.delivery_start =>
+                        if receipt.trade == *trade
+                            || (accepts_absence
+                                && receipt.trade.delivery_start <= trade.delivery_start) =>
                     {
                         let is_own = receipt.trade == *trade
                             && self.is_original(receipt.result, receipt.submitter);
@@ -101,7 +114,12 @@ impl OriginalFetcher {
                         let location = ResultLocation { height, leaf_index };
                         locations.insert(trade.clone(), is_own.then_some(location));
                     }
-                    result => can_look_up = result.is_some(),
+                    result => {
+                        can_look_up = result.is_some();
+                        // Rounded up, so that fast lookups count too.
+                        let elapsed_ms = started_at.elapsed().as_millis() as u64 + 1;
+                        undecided_ms.fetch_add(elapsed_ms, Ordering::Relaxed);
+                    }
                 }
             }
         }
@@ -152,12 +170,9 @@ impl OriginalFetcher {
         let (started_at, received_bytes) = (Instant::now(), Arc::<AtomicUsize>::default());
         let mut first_pass =
             std::pin::pin!(search.query_single_node(received_bytes.clone()).fuse());
-        let get_timeout = || {
-            let byte_count = received_bytes.load(Ordering::Relaxed).min(MAX_FIRST_PASS_BYTES);
-            FIRST_PASS_TIMEOUT + TIME_PER_BYTE * byte_count as u32
-        };
         while timeout(DELIVERY_INTERVAL, &mut first_pass).await.is_err()
-            && started_at.elapsed() < get_timeout()
+            && started_at.elapsed()
+                < compute_first_pass_timeout(received_bytes.load(Ordering::Relaxed))
         {}
         drop(permit);
         let mut completion = std::pin::pin!(async {
@@ -195,6 +210,10 @@ impl OriginalFetcher {
     }
 }
 
+fn compute_first_pass_timeout(received_bytes: usize) -> Duration {
+    FIRST_PASS_TIMEOUT + TIME_PER_BYTE * received_bytes.min(MAX_FIRST_PASS_BYTES) as u32
+}
+
 /// Returns the heights up to `header` at which `trade` can have a result. A slot has at most one
 /// block, which bounds the heights of the delivery window.
 fn compute_result_heights(chain: &Chain, trade: &Trade, header: &BlockHeader) -> Range<u64> {
@@ -223,6 +242,12 @@ mod tests {
     use hinterland_types::testing::{Fixture, parse_name};
 
     use super::*;
+
+    #[test]
+    fn endless_page_leaves_time_for_other_nodes_within_a_minute() {
+        let lookup_time = Duration::from_millis(MAX_UNDECIDED_LOOKUP_MS);
+        assert!(lookup_time + compute_first_pass_timeout(usize::MAX) <= Duration::from_secs(50));
+    }
 
     #[test]
     fn searches_cover_one_party_and_one_day() {

@@ -1,9 +1,9 @@
 //! Searches the nodes' stored blocks for final results that no trade index returns.
 //!
 //! A result has a proof, and its absence has none. So a range of heights is confirmed only by f + 1
-//! validators, by all archives, or by a party's proven feed.
+//! validators, by all of at least two archives, or by a party's proven feed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -14,16 +14,18 @@ use hinterland_api_types::{
     ErrorCode, MAX_PAGE_BLOCKS, ResultsRequest, SearchRequest, SearchResponse, TradeQuery,
 };
 use hinterland_types::{Height, Name, NodeId, Role, VerifiedResults};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{ChainReader, convert_answer};
-use crate::failover::{Answer, HEDGE_DELAY, run_until_silent};
+use crate::failover::{Answer, HEDGE_DELAY, REQUEST_TIMEOUT, run_until_silent};
 use crate::transport::{NodeError, Payload};
 use crate::{Credentials, FeedError, ReadError, ResultHandle};
 
 const PATH: &str = "/v1/results/search";
 /// How long the nodes search before the feed is read too.
 const FEED_DELAY: Duration = Duration::from_secs(1);
+/// One archive's word proves no absence, and validators prune only if there are this many.
+pub const MIN_ARCHIVE_COUNT: usize = 2;
 
 /// The queries share [`TradeQuery::select_party`]. Cancellation loses no progress.
 pub(crate) struct ResultSearch<'a> {
@@ -39,13 +41,15 @@ struct Progress {
     /// The lowest height that each node claims to have searched.
     node_heights: BTreeMap<NodeId, u64>,
     feed_height: u64,
+    timed_out_nodes: BTreeSet<NodeId>,
 }
 
 impl<'a> ResultSearch<'a> {
     pub fn new(reader: &'a ChainReader, queries: &'a [TradeQuery], heights: Range<u64>) -> Self {
         let results = vec![None; queries.len()];
+        let (node_heights, timed_out_nodes) = Default::default();
         let progress =
-            Progress { results, node_heights: BTreeMap::new(), feed_height: heights.end };
+            Progress { results, node_heights, feed_height: heights.end, timed_out_nodes };
         Self { reader, queries, heights, progress: progress.into() }
     }
 
@@ -102,7 +106,9 @@ impl<'a> ResultSearch<'a> {
         };
         let fault_threshold = self.reader.chain().fault_threshold();
         let validator_height = list_heights(Role::Validator).get(fault_threshold).copied();
-        let heights = [validator_height, list_heights(Role::Archive).pop()].into_iter().flatten();
+        let archive_height =
+            list_heights(Role::Archive).into_iter().skip(MIN_ARCHIVE_COUNT - 1).max();
+        let heights = [validator_height, archive_height].into_iter().flatten();
         heights.fold(progress.feed_height, u64::min)
     }
 
@@ -156,14 +162,35 @@ impl<'a> ResultSearch<'a> {
             }
             let (from_height, end_height) = (Height(self.heights.start), Height(end));
             let request = SearchRequest { trades, from_height, end_height };
-            let page =
-                run_until_silent(received_bytes.clone(), self.fetch_page(node, request)).await;
+            let page = run_until_silent(received_bytes.clone(), self.fetch_page(node, request));
+            let page = self.serialize_after_timeout(node, page).await;
             if let Err(error) = &page {
                 self.reader.follow_epochs(node, error).await;
             }
             let end_height = page?;
             self.lock_progress().node_heights.insert(node, end_height.0);
         }
+    }
+
+    /// Concurrent uploads can all time out on a slow link, so the later requests to a node that has
+    /// timed out run one at a time. Each delays the next by at most `REQUEST_TIMEOUT`.
+    async fn serialize_after_timeout<T>(
+        &self,
+        node: NodeId,
+        request: impl Future<Output = Result<T, NodeError>>,
+    ) -> Result<T, NodeError> {
+        let mut request = std::pin::pin!(request);
+        if self.lock_progress().timed_out_nodes.contains(&node) {
+            let _guard = self.reader.0.search_retry_lock.lock().await;
+            if let Ok(result) = timeout(REQUEST_TIMEOUT, &mut request).await {
+                return result;
+            }
+        }
+        let result = request.await;
+        if let Err(NodeError::Timeout) = result {
+            self.lock_progress().timed_out_nodes.insert(node);
+        }
+        result
     }
 
     /// Records the results of one page, and returns its `end_height`.

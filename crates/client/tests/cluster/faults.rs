@@ -221,3 +221,27 @@ async fn a_deadline_waits_for_the_earlier_results_that_a_slow_link_is_delivering
     let is_resolved = |submission| tokio::task::unconstrained(submission).now_or_never().is_some();
     assert!(submissions.into_iter().all(is_resolved));
 }
+
+/// An open defect. Only the feed's progress extends a deadline.
+#[tokio::test]
+#[should_panic(expected = "the deadline has passed during the download")]
+async fn a_deadline_waits_for_the_original_results_that_a_slow_link_is_delivering() {
+    let cluster = Cluster::start();
+    let trades = Vec::from_iter((0..2_000).map(|i| cluster.create_trade(&format!("{i:0100}"))));
+    let agent = cluster.create_client("exchange");
+    join_all(trades.iter().map(|trade| resolve_trade(&agent, trade.clone()))).await;
+    let mut options = cluster.options.clone();
+    for url in options.endpoints.values_mut() {
+        *url = start_slow_proxy(url, |_| ()).await;
+    }
+    let slow_agent = cluster.create_client_with("exchange", options);
+    slow_agent.wait_until_ready().await;
+    let submissions = Vec::from_iter(trades.into_iter().map(|t| slow_agent.submit(t).unwrap()));
+    let deadline = tokio::time::Instant::now() + Duration::from_secs(2);
+    wait_for(slow_agent.wait_for_results_until(deadline)).await;
+    let is_resolved = |submission| tokio::task::unconstrained(submission).now_or_never().is_some();
+    assert!(
+        submissions.into_iter().all(is_resolved),
+        "the deadline has passed during the download"
+    );
+}

@@ -1,12 +1,17 @@
 //! A resubmission gets the state of its terms, even where the ledger answers with a refusal.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use hinterland_client::{Client, ClientOptions, TradeLookup};
 use hinterland_types::testing::FixtureConfig;
 use hinterland_types::*;
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::administration::apply_action;
 use crate::harness::{Cluster, resolve_trade, wait_for};
@@ -92,15 +97,13 @@ const CHAIN_AGE: Duration = Duration::from_hours(5);
 
 /// Returns a chain whose clock is `CHAIN_AGE` behind, and a delivery that is over 1 h past its gate now.
 fn start_old_chain(archive_count: u16) -> (Arc<Cluster>, QuarterHour) {
+    start_old_chain_with(FixtureConfig { archive_count, ..Default::default() })
+}
+
+fn start_old_chain_with(config: FixtureConfig) -> (Arc<Cluster>, QuarterHour) {
     let genesis_time = Timestamp(Timestamp::now().0 - CHAIN_AGE.as_millis() as u64);
     let parameters = Parameters { block_interval_ms: 50, ..Default::default() };
-    let config = FixtureConfig {
-        genesis_time,
-        parameters,
-        archive_count,
-        has_operators: false,
-        ..Default::default()
-    };
+    let config = FixtureConfig { genesis_time, parameters, has_operators: false, ..config };
     let cluster = Cluster::start_chain(&config, |_| Default::default());
     (cluster, QuarterHour::containing(genesis_time + Duration::from_hours(2)))
 }
@@ -236,5 +239,117 @@ async fn search_downloads_its_results_from_one_node_over_a_slow_link() {
     slow_agent.wait_until_ready().await;
     let resolutions = join_all(trades.into_iter().map(|t| resolve_trade(&slow_agent, t))).await;
     assert!(resolutions.iter().all(|resolution| resolution.outcome() == Outcome::Settled));
-    assert_eq!(std::collections::BTreeSet::from_iter(searched_nodes.try_iter()).len(), 1);
+    assert_eq!(BTreeSet::from_iter(searched_nodes.try_iter()).len(), 1);
+}
+
+const ARCHIVE: NodeId = NodeId::new(Role::Archive, 0);
+
+/// Replaces `url` by a proxy that answers a request itself if `intercept` returns a status and a body
+/// for its first line.
+async fn insert_proxy<F: Future<Output = Option<(u16, Value)>> + Send>(
+    url: &mut String,
+    intercept: impl Fn(String) -> F + Clone + Send + Sync + 'static,
+) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = url.trim_start_matches("http://").to_owned();
+    *url = format!("http://{}", listener.local_addr().unwrap());
+    let forward = move |mut client: TcpStream| async move {
+        let mut node = TcpStream::connect(address).await?;
+        let (mut request, mut response) = (vec![0; 65_536], vec![0; 65_536]);
+        loop {
+            tokio::select! {
+                length = client.read(&mut request) => {
+                    let length @ 1.. = length? else { return Ok(()) };
+                    let text = String::from_utf8_lossy(&request[..length]).into_owned();
+                    let line = text.lines().next().unwrap_or_default().to_owned();
+                    if let Some((status, body)) = intercept(line).await {
+                        let response = format!("HTTP/1.1 {status} Mock\r\n\r\n{body}");
+                        client.write_all(response.as_bytes()).await?;
+                        client.shutdown().await?;
+                        return client.read_to_end(&mut request).await.map(drop);
+                    }
+                    node.write_all(&request[..length]).await?;
+                }
+                length = node.read(&mut response) => {
+                    let length @ 1.. = length? else { return Ok(()) };
+                    client.write_all(&response[..length]).await?;
+                }
+            }
+        }
+    };
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(forward.clone()(client));
+        }
+    });
+}
+
+#[tokio::test]
+async fn the_only_archive_cannot_deny_the_result_of_a_late_resubmission() {
+    let (cluster, delivery_start) = start_old_chain(1);
+    let (settled, _) = settle_old_trade(&cluster, delivery_start).await;
+    let deny_trade = async |line: String| {
+        if line.starts_with("GET /v1/trades") {
+            return Some((404, json!({"code": "unknown_trade", "message": ""})));
+        }
+        let page = json!({"height": 1, "end_height": 1, "blocks": []});
+        line.starts_with("POST /v1/results/search").then_some((200, page))
+    };
+    let mut options = cluster.options.clone();
+    insert_proxy(options.endpoints.get_mut(&ARCHIVE).unwrap(), deny_trade).await;
+    let resolution = resolve_trade(&cluster.create_client_with("exchange", options), settled).await;
+    assert_eq!(resolution.outcome(), Outcome::Settled);
+}
+
+#[tokio::test]
+async fn late_trades_do_not_each_wait_for_an_archive_that_is_down() {
+    let (cluster, delivery_start) = start_old_chain(1);
+    settle_old_trade(&cluster, delivery_start).await;
+    let lookups = Arc::<Mutex<BTreeSet<String>>>::default();
+    let recorded_lookups = lookups.clone();
+    let refuse_request = move |line: String| {
+        recorded_lookups.lock().unwrap().extend(line.starts_with("GET /v1/trades").then_some(line));
+        std::future::ready(Some((503, json!({"code": "syncing", "message": ""}))))
+    };
+    let mut options = cluster.options.clone();
+    insert_proxy(options.endpoints.get_mut(&ARCHIVE).unwrap(), refuse_request).await;
+    let agent = cluster.create_client_with("exchange", options);
+    agent.wait_until_ready().await;
+    let trades = (0..900).map(|i| Trade { delivery_start, ..cluster.create_trade(&i.to_string()) });
+    let resolutions = join_all(trades.map(|trade| resolve_trade(&agent, trade))).await;
+    assert!(resolutions.iter().all(|resolution| resolution.outcome() == Outcome::OutsideWindow));
+    // The trades are in 18 groups or more.
+    let lookup_count = lookups.lock().unwrap().len();
+    assert!(lookup_count < 18, "lookup_count is {lookup_count}");
+}
+
+#[tokio::test]
+async fn absence_is_confirmed_over_an_uplink_on_which_concurrent_searches_time_out() {
+    let (cluster, delivery_start) =
+        start_old_chain_with(FixtureConfig { validator_count: 7, ..Default::default() });
+    settle_old_trade(&cluster, delivery_start).await;
+    let counts = Arc::<(AtomicUsize, AtomicUsize)>::default();
+    let delay_search = move |line: String| {
+        let counts = counts.clone();
+        async move {
+            let (started_count, finished_count) = &*counts;
+            if line.starts_with("POST /v1/results/search") {
+                let index = started_count.fetch_add(1, Ordering::Relaxed);
+                let is_first = index == finished_count.load(Ordering::Relaxed);
+                tokio::time::sleep(Duration::from_millis(200)).await;
+                finished_count.fetch_add(1, Ordering::Relaxed);
+                if !is_first || started_count.load(Ordering::Relaxed) > index + 1 {
+                    std::future::pending::<()>().await;
+                }
+            }
+            None
+        }
+    };
+    let mut options = cluster.options.clone();
+    for url in options.endpoints.values_mut() {
+        insert_proxy(url, delay_search.clone()).await;
+    }
+    let late = Trade { delivery_start, ..cluster.create_trade("b") };
+    let resolution = resolve_trade(&cluster.create_client_with("exchange", options), late).await;
+    assert_eq!(resolution.outcome(), Outcome::OutsideWindow);
 }
