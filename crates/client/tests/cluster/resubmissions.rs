@@ -353,3 +353,31 @@ async fn absence_is_confirmed_over_an_uplink_on_which_concurrent_searches_time_o
     let resolution = resolve_trade(&cluster.create_client_with("exchange", options), late).await;
     assert_eq!(resolution.outcome(), Outcome::OutsideWindow);
 }
+
+#[tokio::test]
+async fn refusals_are_looked_up_if_the_open_items_are_far_more() {
+    let cluster = Cluster::start();
+    let create_trade = |index: u32| cluster.create_trade(&index.to_string());
+    let first = cluster.create_client("utility-000");
+    let submissions = Vec::from_iter((0..5_100).map(|i| first.submit(create_trade(i)).unwrap()));
+    for mut submission in submissions {
+        assert!(wait_for(submission.wait_until_pending()).await);
+    }
+    let suspension = AdminAction::SuspendParticipant { participant: create_trade(0).seller };
+    apply_action(&cluster, first.reader(), suspension).await;
+    let list_count = Arc::<AtomicUsize>::default();
+    let mut options = cluster.options.clone();
+    for url in options.endpoints.values_mut() {
+        let list_count = list_count.clone();
+        let count_list = move |line: String| {
+            list_count.fetch_add(line.contains("/open-items").into(), Ordering::Relaxed);
+            std::future::ready(None)
+        };
+        insert_proxy(url, count_list).await;
+    }
+    let second = cluster.create_client_with("utility-000", options);
+    second.wait_until_ready().await;
+    let resolutions = join_all((5_100..5_201).map(|i| resolve_trade(&second, create_trade(i))));
+    assert!(resolutions.await.iter().all(|resolution| resolution.outcome() == Outcome::Suspended));
+    assert_eq!(list_count.load(Ordering::Relaxed), 0);
+}
