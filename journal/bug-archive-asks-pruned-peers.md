@@ -9,4 +9,7 @@
 
 **Cost.** Archives get the requests that another remote peer has refused or left unanswered. One archive still sends one range per round trip.
 
-**Test.** `archive_gets_pruned_blocks_from_a_remote_archive…` takes 1.5 s, and 6.9 s without the fix, against its limit of 3 s. The tester's script now applies 175 blocks in 13 s.
+**Limit.** With 52 validators at 150 ms the rate rose from 1.6 to 5.2 blocks/s at 3,000 trades/s, which still misses the script's 100 blocks in 15 s. Preferring the archives for every later range as well gave 5.4, and was dropped.
+Each was one run. The single connection is probably the limit, so at a much higher load an archive that far away may still not catch up.
+
+**Test.** `archive_gets_pruned_blocks_from_a_remote_archive…` takes 1.5 s, and 6.9 s without the fix, against its limit of 3 s. With 28 validators the tester's script now applies 175 blocks in 13 s.
