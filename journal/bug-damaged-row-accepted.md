@@ -21,17 +21,19 @@ marker such as `EOF`.
 
 **Cost.** A file that ends with a price such as `84.2`, an id, a local time or a word such as `Confidential` needs a final line ending.
 
+**Tests.** `truncation_at_any_byte_changes_no_trade`, `truncation_of_the_only_row_changes_no_trade`, `refuses_a_last_row_that_starts_like_a_trade_and_has_no_line_ending`,
+`refuses_a_last_word_without_a_line_ending_unless_it_is_an_end_marker` and `stray_quotes_change_or_hide_no_trade`, which puts one or two
+quotes at every cell boundary of 18 layouts, fail without the fix.
+
 **A cut that stays open.** A `trade_id` is any text, so `OTC 47` and `END` are each a complete note and the start of a row. Released versions document
 such notes, so a reader either skips the cut row or refuses files that programs send today. Refusing them would gain little: the same file, cut a few bytes earlier, is valid
 under any rule and lacks the same rows. No wrong trade is sent, and standard error names the skipped row.
 `truncation_within_the_only_trade_id_with_a_space_is_refused` is an expected failure.
 
 **What stays open.** A file that is cut between rows is byte for byte a valid file. So is one that is cut just before the minus of `84.20-`; it is refused only
-if an earlier price has a trailing minus. Closing that would refuse every file that ends with a positive price and no line ending, which CSV
-allows and many programs write. Refusing the trailing minus does not help, because the cut file no longer has it. Nor does asking an earlier row to show the
-convention: most files have no negative price. The cut must fall on that one byte, the price must be the last column, and a party's confirmation still
-needs the other party's match. `truncation_of_the_only_trailing_minus_changes_no_trade` is an expected failure.
+if an earlier price has a trailing minus. The cut must fall on that one byte, the price must be the last column, and a party's confirmation still needs the other party's match.
+`truncation_of_the_only_trailing_minus_changes_no_trade` is an expected failure.
 
-**Tests.** `truncation_at_any_byte_changes_no_trade`, `truncation_of_the_only_row_changes_no_trade`, `refuses_a_last_row_that_starts_like_a_trade_and_has_no_line_ending`,
-`refuses_a_last_word_without_a_line_ending_unless_it_is_an_end_marker` and `stray_quotes_change_or_hide_no_trade`, which puts one or two
-quotes at every cell boundary of 18 layouts, fail without the fix.
+An attempt refused a last positive price without a line ending, unless an earlier price had a leading minus. It refused the cut file, and also the complete files of three other tests:
+most files have no negative price, and CSV allows the last line ending to be absent. It was undone. No reader can do better. The two files have the same bytes, so it either
+misreads the cut one or refuses the plainest complete one, which both releases accept. Dropping the trailing minus from the format does not help, because the cut file no longer has it.

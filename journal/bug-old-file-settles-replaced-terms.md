@@ -34,12 +34,20 @@ The state holds up to 1,000,000 tombstones, in equal shares, and an overload tha
 cores, one run each, a block of 100,000 settlements took 54 ms without tombstones, 114 ms beside 25,000, and 560 ms if each removed one. A rotation that left
 200,000 took 560 ms, outside the size limit, so a block keeps at most 25,000 of cancelled confirmations.
 
-**What stays open.** Beyond the share, which is 25,000 rows with 40 participants, a row that is cancelled or refused while its identity is free leaves no trace. Any
-member can cause such refusals at the rate of the blocks, so memory cannot hold all. The index cannot either: whether the row is superseded depends on a later result, and a node that
-applies that result from a write set reads no index. Retaining all of that member's results instead would end its reuse of ids after every large file that meets the quota.
-A row that never reached the ledger, or was over 31 days beyond the horizon, equals a new trade.
-
 **Tests.** `terms_that_first_arrive_after_the_result_never_settle_as_a_new_trade`, `terms_that_got_mismatch_and_were_corrected_never_settle_as_a_new_trade`,
 `terms_that_were_replaced_before_a_rotation_never_settle_as_a_second_trade`, `terms_beyond_the_horizon_never_settle_after_their_correction`,
 `terms_that_were_declared_a_new_trade_and_then_replaced_never_settle` and `terms_that_get_conflict_beyond_the_share_of_tombstones_never_settle_as_a_new_trade`
 failed before their fixes. `terms_beyond_the_horizon_and_the_share_of_tombstones_never_settle_after_their_correction` is an expected failure.
+
+**What stays open.** Beyond the share, which is 25,000 rows with 40 participants, a row that is cancelled or refused while its identity is free leaves no trace. Any
+member can cause such refusals at the rate of the blocks, so memory cannot hold all. Whether the row is superseded depends on a later result, and a node that
+applies that result from a write set reads no index.
+
+| Option | Result |
+|---|---|
+| Storing such a refused row in the index as if it were superseded already | Built and undone. The expected failure passed, but a row that had only come too early then got `conflict` although its id never had a trade. `terms_that_came_too_early_beyond_the_share_of_tombstones_settle_within_the_horizon` shows that. The rows of a large file that get `quota_exceeded` take the same path |
+| Retaining all of that member's results | Not built. It would end the member's reuse of ids after every large file that meets the quota |
+| Storing the row in the index with its height, adding a second entry for each later result of that member, and refusing if that entry is the later one | Not built, and it may close this case. One refusal beyond the share would double that member's index writes for up to 38 days, and it changes replay, write sets and snapshots together |
+
+No rule closes the rest. A row that never reached the ledger, and the next trade under a reused id, are the same signed confirmations in the same state. The ledger can refuse the first only by
+refusing the second, and both releases promise that an id can be reused. A row that was over 31 days beyond the horizon is treated alike, because its tombstone would have no bound in time.

@@ -648,3 +648,12 @@ fn a_replacement_that_a_rotation_cancels_does_not_free_refused_terms() {
     let outcomes = harness.submit_intents(REUSE_SLOT + 2, &entries);
     assert_eq!(outcomes, [Conflict, Conflict, Pending, Settled]);
 }
+
+#[test]
+fn terms_that_came_too_early_beyond_the_share_of_tombstones_settle_within_the_horizon() {
+    let mut harness = fill_tombstone_share();
+    let mut trade = harness.fixture.create_trade("a", 0, 1);
+    trade.delivery_start.0 += 7 * 96;
+    assert_eq!(harness.submit_confirmations(2, &[(0, &trade)]), [OutsideWindow]);
+    assert_eq!(submit_after_retention(&mut harness, &trade), Settled);
+}
