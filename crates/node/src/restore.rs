@@ -10,7 +10,9 @@ use hinterland_storage::{
     CheckpointWriter, StorageError, Store, StoreContents, StoreReader, load_epochs,
     read_last_epoch, rebuild_epoch_proof, store_epochs,
 };
-use hinterland_types::{Chain, Epoch, FinalityProof, NodeKeys, ProofError, Role, SafetyRecord};
+use hinterland_types::{
+    Block, Chain, Epoch, FinalityProof, NodeKeys, ProofError, Role, SafetyRecord,
+};
 use tokio::runtime::Handle;
 
 use crate::epoch_files::{abandons_epochs, load_floor};
@@ -84,7 +86,7 @@ pub(crate) fn restore_ledger(
         return Err(NodeError::Fork { height: proof.header().height });
     }
     if let Some(proof) = finalized.as_ref().filter(|proof| proof.get_epoch() == chain.epoch())
-        && lacks_descendants(proof, &contents)
+        && lacks_descendants(proof, &contents.unfinalized_blocks)
     {
         tracing::warn!(
             certified_height = %proof.certificate.block().height,
@@ -113,8 +115,8 @@ pub(crate) fn restore_ledger(
 }
 
 /// Returns whether `proof` names a block above its own that is not stored.
-fn lacks_descendants(proof: &FinalityProof, contents: &StoreContents) -> bool {
-    let stored_ids = BTreeSet::from_iter(contents.unfinalized_blocks.iter().map(|b| b.id()));
+fn lacks_descendants(proof: &FinalityProof, stored_blocks: &[Arc<Block>]) -> bool {
+    let stored_ids = BTreeSet::from_iter(stored_blocks.iter().map(|block| block.id()));
     let own_id = proof.header().compute_id();
     let ids = proof.headers.iter().map(|header| header.compute_id());
     ids.chain([proof.certificate.block().id]).any(|id| id != own_id && !stored_ids.contains(&id))
@@ -181,4 +183,37 @@ fn recover_epochs(
         }
     }
     Ok(Some(Arc::new(chain)))
+}
+
+#[cfg(test)]
+mod tests {
+    use hinterland_ledger::{BlockTemplate, Ledger, MemoryIndex};
+    use hinterland_types::testing::Fixture;
+    use hinterland_types::{NodeId, ProducerIndex, Slot};
+
+    use super::*;
+
+    #[test]
+    fn proof_lacks_a_final_or_certified_descendant_unless_that_is_stored() {
+        let fixture = Fixture::default();
+        let mut ledger = Ledger::new(fixture.chain.clone(), Arc::new(MemoryIndex::default()));
+        let producer = ProducerIndex(0);
+        let key = fixture.node_keys[&NodeId::from(producer)].producer_key.as_ref().unwrap();
+        let mut parent = fixture.chain.genesis_block();
+        let [block, child] = [1, 2].map(Slot).map(|slot| {
+            let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit: 0 };
+            let block = ledger.build_block(&template, &[], key).unwrap();
+            parent = block.to_ref();
+            block
+        });
+        let mut with_certified_child = fixture.prove_finality(&block);
+        assert!(!lacks_descendants(&with_certified_child, &[]));
+        with_certified_child.certificate.data.block = child.to_ref();
+        let mut with_final_child = fixture.prove_finality(&child);
+        with_final_child.headers.push(block.header().clone());
+        for proof in [with_certified_child, with_final_child] {
+            assert!(lacks_descendants(&proof, &[]));
+            assert!(!lacks_descendants(&proof, std::slice::from_ref(&child)));
+        }
+    }
 }
