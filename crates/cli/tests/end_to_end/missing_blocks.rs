@@ -1,8 +1,9 @@
 //! The health checks while blocks have too few copies, and the repairs that restore the copies.
 
-use std::fs;
 use std::io::Write;
 use std::process::Command;
+use std::sync::mpsc;
+use std::{fs, thread};
 
 use hinterland_api_types::ProblemKind;
 use hinterland_devnet::Signal;
@@ -167,6 +168,11 @@ fn restore_running_nodes_but_one(workspace: Workspace) -> Workspace {
     // A restart empties the cache of blocks.
     drop(workspace.restart_node("validator-3", &|_| {}));
     workspace.wait_until_pruned("validator-3", &later_receipt);
+    // The restore abandons every block that validator-3 lacks, so archive-1 must hold none of those.
+    workspace.signal_node("archive-1", Signal::SIGKILL);
+    workspace.submit_as_agent("last", &[("last", "1")], 0);
+    let last_receipt = workspace.read_json(&workspace.list_files("last")[0]);
+    workspace.read_buyer_balance("validator-3", &last_receipt["height"]);
     workspace.run_command("devnet down --dir net", 0);
     copy_directory(&workspace, "net/data", "newest");
     restore_backups(&workspace);
@@ -271,7 +277,9 @@ fn archive_stops_on_a_signal_during_its_restart() {
     let has_logged = |text| fs::read_to_string(&node.log_file).unwrap().find(text);
     wait_for_value("the restart", || has_logged("the archive restarts"));
     fs::write(&node.log_file, "").unwrap();
-    let mut fifo = fs::File::options().write(true).open(&config.genesis_file).unwrap();
+    let (sender, receiver) = mpsc::channel();
+    thread::spawn(move || sender.send(fs::File::options().write(true).open(config.genesis_file)));
+    let mut fifo = wait_for_value("a reader of the FIFO", || receiver.try_recv().ok()).unwrap();
     workspace.signal_node("archive-0", Signal::SIGTERM);
     wait_for_value("the receipt of the signal", || has_logged("stopping on SIGTERM"));
     fifo.write_all(&genesis).unwrap();
