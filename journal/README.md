@@ -115,6 +115,7 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [`account` mixed two heights](bug-account-mixes-heights.md)
 - [The only honest producer's stream stopped](bug-acknowledgements-ignored.md)
 - [`audit replay --checkpoint` called an altered export valid](bug-altered-export-with-checkpoint.md)
+- [A new archive asked every remote peer for each pruned block](bug-archive-asks-pruned-peers.md)
 - [An archive's wrong clock stopped all pruning](bug-archive-clock-stops-pruning.md)
 - [An archive briefly denied a settled trade whose identity was reused](bug-archive-denied-a-reused-identity.md)
 - [An archive's memory grows with its chain](bug-archive-memory-grows.md)
@@ -149,11 +150,14 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [An emptied node joined an epoch that a restore had abandoned](bug-emptied-node-joins-abandoned-epoch.md)
 - [The height of `/v1/epochs` decreased](bug-epochs-height-decreases.md)
 - [Pending trades expired after repeated or short outages, despite a waiting extension](bug-expiry-after-repeated-outages.md)
+- [An export lacked the last blocks before a gap](bug-export-lacks-blocks-before-gap.md)
 - [`audit export` deleted verified blocks after a restore](bug-export-shrinks-after-restore.md)
 - [An export could not continue after a tail of zeros](bug-export-with-a-zero-tail.md)
+- [A scan that failed midway looked complete behind nginx](bug-failed-scan-complete-behind-nginx.md)
 - [A fallback block took a backup's slot](bug-fallback-replaces-backup.md)
 - [One false chunk held a snapshot download for ever](bug-false-chunk-holds-snapshot.md)
 - [A delivery on 9999-12-31 had no readable JSON form](bug-far-delivery-in-json.md)
+- [One archive with a fast clock failed every lookup of an unknown trade](bug-fast-archive-refuses-tokens.md)
 - [A clock over 24 h ahead failed every command](bug-fast-clock-refuses-token.md)
 - [A feed that started at a damaged block answered 200](bug-feed-opens-at-damaged-block.md)
 - [A file was read with the names of the genesis file](bug-file-read-with-genesis-names.md)
@@ -194,11 +198,14 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [The replay of a final block kept a validator from voting for trades](bug-obsolete-replay.md)
 - [A client of release 0.1.0 cannot repeat a trade that came before its reused id was free](bug-old-client-repeats-early-trade.md)
 - [An old file settled a corrected trade a second time](bug-old-file-settles-replaced-terms.md)
+- [The rerun of an old file, or of `withdraw`, printed `unknown` for every row](bug-old-file-stays-unknown.md)
 - [A settled trade was reported as `outside_window`](bug-old-result-reported-as-refusal.md)
+- [An older gap kept an archive from returning to its complete index](bug-older-gap-keeps-archive-index-incomplete.md)
 - [One archive could deny a settled trade](bug-one-archive-denies-trade.md)
 - [One node could hold an export or slow the feed](bug-one-node-holds-download.md)
 - [One faulty peer set the limits of honest streams and blocks](bug-one-peer-sets-data-path-limits.md)
 - [One server counted as several validators](bug-one-url-counts-as-quorum.md)
+- [The only archive could turn a settled trade into `outside_window`](bug-only-archive-denies-result.md)
 - [Followed open items returned to older state](bug-open-items-go-backward.md)
 - [A watcher of open items slept for nine times an outage](bug-open-items-pause-after-outage.md)
 - [On a slow link, `submit` printed `unknown` for a settled file](bug-open-items-starve-submit.md)
@@ -244,11 +251,13 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [`quota_exceeded` was reported for a confirmation that was pending](bug-quota-refusal-after-withdrawal.md)
 - [Two processes could overwrite each other's receipt](bug-receipt-file-race.md)
 - [A refused trade was signed again in every block](bug-refusal-signed-again-without-end.md)
+- [A rekeyed leader's peers missed its epoch proof](bug-rekeyed-leader-loses-proof.md)
 - [Where P5 and P6 still fail](bug-remaining-time-bounds.md)
 - [A signature under a replaced key voided a proposal](bug-replaced-operator-key.md)
 - [A rerun reported a refusal for terms that were pending](bug-rerun-reports-refusal-of-pending-trade.md)
 - [Every restart of a validator made its peers warn of a wrong key](bug-restart-logs-wrong-key.md)
 - [A restart marked missing blocks as pruned](bug-restart-marked-missing-blocks-as-pruned.md)
+- [A restore in the manual's order abandoned the newest backup](bug-restore-abandons-newest-backup.md)
 - [The Rust client reported a restore only after the chain had regrown](bug-restore-reported-late.md)
 - [A segment that was copied back from a backup was ignored](bug-restored-segment-ignored.md)
 - [Segments of a backup stopped a node whose disk had been replaced](bug-restored-segments-collide.md)
@@ -262,6 +271,7 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [An archive missed damage to its last segment](bug-scrubber-missed-damage.md)
 - [The manual's backup command kept the first backup](bug-second-backup-nests.md)
 - [A node's secret key file was read as its public one](bug-secret-file-read-as-public.md)
+- [An archive lost a SIGTERM during its restart](bug-signal-lost-during-restart.md)
 - [A quorum waited 11 s after a paused validator had caught up](bug-slow-resumption-after-pause.md)
 - [A restored quorum waited for a lengthened attempt](bug-slow-resumption.md)
 - [A snapshot download restarted for ever](bug-snapshot-download-restarted-for-ever.md)
@@ -270,6 +280,7 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [A first read could precede the start of its epoch](bug-stale-read-after-shrinking.md)
 - [A stall without a named cause had no alert for 90 s](bug-stall-without-alert.md)
 - [`host start` exited 0 for a node that exited at once](bug-start-missed-an-exit.md)
+- [A statement could end early while its node filled a gap](bug-statement-ends-at-backfill.md)
 - [One node could omit trades from a verified statement](bug-statement-omission.md)
 - [A large statement never completed below 800 kbit/s](bug-statement-on-slow-link.md)
 - [A slow JSON or CSV statement sent nothing until 32 KiB were ready](bug-statement-silent-until-first-chunk.md)

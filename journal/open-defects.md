@@ -11,16 +11,22 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | Fork of an isolated earlier epoch with old floor files | `isolated_quorum_of_an_earlier_epoch_with_rolled_back_floors…` |
 | A refused row settles once its id is free | `terms_beyond_the_horizon_and_the_share_of_tombstones…` |
 | A truncation before a trailing minus | `truncation_of_the_only_trailing_minus…` |
+| A cut row that is skipped as a note | `truncation_within_the_only_trade_id_with_a_space…` |
 | A block of another branch verifies | `block_of_another_branch_does_not_verify…`, `block_of_another_branch_in_the_middle_of_a_gap…`, `archives_that_are_restored_from_an_abandoned_branch…` |
 | A height alone misses a restore | `test_height_alone_shows_a_restore…` |
-| A restore that stalls | `stored_finality_proof_of_a_missing_descendant…` |
+| A restore that stalls | `stored_finality_proof_of_a_missing_descendant…`, `node_stores_no_proof_before_it_has_fetched…` |
+| Blocks that no node has | `nodes_prune_the_blocks_after_lost_ones`, `archive_finds_an_expired_trade_below_lost_blocks` |
 | A node that joins an abandoned epoch | `node_without_data_and_floor_does_not_enter…` |
 | A change to nodes that do not run | `validators_refuse_a_change_whose_quorum…` |
 | Gaps, missed slots and waiting trades | See [limits of P5](../docs/promises.md#limits-of-p5) |
-| A delayed catch-up | `node_catches_up_soon_after_slow_transfers…` |
+| Other missed slots, and a term that an isolated producer ends | `slots_are_filled_while_a_faulty_node_leads`, `leader_fills_the_slots_that_passed…`, `no_slot_of_100_ms_is_skipped…`, `no_slot_is_skipped_when_six_producers…`, `isolated_producer_ends_no_term…` |
+| A delayed catch-up | `node_catches_up_within_10_s_although_seven_peers…` |
+| A rerun on a slow link | `a_deadline_waits_for_the_original_results…` |
+| A silent statement | `slow_statement_shows_progress…` |
+| A delayed error in Python | `test_two_nodes_that_send_endless_responses…` |
 | Open items under constant replacement | `the_list_ends_while_a_counterparty_keeps_replacing`, `test_list_ends_while_a_counterparty…` |
-| Lying archives | `statement_has_the_trades_that_all_archives_omit` |
-| An archive's memory | `filter_of_an_archive_does_not_grow…` |
+| Lying archives | `statement_has_the_trades_that_all_archives_omit`, `test_lookup_finds_a_result_that_all_archives_deny` |
+| An archive's memory | `filter_of_an_archive_does_not_grow…`. [The soak](baseline-0.1.0.md#long-operation) reached 542 MiB with 37 GiB of data |
 | Connection buffers | `the_connections_of_one_client_fit_in_its_memory_budget` |
 | Keys, agents and tokens from before rules version 3 | Three in `retired_keys.rs` |
 | A token for a removed node | `a_removed_node_gets_no_token_before…` |
@@ -44,7 +50,7 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | Defect | Evidence |
 |---|---|
 | Six fault scenarios miss a latency target on loopback or on `ordinary`. With 100 validators, `load-step` stalled once for 1.9 s and changed the term, for no known cause | [One run each](../docs/performance.md#fault-scenarios) |
-| CI skips the four `long_full_size` tests, and checks gaps and slots on real processes only while the host does not stall. The simulator does not check P6 while a faulty node leads, and allows skipped slots after its term, with short blocks or with several late producers | [Reasons](bug-checkers-excuse-time-promises.md). Four expected failures in `time_bounds.rs` |
+| CI skips the four `long_full_size` tests, and checks gaps and slots on real processes only while the host does not stall. The simulator does not check P6 while a faulty node leads, and allows skipped slots after its term, with short blocks or with several late producers | [Reasons](bug-checkers-excuse-time-promises.md), and the expected failures above |
 | The simulator's scripted scenarios and the `data_path` fuzzer's producer do not compress their streams | Reading. Half of the random schedules do |
 
 ## Data path
@@ -61,13 +67,8 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | 60,000 trades/s collapse on one-core validators whose memory is touched for the first time | [Separate machines](slow-relays.md#a-confounder) |
 | 30,000 trades/s from one region have a p99 of 1.01 to 1.03 s on the `poor` network, and of up to 3.9 s in the first 2 s after an idle period | [56 validators](one-region-load.md#what-remains) |
 | At 30,000 trades/s a validator uses about 1.5 times the CPU of release 0.1.0 | [Loopback](validator-cpu.md#100-validators) |
+| On a link far below 1 MB/s within a region or 250 kB/s between regions, copies of a block compete: at 60 kB/s a burst of 10,000 trades took 284 s to fetch | [Simulator](bug-lost-answer-delays-catch-up.md) |
 | The send buffers of 32 and 64 KiB may not be the best | They were compared with unlimited ones only on an overloaded host |
-
-## Clients
-
-| Defect | Evidence |
-|---|---|
-| Two colluding nodes can delay the error of a Python read that no honest node can answer | Reading |
 
 ## Members and storage
 
@@ -75,9 +76,8 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 |---|---|
 | The first read of a block that the member index has not reached is as slow as a scan | [Loopback](member-index.md#costs) |
 | A copy-on-write file system or flash storage keeps overwritten keys | [Reading](assumption-audit.md#remaining-limits) |
-| An archive's memory grows with its chain | [The soak](baseline-0.1.0.md#long-operation): 542 MiB with 37 GiB of data |
 | In the soak, 8 of 22 segments without a fault had a p99 between 0.9 and 1.6 s, for no known cause | [Release 0.1.0](soak.md#what-the-soak-found) |
 | `audit export` took 151 s for 118 MB on the `ordinary` network, for no known cause | [Separate machines](promise-audit.md) |
-| An export can lack the last blocks before a permanent gap | [Reading](bug-archives-stuck-after-restore.md) |
-| An archive whose clock is 10 min fast stays `active` and refuses reads with a token, so lookups of unknown trades fail | One run by a tester (a model) |
-| The error for a one-line secret file that is passed as a TOML file quotes that line | Reading |
+| An emptied archive that is 150 ms from the other fetches 5 blocks/s at 3,000 trades/s, so it may not catch up at a much higher load | [One run](bug-archive-asks-pruned-peers.md) |
+| A node that waits for a change of the nodes dials its peers four times a second. Six raised each member's CPU use from 2% to 11% of a core | One run by a tester (a model) |
+| The CPU time of a search is not charged to its member | Reading |
