@@ -130,7 +130,7 @@ impl ReceiptVerifier {
                     return Ok(true);
                 }
                 Err(_) if has_text() => return Ok(true),
-                Err(_) => (File::open(path)?, false),
+                Err(_) => (open_for_locking(path)?, false),
                 Ok(file) => (file, true),
             };
             // Another process may be writing another result of this identity.
@@ -157,6 +157,11 @@ impl ReceiptVerifier {
         };
         save().with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+/// NFS grants an exclusive lock only on a descriptor for writing. A receipt may be read-only.
+fn open_for_locking(path: &Path) -> io::Result<File> {
+    File::options().write(true).open(path).or_else(|_| File::open(path))
 }
 
 /// Every input of [`SignatureScheme::verify_aggregate`].

@@ -47,6 +47,14 @@ fn a_reused_identity_never_replaces_a_receipt() {
 }
 
 #[test]
+fn an_existing_receipt_is_locked_through_a_descriptor_for_writing() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, "ab").unwrap();
+    open_for_locking(file.path()).unwrap().write_all(b"c").unwrap();
+    assert_eq!(fs::read(&file).unwrap(), b"cb");
+}
+
+#[test]
 fn a_receipt_that_another_process_is_writing_is_not_replaced() {
     let fixture = Fixture::default();
     let directory = tempfile::tempdir().unwrap();
