@@ -12,7 +12,11 @@ by another process.
 
 A tester (a model) showed that runs in one stall signed the same expiry. The Rust client now signs a replacement only after its second block.
 
-**Cost.** One entry in the state per confirmation that a replacement stored. A program that signs replacements with different
+Another tester (a model) suspected, and a test showed, that a new client whose first node lagged by a second signed an earlier expiry than a replacement that had
+already executed, and was refused. The Rust client now reads the current height before its first replacement, as Python does before each.
+
+**Cost.** That read delays a client's first replacement, by at most 2.5 s. If it times out, a lagging node can still cause that refusal. One entry in the state per confirmation that a replacement stored. A program that signs replacements with different
 lifetimes can get `mismatch` for up to their difference.
 
-**Test.** `a_delayed_replacement_does_not_revert_a_later_one`.
+**Tests.** `a_delayed_replacement_does_not_revert_a_later_one`, and `replacement_of_a_client_that_starts_from_a_lagging_node_follows_an_earlier_one`, which failed in two of
+three runs without its fix.

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use hinterland_api_types::ErrorCode;
+use hinterland_types::Intent;
 use hinterland_types::Name;
 use hinterland_types::Token;
 use tokio::sync::{Notify, mpsc, watch};
@@ -93,6 +94,8 @@ pub(crate) async fn run_driver(
     feed_task.spawn(feed.run());
     let mut probes = JoinSet::new();
     let mut directory_read = JoinSet::new();
+    let mut synchronization = JoinSet::new();
+    let mut has_replacement = false;
     let mut refusals = Vec::new();
     let mut refusal_check = JoinSet::new();
     let mut probe_candidates = dispatcher.router.list_producers();
@@ -122,6 +125,14 @@ pub(crate) async fn run_driver(
             is_ready.send_if_modified(|is_ready| !std::mem::replace(is_ready, true));
         }
         std::mem::swap(&mut trades, &mut inbox.lock_state().trades);
+        if !has_replacement && trades.iter().any(|queued| queued.intent == Intent::Replace) {
+            has_replacement = true;
+            dispatcher.tracker.set_synchronizing(true);
+            let reader = reader.clone();
+            synchronization.spawn(async move {
+                timeout(reader.get_status_timeout(), reader.synchronize_height()).await
+            });
+        }
         trades.drain(..).for_each(|queued| dispatcher.insert_trade(queued));
         // Replies that arrived while this task was busy must not count as timeouts.
         let now = reader.read_clock();
@@ -173,6 +184,7 @@ pub(crate) async fn run_driver(
                 dispatcher.tracker.apply_checked_refusals(checked, &mut delivery);
                 delivery.send_updates(&inbox.queued_bytes);
             }
+            Some(_) = synchronization.join_next() => dispatcher.tracker.set_synchronizing(false),
             Some(_) = tasks.join_next() => {}
             Some(_) = directory_read.join_next() => {}
             () = inbox.notify.notified() => {}

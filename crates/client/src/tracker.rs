@@ -89,6 +89,8 @@ pub(crate) struct Tracker {
     /// The ledger orders replacements by their expiry, so they wait for a second block. The first
     /// may precede a stall, and then does not tell the chain's time.
     has_second_block: bool,
+    /// They also wait while the client reads the current height, because its first node may lag.
+    is_synchronizing: bool,
     /// Their terms may have had a final result in between, so they wait for the feed.
     checked_refusals: Vec<CheckedRefusals>,
     required_reads: RequiredReads,
@@ -106,6 +108,7 @@ impl Tracker {
             deferred: Vec::new(),
             latest_height: Height(0),
             has_second_block: false,
+            is_synchronizing: false,
             checked_refusals: Vec::new(),
             required_reads: RequiredReads::default(),
         }
@@ -237,10 +240,19 @@ impl Tracker {
                 delivery.add_pending(&mut entry.queued.recipient);
             }
         }
+        self.enqueue_deferred();
+        self.resolve_checked_refusals(delivery);
+    }
+
+    pub fn set_synchronizing(&mut self, is_synchronizing: bool) {
+        self.is_synchronizing = is_synchronizing;
+        self.enqueue_deferred();
+    }
+
+    fn enqueue_deferred(&mut self) {
         for key in std::mem::take(&mut self.deferred) {
             self.enqueue_entry(key);
         }
-        self.resolve_checked_refusals(delivery);
     }
 
     /// Resolves every submission with the terms of a final result, executed or not. Returns the
@@ -367,7 +379,8 @@ impl Tracker {
                 && (&other.queued.trade, other.queued.intent)
                     != (&entry.queued.trade, entry.queued.intent)
         });
-        let needs_time = entry.queued.intent == Intent::Replace && !self.has_second_block;
+        let needs_time = entry.queued.intent == Intent::Replace
+            && (!self.has_second_block || self.is_synchronizing);
         if must_wait || needs_time { self.deferred.push(key) } else { self.unsigned.push_back(key) }
     }
 

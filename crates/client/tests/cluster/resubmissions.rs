@@ -381,3 +381,19 @@ async fn refusals_are_looked_up_if_the_open_items_are_far_more() {
     assert!(resolutions.await.iter().all(|resolution| resolution.outcome() == Outcome::Suspended));
     assert_eq!(list_count.load(Ordering::Relaxed), 0);
 }
+
+#[tokio::test]
+async fn replacement_of_a_client_that_starts_from_a_lagging_node_follows_an_earlier_one() {
+    let cluster = Cluster::start();
+    let trade = cluster.create_trade("a");
+    let [first, second] =
+        [1, 2].map(|price| Trade { price_per_mwh: Price(price), ..trade.clone() });
+    let client = cluster.create_client("utility-000");
+    assert!(wait_for(client.submit(trade).unwrap().wait_until_pending()).await);
+    cluster.lock_behaviour(crate::harness::get_producer(0)).is_stale = true;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(wait_for(client.replace_trade(first).unwrap().wait_until_pending()).await);
+    let later_client = cluster.create_client("utility-000");
+    let mut submission = later_client.replace_trade(second).unwrap();
+    assert!(wait_for(submission.wait_until_pending()).await, "the later replacement is refused");
+}
