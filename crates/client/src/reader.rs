@@ -139,19 +139,10 @@ impl ChainReader {
     }
 
     pub async fn get_account(&self, participant: Name) -> Result<Verified<Account>, ReadError> {
-        Ok(self.read_account(participant).await?.0)
-    }
-
-    /// Returns the account, and the units of quota that its pending confirmations use.
-    pub(crate) async fn read_account(
-        &self,
-        participant: Name,
-    ) -> Result<(Verified<Account>, u64), ReadError> {
         let verify = |response: AccountResponse, min_height| {
             let header = self.verify_account_header(&response, participant, min_height)?;
             response.proof.verify_account(header, &response.account)?;
-            let pending_count = response.proof.pending_count;
-            Ok((Verified { height: header.height, value: response.account }, pending_count))
+            Ok(Verified { height: header.height, value: response.account })
         };
         self.read_json(&format!("/v1/accounts/{participant}"), verify).await
     }

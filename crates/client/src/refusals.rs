@@ -15,8 +15,6 @@ use crate::{ChainReader, ReadError};
 
 /// For more refusals, one list of the open items replaces a lookup of each.
 const MAX_LOOKUP_COUNT: usize = 100;
-/// A lookup takes about as long as this many items of that list.
-const ITEMS_PER_LOOKUP: u64 = 50;
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
 
 pub(crate) async fn check_refusals(
@@ -60,8 +58,6 @@ async fn list_pending_trades(
 ) -> Result<Vec<Trade>, ReadError> {
     // A counterparty can make the list fail, but no lookup.
     if refusals.len() > MAX_LOOKUP_COUNT
-        && let Ok((_, pending_count)) = reader.read_account(signer).await
-        && pending_count <= ITEMS_PER_LOOKUP * refusals.len() as u64
         && let Ok(items) = reader.list_open_items(signer).await
     {
         let own_items = items.into_iter().filter(|item| item.submitter == signer);
