@@ -37,6 +37,7 @@ pub struct ServerState {
     pub epochs: EpochRegistry,
     pub node: Arc<dyn NodeHandle>,
     pub limits: Limits,
+    pub has_tls: bool,
     pub blocks: Arc<BlockSource>,
     /// Bounds the open feeds of each participant.
     feed_permits: Mutex<BTreeMap<Name, Arc<Semaphore>>>,
@@ -60,8 +61,9 @@ fn get_height(view: &Option<LedgerView>) -> Option<Height> {
 
 impl ServerState {
     pub fn new(epochs: EpochRegistry, node: Arc<dyn NodeHandle>, config: ApiConfig) -> Self {
-        let ApiConfig { limits, falsify_reads, .. } = config;
+        let ApiConfig { limits, tls, falsify_reads, .. } = config;
         Self {
+            has_tls: tls.is_some(),
             blocks: Arc::new(BlockSource::new(epochs.clone(), &limits)),
             feed_permits: Mutex::default(),
             budgets: Arc::new(Budgets::new(limits.clone())),

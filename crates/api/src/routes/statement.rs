@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use axum::extract::State;
+use axum::http::Version;
 use axum::response::Response;
 use hinterland_api_types::{BINARY_MEDIA_TYPE, ErrorCode, FeedFrame, MAX_UNPROVEN_FRAME_BYTES};
 use hinterland_reports::{
@@ -64,6 +65,7 @@ enum ResponseFormat {
 )]
 pub async fn get_statement(
     State(state): SharedState,
+    version: Version,
     caller: Caller,
     path: PathParameters,
     TypedQuery(query): TypedQuery<StatementQuery>,
@@ -74,6 +76,13 @@ pub async fn get_statement(
     let day = day.map_err(create_parameter_error)?;
     if query.height == Some(Height(0)) {
         return Err(create_parameter_error("height is 0; the first block has height 1"));
+    }
+    // CSV has no end marker, HTTP/1.0 has no final chunk, and nginx ignores a reset under TLS.
+    if matches!(query.format, ResponseFormat::Csv) && version == Version::HTTP_10 && state.has_tls {
+        return Err(create_parameter_error(
+            "format=csv needs HTTP/1.1 on a node with TLS, because a truncated statement would \
+             look complete; in nginx, set `proxy_http_version 1.1`",
+        ));
     }
     let min_height = query.height.max(query.min_height).unwrap_or_default().max(Height(1));
     let view = caller.get_readable_view(&state, min_height).await?;

@@ -1,4 +1,5 @@
 use std::fs;
+use std::path::Path;
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -7,6 +8,7 @@ use hinterland_types::{EpochRegistry, NodeState, NodeStatus};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 
 use crate::harness::*;
 
@@ -49,11 +51,10 @@ async fn very_large_declared_body_is_refused_unread() {
     );
 }
 
-#[tokio::test]
-async fn tls_serves_the_configured_certificate() {
-    let directory = tempfile::tempdir().unwrap();
+/// Starts a server with a new certificate in `directory`, and opens a connection that trusts it.
+async fn connect_to_tls_server(directory: &Path) -> (TestServer, TlsStream<TcpStream>) {
     let [certificate_file, private_key_file] =
-        ["cert.pem", "key.pem"].map(|name| directory.path().join(name));
+        ["cert.pem", "key.pem"].map(|name| directory.join(name));
     let certified = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
     fs::write(&certificate_file, certified.cert.pem()).unwrap();
     fs::write(&private_key_file, certified.signing_key.serialize_pem()).unwrap();
@@ -74,9 +75,43 @@ async fn tls_serves_the_configured_certificate() {
         .connect("localhost".try_into().unwrap(), stream)
         .await
         .unwrap();
+    (server, stream)
+}
+
+#[tokio::test]
+async fn tls_serves_the_configured_certificate() {
+    let directory = tempfile::tempdir().unwrap();
+    let (server, stream) = connect_to_tls_server(directory.path()).await;
     let request = server.create_request("GET", "/v1/status", "").body(Body::empty()).unwrap();
     let status: NodeStatus = Answer::read(send_request(stream, request).await).await.parse();
     assert_eq!(status.state, NodeState::Active);
+}
+
+#[tokio::test]
+async fn csv_statement_is_refused_only_over_http_1_0_with_tls() {
+    let create_request = |server: &mut TestServer, format: &str, version: &str| {
+        server.confirm_trade("exchange", "a");
+        let token = server.sign_token("auditor", server.get_token_expiry());
+        format!(
+            "GET /v1/accounts/utility-000/statements/2030-01-02?time_zone=UTC&format={format} \
+             HTTP/{version}\r\nAuthorization: Bearer {token}\r\nConnection: close\r\n\r\n"
+        )
+    };
+    for (format, version, status) in
+        [("csv", "1.0", 400), ("csv", "1.1", 200), ("json", "1.0", 200)]
+    {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut server, mut stream) = connect_to_tls_server(directory.path()).await;
+        stream.write_all(create_request(&mut server, format, version).as_bytes()).await.unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).await.unwrap();
+        assert!(response.starts_with(&format!("HTTP/{version} {status}")), "{response}");
+        assert_eq!(response.contains("proxy_http_version 1.1"), status == 400, "{response}");
+    }
+    let mut server = TestServer::start().await;
+    let request = create_request(&mut server, "csv", "1.0");
+    let response = send_raw(&server, &request).await;
+    assert!(response.starts_with("HTTP/1.0 200"), "{response}");
 }
 
 #[tokio::test]
