@@ -21,7 +21,7 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | Gaps, missed slots and waiting trades | See [limits of P5](../docs/promises.md#limits-of-p5) |
 | Other missed slots, and a term that an isolated producer ends | `slots_are_filled_while_a_faulty_node_leads`, `leader_fills_the_slots_that_passed…`, `no_slot_of_100_ms_is_skipped…`, `no_slot_is_skipped_when_six_producers…`, `isolated_producer_ends_no_term…` |
 | A delayed catch-up | `node_catches_up_within_10_s_although_seven_peers…` |
-| A rerun on a slow link | `a_deadline_waits_for_the_original_results…` |
+| A rerun on a slow link | `a_deadline_waits_for_the_original_results…`, `refusals_are_looked_up_if_the_open_items…` |
 | A silent statement | `slow_statement_shows_progress…` |
 | A delayed error in Python | `test_two_nodes_that_send_endless_responses…` |
 | Open items under constant replacement | `the_list_ends_while_a_counterparty_keeps_replacing`, `test_list_ends_while_a_counterparty…` |
