@@ -35,3 +35,13 @@ position omitted the batches that clients had just resent (`backup_of_a_mute_pri
 |---|---|---|---|
 | 13030646 | The leader chose a slot while its clock was 50 s ahead, and kept waiting for it after the clock was corrected | It chooses again when the slot is in the future | `leader_fills_the_next_slot_once_its_clock…` |
 | 13039247 | A primary whose clock was ahead got its block final before its slot. The fallback block of the next, silent primary was then due before the backups were asked | That timeout counts from the parent's slot, if that is up to 100 ms later | `backup_fills_the_slot_of_a_silent_primary_after_an_early_block` |
+
+## Open: a leader that does not find a withheld chunk
+
+**Found** by seed 16058585. A primary that withholds reached five of eight validators, and not the leader. The backup had repaired one of its chunks, and sent its block 120 ms into the slot. The leader never replayed that block,
+and still lacked the chunk: it had asked the backup too early, and then the primary, a validator without it, and three removed nodes that were still connected. The slot got a fallback block.
+
+The checker allows that under a primary that withholds. It reported this one because the schedule removed the fault 10 ms before the block was final.
+
+No fix was built, so there is no cost. Repair could skip removed nodes, or ask the producer of a block that waits for the chunk. 27 scripted runs with a withholding primary and no change of the nodes missed no slot, so
+the expected failure, `backup_fills_the_slot_of_a_withholding_primary…`, runs the seed, and any change of the protocol's timing can move it away from the fault.
