@@ -6,7 +6,9 @@ A tester (a model) found it, with an archive that answered `unknown_trade` to a 
 
 **Fix.** For a resubmission and in a search, an absence needs at least two archives, as it does for a statement. With one, no validator prunes, so f + 1 of them search their blocks.
 
-**Cost.** With one archive, a late trade that has no result takes a search, as it does without archives.
+**Cost.** With one archive, a late trade that has no result takes a search, as it does without archives. At 128 kbit/s, Python then resolved none of 500 such rows in 7 of 8 runs of a
+reviewing tester (a model), where it had needed 167 s. The rows stay `unknown`. By reading, its concurrent uploads time out together. Asking one node at a time in every second
+attempt gave no result within 240 s either, and was undone. `test_search_whose_uploads_time_out_asks_one_node_at_a_time` is an expected failure that checks only the concurrency.
 
 **What stays open.** Archives that all lie can still deny an old trade: the only one to `find_trade`, and two or more also to a resubmission. A lookup knows no delivery, so
 the validators would search the whole chain for each unknown trade. That [fails on a long chain](bug-old-result-reported-as-refusal.md), where it would also fail the first `withdraw` of a mistyped

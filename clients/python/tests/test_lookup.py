@@ -194,3 +194,16 @@ def test_search_of_the_only_archive_confirms_no_absence():
 def test_lookup_finds_a_result_that_all_archives_deny():
     with patch("hinterland.reader._RESULT_RETENTION_S", 0):
         assert find_trade(["unknown"] * 4, ["unknown"], stored=["old"] * 4) == REPLIES["old"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every attempt uploads to several nodes at once")
+def test_search_whose_uploads_time_out_asks_one_node_at_a_time():
+    search = ResultSearch({TRADE.identity: None}, range(1, 10))
+    with (
+        patch.object(Reader, "_call_nodes", side_effect=UnavailableError("all uploads time out")) as call_nodes,
+        Client(Chain(GENESIS), SIGNER) as client,
+    ):
+        for _ in range(3):
+            with pytest.raises(UnavailableError):
+                client._reader.search_results(search, time.monotonic() + 1)
+    assert any(call.args[2].max_count == 1 for call in call_nodes.call_args_list)

@@ -8,9 +8,9 @@ use hinterland_provisioning::files::create_private_directory;
 use hinterland_types::{
     MAX_BATCH_LIFETIME, Name, Outcome, Receipt, Timestamp, TradeId, TradeIdentity,
 };
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep_until};
 
 use super::UsageError;
 use crate::identity::{ConnectionArgs, Identity, IdentityArgs};
@@ -124,8 +124,11 @@ async fn collect_statuses(
     let (options, timeout) =
         (args.connection.create_options(&chain)?, args.connection.timeout(&chain));
     let client = Client::connect(chain, name, key, options).await?;
-    // Two queues, so that no result waits for the terms of all trades, and no withdrawal for a result.
-    let lookup_permits = Arc::new([(); 2].map(|()| Semaphore::new(MAX_CONCURRENT_LOOKUPS)));
+    // The lookups of terms come first. A few results bypass them, so that the deadline is renewed.
+    let mut bypass_interval = interval(WATCH_INTERVAL.max(timeout / 4));
+    bypass_interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let lookup_permits =
+        Arc::new((Semaphore::new(MAX_CONCURRENT_LOOKUPS), Mutex::new(bypass_interval)));
     // The client libraries sign batches for half of the maximum lifetime.
     let watch_end = Instant::now() + MAX_BATCH_LIFETIME.min(timeout) / 2;
     let mut withdrawals = JoinSet::new();
@@ -157,12 +160,12 @@ async fn withdraw_trade(
     client: &Client,
     name: Name,
     identity: &TradeIdentity,
-    [terms_permits, result_permits]: &[Semaphore; 2],
+    (lookup_permits, bypass_interval): &(Semaphore, Mutex<Interval>),
     watch_end: Instant,
 ) -> Result<Status> {
     let reader = client.reader();
     loop {
-        let permit = terms_permits.acquire().await?;
+        let permit = lookup_permits.acquire().await?;
         let pending_terms = reader.find_pending_terms(name, identity).await?;
         drop(permit);
         if let Some(trade) = pending_terms {
@@ -174,7 +177,11 @@ async fn withdraw_trade(
                 Resolution::Conflict(_) => {}
             }
         }
-        let permit = result_permits.acquire().await?;
+        let permit = tokio::select! {
+            biased;
+            permit = lookup_permits.acquire() => Some(permit?),
+            _ = async { bypass_interval.lock().await.tick().await } => None,
+        };
         let receipt = match reader.find_trade(identity).await? {
             TradeLookup::Final(receipt) => receipt,
             TradeLookup::Pending if reader.find_pending_terms(name, identity).await?.is_some() => {
