@@ -26,6 +26,9 @@ That checker also added exemptions, which a review by a model found. They are go
 The simulator still does not check P6 while a faulty node leads, which can always omit a block, nor for the slots that passed meanwhile. It allows skipped slots where the chain must fall behind: with short blocks, whose failure timeouts
 are those of 500 ms, and with several late producers. One late packet restarts its 5 s. `time_bounds.rs` has a test of each exemption from P6, which is expected to fail.
 
+The checker can also report such a slot by mistake. In seed 16103326 a power loss everywhere erased the latest timeout certificate, and the faulty leader of the previous term led for 8 s more, while the checker
+assumed the honest standby. That is not corrected.
+
 The variant `no-size-reduction` of `scripts/check_liveness_variants.py` survived, because its test did not look at the size of the blocks. `blocks_shrink_to_what_a_slow_quorum_replays_in_400_ms` does.
 
 | Deleted test | Successor |
