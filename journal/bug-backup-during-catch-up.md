@@ -35,7 +35,10 @@ every restored node waits for that descendant. To show it on real processes, a v
 
 Each row is one run of four validators on two cores.
 
-**Cost.** The same bytes are written earlier, with at most one more fsync per block. A fetched descendant's signature is verified twice.
+The first version synced each such block by itself. One of the 12 seeds of `links_of_10_mbit_per_s_keep_their_goodput…` then settled 2,536 trades/s against a limit of 2,550, and the mean of 36 seeds fell from 3,097 to 3,036.
+Whether the syncs were the cause, or only changed the random schedule, was not established. They were needless, because the proof's sync covers the blocks before it, and without them the test passes.
+
+**Cost.** The same bytes are written earlier. A fetched descendant's signature is verified twice.
 
 ## Still open: a named block that the node does not hold yet
 

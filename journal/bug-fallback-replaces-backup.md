@@ -43,5 +43,5 @@ and still lacked the chunk: it had asked the backup too early, and then the prim
 
 The checker allows that under a primary that withholds. It reported this one because the schedule removed the fault 10 ms before the block was final.
 
-No fix was built, so there is no cost. Repair could skip removed nodes, or ask the producer of a block that waits for the chunk. 27 scripted runs with a withholding primary and no change of the nodes missed no slot, so
-the expected failure, `backup_fills_the_slot_of_a_withholding_primary…`, runs the seed, and any change of the protocol's timing can move it away from the fault.
+No fix was built, so there is no cost. Repair could skip removed nodes, or ask the producer of a block that waits for the chunk. 27 scripted runs with a withholding primary and no change of the nodes missed no slot.
+The seed shows it at `30d0d65`. A later change of the protocol's timing moved it away from the fault, so no test shows it.

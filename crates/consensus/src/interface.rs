@@ -117,8 +117,10 @@ pub enum Action {
         record: SafetyRecord,
     },
     /// Stores and syncs a block that is being executed, so that the `Persist` before a vote on it
-    /// has little left to write, or one that the proof of a later `Task::Finalize` names.
+    /// has little left to write. Nothing depends on it.
     StoreBlock(Arc<Block>),
+    /// Appends a block that the proof of a later `Task::Finalize` names. The sync of that proof covers it.
+    AppendDescendant(Arc<Block>),
     /// Sends `peer` one [`Message::FinalizedBlocks`] with consecutive stored blocks from
     /// `first_height`: at most `max_count`, and no more once they exceed
     /// [`crate::SYNC_RESPONSE_BYTES`]. It reports [`Event::Served`], or drops the action when it is busy.

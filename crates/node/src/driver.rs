@@ -171,6 +171,7 @@ impl Dispatcher {
                 self.writes.push_write(Write::Persist { sequence, blocks, record: record.into() });
             }
             Action::StoreBlock(block) => self.writes.push_write(Write::Block(block)),
+            Action::AppendDescendant(block) => self.writes.push_write(Write::Descendant(block)),
             Action::ServeFinalized { peer, first_height, max_count } => {
                 self.sync_server.serve_blocks(peer, first_height, max_count);
             }

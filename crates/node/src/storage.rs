@@ -40,6 +40,8 @@ pub(crate) enum Write {
         record: Box<SafetyRecord>,
     },
     Block(Arc<Block>),
+    /// A block that needs no sync of its own, because that of a later publication covers it.
+    Descendant(Arc<Block>),
     Epoch(EpochWrite),
     Publication(Box<Publication>, Option<BlockTiming>),
     /// The writer of an installed snapshot, which precedes that snapshot's publication.
@@ -182,6 +184,9 @@ impl StorageThread {
     fn commit_group(&mut self, group: Vec<Write>, may_prune: bool) -> Result<(), StorageError> {
         self.metrics.storage_queue_length.dec_by(group.len() as u64);
         group.iter().try_for_each(|write| self.append_write(write))?;
+        if group.iter().all(|write| matches!(write, Write::Descendant(_))) {
+            return Ok(());
+        }
         let start = Instant::now();
         self.store.sync()?;
         self.metrics.fsync_seconds.observe(start.elapsed().as_secs_f64());
@@ -209,6 +214,7 @@ impl StorageThread {
                 Write::Persist { .. }
                 | Write::Archived(_)
                 | Write::Block(_)
+                | Write::Descendant(_)
                 | Write::Epoch(_)
                 | Write::Repair { .. }
                 | Write::Evidence(_) => {}
@@ -241,7 +247,7 @@ impl StorageThread {
                 self.store.append_safety_record(record)
             }
             Write::Epoch(epoch) => epoch.store_epoch(),
-            Write::Block(block) => self.store.append_block(block),
+            Write::Block(block) | Write::Descendant(block) => self.store.append_block(block),
             Write::Publication(publication, _) => {
                 self.store.append_finalized(&publication.finalized)
             }

@@ -257,6 +257,7 @@ impl Cluster {
             | Action::ReportFork { .. }
             | Action::CountDecision(_)
             | Action::RecordArchivedHeight { .. } => {}
+            Action::AppendDescendant(block) => disk.append_record(Record::Block(block)),
             Action::StoreBlock(block) => {
                 disk.append_record(Record::Block(block));
                 self.sync_disk(index, None);

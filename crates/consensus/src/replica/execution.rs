@@ -94,7 +94,7 @@ impl Replica {
             None => (self.catch_up.find_buffered_block(key.0))
                 .filter(|block| block.id() == key.1 && block.signed_header().verify(context.chain)),
         };
-        block.map(|block| context.emit(Action::StoreBlock(block.clone()))).is_some()
+        block.map(|block| context.emit(Action::AppendDescendant(block.clone()))).is_some()
     }
 
     fn can_start_task(&self) -> bool {

@@ -134,7 +134,7 @@ pub struct TestNode {
     pub is_disk_responsive: bool,
     pub pending_writes: Vec<Event>,
     pub sent_messages: Vec<(Vec<NodeId>, Message)>,
-    /// The blocks of each `Action::StoreBlock` and `Action::Persist`, in order.
+    /// The blocks of each `Action::StoreBlock`, `Action::AppendDescendant` and `Action::Persist`, in order.
     pub stored_block_ids: Vec<BlockId>,
     /// Each proof has the length that `stored_block_ids` had before it.
     pub stored_proofs: Vec<(FinalityProof, usize)>,
@@ -247,7 +247,9 @@ impl TestNode {
             Action::Send { recipients, message } => self.sent_messages.push((recipients, message)),
             Action::AnswerSubmission { result, .. } => self.submission_result = Some(result),
             Action::VerifyBatches(task) => return Some(Event::BatchesVerified(task.run())),
-            Action::StoreBlock(block) => self.stored_block_ids.push(block.id()),
+            Action::StoreBlock(block) | Action::AppendDescendant(block) => {
+                self.stored_block_ids.push(block.id());
+            }
             Action::Persist { sequence, blocks, .. } => {
                 self.stored_block_ids.extend(blocks.iter().map(|block| block.id()));
                 self.pending_writes.push(Event::Persisted { sequence });

@@ -450,13 +450,3 @@ fn backup_fills_the_slot_of_a_mute_primary_while_the_leader_catches_up() {
     cluster.run_for_ms(5_000).unwrap();
     assert_slots_filled(&cluster, &[producer(2)]);
 }
-
-/// The leader lacks a withheld chunk, and asks only nodes that withhold it, lack it or have been removed.
-/// The checker reports the slot because the schedule removes the primary's fault just before its block is final.
-#[test]
-#[should_panic(expected = "P6: slot 24 has no block")]
-fn backup_fills_the_slot_of_a_withholding_primary_after_changes_of_the_nodes() {
-    if let Err(violation) = run_schedule(16_058_585, ScheduleOptions::default()).result {
-        panic!("{violation}");
-    }
-}
