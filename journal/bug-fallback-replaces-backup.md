@@ -44,4 +44,7 @@ and still lacked the chunk: it had asked the backup too early, and then the prim
 The checker allows that under a primary that withholds. It reported this one because the schedule removed the fault 10 ms before the block was final.
 
 No fix was built, so there is no cost. Repair could skip removed nodes, or ask the producer of a block that waits for the chunk. 27 scripted runs with a withholding primary and no change of the nodes missed no slot.
-The seed shows it at `30d0d65`. A later change of the protocol's timing moved it away from the fault, so no test shows it.
+The seed shows it at `30d0d65`. A later change of the protocol's timing moved it away from the fault.
+
+**Test.** `backup_fills_the_slot_of_a_withholding_primary…` is expected to fail. Its primary sends no block, and its stream only to the backup. In runs of 15 s, 7 of 40 missed a slot with 8 or 24 connected
+non-members per role, and none of 40 without them, with 8 or 30 validators. A real node connects to removed nodes only while its log has a gap or no block of the current epoch.

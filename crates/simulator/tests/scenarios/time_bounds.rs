@@ -450,3 +450,33 @@ fn backup_fills_the_slot_of_a_mute_primary_while_the_leader_catches_up() {
     cluster.run_for_ms(5_000).unwrap();
     assert_slots_filled(&cluster, &[producer(2)]);
 }
+
+/// `producer-0` sends no block, and its stream only to the backup. The spare nodes are connected like removed
+/// ones, and the leader's repair of that stream asks them too. Two of five seeds missed a slot.
+#[test]
+#[should_panic(expected = "has no block")]
+fn backup_fills_the_slot_of_a_withholding_primary_although_removed_nodes_are_connected() {
+    for seed in 0..32 {
+        let mut cluster = Cluster::new(ClusterConfig {
+            seed,
+            spare_count: 24,
+            link: LinkQuality::with_delay_ms(5, 10),
+            load: Load { interval: Duration::from_millis(40), trade_count: 2 },
+            scripted_nodes: vec![producer(0)],
+            region_count: 3,
+            producer_count: 2,
+            leader_count: 2,
+            ..create_config(8)
+        });
+        cluster.set_interceptor(|Envelope { sender, recipient, message, .. }| {
+            if sender != producer(0) || !carries_data(message) {
+                return Some(Duration::ZERO);
+            }
+            let is_sent = recipient == producer(1) && message.find_block_header().is_none();
+            is_sent.then_some(Duration::from_millis(300))
+        });
+        if let Err(violation) = cluster.run_for_ms(15_000) {
+            panic!("seed {seed}: {violation}");
+        }
+    }
+}
