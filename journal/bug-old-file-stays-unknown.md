@@ -13,7 +13,7 @@ A tester (a model) found each case. No answer was wrong, but none arrived within
 Each figure is one run with four validators on two shared cores.
 
 For `withdraw`, results first had their own queue. A reviewing tester (a model) showed that at 256 kbit/s, 20 withdrawals behind 100 final ids then executed after 106 to 114 s instead of 59 to 64 s.
-With a queue of one it was 90 to 97 s, and with the bypass 22 to 30 s, in one run each.
+With a queue of one it was 90 to 97 s, and with the bypass 22 to 30 s, in one run each. A reviewer (a model) measured 44 to 67 s with the bypass, on shared cores.
 
 **Cost.** After a short fault of an archive, a file's other rows take a search, which reads more than their lookups. A search whose first page takes over 40 s competes with further ones.
 With many validators on a slow link, an absence still needs a greater timeout, because each of f + 1 gets the list.

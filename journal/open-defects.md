@@ -19,9 +19,10 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | A node that joins an abandoned epoch | `node_without_data_and_floor_does_not_enter…` |
 | A change to nodes that do not run | `validators_refuse_a_change_whose_quorum…` |
 | Gaps, missed slots and waiting trades | See [limits of P5](../docs/promises.md#limits-of-p5) |
-| Other missed slots, and a term that an isolated producer ends | `slots_are_filled_while_a_faulty_node_leads`, `leader_fills_the_slots_that_passed…`, `no_slot_of_100_ms_is_skipped…`, `no_slot_is_skipped_when_six_producers…`, `isolated_producer_ends_no_term…` |
+| Other missed slots, and a term that an isolated producer ends | `slots_are_filled_while_a_faulty_node_leads`, `leader_fills_the_slots_that_passed…`, `no_slot_of_100_ms_is_skipped…`, `no_slot_is_skipped_when_six_producers…`, `backup_fills_the_slot_of_a_withholding_primary…`, `isolated_producer_ends_no_term…` |
 | A delayed catch-up | `node_catches_up_within_10_s_although_seven_peers…` |
 | A rerun on a slow link | `a_deadline_waits_for_the_original_results…`, `refusals_are_looked_up_if_the_open_items…` |
+| Python's search on a slow link | `test_search_whose_uploads_time_out…` |
 | A silent statement | `slow_statement_shows_progress…` |
 | A delayed error in Python | `test_two_nodes_that_send_endless_responses…` |
 | Open items under constant replacement | `the_list_ends_while_a_counterparty_keeps_replacing`, `test_list_ends_while_a_counterparty…` |
