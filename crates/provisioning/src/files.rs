@@ -1,16 +1,18 @@
 //! Files, with errors that name the path.
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io::{self, Write};
+use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use hinterland_node::parse_toml;
-use hinterland_storage::{commit_file, sync_parent};
+use hinterland_storage::sync_parent;
 use hinterland_types::parse_json_file;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use crate::output_file::OutputTarget;
 
 pub const SECRET_MODE: u32 = 0o600;
 pub const PUBLIC_MODE: u32 = 0o644;
@@ -46,21 +48,16 @@ pub fn create_json(path: &Path, value: &impl Serialize, mode: u32) -> Result<()>
 
 /// Durably writes `text` to a new file with permissions `mode`. Fails if `path` exists.
 pub(crate) fn create_file(path: &Path, text: &str, mode: u32) -> Result<()> {
-    write_text(OpenOptions::new().create_new(true).mode(mode), path, text)
-        .and_then(|file| file.sync_all())
+    let file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path);
+    file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
         .and_then(|()| sync_parent(path))
         .with_context(|| format!("cannot create {}", path.display()))
 }
 
-/// Replaces `path` atomically with a file that only its owner can read. The caller excludes
-/// other writers.
+/// Writes `value` as [`OutputTarget::write`] does. The caller excludes other writers.
 pub fn replace_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    let temporary_path = path.with_added_extension("tmp");
-    let mut options = OpenOptions::new();
     let text = format_json(value)?;
-    write_text(options.create(true).truncate(true).mode(SECRET_MODE), &temporary_path, &text)
-        .and_then(|file| commit_file(&file, &temporary_path, path))
-        .with_context(|| format!("cannot replace {}", path.display()))
+    OutputTarget::resolve(path)?.write(|writer| Ok(writer.write_all(text.as_bytes())?))
 }
 
 /// Opens a lock file, which is created if it is absent and must not be a symbolic link.
@@ -78,19 +75,14 @@ pub fn acquire_lock(path: &Path) -> Result<File> {
     Ok(file)
 }
 
-/// Like [`acquire_lock`], for the directory of `path`. It leaves no lock file.
+/// Like [`acquire_lock`], for the directory of the file that `path` leads to. It leaves no lock file.
 pub fn lock_parent(path: &Path) -> Result<File> {
-    let directory = File::open(path.with_file_name("."));
+    let target = path.canonicalize().unwrap_or_else(|_| path.to_owned());
+    let directory = File::open(target.with_file_name("."));
     let locked = directory.and_then(|directory| directory.lock().map(|()| directory));
     locked.with_context(|| format!("cannot lock the directory of {}", path.display()))
 }
 
 fn format_json(value: &impl Serialize) -> Result<String> {
     Ok(serde_json::to_string_pretty(value)? + "\n")
-}
-
-fn write_text(options: &mut OpenOptions, path: &Path, text: &str) -> io::Result<File> {
-    let mut file = options.write(true).open(path)?;
-    file.write_all(text.as_bytes())?;
-    Ok(file)
 }

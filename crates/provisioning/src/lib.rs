@@ -6,4 +6,5 @@ pub mod files;
 pub mod key_files;
 pub mod layout;
 pub mod manifest;
+pub mod output_file;
 pub mod test_members;

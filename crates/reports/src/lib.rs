@@ -2,11 +2,11 @@
 //! with its offline replay. `docs/members.md` and `docs/auditing.md` describe their use.
 
 mod audit;
-mod delivery_day;
 mod export;
+mod local_day;
 mod statement;
 
 pub use audit::*;
-pub use delivery_day::*;
 pub use export::*;
+pub use local_day::*;
 pub use statement::*;

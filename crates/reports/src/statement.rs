@@ -4,6 +4,7 @@
 mod output;
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::io::{self, Write};
 use std::str::FromStr;
 
@@ -12,11 +13,11 @@ use hinterland_types::{
     Amount, BlockHeader, BlockId, Chain, ChainId, DateTime, Height, MAX_GATE_EXTENSION, Name,
     Outcome, ParseError, Position, Price, ProofError, Quantity, QuarterHour, ResultRef, Slot,
 };
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use utoipa::ToSchema;
 
 use self::output::Output;
-use crate::delivery_day::{DeliveryDay, get_trade_periods};
+use crate::local_day::{LocalDay, get_trade_periods};
 
 const STATEMENT_FORMAT_VERSION: u32 = 1;
 /// The number of units of an [`Amount`] of energy in one unit of a [`Quantity`].
@@ -44,7 +45,7 @@ impl FromStr for StatementFormat {
 #[derive(Debug, Clone)]
 pub struct StatementScope {
     pub participant: Name,
-    pub day: DeliveryDay,
+    pub day: LocalDay,
     pub header: BlockHeader,
 }
 
@@ -76,6 +77,27 @@ pub struct JsonStatement<'a> {
     pub summary: StatementSummary,
 }
 
+/// The energy of a trade on one day. It has three decimals like a [`Quantity`], or five if a split
+/// at midnight needs them.
+struct Energy(Amount);
+
+impl fmt::Display for Energy {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self(amount @ Amount(units)) = self;
+        match units % AMOUNT_UNITS_PER_QUANTITY_UNIT {
+            0 => Quantity((units / AMOUNT_UNITS_PER_QUANTITY_UNIT) as i64).fmt(formatter),
+            _ => amount.fmt(formatter),
+        }
+    }
+}
+
+impl Serialize for Energy {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+/// The part of a trade that delivers on the day.
 #[derive(Serialize, ToSchema)]
 pub struct TradeRow<'a> {
     trade_id: &'a str,
@@ -84,7 +106,8 @@ pub struct TradeRow<'a> {
     zone: Name,
     delivery_start: &'a str,
     duration_min: u8,
-    quantity_mwh: Quantity,
+    #[schema(value_type = Amount)]
+    quantity_mwh: Energy,
     price_per_mwh: Price,
     cash: Amount,
     height: Height,
@@ -147,7 +170,7 @@ impl<W: Write> StatementWriter<W> {
             trade_count: 0,
             net_cash: Amount(0),
         };
-        let local_times = day.get_possible_starts().map(|p| (p, day.format_period(p))).collect();
+        let local_times = day.periods().map(|p| (p, day.format_period(p))).collect();
         Ok(Self {
             output,
             scope,
@@ -171,12 +194,14 @@ impl<W: Write> StatementWriter<W> {
             ("sell", trade.buyer, -1)
         };
         let trade_periods = get_trade_periods(result.trade);
-        let energy = sign * i128::from(trade.quantity_mwh.0) * AMOUNT_UNITS_PER_QUANTITY_UNIT;
+        let periods =
+            trade_periods.start.max(day_periods.start)..trade_periods.end.min(day_periods.end);
+        let energy = i128::from(trade.quantity_mwh.0) * AMOUNT_UNITS_PER_QUANTITY_UNIT;
+        let period_energy = energy / trade_periods.len() as i128;
         let create_positions = || vec![Amount(0); day_periods.len()];
         let positions = self.positions.entry(trade.zone).or_insert_with(create_positions);
-        for period in trade_periods.clone().filter(|period| day_periods.contains(period)) {
-            positions[(period - day_periods.start) as usize].0 +=
-                energy / trade_periods.len() as i128;
+        for period in periods.clone() {
+            positions[(period - day_periods.start) as usize].0 += sign * period_energy;
         }
         // The cash of a trade that spans midnight belongs to the day on which it starts.
         let starts_on_day = day_periods.contains(&trade_periods.start);
@@ -185,9 +210,9 @@ impl<W: Write> StatementWriter<W> {
             side,
             counterparty,
             zone: trade.zone,
-            delivery_start: &self.local_times[&trade_periods.start],
-            duration_min: trade.duration_min,
-            quantity_mwh: trade.quantity_mwh,
+            delivery_start: &self.local_times[&periods.start],
+            duration_min: 15 * periods.len() as u8,
+            quantity_mwh: Energy(Amount(period_energy * periods.len() as i128)),
             price_per_mwh: trade.price_per_mwh,
             cash: Amount(if starts_on_day { -sign * trade.compute_amount().0 } else { 0 }),
             height,

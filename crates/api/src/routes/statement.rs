@@ -9,7 +9,7 @@ use axum::http::Version;
 use axum::response::Response;
 use hinterland_api_types::{BINARY_MEDIA_TYPE, ErrorCode, FeedFrame, MAX_UNPROVEN_FRAME_BYTES};
 use hinterland_reports::{
-    DeliveryDay, JsonStatement, StatementFormat, StatementScope, StatementWriter,
+    JsonStatement, LocalDay, StatementFormat, StatementScope, StatementWriter,
 };
 use hinterland_types::{Height, Name, ResultRef, Slot};
 
@@ -72,7 +72,7 @@ pub async fn get_statement(
 ) -> ApiResult<Response> {
     let participant: Name = path.parse("participant")?;
     caller.authorise(format!("the statement of {participant}"), |name| name == participant)?;
-    let day = DeliveryDay::parse(&path.parse::<String>("day")?, &query.time_zone);
+    let day = LocalDay::parse(&path.parse::<String>("day")?, &query.time_zone);
     let day = day.map_err(create_parameter_error)?;
     if query.height == Some(Height(0)) {
         return Err(create_parameter_error("height is 0; the first block has height 1"));

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hinterland_client::Verified;
-use hinterland_reports::{DeliveryDay, StatementFormat, StatementScope, StatementWriter};
+use hinterland_reports::{LocalDay, StatementFormat, StatementScope, StatementWriter};
 use hinterland_types::{BlockHeader, Chain, Height, Name, ProvenResults};
 use rayon::prelude::*;
 use tempfile::NamedTempFile;
@@ -41,7 +41,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let day = DeliveryDay::parse(&args.day, &args.time_zone);
+    let day = LocalDay::parse(&args.day, &args.time_zone);
     let day = day.map_err(|error| UsageError(error.to_string()))?;
     let session = args.session.open()?;
     let participant = session.select_participant(args.participant)?;

@@ -1,3 +1,5 @@
+use std::collections::BTreeMap;
+
 use hinterland_reports::*;
 use hinterland_types::testing::{Fixture, parse_name};
 use hinterland_types::*;
@@ -22,7 +24,7 @@ fn create_writer<'a>(
     let fixture = Fixture::default();
     let scope = StatementScope {
         participant: parse_name("utility-000"),
-        day: DeliveryDay::parse(LONG_DAY, "Europe/Berlin").unwrap(),
+        day: LocalDay::parse(LONG_DAY, "Europe/Berlin").unwrap(),
         header: build_records(&fixture, 1)[0].block.header().clone(),
     };
     let mut writer = StatementWriter::new(&fixture.chain, scope, format, output).unwrap();
@@ -47,19 +49,19 @@ fn day_has_92_96_or_100_quarter_hours() {
         ("2030-06-01", "Asia/Kathmandu", 96),
     ];
     for (date, time_zone, expected) in cases {
-        assert_eq!(DeliveryDay::parse(date, time_zone).unwrap().periods().len(), expected);
+        assert_eq!(LocalDay::parse(date, time_zone).unwrap().periods().len(), expected);
     }
 }
 
 #[test]
 fn malformed_day_or_time_zone_is_refused() {
     for date in ["2030-02-30", "01/02/2030", "1969-12-31", "9999-12-31", "2030-01-01T05:00"] {
-        assert_eq!(DeliveryDay::parse(date, "UTC").unwrap_err().value, date);
+        assert_eq!(LocalDay::parse(date, "UTC").unwrap_err().value, date);
     }
-    let error = DeliveryDay::parse("2011-12-30", "Pacific/Apia").unwrap_err();
+    let error = LocalDay::parse("2011-12-30", "Pacific/Apia").unwrap_err();
     assert!(error.to_string().contains("a day that exists"), "{error}");
     for time_zone in ["", "Berlin", "Etc/Unknown", "+01:00"] {
-        assert_eq!(DeliveryDay::parse(LONG_DAY, time_zone).unwrap_err().value, time_zone);
+        assert_eq!(LocalDay::parse(LONG_DAY, time_zone).unwrap_err().value, time_zone);
     }
 }
 
@@ -81,6 +83,14 @@ fn trade_across_midnight_splits_its_energy_and_pays_on_its_first_day() {
     };
     let expected = [["into", "0.00000"], ["repeated-hour", "50.00000"], ["out-of", "50.00000"]];
     assert_eq!(json!(select_fields("trades", "trade_id", "cash")), json!(expected));
+    let expected = [["into", "0.250"], ["repeated-hour", "1.000"], ["out-of", "0.500"]];
+    assert_eq!(json!(select_fields("trades", "trade_id", "quantity_mwh")), json!(expected));
+    let expected = json!([
+        ["2030-10-27T00:00:00+02:00", 15],
+        ["2030-10-27T02:00:00+01:00", 15],
+        ["2030-10-27T23:45:00+01:00", 15],
+    ]);
+    assert_eq!(json!(select_fields("trades", "delivery_start", "duration_min")), expected);
     let mut positions = select_fields("positions", "delivery_start", "net_quantity_mwh");
     assert_eq!(positions.len(), 100);
     positions.retain(|position| position[1] != "0.00000");
@@ -91,6 +101,39 @@ fn trade_across_midnight_splits_its_energy_and_pays_on_its_first_day() {
     ];
     assert_eq!(json!(positions), json!(expected));
     assert_eq!(statement["summary"]["net_cash"], "100.00000");
+}
+
+#[test]
+fn csv_has_exact_split_quantities_and_unquoted_empty_cells() {
+    let trade = create_trade("007", 0, "2030-10-26T23:45:00+02:00", 60);
+    let trades = [Trade { quantity_mwh: Quantity(1), ..trade }];
+    let mut output = Vec::new();
+    create_writer(StatementFormat::Csv, &trades, &mut output).finish().unwrap();
+    let text = String::from_utf8(output).unwrap();
+    assert!(!text.contains("\"\""), "{text}");
+    let rows = csv::Reader::from_reader(text.as_bytes()).into_deserialize();
+    let mut rows: Vec<BTreeMap<String, String>> = rows.map(Result::unwrap).collect();
+    rows.iter_mut().for_each(|row| row.retain(|_, cell| !cell.is_empty()));
+    let start = "2030-10-27T00:00:00+02:00";
+    let header = build_records(&Fixture::default(), 1)[0].block.header().clone();
+    let expected = json!([
+        {
+            "trade_id": "007", "record": "trade", "side": "buy", "counterparty": "utility-001",
+            "zone": "zone-0", "delivery_start": start, "duration_min": "45",
+            "quantity_mwh": "0.00075", "price_per_mwh": "50.00", "cash": "0.00000", "height": "1",
+        },
+        {
+            "record": "position", "zone": "zone-0", "delivery_start": start, "duration_min": "15",
+            "net_quantity_mwh": "0.00025", "height": "1",
+        },
+        {
+            "record": "summary", "delivery_start": start, "duration_min": "1500",
+            "cash": "0.00000", "height": "1", "participant": "utility-000",
+            "time_zone": "Europe/Berlin", "block_id": header.compute_id(),
+            "block_time": DateTime(Fixture::default().chain.get_slot_start(header.slot)),
+        },
+    ]);
+    assert_eq!(json!([rows[0], rows[1], rows[101]]), expected);
 }
 
 #[test]

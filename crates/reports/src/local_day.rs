@@ -10,7 +10,7 @@ use jiff::tz::{TimeZone, TimeZoneDatabase};
 const MAX_TRADE_PERIODS: u32 = 4;
 
 #[derive(Debug, Clone)]
-pub struct DeliveryDay {
+pub struct LocalDay {
     date: Date,
     time_zone: TimeZone,
     periods: Range<u32>,
@@ -28,7 +28,7 @@ pub fn parse_time_zone(name: &str) -> Result<TimeZone, ParseError> {
     zone.ok_or_else(|| ParseError::new(name, "an IANA time zone such as Europe/Berlin"))
 }
 
-impl DeliveryDay {
+impl LocalDay {
     pub fn parse(date: &str, time_zone: &str) -> Result<Self, ParseError> {
         let time_zone = parse_time_zone(time_zone)?;
         let create_error = || ParseError::new(date, "a day after 1970 such as 2030-01-31");
@@ -74,7 +74,7 @@ impl DeliveryDay {
     /// from the first.
     pub(crate) fn format_period(&self, period: u32) -> String {
         let start = jiff::Timestamp::from_millisecond(QuarterHour(period).start().0 as i64);
-        let start = start.expect("the period is on or just before a valid date");
+        let start = start.expect("the period is on a valid date");
         start.display_with_offset(self.time_zone.to_offset(start)).to_string()
     }
 }
