@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hinterland_api_types::{DirectoryResponse, ErrorCode, TransactionResponse};
+use hinterland_client_core::limits::MAX_PROOF_BYTES;
 use hinterland_types::{
     BatchError, Chain, Directory, Height, NodeId, ProofError, RECEIPT_FORMAT_VERSION, Role,
     SignedTransaction, Timestamp, Transaction, TransactionError, TransactionReceipt,
 };
 
 use crate::failover::Answer;
-use crate::limits::MAX_PROOF_BYTES;
 use crate::reader::{check_min_height, convert_answer};
 use crate::transport::{NodeError, Payload, read_body};
 use crate::{

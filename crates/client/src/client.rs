@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use hinterland_client_core::dispatcher::Dispatcher;
 use hinterland_types::{
     Chain, Directory, Intent, MAX_BATCH_CONFIRMATIONS, Name, SigningKey, Trade,
 };
@@ -14,8 +15,8 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::delivery::{QueuedTrade, Recipient, UpdateSender};
-use crate::dispatcher::Dispatcher;
-use crate::driver::{Inbox, run_driver};
+use crate::driver::run_driver;
+use crate::inbox::Inbox;
 use crate::{
     ChainReader, ClientClosed, ClientOptions, ConfigError, Credentials, Resolution, SubmitError,
     Updates,
@@ -85,7 +86,8 @@ impl Client {
         }
         let max_batch_size =
             if options.sign_each_confirmation { 1 } else { MAX_BATCH_CONFIRMATIONS };
-        let dispatcher = Dispatcher::new(reader.epochs().clone(), name, key, max_batch_size);
+        let dispatcher =
+            Dispatcher::new(reader.epochs().clone(), name, key, max_batch_size, &mut rand::rng());
         let inbox = Arc::<Inbox>::default();
         let (ready_sender, is_ready) = watch::channel(false);
         let driver = run_driver(dispatcher, name, reader.clone(), inbox.clone(), ready_sender);

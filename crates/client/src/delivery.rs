@@ -4,10 +4,26 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
-use hinterland_types::{Intent, Trade};
+use hinterland_client_core::resolution::{BatchTiming, Resolution};
+use hinterland_client_core::submission::{self, UpdateSink};
+use hinterland_client_core::tracker;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{BatchTiming, Resolution, Updates};
+pub(crate) type QueuedTrade = submission::QueuedTrade<Recipient>;
+pub(crate) type Duplicate = tracker::Duplicate<Recipient>;
+
+/// What one verified answer from a node revealed about the trades of a [`crate::BulkSubmitter`].
+#[derive(Debug)]
+pub struct Updates {
+    /// When verification of the answer finished.
+    pub verified_at: Instant,
+    /// Each tag appears here exactly once per submission.
+    pub resolutions: Vec<(u64, Resolution)>,
+    /// The tags whose confirmations have executed and await the other party's.
+    pub pending_tags: Vec<u64>,
+    /// The client's batches that the block executed, whichever submitter their trades came from.
+    pub batches: Vec<BatchTiming>,
+}
 
 /// The `Arc` identifies a submitter, and keeps the reference counts of clients that share a
 /// channel on separate cache lines.
@@ -18,27 +34,13 @@ pub(crate) enum Recipient {
     Bulk { sender: UpdateSender, tag: u64 },
 }
 
-pub(crate) struct QueuedTrade {
-    pub trade: Trade,
-    pub intent: Intent,
-    pub recipient: Recipient,
-}
-
-impl QueuedTrade {
-    /// Estimates the memory of the entry, its index and its encoding in a batch.
-    pub fn count_bytes(&self) -> usize {
-        2 * (size_of::<Self>() + self.trade.trade_id.as_str().len())
-    }
-}
-
 /// Collects what one verified answer reveals.
 pub(crate) struct Delivery {
     verified_at: Instant,
     groups: Vec<(UpdateSender, Updates)>,
     futures: Vec<(oneshot::Sender<Resolution>, Resolution)>,
     released_bytes: usize,
-    /// They are added before any resolution.
-    pub batches: Vec<BatchTiming>,
+    batches: Vec<BatchTiming>,
 }
 
 impl Delivery {
@@ -49,25 +51,6 @@ impl Delivery {
             futures: Vec::new(),
             released_bytes: 0,
             batches: Vec::new(),
-        }
-    }
-
-    pub fn add_resolution(&mut self, queued: QueuedTrade, resolution: Resolution) {
-        self.released_bytes += queued.count_bytes();
-        match queued.recipient {
-            Recipient::Future { resolution: sender, .. } => self.futures.push((sender, resolution)),
-            Recipient::Bulk { sender, tag } => {
-                self.get_group(&sender).resolutions.push((tag, resolution));
-            }
-        }
-    }
-
-    pub fn add_pending(&mut self, recipient: &mut Recipient) {
-        match recipient {
-            Recipient::Future { pending, .. } => {
-                pending.take().map(|sender| sender.send(()));
-            }
-            Recipient::Bulk { sender, tag } => self.get_group(sender).pending_tags.push(*tag),
         }
     }
 
@@ -93,5 +76,30 @@ impl Delivery {
             self.groups.len() - 1
         });
         &mut self.groups[index].1
+    }
+}
+
+impl UpdateSink<Recipient> for Delivery {
+    fn add_batch(&mut self, timing: BatchTiming) {
+        self.batches.push(timing);
+    }
+
+    fn add_resolution(&mut self, queued: QueuedTrade, resolution: Resolution) {
+        self.released_bytes += queued.count_bytes();
+        match queued.recipient {
+            Recipient::Future { resolution: sender, .. } => self.futures.push((sender, resolution)),
+            Recipient::Bulk { sender, tag } => {
+                self.get_group(&sender).resolutions.push((tag, resolution));
+            }
+        }
+    }
+
+    fn add_pending(&mut self, recipient: &mut Recipient) {
+        match recipient {
+            Recipient::Future { pending, .. } => {
+                pending.take().map(|sender| sender.send(()));
+            }
+            Recipient::Bulk { sender, tag } => self.get_group(sender).pending_tags.push(*tag),
+        }
     }
 }

@@ -1,83 +1,35 @@
 //! The task that feeds the dispatcher with submissions, replies, blocks and time.
 
-use std::sync::atomic::AtomicUsize;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hinterland_api_types::ErrorCode;
+use hinterland_client_core::clock::get_slot_time;
+use hinterland_client_core::dispatcher::{Dispatcher, Request, RequestId};
+use hinterland_client_core::limits::MAX_SMALL_BODY_BYTES;
+use hinterland_client_core::router::Reply;
 use hinterland_types::Intent;
 use hinterland_types::Name;
 use hinterland_types::Token;
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
 
-use crate::clock::get_slot_time;
-use crate::delivery::{Delivery, QueuedTrade};
-use crate::dispatcher::{Dispatcher, Request, RequestId};
+use crate::ChainReader;
+use crate::delivery::{Delivery, Recipient};
 use crate::feed::Feed;
-use crate::limits::MAX_SMALL_BODY_BYTES;
+use crate::inbox::Inbox;
 use crate::originals::OriginalFetcher;
 use crate::probe::probe_node;
 use crate::refusals::check_refusals;
-use crate::router::Reply;
 use crate::transport::{NodeError, Payload, read_body};
-use crate::{ChainReader, SubmitError};
 
 /// A node verifies a repeated token once per connection.
 const TOKEN_REUSE_DURATION: Duration = Duration::from_secs(60);
 
-/// Passes submissions to the driver, and wakes it only when it has something to do.
-#[derive(Default)]
-pub(crate) struct Inbox {
-    state: Mutex<InboxState>,
-    notify: Notify,
-    pub queued_bytes: Arc<AtomicUsize>,
-}
-
-#[derive(Default)]
-struct InboxState {
-    trades: Vec<QueuedTrade>,
-    wake_threshold: usize,
-    /// Why the driver has stopped.
-    stop_cause: Option<SubmitError>,
-}
-
-impl Inbox {
-    /// Fails if the driver has stopped.
-    pub fn push_trade(&self, queued: QueuedTrade) -> Result<(), SubmitError> {
-        let mut state = self.lock_state();
-        if let Some(cause) = &state.stop_cause {
-            return Err(cause.clone());
-        }
-        state.trades.push(queued);
-        if state.trades.len() == state.wake_threshold {
-            drop(state);
-            self.notify.notify_one();
-        }
-        Ok(())
-    }
-
-    pub fn find_stop_cause(&self) -> Option<SubmitError> {
-        self.lock_state().stop_cause.clone()
-    }
-
-    fn set_wake_threshold(&self, wake_threshold: usize) {
-        let mut state = self.lock_state();
-        state.wake_threshold = wake_threshold;
-        if state.trades.len() >= wake_threshold {
-            self.notify.notify_one();
-        }
-    }
-
-    fn lock_state(&self) -> MutexGuard<'_, InboxState> {
-        self.state.lock().expect("no holder of the inbox panics")
-    }
-}
-
 /// Runs until it is cancelled or the feed ends, which also cancels the tasks that it started.
 pub(crate) async fn run_driver(
-    mut dispatcher: Dispatcher,
+    mut dispatcher: Dispatcher<Recipient>,
     participant: Name,
     reader: ChainReader,
     inbox: Arc<Inbox>,
@@ -124,7 +76,7 @@ pub(crate) async fn run_driver(
         if has_block && probes.is_empty() {
             is_ready.send_if_modified(|is_ready| !std::mem::replace(is_ready, true));
         }
-        std::mem::swap(&mut trades, &mut inbox.lock_state().trades);
+        inbox.take_trades(&mut trades);
         if !has_replacement && trades.iter().any(|queued| queued.intent == Intent::Replace) {
             has_replacement = true;
             dispatcher.tracker.set_synchronizing(true);
@@ -150,12 +102,12 @@ pub(crate) async fn run_driver(
                 let Some(block) = block else {
                     // A runtime that shuts down may cancel the feed before this task.
                     let stop_cause = feed_task.join_next().await.and_then(Result::ok);
-                    *inbox.lock_state() = InboxState { stop_cause, ..InboxState::default() };
+                    inbox.close(stop_cause);
                     return;
                 };
                 dispatcher.adopt_network_delay(reader.get_directory().settings());
                 let mut delivery = Delivery::new(block.verified_at);
-                    dispatcher.handle_block(reader.read_clock(), &block.results, &mut delivery);
+                dispatcher.handle_block(reader.read_clock(), &block.results, &mut delivery);
                 delivery.send_updates(&inbox.queued_bytes);
                 let block_time = get_slot_time(&reader.chain(), block.results.header().slot);
                 reader.feed_progress().record_block(block_time);
@@ -187,7 +139,7 @@ pub(crate) async fn run_driver(
             Some(_) = synchronization.join_next() => dispatcher.tracker.set_synchronizing(false),
             Some(_) = tasks.join_next() => {}
             Some(_) = directory_read.join_next() => {}
-            () = inbox.notify.notified() => {}
+            () = inbox.wait_for_trades() => {}
             () = sleep_until(deadline.unwrap_or(now.instant).into()), if deadline.is_some() => {}
         }
     }

@@ -12,7 +12,7 @@ use hinterland_types::{NodeId, Role};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::transfers::Transfers;
-pub(crate) use self::transfers::{TIME_PER_BYTE, record_received_bytes, run_until_silent};
+pub(crate) use self::transfers::{TIME_PER_BYTE, run_until_silent};
 use crate::ReadErrorKind;
 use crate::transport::NodeError;
 
@@ -94,6 +94,19 @@ pub(crate) async fn query_nodes<T, F: Future<Output = Result<T, NodeError>>>(
         unasked.extend(transfers.cancel_competitors());
     }
     (last_failure.0, Err(last_failure.1))
+}
+
+/// Repeats a read on which a resolution depends, until it succeeds.
+pub(crate) async fn repeat_read<T, E: std::fmt::Display, F: Future<Output = Result<T, E>>>(
+    read: impl Fn() -> F,
+) -> T {
+    loop {
+        match read().await {
+            Ok(value) => return value,
+            Err(error) => tracing::warn!(%error, "a resolution waits for a read that failed"),
+        }
+        sleep(HEDGE_DELAY).await;
+    }
 }
 
 /// Classifies the error that [`query_nodes`] has returned.

@@ -3,7 +3,6 @@
 mod frames;
 mod nearest;
 mod opening;
-mod progress;
 #[cfg(test)]
 mod tests;
 
@@ -12,6 +11,9 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use hinterland_api_types::{FeedCursor, StatusResponse};
+use hinterland_client_core::clock::get_slot_time;
+use hinterland_client_core::refusals::may_hide_pending;
+use hinterland_client_core::session::Session;
 use hinterland_types::{
     CompactResults, Height, Name, NodeId, Outcome, ProofError, Role, Timestamp, VerifiedResults,
 };
@@ -22,11 +24,7 @@ use tokio::time::{sleep, timeout};
 use self::frames::{FrameStream, SILENCE_TIMEOUT};
 use self::nearest::{NearestNodes, RoundTrips};
 use self::opening::{MAX_RECONNECT_DELAY, OpenFeed};
-pub(crate) use self::progress::FeedProgress;
-use crate::clock::get_slot_time;
 use crate::failover::{Answer, REQUEST_TIMEOUT};
-use crate::session::Session;
-use crate::tracker::may_hide_pending;
 use crate::transport::{NodeError, Payload};
 use crate::{ChainReader, SubmitError};
 

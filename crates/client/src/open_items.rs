@@ -10,20 +10,17 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hinterland_types::{
-    Chain, Height, MAX_OPEN_ITEMS_PER_PAGE, Name, NodeId, OpenItem, OpenItemCursor,
-    OpenItemsResponse, Role, TradeIdentity,
+    Height, MAX_OPEN_ITEMS_PER_PAGE, Name, NodeId, OpenItem, OpenItemCursor, OpenItemsResponse,
+    Role, TradeIdentity,
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::tally::{ItemList, Tally};
 use crate::failover::{Answer, HEDGE_DELAY, run_until_silent};
-use crate::limits::JsonResponse;
 use crate::reader::{check_min_height, convert_answer};
 use crate::transport::NodeError;
 use crate::{ChainReader, ReadError};
 
-/// Exceeds an item whose two trades have the longest `trade_id` and names.
-const MAX_ITEM_JSON_BYTES: usize = 4 * 1024;
 /// With `pending_quota`, exceeds the pending confirmations of all participants.
 const MAX_SHARED_ITEM_COUNT: usize = 1_100_000;
 /// Two consecutive pages hold or pass over more than a full page of pending confirmations.
@@ -90,12 +87,6 @@ impl OpenItemWatcher {
             }));
         }
         Ok(changes)
-    }
-}
-
-impl JsonResponse for OpenItemsResponse {
-    fn get_max_bytes(_: &Chain) -> usize {
-        MAX_OPEN_ITEMS_PER_PAGE * MAX_ITEM_JSON_BYTES
     }
 }
 

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hinterland_api_types::{ErrorCode, MAX_LEAF_INDEXES, ResultsRequest};
+use hinterland_client_core::submission::UpdateSink;
 use hinterland_types::Name;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
-use crate::delivery::Delivery;
-use crate::driver::Inbox;
-use crate::tracker::Duplicate;
+use crate::delivery::{Delivery, Duplicate};
+use crate::inbox::Inbox;
 use crate::transport::NodeError;
 use crate::{ChainReader, Resolution, ResultHandle};
 
@@ -21,19 +21,6 @@ const MAX_CONCURRENT_SEARCHES: usize = 4;
 /// Their requests and results are large, and share the link.
 const MAX_CONCURRENT_FIRST_PASSES: usize = 1;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-
-/// Repeats a read on which a resolution depends, until it succeeds.
-pub(crate) async fn repeat_read<T, E: std::fmt::Display, F: Future<Output = Result<T, E>>>(
-    read: impl Fn() -> F,
-) -> T {
-    loop {
-        match read().await {
-            Ok(value) => return value,
-            Err(error) => tracing::warn!(%error, "a resolution waits for a read that failed"),
-        }
-        tokio::time::sleep(RETRY_DELAY).await;
-    }
-}
 
 pub(crate) struct OriginalFetcher {
     reader: ChainReader,

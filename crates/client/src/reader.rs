@@ -1,36 +1,36 @@
-//! Verified reads.
+//! The state that all verified reads share. Each submodule adds its calls to [`ChainReader`].
 
+mod accounts;
+mod blocks;
 mod current_height;
 mod download;
 mod history;
 mod monitoring;
+mod query;
 mod search;
 mod status_pacer;
 mod trades;
 
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use hinterland_api_types::{AccountResponse, BlockResponse, PositionsResponse, ResultsRequest};
+use hinterland_client_core::clock::{ChainClock, Now, get_slot_time};
 use hinterland_types::{
-    Account, BlockHeader, Chain, Directory, EpochRegistry, FinalityProof, Height, Name, NodeId,
-    Position, ProofError, ProvenResults, Role, SigningKey, Timestamp, Token, VerifiedResults,
+    BlockHeader, Chain, Directory, EpochRegistry, FinalityProof, Height, Name, ProofError,
+    SigningKey, Timestamp, Token,
 };
-use rand::seq::SliceRandom;
-use tokio::sync::{Notify, OnceCell};
+use tokio::sync::OnceCell;
 
 pub use self::download::*;
 pub use self::history::*;
+pub(crate) use self::query::{check_min_height, convert_answer};
 pub use self::search::MIN_ARCHIVE_COUNT;
 pub(crate) use self::search::ResultSearch;
 pub use self::trades::*;
-use crate::clock::{ChainClock, Now, get_slot_time};
-use crate::failover::{Answer, get_error_kind, query_nodes};
-use crate::feed::FeedProgress;
-use crate::limits::{JsonResponse, get_max_positions_bytes, get_max_results_bytes};
-use crate::transport::{NodeError, Payload, Transport, read_body};
-use crate::{ClientOptions, ConfigError, ReadError};
+use crate::feed_progress::FeedProgress;
+use crate::transport::Transport;
+use crate::{ClientOptions, ConfigError};
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(300);
 
@@ -138,54 +138,6 @@ impl ChainReader {
         self.0.verified_height.fetch_max(height.0, Ordering::Relaxed);
     }
 
-    pub async fn get_account(&self, participant: Name) -> Result<Verified<Account>, ReadError> {
-        let verify = |response: AccountResponse, min_height| {
-            let header = self.verify_account_header(&response, participant, min_height)?;
-            response.proof.verify_account(header, &response.account)?;
-            Ok(Verified { height: header.height, value: response.account })
-        };
-        self.read_json(&format!("/v1/accounts/{participant}"), verify).await
-    }
-
-    /// Returns the participant's nonzero positions.
-    pub async fn get_positions(
-        &self,
-        participant: Name,
-    ) -> Result<Verified<Vec<Position>>, ReadError> {
-        let min_height = self.select_min_height().await?;
-        let path = format!("/v1/accounts/{participant}/positions");
-        let query = async |node| {
-            // The directory names the zones, whose number also limits the response.
-            let directory = self.fetch_node_directory(node, min_height).await?;
-            let max_bytes = get_max_positions_bytes(&self.chain(), directory.zones().len());
-            let path = format!("{path}?min_height={min_height}");
-            let token = self.create_token();
-            let body =
-                self.transport().send_request(node, &path, token.as_ref(), Payload::None).await?;
-            let PositionsResponse { proven_account: response, positions } =
-                serde_json::from_slice(&read_body(body, max_bytes).await?)
-                    .map_err(NodeError::from_malformed)?;
-            let header = self.verify_account_header(&response, participant, min_height)?;
-            response.proof.verify_positions(&directory, header, &response.account, &positions)?;
-            Ok(Verified { height: header.height, value: positions })
-        };
-        convert_answer(&path, self.query_read_nodes(query).await)
-    }
-
-    /// Returns the header of the final block at `height`.
-    pub async fn get_block(&self, height: Height) -> Result<BlockHeader, ReadError> {
-        let verify = |response, _| self.verify_block(&response, height);
-        let path = format!("/v1/blocks/{height}");
-        let min_height = self.refresh_height().await;
-        // Only the absence of a block depends on the current height.
-        if !self.has_min_height()
-            && let (_, Ok(header)) = self.query_json_from(min_height, &path, verify).await
-        {
-            return Ok(header);
-        }
-        self.read_json(&path, verify).await
-    }
-
     /// Returns the chain in the latest epoch that this reader has verified.
     pub fn chain(&self) -> Arc<Chain> {
         self.0.epochs.get_chain()
@@ -228,6 +180,10 @@ impl ChainReader {
         &self.0.credentials
     }
 
+    pub(crate) fn read_timeout(&self) -> Duration {
+        self.0.read_timeout
+    }
+
     pub(crate) fn transport(&self) -> &Transport {
         &self.0.transport
     }
@@ -237,7 +193,8 @@ impl ChainReader {
     }
 
     pub(crate) fn read_clock(&self) -> Now {
-        self.lock_clock().read()
+        let system_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.lock_clock().read_at(Instant::now(), system_time)
     }
 
     /// Records a header whose finality has been verified.
@@ -265,186 +222,6 @@ impl ChainReader {
         system_time.max(Timestamp(0) + self.read_clock().estimate) + TOKEN_LIFETIME
     }
 
-    /// Returns the verified header of the block that `node` claims to be its latest.
-    pub(crate) async fn fetch_latest_header(&self, node: NodeId) -> Result<BlockHeader, NodeError> {
-        let height = self.fetch_status(node).await?.status.finalized_height;
-        self.fetch_header(node, height).await
-    }
-
-    async fn fetch_header(&self, node: NodeId, height: Height) -> Result<BlockHeader, NodeError> {
-        let path = format!("/v1/blocks/{height}");
-        self.verify_block(&self.transport().get_json(node, &path, None).await?, height)
-    }
-
-    /// Returns exactly the results that `request` names, whose indexes are strictly increasing.
-    pub(crate) async fn fetch_results(&self, request: &ResultsRequest) -> Answer<VerifiedResults> {
-        const PATH: &str = "/v1/results";
-        let max_bytes = get_max_results_bytes(request.leaf_indexes.len());
-        let json = bytes::Bytes::from(serde_json::to_vec(request).expect("the request is JSON"));
-        let query = async |node| {
-            let token = self.create_token();
-            let payload = Payload::Json(json.clone());
-            let body = self.transport().send_request(node, PATH, token.as_ref(), payload).await?;
-            let proven = borsh::from_slice::<ProvenResults>(&read_body(body, max_bytes).await?);
-            let results = proven.map_err(NodeError::from_malformed)?.verify(&self.chain())?;
-            ProofError::check_field("height", results.header().height, request.height)?;
-            if !results.results().iter().map(|result| &result.leaf_index).eq(&request.leaf_indexes)
-            {
-                return Err(NodeError::from_malformed("the results differ from leaf_indexes"));
-            }
-            Ok(results)
-        };
-        self.query_read_nodes(query).await
-    }
-
-    pub(crate) async fn read_json<R: JsonResponse, T>(
-        &self,
-        path: &str,
-        verify: impl Fn(R, Height) -> Result<T, NodeError>,
-    ) -> Result<T, ReadError> {
-        let min_height = self.select_min_height().await?;
-        convert_answer(path, self.query_json_from(min_height, path, verify).await)
-    }
-
-    /// Applies `verify` to each node's response and `min_height`.
-    pub(crate) async fn query_json_from<R: JsonResponse, T>(
-        &self,
-        min_height: Height,
-        path: &str,
-        verify: impl Fn(R, Height) -> Result<T, NodeError>,
-    ) -> Answer<T> {
-        let separator = if path.contains('?') { '&' } else { '?' };
-        let path = &format!("{path}{separator}min_height={min_height}");
-        let verify = &verify;
-        let query = |node| async move {
-            let token = if R::IS_PUBLIC { None } else { self.create_token() };
-            let response = self.transport().get_json(node, path, token.as_ref());
-            verify(response.await?, min_height)
-        };
-        self.query_read_nodes(query).await
-    }
-
-    /// The nodes refuse the expiry of a token if the client's clock is wrong, so this then learns the
-    /// chain's time and repeats `query`, which signs another.
-    async fn query_read_nodes<T, F: Future<Output = Result<T, NodeError>>>(
-        &self,
-        query: impl Fn(NodeId) -> F,
-    ) -> Answer<T> {
-        let has_wrong_expiry = |(_, result): &Answer<T>| {
-            matches!(self.credentials(), Credentials::Key { .. })
-                && result.as_ref().is_err_and(NodeError::is_caused_by_expiry)
-        };
-        let answer = self.query_preferred_nodes(&query).await;
-        if !has_wrong_expiry(&answer) {
-            return answer;
-        }
-        drop(answer);
-        // The second query reports any failure.
-        let _ = self.synchronize_height().await;
-        match self.query_preferred_nodes(&query).await {
-            answer if !has_wrong_expiry(&answer) => answer,
-            // A retry succeeds once a quorum tells the time.
-            (node, result) => (node, result.map_err(NodeError::from_transport)),
-        }
-    }
-
-    async fn query_preferred_nodes<T, F: Future<Output = Result<T, NodeError>>>(
-        &self,
-        query: impl Fn(NodeId) -> F,
-    ) -> Answer<T> {
-        let roles = [Role::Validator, Role::Archive, Role::Producer];
-        let first_index = self.get_preferred_index();
-        let answer = self.query_roles(&roles, first_index, self.read_timeout(), query).await;
-        self.0.preferred_index.store(answer.0.index.into(), Ordering::Relaxed);
-        answer
-    }
-
-    fn get_preferred_index(&self) -> usize {
-        self.0.preferred_index.load(Ordering::Relaxed)
-    }
-
-    /// Lists the nodes role by role, each starting at `first_index`. The rest are in random order,
-    /// because nodes with adjacent indexes share a host or a region, and so fail together.
-    pub(crate) fn list_nodes(&self, roles: &[Role], first_index: usize) -> Vec<NodeId> {
-        let mut nodes = self.transport().list_nodes(roles, first_index);
-        for role_nodes in nodes.chunk_by_mut(|a, b| a.role == b.role) {
-            role_nodes[1..].shuffle(&mut rand::rng());
-        }
-        nodes
-    }
-
-    pub(crate) fn read_timeout(&self) -> Duration {
-        self.0.read_timeout
-    }
-
-    /// Starts again with the new nodes whenever an answer reveals a later epoch. After a failed
-    /// round, all known endpoints are asked for one.
-    pub(crate) async fn query_roles<T, F: Future<Output = Result<T, NodeError>>>(
-        &self,
-        roles: &[Role],
-        first_index: usize,
-        total_timeout: Duration,
-        query: impl Fn(NodeId) -> F,
-    ) -> Answer<T> {
-        loop {
-            let chain = self.chain();
-            let epoch_change = Notify::new();
-            let nodes = self.list_nodes(roles, first_index);
-            let failed_round = Notify::new();
-            let request_count = AtomicUsize::new(0);
-            let discover_epoch = async {
-                while self.chain().epoch() == chain.epoch() {
-                    failed_round.notified().await;
-                    self.discover_epochs().await;
-                }
-            };
-            let query_node = async |node| {
-                if request_count.fetch_add(1, Ordering::Relaxed) >= nodes.len() {
-                    failed_round.notify_one();
-                }
-                let result = query(node).await;
-                if let Err(error) = &result {
-                    self.follow_epochs(node, error).await;
-                    if self.chain().epoch() > chain.epoch() {
-                        epoch_change.notify_one();
-                    }
-                }
-                result
-            };
-            let answer = tokio::select! {
-                biased;
-                () = epoch_change.notified() => continue,
-                () = discover_epoch => continue,
-                answer = query_nodes(&nodes, chain.fault_threshold(), total_timeout, query_node) => answer,
-            };
-            if answer.1.is_ok() || self.chain().epoch() == chain.epoch() {
-                return answer;
-            }
-        }
-    }
-
-    fn verify_account_header<'a>(
-        &self,
-        response: &'a AccountResponse,
-        participant: Name,
-        min_height: Height,
-    ) -> Result<&'a BlockHeader, NodeError> {
-        ProofError::check_field("participant", response.account.participant, participant)?;
-        let header = self.verify_finality(&response.finality_proof)?;
-        check_min_height(header.height, min_height)?;
-        Ok(header)
-    }
-
-    fn verify_block(
-        &self,
-        response: &BlockResponse,
-        height: Height,
-    ) -> Result<BlockHeader, NodeError> {
-        let header = self.verify_finality(&response.finality_proof)?;
-        ProofError::check_field("height", header.height, height)?;
-        Ok(header.clone())
-    }
-
     pub(crate) fn verify_finality<'a>(
         &self,
         proof: &'a FinalityProof,
@@ -457,20 +234,27 @@ impl ChainReader {
     }
 }
 
-pub(crate) fn check_min_height(height: Height, min_height: Height) -> Result<(), NodeError> {
-    if height < min_height {
-        return Err(NodeError::Malformed(format!(
-            "height {height} is below min_height {min_height}"
-        )));
-    }
-    Ok(())
-}
+#[cfg(test)]
+mod tests {
+    use hinterland_client_core::testing::{create_ledger, create_session, finalize_results};
+    use hinterland_types::testing::{Fixture, FixtureConfig, get_utility_name};
+    use hinterland_types::{Parameters, Slot};
 
-pub(crate) fn convert_answer<T>(path: &str, (node, result): Answer<T>) -> Result<T, ReadError> {
-    result.map_err(|error| ReadError {
-        path: path.to_owned(),
-        node,
-        kind: get_error_kind(&error),
-        reason: error.to_string(),
-    })
+    use super::*;
+    use crate::mock_node::connect_to_mock;
+
+    #[tokio::test]
+    async fn reader_uses_the_system_clock_in_the_middle_of_a_long_slot() {
+        let parameters = Parameters { block_interval_ms: 60_000, ..Default::default() };
+        let genesis_time = Timestamp(Timestamp::now().0 - 80_000);
+        let fixture =
+            Fixture::new(&FixtureConfig { parameters, genesis_time, ..Default::default() });
+        let session = (get_utility_name(0), create_session().id, false);
+        let block =
+            finalize_results(&fixture, &mut create_ledger(&fixture), (Slot(1), 0, 0), &[], session);
+        let reader = connect_to_mock(fixture.chain.clone(), Duration::ZERO, |_| Vec::new()).await;
+        reader.observe_header(block.finality_proof.header());
+        let now = reader.read_clock();
+        assert!(now.estimate >= now.lower_bound + Duration::from_secs(10), "{now:?}");
+    }
 }

@@ -1,16 +1,10 @@
-//! Finds out whether refused terms are pending nevertheless.
-//!
-//! The ledger answers `suspended`, `outside_limits` and `outside_window` without a look at the
-//! pending confirmation, which an earlier batch of any process with this key may have stored.
-
-use std::collections::HashMap;
-use std::time::Duration;
+//! Asks the validators whether the terms of refusals are pending.
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use hinterland_types::{Intent, Name, Outcome, Trade};
+use hinterland_client_core::refusals::{CheckedRefusals, Refusal};
+use hinterland_types::{Name, Trade};
 
-use crate::originals::repeat_read;
-use crate::tracker::{CheckedRefusals, Refusal};
+use crate::failover::repeat_read;
 use crate::{ChainReader, ReadError};
 
 /// For more refusals, one list of the open items replaces a lookup of each.
@@ -20,35 +14,12 @@ const MAX_CONCURRENT_LOOKUPS: usize = 4;
 pub(crate) async fn check_refusals(
     reader: ChainReader,
     signer: Name,
-    mut refusals: Vec<Refusal>,
+    refusals: Vec<Refusal>,
 ) -> CheckedRefusals {
     let trades = repeat_read(|| list_pending_trades(&reader, signer, &refusals)).await;
-    let trades = HashMap::<_, _>::from_iter(trades.iter().map(|t| (t.to_identity(), t)));
-    let find_pending =
-        |refusal: &Refusal| trades.get(&refusal.result.trade().to_identity()).copied();
-    for refusal in &mut refusals {
-        refusal.result.is_superseded =
-            find_pending(refusal).is_some_and(|trade| is_overtaken(&reader, refusal, trade));
-    }
-    let (pending, absent) =
-        refusals.into_iter().partition(|r| find_pending(r) == Some(r.result.trade()));
     // No honest validator has answered above the height that is final now.
     repeat_read(|| reader.synchronize_height()).await;
-    CheckedRefusals { pending, absent, height: reader.get_verified_height() }
-}
-
-/// Returns whether the signer's `pending` terms are those of a later replacement. Terms whose gate
-/// has closed cause a `mismatch` too.
-fn is_overtaken(
-    reader: &ChainReader,
-    Refusal { intent, result, .. }: &Refusal,
-    pending: &Trade,
-) -> bool {
-    let chain = reader.chain();
-    let gate_closure = Duration::from_mins(chain.parameters().gate_closure_min.into());
-    let refused_at = chain.get_slot_start(result.results.header().slot);
-    (*intent, result.outcome()) == (Intent::Replace, Outcome::Mismatch)
-        && refused_at + gate_closure < pending.delivery_start.start()
+    CheckedRefusals::new(&reader.chain(), refusals, &trades, reader.get_verified_height())
 }
 
 async fn list_pending_trades(

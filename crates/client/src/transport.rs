@@ -1,11 +1,15 @@
 //! HTTP requests to the nodes. No redirect is followed and no proxy is used.
 
+#[cfg(test)]
+mod limit_tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use hinterland_api_types::{BINARY_MEDIA_TYPE, CursorMismatch, ErrorCode, ErrorResponse};
+use hinterland_client_core::limits::{JsonResponse, MAX_SMALL_BODY_BYTES};
 use hinterland_types::{Epoch, EpochRegistry, Height, NodeId, ProofError, Role, Token, Trade};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
@@ -18,8 +22,7 @@ use rustls::RootCertStore;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 
 use crate::descriptors::{DescriptorShare, record_connection_error};
-use crate::failover::record_received_bytes;
-use crate::limits::{JsonResponse, MAX_SMALL_BODY_BYTES};
+use crate::received_bytes::record_received_bytes;
 use crate::{ClientOptions, ConfigError};
 
 /// Below the 30 s after which a node closes an idle connection.

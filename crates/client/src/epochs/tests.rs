@@ -1,12 +1,11 @@
+use hinterland_client_core::testing::{change_nodes, replace_producers};
+use hinterland_client_core::testing::{create_ledger, create_session, finalize_results};
 use hinterland_types::testing::{Fixture, FixtureConfig, get_utility_name};
 use hinterland_types::{Epoch, Height, Role, Slot, Timestamp, Token};
 
 use super::*;
 use crate::ClientOptions;
-use crate::dispatcher::tests::epochs::{change_nodes, replace_producers};
-use crate::dispatcher::tests::harness::{create_ledger, finalize_results};
 use crate::mock_node::{connect_to_nodes, encode_block, encode_status};
-use crate::session::Session;
 
 /// Returns a reader in epoch 0 of a chain in epoch 1. Only `live_node` answers, and only with that.
 async fn connect_to_live_node(fixture: &Fixture, live_node: NodeId) -> ChainReader {
@@ -60,7 +59,7 @@ async fn a_removed_node_gets_no_token_before_the_client_learns_of_it() {
 async fn validators_that_lack_the_start_of_their_epoch_do_not_give_the_current_height() {
     let fixture = Fixture::new(&FixtureConfig { validator_count: 10, ..Default::default() });
     let mut ledger = create_ledger(&fixture);
-    let session = (get_utility_name(0), Session::new().id, false);
+    let session = (get_utility_name(0), create_session().id, false);
     let first_block = finalize_results(&fixture, &mut ledger, (Slot(1), 0, 0), &[], session);
     // Validators 3 to 9 finalize the change at height 2. The other three are a quorum of epoch 1.
     let removals = fixture.chain.iter_node_ids(Role::Validator).skip(4).collect();

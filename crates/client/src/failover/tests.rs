@@ -1,6 +1,7 @@
 use hinterland_api_types::{ErrorCode, ErrorResponse};
 
 use super::*;
+use crate::received_bytes::record_received_bytes;
 
 const ARCHIVE: NodeId = NodeId::new(Role::Archive, 0);
 

@@ -13,6 +13,7 @@ use hinterland_types::NodeId;
 use tokio::time::{Instant, timeout};
 
 use super::{Answer, REQUEST_TIMEOUT};
+use crate::received_bytes::RECEIVED_BYTES;
 use crate::transport::NodeError;
 
 /// The time over which the rates of requests are compared.
@@ -24,16 +25,6 @@ const MIN_COMPETING_BYTES: usize = 16 * 1_024;
 const MAX_TRIAL_INTERVAL: Duration = Duration::from_secs(4);
 /// The greatest extension of a read's timeout per byte of a response, which requires 8 kB/s.
 pub(crate) const TIME_PER_BYTE: Duration = Duration::from_micros(125);
-
-tokio::task_local! {
-    /// The bytes that the request that is being polled has received.
-    static RECEIVED_BYTES: Arc<AtomicUsize>;
-}
-
-/// Counts as progress of the enclosing [`run_until_silent`], if there is one.
-pub(crate) fn record_received_bytes(byte_count: usize) {
-    let _ = RECEIVED_BYTES.try_with(|total| total.fetch_add(byte_count, Ordering::Relaxed));
-}
 
 /// Runs `request` until it ends or is silent for `REQUEST_TIMEOUT`, and counts `received_bytes`.
 pub(crate) async fn run_until_silent<T>(

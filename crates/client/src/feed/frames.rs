@@ -5,14 +5,14 @@ use std::time::{Duration, Instant};
 use borsh::BorshDeserialize;
 use bytes::{Buf, BytesMut};
 use hinterland_api_types::FeedFrame;
+use hinterland_client_core::limits::{MAX_BYTES_PER_LEAF, MAX_PROOF_BYTES};
 use hinterland_types::{CompactResults, FinalityProof, Height, ProofError};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::time::timeout;
 
 use crate::ChainReader;
-use crate::failover::record_received_bytes;
-use crate::limits::{MAX_BYTES_PER_LEAF, MAX_PROOF_BYTES};
+use crate::received_bytes::record_received_bytes;
 use crate::transport::NodeError;
 
 /// Two and a half keep-alive intervals.

@@ -4,13 +4,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use hinterland_client_core::probe::NEAR_ROUND_TRIP;
 use hinterland_types::{NodeId, Role};
 use rand::seq::IteratorRandom;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::ChainReader;
-use crate::probe::{NEAR_ROUND_TRIP, probe_node};
+use crate::probe::probe_node;
 
 /// The least time between voluntary moves, since each may lead to a node that lags.
 const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(2);

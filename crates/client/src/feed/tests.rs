@@ -1,13 +1,13 @@
 use std::collections::BTreeMap;
 
 use hinterland_api_types::{EpochsResponse, FeedFrame};
+use hinterland_client_core::testing::replace_producers;
+use hinterland_client_core::testing::{create_ledger, create_session, finalize_results};
 use hinterland_types::testing::{Fixture, FixtureConfig, get_utility_name};
 use hinterland_types::*;
 use tokio::sync::watch;
 
 use super::*;
-use crate::dispatcher::tests::epochs::replace_producers;
-use crate::dispatcher::tests::harness::{create_ledger, finalize_results};
 use crate::mock_node::{INITIAL_WINDOW_BYTES, connect_to_mock, encode_block, encode_status};
 use crate::{ClientOptions, Credentials};
 
@@ -19,7 +19,7 @@ fn create_feed(fixture: &Fixture, round_trips: BTreeMap<NodeId, Duration>) -> Fe
     let reader = ChainReader::new(fixture.chain.clone(), Credentials::Anonymous, &options).unwrap();
     let round_trips = watch::Sender::new(round_trips);
     let sender = mpsc::channel(1).0;
-    let feed = Feed::new(reader, get_utility_name(0), Session::new(), round_trips, sender);
+    let feed = Feed::new(reader, get_utility_name(0), create_session(), round_trips, sender);
     Feed { next_height: Height(1), ..feed }
 }
 
@@ -31,8 +31,12 @@ async fn refuses_a_frame_without_other_results_after_a_pending_confirmation() {
     let signer = feed.participant;
     let session = feed.session.clone();
     let trades = vec![fixture.create_trade("a", 0, 1)];
-    let content =
-        BatchContent { signer, nonce: session.create_nonce(), expiry_slot: Slot(9), trades };
+    let content = BatchContent {
+        signer,
+        nonce: session.create_nonce(&mut rand::rng()),
+        expiry_slot: Slot(9),
+        trades,
+    };
     let batch = Batch::sign(&fixture.chain, &fixture.member_keys[&signer], content);
     session.insert_batch(batch.clone());
     for (slot, batches, expected) in
@@ -106,7 +110,7 @@ fn create_frame(fixture: &Fixture, trade_count: usize) -> Vec<u8> {
     };
     let batches = Vec::from_iter((0..).zip(trades.chunks(250)).map(sign_batch));
     let mut ledger = create_ledger(fixture);
-    let subject = (signer, Session::new().id, true);
+    let subject = (signer, create_session().id, true);
     let results = finalize_results(fixture, &mut ledger, (Slot(1), 0, 0), &batches, subject);
     FeedFrame::Compact(results.into()).encode_prefixed()
 }

@@ -1,11 +1,10 @@
+use hinterland_client_core::testing::{create_ledger, create_session, finalize_results};
 use hinterland_types::testing::{Fixture, FixtureConfig};
 use hinterland_types::{Price, Trade};
 
 use super::*;
 use crate::ClientOptions;
-use crate::dispatcher::tests::harness::{create_ledger, finalize_results};
 use crate::mock_node::{connect_to_mock, connect_to_nodes};
-use crate::session::Session;
 
 fn create_item(refused_price: Option<i64>) -> OpenItem {
     let trade = Fixture::default().create_trade("a", 0, 1);
@@ -122,7 +121,7 @@ async fn the_list_ends_while_a_counterparty_keeps_replacing() {
             &mut ledger,
             (slot, 0, 0),
             &batches,
-            (participant, Session::new().id, false),
+            (participant, create_session().id, false),
         );
         let cursor = query.split('&').next().unwrap().parse().unwrap();
         serde_json::to_vec(&ledger.get_view().list_open_items(participant, cursor)).unwrap()

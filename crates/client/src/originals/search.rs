@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use hinterland_api_types::{MAX_SEARCHED_TRADES, TradeQuery};
+use hinterland_client_core::submission::UpdateSink;
 use hinterland_types::{
     BlockHeader, Chain, MAX_GATE_EXTENSION, Name, Outcome, ResultLocation, Timestamp, Trade,
 };
@@ -15,10 +16,9 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::OriginalFetcher;
-use crate::delivery::{Delivery, QueuedTrade};
+use crate::delivery::{Delivery, Duplicate, QueuedTrade};
 use crate::failover::TIME_PER_BYTE;
 use crate::reader::ResultSearch;
-use crate::tracker::Duplicate;
 use crate::{MIN_ARCHIVE_COUNT, ReadError, Resolution, TradeLookup};
 
 /// The number of lookups after which their resolutions are delivered.
@@ -42,8 +42,7 @@ impl OriginalFetcher {
     ) {
         let (retained, others): (Vec<_>, Vec<_>) =
             submissions.into_iter().partition(|(queued, answer)| {
-                let refused_at =
-                    self.reader.chain().get_slot_start(answer.result().results.header().slot);
+                let refused_at = self.reader.chain().get_slot_start(answer.result().header().slot);
                 self.reader.is_retained_at(&queued.trade, refused_at)
             });
         self.resolve_located(retained, &HashMap::new(), tasks);
@@ -135,7 +134,7 @@ impl OriginalFetcher {
     async fn search_blocks(self: Arc<Self>, submissions: Vec<(QueuedTrade, Resolution)>) {
         let chain = self.reader.chain();
         let windows = submissions.iter().map(|(queued, answer)| {
-            compute_result_heights(&chain, &queued.trade, answer.result().results.header())
+            compute_result_heights(&chain, &queued.trade, answer.result().header())
         });
         let heights = windows.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
         let queries = Vec::from_iter(submissions.iter().map(|s| create_query(&s.0.trade)));
@@ -155,8 +154,8 @@ impl OriginalFetcher {
                     continue;
                 }
                 let original = result.filter(|result| {
-                    let submitter = result.results.results()[result.index].submitter;
-                    *result.trade() == queued.trade && self.is_original(result.outcome(), submitter)
+                    *result.trade() == queued.trade
+                        && self.is_original(result.outcome(), result.submitter())
                 });
                 delivery.add_resolution(queued, original.map_or(answer, Resolution::Final));
             }

@@ -285,14 +285,13 @@ impl ChainReader {
 mod tests {
     use std::sync::Arc;
 
+    use hinterland_client_core::testing::{create_ledger, create_session, finalize_results};
     use hinterland_types::Slot;
     use hinterland_types::testing::{Fixture, FixtureConfig, get_utility_name};
     use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
-    use crate::dispatcher::tests::harness::{create_ledger, finalize_results};
     use crate::mock_node::{connect_to_nodes, encode_block, encode_status};
-    use crate::session::Session;
     use crate::{ClientOptions, Credentials};
 
     /// The connections share a link, on which each needs 3 kB for a handshake and a status. All times
@@ -301,7 +300,7 @@ mod tests {
     async fn first_read_of_100_validators_succeeds_on_a_slow_link() {
         let fixture = Fixture::new(&FixtureConfig { validator_count: 100, ..Default::default() });
         let (chain, mut ledger) = (fixture.chain.clone(), create_ledger(&fixture));
-        let session = (get_utility_name(0), Session::new().id, false);
+        let session = (get_utility_name(0), create_session().id, false);
         let block = finalize_results(&fixture, &mut ledger, (Slot(1), 0, 0), &[], session);
         let status = String::from_utf8(encode_status(&chain, Height(1))).unwrap();
         let respond = move |node: NodeId, path: &str| match path {

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 
 use borsh::BorshDeserialize;
 use hinterland_api_types::{FeedCursor, FeedPage, FeedPageBlock, MAX_PAGE_BLOCKS};
+use hinterland_client_core::limits::{BASE_PAGE_BYTES, get_max_page_bytes};
 use hinterland_types::{
     BlockId, Confirmation, Height, Name, NodeId, ProofError, ProvenResult, Role, Transaction,
 };
@@ -12,7 +13,6 @@ use tokio::time::{sleep, timeout};
 
 use super::{ChainReader, convert_answer};
 use crate::failover::HEDGE_DELAY;
-use crate::limits::{BASE_PAGE_BYTES, get_max_page_bytes};
 use crate::transport::{NodeError, Payload, append_body};
 use crate::{Credentials, FeedError, ReadError};
 

@@ -1,11 +1,11 @@
 //! What nodes report about themselves. None of it has a proof.
 
 use hinterland_api_types::{Diagnosis, StatusResponse, TimingRecord, TimingsResponse};
+use hinterland_client_core::limits::MAX_METRICS_BYTES;
 use hinterland_types::{Height, NodeId, NodeStatus, ProofError};
 
 use super::{ChainReader, check_min_height, convert_answer};
 use crate::ReadError;
-use crate::limits::MAX_METRICS_BYTES;
 use crate::transport::{NodeError, Payload, read_body};
 
 pub(super) const STATUS_PATH: &str = "/v1/status";

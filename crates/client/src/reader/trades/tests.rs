@@ -1,14 +1,14 @@
 use std::sync::Arc;
 
 use hinterland_api_types::{EpochsResponse, ErrorResponse, SearchResponse, TradeState};
+use hinterland_client_core::testing::change_nodes;
+use hinterland_client_core::testing::create_ledger;
 use hinterland_ledger::{BlockTemplate, Ledger};
 use hinterland_types::testing::{Fixture, FixtureConfig, parse_name};
 use hinterland_types::*;
 
 use super::*;
 use crate::ClientOptions;
-use crate::dispatcher::tests::epochs::change_nodes;
-use crate::dispatcher::tests::harness::create_ledger;
 use crate::mock_node::connect_to_nodes;
 
 #[derive(Debug, Clone, Copy, PartialEq)]

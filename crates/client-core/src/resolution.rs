@@ -3,18 +3,20 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use hinterland_types::{BlockId, Height, Outcome, Receipt, Trade, VerifiedResults};
+use hinterland_types::{
+    BlockHeader, BlockId, Height, Name, Outcome, Receipt, Trade, VerifiedResults,
+};
 
 /// One verified result of a final block. A clone shares the block's proof.
 #[derive(Debug, Clone)]
 pub struct ResultHandle {
-    pub(crate) results: Arc<VerifiedResults>,
-    pub(crate) index: usize,
+    results: Arc<VerifiedResults>,
+    index: usize,
     pub(crate) is_superseded: bool,
 }
 
 impl ResultHandle {
-    pub(crate) fn new(results: Arc<VerifiedResults>, index: usize) -> Self {
+    pub fn new(results: Arc<VerifiedResults>, index: usize) -> Self {
         Self { results, index, is_superseded: false }
     }
 
@@ -24,6 +26,15 @@ impl ResultHandle {
 
     pub fn trade(&self) -> &Trade {
         &self.results.results()[self.index].trade
+    }
+
+    /// Returns the signer of the confirmation that caused the result.
+    pub fn submitter(&self) -> Name {
+        self.results.results()[self.index].submitter
+    }
+
+    pub fn header(&self) -> &BlockHeader {
+        self.results.header()
     }
 
     pub fn height(&self) -> Height {
@@ -81,19 +92,6 @@ impl Resolution {
             Self::Final(result) | Self::Refused(result) => result.outcome(),
         }
     }
-}
-
-/// What one verified answer from a node revealed about the trades of a [`crate::BulkSubmitter`].
-#[derive(Debug)]
-pub struct Updates {
-    /// When verification of the answer finished.
-    pub verified_at: Instant,
-    /// Each tag appears here exactly once per submission.
-    pub resolutions: Vec<(u64, Resolution)>,
-    /// The tags whose confirmations have executed and await the other party's.
-    pub pending_tags: Vec<u64>,
-    /// The client's batches that the block executed, whichever submitter their trades came from.
-    pub batches: Vec<BatchTiming>,
 }
 
 /// How a batch reached the producers.

@@ -2,45 +2,22 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
-use hinterland_ledger::{BlockTemplate, Ledger, MemoryIndex, TradeStatus};
+use hinterland_ledger::{Ledger, TradeStatus};
 use hinterland_types::EpochRegistry;
 use hinterland_types::testing::*;
 use hinterland_types::*;
-use tokio::sync::mpsc;
 
 use crate::clock::Now;
-use crate::delivery::{Delivery, QueuedTrade, Recipient, UpdateSender};
 use crate::dispatcher::Dispatcher;
 use crate::probe::Probe;
+use crate::refusals::CheckedRefusals;
+use crate::resolution::Resolution;
 use crate::router::Reply;
-use crate::tracker::{CheckedRefusals, Duplicate};
-use crate::{Resolution, Updates};
-
-pub fn create_ledger(fixture: &Fixture) -> Ledger {
-    Ledger::new(fixture.chain.clone(), Arc::new(MemoryIndex::default()))
-}
-
-/// Finalizes the block of the producer with `rank` in `slot`, and returns the feed entry of a
-/// session of `participant`.
-pub fn finalize_results(
-    fixture: &Fixture,
-    ledger: &mut Ledger,
-    (slot, rank, attempt): (Slot, u16, u32),
-    batches: &[Arc<Batch>],
-    (participant, session, is_complete): (Name, SessionId, bool),
-) -> CompactResults {
-    let parent = ledger.get_view().block();
-    let producer = fixture.chain.get_producer(slot, rank);
-    let template = BlockTemplate { parent, slot, producer, attempt, size_limit: 6_000 };
-    let key = fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
-    let block = ledger.build_block(&template, batches, key).unwrap();
-    let index = fixture.chain.genesis_directory().find_participant_index(participant).unwrap();
-    let tree = ledger.finalize_block(block.id()).tree;
-    tree.prove_session(index, session, is_complete, fixture.prove_finality(&block))
-}
+use crate::submission::{QueuedTrade, UpdateSink};
+use crate::testing::{TaggedUpdates, create_ledger, finalize_results};
+use crate::tracker::Duplicate;
 
 pub struct SentBatch {
     pub time_ms: u64,
@@ -62,15 +39,13 @@ pub struct Harness {
     pub sent: Vec<SentBatch>,
     pub resolutions: BTreeMap<u64, Resolution>,
     pub pending_tags: Vec<u64>,
-    pub duplicates: Vec<Duplicate>,
-    pub dispatcher: Dispatcher,
+    pub duplicates: Vec<Duplicate<u64>>,
+    pub dispatcher: Dispatcher<u64>,
     pub epochs: EpochRegistry,
     /// The acknowledgement times that the dispatcher sees. The clock does not advance by them.
     round_trips: [Duration; 7],
     ledger: Ledger,
     origin: Instant,
-    sender: UpdateSender,
-    updates: mpsc::UnboundedReceiver<Updates>,
 }
 
 impl Harness {
@@ -89,7 +64,6 @@ impl Harness {
         let epochs = EpochRegistry::new(fixture.chain.clone());
         let name = get_utility_name(0);
         let key = fixture.member_keys[&name].clone();
-        let (sender, updates) = mpsc::unbounded_channel();
         let mut harness = Self {
             time_ms: block_interval_ms,
             replies: [Some(Reply::Accepted); 7],
@@ -99,13 +73,17 @@ impl Harness {
             resolutions: BTreeMap::new(),
             pending_tags: Vec::new(),
             duplicates: Vec::new(),
-            dispatcher: Dispatcher::new(epochs.clone(), name, key, max_batch_size),
+            dispatcher: Dispatcher::new(
+                epochs.clone(),
+                name,
+                key,
+                max_batch_size,
+                &mut rand::rng(),
+            ),
             epochs,
             round_trips: Default::default(),
             ledger: create_ledger(&fixture),
             origin: Instant::now(),
-            sender: Arc::new(sender),
-            updates,
             fixture,
         };
         harness.finalize_block(1, &[]);
@@ -126,18 +104,16 @@ impl Harness {
     }
 
     pub fn submit_with_intent(&mut self, trade: Trade, intent: Intent, tag: u64) {
-        let recipient = Recipient::Bulk { sender: self.sender.clone(), tag };
-        self.dispatcher.insert_trade(QueuedTrade { trade, intent, recipient });
+        self.dispatcher.insert_trade(QueuedTrade { trade, intent, recipient: tag });
         self.exchange_requests();
     }
 
     /// Submits one distinct trade per tag, all at once.
     pub fn submit_trades(&mut self, tags: std::ops::Range<u64>) {
         for tag in tags {
-            let recipient = Recipient::Bulk { sender: self.sender.clone(), tag };
             let trade = self.create_trade(&tag.to_string(), 100);
             let intent = Intent::Confirm;
-            self.dispatcher.insert_trade(QueuedTrade { trade, intent, recipient });
+            self.dispatcher.insert_trade(QueuedTrade { trade, intent, recipient: tag });
         }
         self.exchange_requests();
     }
@@ -179,15 +155,12 @@ impl Harness {
         );
         let results = Arc::new(proven.verify(&chain, |id| session.find_batch(id)).unwrap());
         let now = self.read_clock();
-        let mut delivery = Delivery::new(now.instant);
-        self.dispatcher.handle_block(now, &results, &mut delivery);
-        self.answer_reads(&mut delivery);
-        delivery.send_updates(&AtomicUsize::new(usize::MAX));
-        while let Ok(updates) = self.updates.try_recv() {
-            self.pending_tags.extend(updates.pending_tags);
-            for (tag, resolution) in updates.resolutions {
-                assert!(self.resolutions.insert(tag, resolution).is_none(), "tag {tag} repeats");
-            }
+        let mut updates = TaggedUpdates::default();
+        self.dispatcher.handle_block(now, &results, &mut updates);
+        self.answer_reads(&mut updates);
+        self.pending_tags.extend(updates.pending_tags);
+        for (tag, resolution) in updates.resolutions {
+            assert!(self.resolutions.insert(tag, resolution).is_none(), "tag {tag} repeats");
         }
         self.exchange_requests();
     }
@@ -213,7 +186,7 @@ impl Harness {
     }
 
     /// Answers from the ledger, in place of the driver. No trade has a result beyond its retention.
-    fn answer_reads(&mut self, delivery: &mut Delivery) {
+    fn answer_reads(&mut self, updates: &mut TaggedUpdates) {
         let (tracker, view) = (&mut self.dispatcher.tracker, self.ledger.get_view());
         let reads = tracker.take_required_reads();
         self.duplicates.extend(reads.duplicates);
@@ -223,10 +196,10 @@ impl Harness {
                 == TradeStatus::Pending(Confirmation { submitter: get_utility_name(0), trade })
         });
         let height = view.block().height;
-        tracker.apply_checked_refusals(CheckedRefusals { pending, absent, height }, delivery);
+        tracker.apply_checked_refusals(CheckedRefusals { pending, absent, height }, updates);
         let checked = tracker.take_required_reads().searches;
         for (queued, resolution) in reads.searches.into_iter().chain(checked) {
-            delivery.add_resolution(queued, resolution);
+            updates.add_resolution(queued, resolution);
         }
     }
 

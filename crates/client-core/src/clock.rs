@@ -1,6 +1,6 @@
 //! The chain's time, from the system clock and the timestamps of verified blocks.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use hinterland_types::{Chain, Slot, Timestamp};
 
@@ -15,7 +15,7 @@ const DRIFT_DIVISOR: u32 = 1_000;
 
 /// One reading of the clocks. The durations count from the Unix epoch.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Now {
+pub struct Now {
     pub instant: Instant,
     /// The best estimate of the chain's time. Only latency depends on it.
     pub estimate: Duration,
@@ -30,12 +30,12 @@ impl Now {
 }
 
 /// Returns the start of `slot`, counted from the Unix epoch.
-pub(crate) fn get_slot_time(chain: &Chain, slot: Slot) -> Duration {
+pub fn get_slot_time(chain: &Chain, slot: Slot) -> Duration {
     Duration::from_millis(chain.get_slot_start(slot).0)
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct ChainClock {
+pub struct ChainClock {
     /// The block that gives the greatest lower bound: when it was verified, and its timestamp.
     reference: Option<(Instant, Duration)>,
     /// The latest block can be this old when a client starts.
@@ -54,11 +54,8 @@ impl ChainClock {
         }
     }
 
-    pub fn read(&self) -> Now {
-        self.read_at(Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())
-    }
-
-    fn read_at(&self, instant: Instant, system_time: Duration) -> Now {
+    /// `system_time` counts from the Unix epoch.
+    pub fn read_at(&self, instant: Instant, system_time: Duration) -> Now {
         let lower_bound = self.get_lower_bound(instant).unwrap_or(system_time);
         let max_lag = MAX_FINALITY_DELAY + self.block_interval;
         let is_plausible = (lower_bound..lower_bound + max_lag).contains(&system_time);
@@ -76,13 +73,7 @@ impl ChainClock {
 
 #[cfg(test)]
 mod tests {
-    use hinterland_types::Parameters;
-    use hinterland_types::testing::{Fixture, FixtureConfig, get_utility_name};
-
     use super::*;
-    use crate::dispatcher::tests::harness::{create_ledger, finalize_results};
-    use crate::mock_node::connect_to_mock;
-    use crate::session::Session;
 
     const BLOCK_TIME: Duration = Duration::from_secs(1_000_000);
 
@@ -106,21 +97,6 @@ mod tests {
         let (instant, system_time) = (Instant::now(), BLOCK_TIME + Duration::from_secs(59));
         clock.observe_block(instant, BLOCK_TIME);
         assert_eq!(clock.read_at(instant, system_time).estimate, system_time);
-    }
-
-    #[tokio::test]
-    async fn reader_uses_the_system_clock_in_the_middle_of_a_long_slot() {
-        let parameters = Parameters { block_interval_ms: 60_000, ..Default::default() };
-        let genesis_time = Timestamp(Timestamp::now().0 - 80_000);
-        let fixture =
-            Fixture::new(&FixtureConfig { parameters, genesis_time, ..Default::default() });
-        let session = (get_utility_name(0), Session::new().id, false);
-        let block =
-            finalize_results(&fixture, &mut create_ledger(&fixture), (Slot(1), 0, 0), &[], session);
-        let reader = connect_to_mock(fixture.chain.clone(), Duration::ZERO, |_| Vec::new()).await;
-        reader.observe_header(block.finality_proof.header());
-        let now = reader.read_clock();
-        assert!(now.estimate >= now.lower_bound + Duration::from_secs(10), "{now:?}");
     }
 
     #[test]

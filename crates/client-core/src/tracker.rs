@@ -13,16 +13,12 @@ use hinterland_types::{
 };
 use slotmap::SlotMap;
 
-use crate::delivery::{Delivery, QueuedTrade};
-use crate::{Resolution, ResultHandle};
+use crate::refusals::{CheckedRefusals, Refusal, may_hide_pending};
+use crate::resolution::{Resolution, ResultHandle};
+use crate::submission::{EntryKey, QueuedTrade, UpdateSink};
 
 /// The bytes of a batch that are reserved for its fields other than the trades.
 const BATCH_OVERHEAD_BYTES: usize = 256;
-
-slotmap::new_key_type! {
-    /// Refers to a submission. It becomes invalid when the submission is resolved.
-    pub(crate) struct EntryKey;
-}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum State {
@@ -34,8 +30,8 @@ enum State {
     Pending,
 }
 
-struct Entry {
-    queued: QueuedTrade,
+struct Entry<R> {
+    queued: QueuedTrade<R>,
     identity_hash: u64,
     sequence: u64,
     state: State,
@@ -44,38 +40,28 @@ struct Entry {
 }
 
 /// A submission that the ledger answered with the location of its original result.
-pub(crate) struct Duplicate {
+pub struct Duplicate<R> {
     pub location: ResultLocation,
-    pub queued: QueuedTrade,
-}
-
-/// A refusal whose terms may be pending: the ledger gives it before it looks at the signer's pending
-/// confirmation, or it may be another process's.
-pub(crate) struct Refusal {
-    key: EntryKey,
-    pub intent: Intent,
-    pub result: ResultHandle,
-}
-
-/// What the validators have answered about the terms of refusals, at heights up to `height`.
-pub(crate) struct CheckedRefusals {
-    pub pending: Vec<Refusal>,
-    pub absent: Vec<Refusal>,
-    pub height: Height,
+    pub queued: QueuedTrade<R>,
 }
 
 /// The submissions whose resolution needs a read.
-#[derive(Default)]
-pub(crate) struct RequiredReads {
-    pub duplicates: Vec<Duplicate>,
+pub struct RequiredReads<R> {
+    pub duplicates: Vec<Duplicate<R>>,
     pub refusals: Vec<Refusal>,
     /// Each with an answer that its terms also get once their result is no longer retained.
-    pub searches: Vec<(QueuedTrade, Resolution)>,
+    pub searches: Vec<(QueuedTrade<R>, Resolution)>,
 }
 
-pub(crate) struct Tracker {
+impl<R> Default for RequiredReads<R> {
+    fn default() -> Self {
+        Self { duplicates: Vec::new(), refusals: Vec::new(), searches: Vec::new() }
+    }
+}
+
+pub struct Tracker<R> {
     signer: Name,
-    entries: SlotMap<EntryKey, Entry>,
+    entries: SlotMap<EntryKey, Entry<R>>,
     /// A multimap from the hash of an identity to its submissions.
     keys_by_identity: HashTable<(u64, EntryKey)>,
     hasher: RandomState,
@@ -93,10 +79,10 @@ pub(crate) struct Tracker {
     is_synchronizing: bool,
     /// Their terms may have had a final result in between, so they wait for the feed.
     checked_refusals: Vec<CheckedRefusals>,
-    required_reads: RequiredReads,
+    required_reads: RequiredReads<R>,
 }
 
-impl Tracker {
+impl<R> Tracker<R> {
     pub fn new(signer: Name) -> Self {
         Self {
             signer,
@@ -114,7 +100,7 @@ impl Tracker {
         }
     }
 
-    pub fn insert_trade(&mut self, queued: QueuedTrade) {
+    pub fn insert_trade(&mut self, queued: QueuedTrade<R>) {
         let identity_hash = self.hash_identity(&queued.trade);
         let sequence = self.next_sequence;
         self.next_sequence += 1;
@@ -167,39 +153,48 @@ impl Tracker {
         }
     }
 
-    pub fn take_required_reads(&mut self) -> RequiredReads {
+    pub fn take_required_reads(&mut self) -> RequiredReads<R> {
         std::mem::take(&mut self.required_reads)
     }
 
-    pub fn apply_checked_refusals(&mut self, checked: CheckedRefusals, delivery: &mut Delivery) {
+    pub fn apply_checked_refusals(
+        &mut self,
+        checked: CheckedRefusals,
+        updates: &mut impl UpdateSink<R>,
+    ) {
         for refusal in &checked.pending {
             if let Some(entry) = self.entries.get_mut(refusal.key) {
                 entry.state = State::Pending;
-                delivery.add_pending(&mut entry.queued.recipient);
+                updates.add_pending(&mut entry.queued.recipient);
             }
         }
         self.checked_refusals.push(checked);
-        self.resolve_checked_refusals(delivery);
+        self.resolve_checked_refusals(updates);
     }
 
-    fn resolve_checked_refusals(&mut self, delivery: &mut Delivery) {
+    fn resolve_checked_refusals(&mut self, updates: &mut impl UpdateSink<R>) {
         let reached = self.checked_refusals.extract_if(.., |c| c.height <= self.latest_height);
         for Refusal { key, result, .. } in
             Vec::from_iter(reached.flat_map(|checked| checked.absent))
         {
             if self.entries.contains_key(key) {
-                self.refuse_entry(key, result, delivery);
+                self.refuse_entry(key, result, updates);
             }
         }
     }
 
-    fn refuse_entry(&mut self, key: EntryKey, result: ResultHandle, delivery: &mut Delivery) {
+    fn refuse_entry(
+        &mut self,
+        key: EntryKey,
+        result: ResultHandle,
+        updates: &mut impl UpdateSink<R>,
+    ) {
         let queued = self.remove_entry(key);
         match result.outcome() {
             Outcome::OutsideWindow => {
                 self.required_reads.searches.push((queued, Resolution::Refused(result)))
             }
-            _ => delivery.add_resolution(queued, Resolution::Refused(result)),
+            _ => updates.add_resolution(queued, Resolution::Refused(result)),
         }
     }
 
@@ -212,7 +207,7 @@ impl Tracker {
         executed: &[EntryKey],
         follows_foreign_batch: bool,
         has_foreign_batch: bool,
-        delivery: &mut Delivery,
+        updates: &mut impl UpdateSink<R>,
     ) {
         self.has_second_block = self.latest_height > Height(0);
         self.latest_height = block.header().height;
@@ -221,14 +216,14 @@ impl Tracker {
                 entry.state = State::Executed;
             }
         }
-        let superseded = self.apply_final_results(block, delivery);
+        let superseded = self.apply_final_results(block, updates);
         if follows_foreign_batch {
             self.retry_ambiguous_entries(block.results());
         }
-        self.apply_other_results(block, has_foreign_batch, delivery);
+        self.apply_other_results(block, has_foreign_batch, updates);
         for (key, result) in superseded {
             if self.entries.contains_key(key) {
-                delivery.add_resolution(self.remove_entry(key), Resolution::Conflict(result));
+                updates.add_resolution(self.remove_entry(key), Resolution::Conflict(result));
             }
         }
         // The summary proves that no result is hidden, and only `Pending` has no result.
@@ -237,11 +232,11 @@ impl Tracker {
                 && entry.state == State::Executed
             {
                 entry.state = State::Pending;
-                delivery.add_pending(&mut entry.queued.recipient);
+                updates.add_pending(&mut entry.queued.recipient);
             }
         }
         self.enqueue_deferred();
-        self.resolve_checked_refusals(delivery);
+        self.resolve_checked_refusals(updates);
     }
 
     pub fn set_synchronizing(&mut self, is_synchronizing: bool) {
@@ -262,7 +257,7 @@ impl Tracker {
     fn apply_final_results(
         &mut self,
         block: &Arc<VerifiedResults>,
-        delivery: &mut Delivery,
+        updates: &mut impl UpdateSink<R>,
     ) -> Vec<(EntryKey, ResultHandle)> {
         let mut superseded = Vec::new();
         let mut matching_keys = Vec::new();
@@ -282,7 +277,7 @@ impl Tracker {
                 }
             }
             for key in matching_keys.drain(..) {
-                delivery.add_resolution(self.remove_entry(key), Resolution::Final(create_handle()));
+                updates.add_resolution(self.remove_entry(key), Resolution::Final(create_handle()));
             }
         }
         superseded
@@ -326,7 +321,10 @@ impl Tracker {
     }
 
     /// Iterates over the executed submissions that a refusal, conflict or duplicate can be for.
-    fn iter_candidates(&self, result: &ProvenResult) -> impl Iterator<Item = (EntryKey, &Entry)> {
+    fn iter_candidates(
+        &self,
+        result: &ProvenResult,
+    ) -> impl Iterator<Item = (EntryKey, &Entry<R>)> {
         let is_candidate = !result.outcome.is_final() && result.submitter == self.signer;
         let entries = is_candidate.then(|| self.iter_entries(&result.trade)).into_iter().flatten();
         entries.filter(|(_, Entry { state, queued, .. })| {
@@ -341,7 +339,7 @@ impl Tracker {
         &mut self,
         block: &Arc<VerifiedResults>,
         has_foreign_batch: bool,
-        delivery: &mut Delivery,
+        updates: &mut impl UpdateSink<R>,
     ) {
         for (index, result) in block.results().iter().enumerate() {
             let candidates = self.iter_candidates(result);
@@ -366,7 +364,7 @@ impl Tracker {
                     self.entries[key].state = State::Refused;
                     self.required_reads.refusals.push(Refusal { key, intent, result });
                 }
-                _ => self.refuse_entry(key, result, delivery),
+                _ => self.refuse_entry(key, result, updates),
             }
         }
     }
@@ -384,7 +382,7 @@ impl Tracker {
         if must_wait || needs_time { self.deferred.push(key) } else { self.unsigned.push_back(key) }
     }
 
-    fn remove_entry(&mut self, key: EntryKey) -> QueuedTrade {
+    fn remove_entry(&mut self, key: EntryKey) -> QueuedTrade<R> {
         let entry = self.entries.remove(key).expect("the key is valid");
         let item = self.keys_by_identity.find_entry(entry.identity_hash, |item| item.1 == key);
         item.expect("every entry is indexed").remove();
@@ -392,7 +390,7 @@ impl Tracker {
     }
 
     /// Iterates over the submissions with the identity of `trade`.
-    fn iter_entries(&self, trade: &Trade) -> impl Iterator<Item = (EntryKey, &Entry)> {
+    fn iter_entries(&self, trade: &Trade) -> impl Iterator<Item = (EntryKey, &Entry<R>)> {
         let identity_hash = self.hash_identity(trade);
         self.keys_by_identity
             .iter_hash(identity_hash)
@@ -404,12 +402,6 @@ impl Tracker {
     fn hash_identity(&self, trade: &Trade) -> u64 {
         self.hasher.hash_one((&trade.buyer, &trade.seller, &trade.trade_id))
     }
-}
-
-/// Returns whether `signer` gets `result` even while its confirmation of the terms is pending.
-pub(crate) fn may_hide_pending(result: &ProvenResult, signer: Name) -> bool {
-    matches!(result.outcome, Outcome::Suspended | Outcome::OutsideLimits | Outcome::OutsideWindow)
-        && result.trade.has_party(signer)
 }
 
 fn has_same_identity(first: &Trade, second: &Trade) -> bool {

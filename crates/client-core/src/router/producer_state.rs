@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use rand::{Rng, RngExt};
+
 use crate::probe::Probe;
 
 /// The limits on unanswered requests. Each occupies a connection.
@@ -108,11 +110,11 @@ impl ProducerState {
     }
 
     /// The refusals of concurrent requests count as one.
-    pub fn record_refusal(&mut self, sent_at: Instant, now: Instant) {
+    pub fn record_refusal(&mut self, sent_at: Instant, now: Instant, random: &mut impl Rng) {
         if self.refused_at <= Some(sent_at) {
             self.backoff = (2 * self.backoff).clamp(MIN_BACKOFF, MAX_BACKOFF);
             self.window = Some(self.get_window().div_ceil(2));
-            self.retry_at = Some(now + rand::random_range(self.backoff / 2..=self.backoff));
+            self.retry_at = Some(now + random.random_range(self.backoff / 2..=self.backoff));
             self.refused_at = Some(now);
         }
     }

@@ -5,7 +5,7 @@
 
 mod resends;
 #[cfg(test)]
-pub(crate) mod tests;
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,20 +18,22 @@ use hinterland_types::{
     MAX_BATCH_LIFETIME, Name, ProducerIndex, Settings, SigningKey, Slot, Timestamp,
     VerifiedResults, encode,
 };
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use self::resends::INITIAL_RESEND_DELAY;
-use crate::BatchTiming;
 use crate::clock::Now;
-use crate::delivery::{Delivery, QueuedTrade};
+use crate::resolution::BatchTiming;
 use crate::router::{OpenRequest, Reply, Router, SMALL_BATCH_CONFIRMATIONS, Target};
 use crate::schedule::Schedule;
 use crate::session::Session;
-use crate::tracker::{EntryKey, Tracker};
+use crate::submission::{EntryKey, QueuedTrade, UpdateSink};
+use crate::tracker::Tracker;
 
-pub(crate) type RequestId = u64;
+pub type RequestId = u64;
 
 #[derive(Debug)]
-pub(crate) struct Request {
+pub struct Request {
     pub id: RequestId,
     pub producer: ProducerIndex,
     /// The encoded batch.
@@ -54,13 +56,13 @@ struct SignedBatch {
     resend_delay: Duration,
 }
 
-pub(crate) struct Dispatcher {
+pub struct Dispatcher<R> {
     chain: Arc<Chain>,
     signer: Name,
     key: SigningKey,
     pub session: Arc<Session>,
     max_batch_size: usize,
-    pub tracker: Tracker,
+    pub tracker: Tracker<R>,
     pub router: Router,
     schedule: Schedule,
     /// Nothing is signed before the first block of the feed. That block was final before any batch
@@ -76,24 +78,27 @@ pub(crate) struct Dispatcher {
     /// Each request with the sequence number of its batch.
     requests: BTreeMap<RequestId, (u64, OpenRequest)>,
     next_sequence: u64,
+    random: StdRng,
 }
 
-impl Dispatcher {
+impl<R> Dispatcher<R> {
+    /// `random` seeds every random decision, and the session id and nonces, which must not repeat.
     pub fn new(
         epochs: EpochRegistry,
         signer: Name,
         key: SigningKey,
         max_batch_size: usize,
+        random: &mut impl Rng,
     ) -> Self {
         assert!((1..=MAX_BATCH_CONFIRMATIONS).contains(&max_batch_size));
         Self {
             signer,
             key,
-            session: Session::new(),
+            session: Session::new(random),
             max_batch_size,
             tracker: Tracker::new(signer),
-            router: Router::new(epochs.clone()),
-            schedule: Schedule::new(epochs.get_chain()),
+            router: Router::new(epochs.clone(), random),
+            schedule: Schedule::new(epochs.get_chain(), random),
             has_feed: false,
             awaited_slot: None,
             is_flushing: false,
@@ -101,6 +106,7 @@ impl Dispatcher {
             send_queue: BTreeSet::new(),
             requests: BTreeMap::new(),
             next_sequence: 0,
+            random: StdRng::from_rng(random),
             chain: epochs.get_chain(),
         }
     }
@@ -112,7 +118,7 @@ impl Dispatcher {
         }
     }
 
-    pub fn insert_trade(&mut self, queued: QueuedTrade) {
+    pub fn insert_trade(&mut self, queued: QueuedTrade<R>) {
         self.tracker.insert_trade(queued);
     }
 
@@ -192,7 +198,7 @@ impl Dispatcher {
         &mut self,
         now: Now,
         block: &Arc<VerifiedResults>,
-        delivery: &mut Delivery,
+        updates: &mut impl UpdateSink<R>,
     ) {
         self.has_feed = true;
         let header = block.header();
@@ -218,7 +224,7 @@ impl Dispatcher {
                 expired.extend(batch.keys);
                 continue;
             }
-            delivery.batches.push(BatchTiming {
+            updates.add_batch(BatchTiming {
                 height: header.height,
                 confirmation_count: batch.keys.len() as u32,
                 sent_at: batch.signed_at,
@@ -246,7 +252,7 @@ impl Dispatcher {
             &executed,
             follows_foreign_batch,
             has_foreign_batch,
-            delivery,
+            updates,
         );
     }
 
@@ -272,7 +278,7 @@ impl Dispatcher {
         let get_slot_after = |delay| self.chain.get_slot_at(Timestamp(0) + now.lower_bound + delay);
         let expiry_slot =
             get_slot_after(MAX_BATCH_LIFETIME / 2).max(get_slot_after(Duration::ZERO).next());
-        let nonce = self.session.create_nonce();
+        let nonce = self.session.create_nonce(&mut self.random);
         let content = BatchContent { signer: self.signer, nonce, expiry_slot, trades };
         let batch = Batch::sign_with_intent(&self.chain, &self.key, content, intent);
         let signed = SignedBatch {

@@ -16,7 +16,7 @@ const BACKUP_MARGIN: Duration = Duration::from_millis(100);
 /// The network delays within which a stream delivers a batch to every producer.
 const DELIVERY_DELAY_COUNT: u32 = 4;
 
-impl Dispatcher {
+impl<R> Dispatcher<R> {
     /// Queues the batches that a block with free space should have included, and those that have
     /// waited for their `resend_delay`. Without blocks nothing is resent, so a stall adds no traffic.
     /// The block counts as one omission for each of `suspects` and of the batches' latest recipients.

@@ -1,48 +1,49 @@
 //! The longest honest response of each route. A response is decoded before it is verified, so these
 //! limits bound the memory that a lying node can make a client allocate.
 
-#[cfg(test)]
-mod tests;
-
 use hinterland_api_types::{
     AccountResponse, BlockResponse, Diagnosis, DirectoryResponse, EpochsResponse,
     MAX_EPOCH_PROOFS_PER_RESPONSE, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES, SearchResponse,
     StatusResponse, TimingsResponse, TradeResponse, TransactionResponse,
 };
-use hinterland_types::{BlockHeader, Chain, MAX_BLOCK_BYTES, TradeId};
+use hinterland_types::{
+    BlockHeader, Chain, MAX_BLOCK_BYTES, MAX_OPEN_ITEMS_PER_PAGE, OpenItemsResponse, TradeId,
+};
 use serde::de::DeserializeOwned;
 
 const KIB: usize = 1024;
 const MIB: usize = 1024 * KIB;
 
 /// The limit on a status, an acknowledgement or an error.
-pub(crate) const MAX_SMALL_BODY_BYTES: usize = 64 * KIB;
-pub(crate) const MAX_METRICS_BYTES: usize = 64 * MIB;
+pub const MAX_SMALL_BODY_BYTES: usize = 64 * KIB;
+pub const MAX_METRICS_BYTES: usize = 64 * MIB;
 /// Exceeds a finality proof of 1,024 headers, the longest that a node accepts, together with an
 /// account, a receipt or the transactions of a summary. It holds for JSON too.
-pub(crate) const MAX_PROOF_BYTES: usize = MIB;
+pub const MAX_PROOF_BYTES: usize = MIB;
 /// Exceeds a result with the longest `trade_id` and names, and one sibling.
-pub(crate) const MAX_BYTES_PER_LEAF: usize = 640;
+pub const MAX_BYTES_PER_LEAF: usize = 640;
 /// Adds the siblings of a leaf that shares none. A tree has at most 20 levels.
 const MAX_BYTES_PER_ISOLATED_LEAF: usize = MAX_BYTES_PER_LEAF + 20 * 32;
 /// Exceeds what a block of a page has besides its entries: a certificate and a summary's path.
 const MAX_BYTES_PER_PAGE_BLOCK: usize = 4 * KIB;
 /// Exceeds a page without the entries of its last block.
-pub(crate) const BASE_PAGE_BYTES: usize = MAX_PROOF_BYTES
+pub const BASE_PAGE_BYTES: usize = MAX_PROOF_BYTES
     + MAX_PAGE_ENTRIES * MAX_BYTES_PER_ISOLATED_LEAF
     + MAX_PAGE_BLOCKS * MAX_BYTES_PER_PAGE_BLOCK;
 const MAX_EPOCH_PROOF_JSON_BYTES: usize = 256 * KIB;
-const MAX_POSITION_JSON_BYTES: usize = 160;
+/// Exceeds an item whose two trades have the longest `trade_id` and names.
+const MAX_ITEM_JSON_BYTES: usize = 4 * 1024;
+pub const MAX_POSITION_JSON_BYTES: usize = 160;
 /// Positions are retained for 7 days, and a trade can end after the delivery horizon.
 const POSITION_DAYS_BEYOND_HORIZON: usize = 8;
 const QUARTER_HOURS_PER_DAY: usize = 96;
 
-pub(crate) fn get_max_results_bytes(result_count: usize) -> usize {
+pub fn get_max_results_bytes(result_count: usize) -> usize {
     MAX_PROOF_BYTES + result_count * MAX_BYTES_PER_ISOLATED_LEAF
 }
 
 /// A confirmation without a leaf can add an entry of `awaiting` or of `batch_ids`.
-pub(crate) fn get_max_page_bytes(last_header: &BlockHeader) -> usize {
+pub fn get_max_page_bytes(last_header: &BlockHeader) -> usize {
     let entry_count = last_header.leaf_count as usize + last_header.confirmation_count as usize;
     BASE_PAGE_BYTES + entry_count * MAX_BYTES_PER_LEAF
 }
@@ -56,7 +57,7 @@ pub fn get_max_statement_frame_bytes(header: &BlockHeader) -> usize {
     MAX_PROOF_BYTES + leaf_count * (MAX_BYTES_PER_LEAF - MAX_TRADE_ID_BYTES) + trade_id_bytes
 }
 
-pub(crate) trait JsonResponse: DeserializeOwned {
+pub trait JsonResponse: DeserializeOwned {
     /// A public route gets no token, because it is read before the current nodes are known.
     const IS_PUBLIC: bool = false;
     /// Bounds the decoded size of a long response, since a short name takes more memory than text.
@@ -82,7 +83,7 @@ impl JsonResponse for StatusResponse {
     }
 }
 
-pub(crate) fn get_max_positions_bytes(chain: &Chain, zone_count: usize) -> usize {
+pub fn get_max_positions_bytes(chain: &Chain, zone_count: usize) -> usize {
     let horizon_days = chain.parameters().delivery_horizon_days as usize;
     let period_count = (horizon_days + POSITION_DAYS_BEYOND_HORIZON) * QUARTER_HOURS_PER_DAY;
     MAX_PROOF_BYTES + zone_count * period_count * MAX_POSITION_JSON_BYTES
@@ -100,6 +101,12 @@ impl JsonResponse for TradeResponse {
 impl JsonResponse for SearchResponse {
     fn get_max_bytes(_: &Chain) -> usize {
         8 * MIB
+    }
+}
+
+impl JsonResponse for OpenItemsResponse {
+    fn get_max_bytes(_: &Chain) -> usize {
+        MAX_OPEN_ITEMS_PER_PAGE * MAX_ITEM_JSON_BYTES
     }
 }
 

@@ -1,18 +1,14 @@
 //! The CPU time per trade, for `journal/client-batching.md`.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::time::Instant;
 
 use hinterland_types::testing::{Fixture, parse_name};
 use hinterland_types::*;
-use tokio::sync::mpsc;
 
-use crate::delivery::{Delivery, QueuedTrade, Recipient};
-use crate::session::Session;
+use crate::submission::QueuedTrade;
+use crate::testing::{TaggedUpdates, create_ledger, create_session, finalize_results};
 use crate::tracker::Tracker;
-
-use super::harness::{create_ledger, finalize_results};
 
 #[test]
 #[ignore = "a measurement: run it with --release --ignored --nocapture"]
@@ -22,17 +18,14 @@ fn measure_cost_per_trade() {
     let signer = parse_name("exchange");
     let mut ledger = create_ledger(&fixture);
     let mut tracker = Tracker::new(signer);
-    let (sender, mut updates) = mpsc::unbounded_channel();
-    let sender = Arc::new(sender);
-    let session = Session::new();
+    let session = create_session();
     for slot in 1..=20 {
         let create_trade = |index| fixture.create_trade(&format!("{slot:016}-{index:019}"), 0, 1);
         let trades = Vec::from_iter((0..TRADE_COUNT).map(create_trade));
         let start = Instant::now();
         for trade in trades {
             fixture.chain.genesis_directory().check_trade(signer, &trade).unwrap();
-            let recipient = Recipient::Bulk { sender: sender.clone(), tag: 0 };
-            tracker.insert_trade(QueuedTrade { trade, intent: Default::default(), recipient });
+            tracker.insert_trade(QueuedTrade { trade, intent: Default::default(), recipient: 0 });
         }
         let queue_time = start.elapsed() / TRADE_COUNT;
         let start = Instant::now();
@@ -43,7 +36,7 @@ fn measure_cost_per_trade() {
             keys.extend(batch_keys);
             let content = BatchContent {
                 signer,
-                nonce: session.create_nonce(),
+                nonce: session.create_nonce(&mut rand::rng()),
                 expiry_slot: Slot(slot),
                 trades,
             };
@@ -61,11 +54,10 @@ fn measure_cost_per_trade() {
         let results = Arc::new(proven.verify(&fixture.chain, |id| session.find_batch(id)).unwrap());
         let verify_time = start.elapsed() / TRADE_COUNT;
         let start = Instant::now();
-        let mut delivery = Delivery::new(start);
-        tracker.apply_block(&results, &keys, false, false, &mut delivery);
-        delivery.send_updates(&AtomicUsize::new(usize::MAX));
+        let mut updates = TaggedUpdates::default();
+        tracker.apply_block(&results, &keys, false, false, &mut updates);
         let match_time = start.elapsed() / TRADE_COUNT;
-        assert_eq!(updates.try_recv().unwrap().resolutions.len(), TRADE_COUNT as usize);
+        assert_eq!(updates.resolutions.len(), TRADE_COUNT as usize);
         println!(
             "queue {queue_time:?} sign {sign_time:?} verify {verify_time:?} match {match_time:?}, \
              {} bytes in the feed",

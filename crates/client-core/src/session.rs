@@ -5,8 +5,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use foldhash::HashMap;
 use hinterland_types::{Batch, BatchId, Nonce, SessionId};
+use rand::{Rng, RngExt};
 
-pub(crate) struct Session {
+pub struct Session {
     pub id: SessionId,
     nonce_count: AtomicU16,
     /// Every batch that a later block of the feed may execute.
@@ -14,18 +15,18 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn new() -> Arc<Self> {
+    pub fn new(random: &mut impl Rng) -> Arc<Self> {
         Arc::new(Self {
-            id: SessionId(rand::random()),
+            id: SessionId(random.random()),
             nonce_count: AtomicU16::new(0),
             batches: Mutex::default(),
         })
     }
 
     /// Returns numbered nonces, by which overloaded producers keep the batches in order.
-    pub fn create_nonce(&self) -> Nonce {
+    pub fn create_nonce(&self, random: &mut impl Rng) -> Nonce {
         let sequence_number = self.nonce_count.fetch_add(1, Ordering::Relaxed);
-        Nonce(rand::random()).with_sequence_number(self.id, sequence_number)
+        Nonce(random.random()).with_sequence_number(self.id, sequence_number)
     }
 
     /// Hashes the trades now, so that the verification of their results need not.

@@ -8,6 +8,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hinterland_types::{Chain, Slot};
+use rand::rngs::StdRng;
+use rand::{Rng, RngExt, SeedableRng};
 
 use crate::clock::{Now, get_slot_time};
 use crate::router::{Router, SMALL_BATCH_CONFIRMATIONS, Target};
@@ -31,7 +33,7 @@ const MIN_VALIDATOR_COUNT: usize = 100;
 /// The least time between flushes of a queue that holds a small batch. Faster traffic makes larger ones.
 const MIN_FLUSH_INTERVAL: Duration = Duration::from_millis(10);
 
-pub(crate) struct Schedule {
+pub struct Schedule {
     chain: Arc<Chain>,
     slot: Slot,
     /// How long before the last flush for `slot` the next one is due. `None` while nothing waits.
@@ -39,11 +41,19 @@ pub(crate) struct Schedule {
     flushed_at: Option<Instant>,
     /// The confirmations that the next block is expected to hold.
     expected_block_size: u32,
+    random: StdRng,
 }
 
 impl Schedule {
-    pub fn new(chain: Arc<Chain>) -> Self {
-        Self { chain, slot: Slot(0), slack: None, flushed_at: None, expected_block_size: 0 }
+    pub fn new(chain: Arc<Chain>, random: &mut impl Rng) -> Self {
+        Self {
+            chain,
+            slot: Slot(0),
+            slack: None,
+            flushed_at: None,
+            expected_block_size: 0,
+            random: StdRng::from_rng(random),
+        }
     }
 
     /// Lowers the expectation by at most half, because a backlog follows the empty block of a stall.
@@ -113,15 +123,15 @@ impl Schedule {
         let middle = MIDDLE_MARGIN.max(timeout / 4);
         let fixed =
             [early, middle].into_iter().find(|&slack| slack < spare_time).unwrap_or_default();
-        let busy_slack = spare_time.saturating_sub(rand::random_range(BUSY_WAITS));
+        let busy_slack = spare_time.saturating_sub(self.random.random_range(BUSY_WAITS));
         let steady = match (self.is_busy(router), router.has_distant_producer()) {
             (true, true) => {
-                let slack =
-                    busy_slack.max(spare_time.mul_f64(rand::random_range(BUSY_SLACK_FRACTIONS)));
+                let slack = busy_slack
+                    .max(spare_time.mul_f64(self.random.random_range(BUSY_SLACK_FRACTIONS)));
                 return if slack > 2 * middle { slack } else { fixed.min(middle) };
             }
             (true, false) => busy_slack,
-            (false, true) => spare_time.mul_f64(rand::random_range(SLACK_FRACTIONS)),
+            (false, true) => spare_time.mul_f64(self.random.random_range(SLACK_FRACTIONS)),
             (false, false) => Duration::ZERO,
         };
         if steady > early + BUSY_WAITS.start { steady } else { fixed }

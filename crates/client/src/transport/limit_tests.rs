@@ -1,18 +1,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_api_types::{FeedPage, FeedPageBlock};
+use hinterland_api_types::{
+    AccountResponse, BlockResponse, DirectoryResponse, EpochsResponse, FeedPage, FeedPageBlock,
+    StatusResponse, TradeResponse,
+};
+use hinterland_client_core::limits::*;
+use hinterland_client_core::testing::create_ledger;
+use hinterland_client_core::testing::replace_producers;
 use hinterland_ledger::BlockTemplate;
 use hinterland_types::testing::{Fixture, FixtureConfig, get_utility_name, parse_name};
 use hinterland_types::*;
 
-use super::*;
-use crate::dispatcher::tests::epochs::replace_producers;
-use crate::dispatcher::tests::harness::create_ledger;
 use crate::mock_node::{connect_to_mock, connect_to_nodes, encode_block};
 use crate::transport::{NodeError, Payload};
 use crate::{ChainReader, ClientOptions, TradeLookup};
 
+const KIB: usize = 1024;
+const MIB: usize = 1024 * KIB;
 const NODE: NodeId = NodeId::new(Role::Validator, 0);
 
 /// Returns the page of block 1, which refuses `trade_count` trades with the longest `trade_id`.

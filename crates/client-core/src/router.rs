@@ -11,14 +11,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hinterland_types::{Chain, EpochRegistry, MAX_BATCH_CONFIRMATIONS, ProducerIndex, Role, Slot};
+use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 
 use self::producer_state::ProducerState;
 use self::uplink::Uplink;
 use crate::probe::{NEAR_ROUND_TRIP, Probe};
 
 /// About as many confirmations fill one chunk of a stream, and TCP's initial congestion window.
-pub(crate) const SMALL_BATCH_CONFIRMATIONS: usize = 200;
+pub const SMALL_BATCH_CONFIRMATIONS: usize = 200;
 /// Shorter than the idle timeout, so an active client keeps one connection to each producer.
 const PROBE_INTERVAL: Duration = Duration::from_secs(12);
 const MAX_IDLE_TIME: Duration = Duration::from_secs(60);
@@ -38,7 +40,7 @@ const FORWARDING_MARGIN: Duration = Duration::from_millis(10);
 const FLUSH_MARGIN: Duration = Duration::from_millis(4);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Reply {
+pub enum Reply {
     Accepted,
     /// Status 429.
     Overloaded,
@@ -47,7 +49,7 @@ pub(crate) enum Reply {
 }
 
 /// A request that has no reply yet.
-pub(crate) struct OpenRequest {
+pub struct OpenRequest {
     pub producer: ProducerIndex,
     pub confirmation_count: usize,
     pub sent_at: Instant,
@@ -59,28 +61,35 @@ pub(crate) struct OpenRequest {
 
 /// The block that a batch should reach.
 #[derive(Clone, Copy)]
-pub(crate) struct Target {
+pub struct Target {
     pub slot: Slot,
     pub time_left: Duration,
     /// Whether the traffic needs the bandwidth of all producers.
     pub is_busy: bool,
 }
 
-pub(crate) struct Router {
+pub struct Router {
     epochs: EpochRegistry,
     chain: Arc<Chain>,
     /// Includes those that have left, which may still answer a request.
     producers: BTreeMap<ProducerIndex, ProducerState>,
     last_request_at: Option<Instant>,
     uplink: Uplink,
+    random: StdRng,
 }
 
 impl Router {
-    pub fn new(epochs: EpochRegistry) -> Self {
+    pub fn new(epochs: EpochRegistry, random: &mut impl Rng) -> Self {
         let chain = epochs.get_chain();
         let producers = BTreeMap::new();
-        let mut router =
-            Self { epochs, chain, producers, last_request_at: None, uplink: Uplink::default() };
+        let mut router = Self {
+            epochs,
+            chain,
+            producers,
+            last_request_at: None,
+            uplink: Uplink::default(),
+            random: StdRng::from_rng(random),
+        };
         router.follow_epoch();
         router
     }
@@ -140,14 +149,25 @@ impl Router {
     /// time, so bulk traffic spares their links while more distant ones leave time for a retransmission.
     /// Later it goes to any that is in time. Other traffic takes the fastest route.
     pub fn select_producer(
-        &self,
-        mut candidates: Vec<ProducerIndex>,
+        &mut self,
+        candidates: Vec<ProducerIndex>,
         target: Target,
         confirmation_count: usize,
     ) -> Option<ProducerIndex> {
         if !self.uplink.has_capacity() {
             return None;
         }
+        self.list_preferred(candidates, target, confirmation_count)
+            .choose(&mut self.random)
+            .copied()
+    }
+
+    fn list_preferred(
+        &self,
+        mut candidates: Vec<ProducerIndex>,
+        target: Target,
+        confirmation_count: usize,
+    ) -> Vec<ProducerIndex> {
         let is_near = self.create_near_filter(&candidates);
         candidates.retain(|&producer| self.get_state(producer).has_capacity());
         let is_in_time = |producer, retransmission_count: u32| {
@@ -171,7 +191,7 @@ impl Router {
         if preferred.is_empty() {
             preferred = self.list_fastest(&candidates);
         }
-        preferred.choose(&mut rand::rng()).copied()
+        preferred
     }
 
     /// Returns the first of `candidates` if it is near, since it is expected to build the block, and
@@ -327,10 +347,12 @@ impl Router {
         let timeout = self.get_acknowledgement_timeout(request.producer);
         let sample = timeout.min(received_at.saturating_duration_since(request.sent_at));
         self.producers.values_mut().for_each(|state| state.remove_expired_samples(received_at));
-        let state = self.get_state_mut(request.producer);
+        let state = self.producers.entry(request.producer).or_default();
         match reply {
             Reply::Accepted => state.record_acceptance(),
-            Reply::Overloaded => state.record_refusal(request.sent_at, received_at),
+            Reply::Overloaded => {
+                state.record_refusal(request.sent_at, received_at, &mut self.random)
+            }
             Reply::Failed => state.record_failure(received_at),
         }
         if reply == Reply::Accepted && request.confirmation_count < MAX_BATCH_CONFIRMATIONS {
@@ -374,7 +396,8 @@ mod tests {
 
     #[test]
     fn late_replies_raise_the_lead_time_by_little_and_not_for_long() {
-        let mut router = Router::new(EpochRegistry::new(Fixture::default().chain));
+        let mut router =
+            Router::new(EpochRegistry::new(Fixture::default().chain), &mut rand::rng());
         let start = Instant::now();
         let exchange = |router: &mut Router, index, sent_ms, received_ms| {
             let get_instant = |ms| start + Duration::from_millis(ms);

@@ -1,0 +1,21 @@
+//! The decisions of a client, without I/O, clocks or threads. A driver passes the time, a random
+//! seed, the nodes' replies and verified blocks, and performs the requests that the core returns.
+//!
+//! [`dispatcher`] signs and resends batches, `router` selects producers, `schedule` times the
+//! flushes and [`tracker`] matches results to submissions. `docs/client-internals.md` has the rules.
+
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
+
+pub mod clock;
+pub mod dispatcher;
+pub mod limits;
+pub mod probe;
+pub mod refusals;
+pub mod resolution;
+pub mod router;
+mod schedule;
+pub mod session;
+pub mod submission;
+#[cfg(any(test, feature = "testing"))]
+pub mod testing;
+pub mod tracker;

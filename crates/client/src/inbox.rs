@@ -1,0 +1,71 @@
+//! Passes submissions from the callers' threads to the driver.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use tokio::sync::Notify;
+
+use crate::SubmitError;
+use crate::delivery::QueuedTrade;
+
+/// Wakes the driver only when it has something to do.
+#[derive(Default)]
+pub(crate) struct Inbox {
+    state: Mutex<InboxState>,
+    notify: Notify,
+    pub queued_bytes: Arc<AtomicUsize>,
+}
+
+#[derive(Default)]
+struct InboxState {
+    trades: Vec<QueuedTrade>,
+    wake_threshold: usize,
+    /// Why the driver has stopped.
+    stop_cause: Option<SubmitError>,
+}
+
+impl Inbox {
+    /// Fails if the driver has stopped.
+    pub fn push_trade(&self, queued: QueuedTrade) -> Result<(), SubmitError> {
+        let mut state = self.lock_state();
+        if let Some(cause) = &state.stop_cause {
+            return Err(cause.clone());
+        }
+        state.trades.push(queued);
+        if state.trades.len() == state.wake_threshold {
+            drop(state);
+            self.notify.notify_one();
+        }
+        Ok(())
+    }
+
+    pub fn find_stop_cause(&self) -> Option<SubmitError> {
+        self.lock_state().stop_cause.clone()
+    }
+
+    /// Exchanges the queued trades for the empty `trades`, whose allocation is reused.
+    pub fn take_trades(&self, trades: &mut Vec<QueuedTrade>) {
+        std::mem::swap(trades, &mut self.lock_state().trades);
+    }
+
+    /// Drops the queued trades. With a `stop_cause`, later ones are refused.
+    pub fn close(&self, stop_cause: Option<SubmitError>) {
+        *self.lock_state() = InboxState { stop_cause, ..InboxState::default() };
+    }
+
+    pub async fn wait_for_trades(&self) {
+        self.notify.notified().await;
+    }
+
+    pub fn set_wake_threshold(&self, wake_threshold: usize) {
+        let mut state = self.lock_state();
+        state.wake_threshold = wake_threshold;
+        if state.trades.len() >= wake_threshold {
+            self.notify.notify_one();
+        }
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, InboxState> {
+        self.state.lock().expect("no holder of the inbox panics")
+    }
+}
