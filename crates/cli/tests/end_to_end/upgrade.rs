@@ -125,3 +125,26 @@ fn evidence_of_release_0_1_0_proves_every_kind_of_offence() {
         assert!(verdicts.contains(offence), "{verdicts}");
     }
 }
+
+/// `scripts/record_chain.py` recorded the chain with the released executables. A valid replay
+/// reproduces every block's roots, and so every outcome.
+fn replay_recorded_chain(name: &str) {
+    let workspace = unpack_archive(name);
+    let output = workspace.run_command("audit replay --genesis genesis.json chain.export", 0);
+    assert_eq!(output.stdout, read_text(&workspace, "replay.txt"));
+}
+
+#[test]
+fn recorded_chain_of_rules_version_2_replays() {
+    replay_recorded_chain("chain-rules-2");
+}
+
+#[test]
+fn recorded_chain_of_rules_version_3_replays() {
+    replay_recorded_chain("chain-rules-3");
+}
+
+#[test]
+fn recorded_chain_upgraded_from_rules_version_1_to_3_replays() {
+    replay_recorded_chain("chain-rules-1-2-3");
+}
