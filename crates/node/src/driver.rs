@@ -12,7 +12,6 @@ use hinterland_dissemination::VerificationTask;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
-use crate::NodeError;
 use crate::epochs::EpochFollower;
 use crate::execution::Job;
 use crate::frame_admission::FrameAdmission;
@@ -25,6 +24,7 @@ use crate::pruning::ArchiveStatement;
 use crate::serving::{Repairer, SyncServer};
 use crate::storage::{Write, WriteQueue};
 use crate::timing::BlockTimer;
+use crate::{NodeError, phases};
 
 /// The longest time without a tick. It keeps the status current and follows wall clock steps.
 const MAX_TICK_INTERVAL: Duration = Duration::from_secs(1);
@@ -113,6 +113,7 @@ impl Driver {
         let start = Instant::now();
         let now = self.clock.read_time();
         self.dispatcher.block_timer.record_event(&event);
+        phases::log_event(&event);
         if let Event::Published { directory, .. } = &event {
             self.dispatcher.epochs.adopt_network_delay(directory.settings());
         }
@@ -151,6 +152,7 @@ impl Dispatcher {
     }
 
     fn start_action(&mut self, action: Action) {
+        phases::log_action(&action);
         match action {
             Action::Send { recipients, message } => {
                 self.admission.record_message(&recipients, &message);

@@ -35,6 +35,7 @@ mod key_rotation;
 mod logging;
 mod metrics;
 mod outbound;
+mod phases;
 mod pruning;
 mod readiness;
 mod reference_relay;
