@@ -68,7 +68,11 @@ impl BundleWriter {
         let mut epoch = self.epoch;
         for (source, indexes) in groups.into_values() {
             let written_epoch = epoch.unwrap_or(Epoch(0));
-            let proofs = source.epoch_proofs().iter().skip(written_epoch.0 as usize).cloned();
+            let proofs = source
+                .epoch_proofs()
+                .iter()
+                .filter(|p| p.get_next_epoch() > written_epoch)
+                .cloned();
             let results = Record::Results(Box::new(source.select_results(indexes)));
             for record in proofs.map(Record::Epoch).chain([results]) {
                 encode(&record).serialize(&mut bytes)?;

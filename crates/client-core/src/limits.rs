@@ -93,7 +93,7 @@ pub fn get_max_positions_bytes(chain: &Chain, zone_count: usize) -> usize {
 /// the node's epochs, and asks again.
 impl JsonResponse for TradeResponse {
     fn get_max_bytes(chain: &Chain) -> usize {
-        MAX_PROOF_BYTES + chain.epoch().0 as usize * MAX_EPOCH_PROOF_JSON_BYTES
+        MAX_PROOF_BYTES + (chain.iter_epochs().len() - 1) * MAX_EPOCH_PROOF_JSON_BYTES
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hinterland_api_types::{BINARY_MEDIA_TYPE, CursorMismatch, ErrorCode, ErrorResponse};
 use hinterland_client_core::limits::{JsonResponse, MAX_SMALL_BODY_BYTES};
-use hinterland_types::{Epoch, EpochRegistry, Height, NodeId, ProofError, Role, Token, Trade};
+use hinterland_types::{EpochRegistry, Height, NodeId, ProofError, Role, Token, Trade};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::header::{ACCEPT, AUTHORIZATION, CONNECTION, CONTENT_TYPE};
@@ -153,8 +153,7 @@ impl Transport {
     /// A node that has left keeps the URL of its last epoch, since it still serves epoch proofs.
     pub fn find_base_url(&self, node: NodeId) -> Option<String> {
         let latest = self.epochs.get_chain();
-        let epochs = (0..=latest.epoch().0).rev();
-        let mut chains = epochs.filter_map(|epoch| latest.find_epoch(Epoch(epoch)));
+        let mut chains = latest.iter_epochs().rev();
         let url = self.endpoints.get(&node).cloned();
         let url =
             url.or_else(|| chains.find_map(|chain| Some(chain.get_node(node)?.api_url.clone())));
@@ -166,7 +165,7 @@ impl Transport {
         let latest = self.epochs.get_chain();
         let mut urls =
             BTreeSet::from_iter(self.endpoints.values().filter_map(|u| normalize_url(u)));
-        for chain in (0..=latest.epoch().0).filter_map(|epoch| latest.find_epoch(Epoch(epoch))) {
+        for chain in latest.iter_epochs() {
             let nodes = Role::ALL.into_iter().flat_map(|role| chain.iter_node_ids(role));
             let nodes = nodes.filter(|node| !self.endpoints.contains_key(node));
             urls.extend(nodes.filter_map(|node| normalize_url(&chain.get_node(node)?.api_url)));

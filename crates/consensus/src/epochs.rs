@@ -68,7 +68,7 @@ impl AbandonedBranch {
     pub fn refuse_event(&mut self, event: &Event) -> bool {
         let is_abandoned = |proof: &EpochProof| {
             self.last_block.is_some()
-                && proof.finality_proof.certificate.get_finalized_block() == self.last_block
+                && proof.get_commit_certificate().get_finalized_block() == self.last_block
         };
         match event {
             Event::EpochProofFetched(proof) => is_abandoned(proof),
@@ -133,12 +133,12 @@ pub(crate) fn filter_message(
 ) -> Result<bool, PeerError> {
     let chain = context.chain;
     match message {
-        Message::EpochProof(proof) if proof.change.epoch > chain.epoch() => {
+        Message::EpochProof(proof) if proof.get_epoch() > chain.epoch() => {
             context.send(sender, Message::EpochRequest(chain.epoch()));
         }
         Message::EpochProof(proof) => accept_proof(context, proof)?,
         Message::EpochRequest(epoch) if *epoch < chain.epoch() => {
-            let next = chain.find_epoch(epoch.next()).expect("every earlier epoch is known");
+            let next = chain.find_next_epoch(*epoch).expect("the current epoch is later");
             send_start_proof(context, &next, sender);
             // The latest proof makes the sender ask for the one after `next`.
             if next.epoch() < chain.epoch() {
@@ -198,7 +198,7 @@ pub(crate) fn accept_proof(
     context: &mut Context,
     proof: &Arc<EpochProof>,
 ) -> Result<(), PeerError> {
-    if proof.change.epoch == context.chain.epoch() {
+    if proof.get_epoch() == context.chain.epoch() {
         context.next_chain = Some(context.chain.with_epoch(proof)?);
     }
     Ok(())

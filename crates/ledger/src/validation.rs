@@ -108,7 +108,9 @@ impl<'a> PayloadValidator<'a> {
 /// until its epoch proof is known.
 pub(crate) fn find_child_epoch(chain: &Chain, parent: &State) -> Result<Chain, InvalidBlock> {
     let epoch = parent.fixed_state.epoch;
-    chain.find_epoch(epoch).ok_or(InvalidBlock::EpochNotStarted { epoch })
+    chain
+        .find_child_epoch(epoch, parent.fixed_state.height)
+        .ok_or(InvalidBlock::EpochNotStarted { epoch })
 }
 
 /// Checks a block's `header` against the one that execution `expected`.

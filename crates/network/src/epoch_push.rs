@@ -102,7 +102,7 @@ fn is_member(chain: &Chain, (node, address): &Target) -> bool {
 /// addresses, every quorum of it has an honest one that has not, so those addresses are left alone.
 fn list_earlier_validators(chain: &Chain) -> BTreeSet<Target> {
     let mut targets = BTreeSet::new();
-    for earlier in chain.iter_epochs().take(chain.epoch().0 as usize) {
+    for earlier in chain.iter_epochs().rev().skip(1) {
         let validators = earlier.nodes().get_role(Role::Validator).iter();
         let (members, former): (Vec<_>, Vec<_>) = validators
             .map(|(id, node)| (*id, node.address.clone()))
@@ -154,7 +154,7 @@ async fn push_proofs(
         return Ok(());
     }
     let signature = chain.sign(&config.network_key, &Challenge { receiver, nonce });
-    let proofs = chain.list_epoch_proofs(chain.epoch()).into_iter().skip(epoch.0 as usize);
+    let proofs = chain.list_proofs_after(epoch).into_iter();
     let frames = proofs
         .map(PushFrame::Proof)
         .chain([PushFrame::Signature { sender: config.node, signature }]);
@@ -209,8 +209,7 @@ impl PushReceiver {
         if !key.is_some_and(|key| chain.verify(key, &challenge, signature)) {
             return Err(io::Error::other(format!("the push is not signed by the member {sender}")));
         }
-        let proofs = chain.list_epoch_proofs(chain.epoch());
-        self.handler.handle_epoch_proofs(&proofs[config.chain.epoch().0 as usize..]);
+        self.handler.handle_epoch_proofs(&chain.list_proofs_after(config.chain.epoch()));
         Ok(true)
     }
 
@@ -220,10 +219,11 @@ impl PushReceiver {
         chain: &Chain,
         proof: &Arc<EpochProof>,
     ) -> Result<Chain, ProofError> {
-        ProofError::check_field("the epoch of a change", proof.change.epoch, chain.epoch())?;
+        ProofError::check_field("the epoch that a proof ends", proof.get_epoch(), chain.epoch())?;
         let mut verified_chains = self.verified_chains.lock().await;
         if let Some(next) = verified_chains.get(&chain.epoch())
-            && proof.finality_proof.certificate.get_finalized_block() == Some(next.start_block())
+            && proof.get_next_epoch() == next.epoch()
+            && proof.get_commit_certificate().get_finalized_block() == Some(next.start_block())
         {
             return Ok(next.clone());
         }

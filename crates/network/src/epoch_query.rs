@@ -26,7 +26,7 @@ pub(crate) fn get_query_timeout(chain: &Chain) -> Duration {
 /// Asks the node at `address` until it supplies no further valid proof. Returns the resulting chain.
 pub async fn fetch_later_epochs(address: &str, mut chain: Chain) -> Chain {
     while let Ok(Some(proof)) = fetch_epoch_proof(address, &chain).await
-        && proof.change.epoch == chain.epoch()
+        && proof.get_epoch() == chain.epoch()
         && let Ok(next) = chain.with_epoch(&proof)
     {
         chain = next;
@@ -51,7 +51,7 @@ pub(crate) async fn answer_query(socket: &mut TcpStream, chain: &Chain) -> io::R
     if !socket::consume_tag(socket, REQUEST_TAG).await? {
         return Ok(false);
     }
-    let next = chain.find_epoch(Epoch(socket.read_u32_le().await?).next());
+    let next = chain.find_next_epoch(Epoch(socket.read_u32_le().await?));
     socket.write_all(&encode(&next.as_ref().and_then(Chain::start_proof))).await?;
     Ok(true)
 }

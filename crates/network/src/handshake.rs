@@ -92,7 +92,8 @@ impl Endpoint {
             PeerScope::Members => chain.epoch(),
             PeerScope::MembersAndFormerNodes => Epoch(0),
         };
-        let epochs = Vec::from_iter(chain.iter_epochs().skip(first_epoch.0 as usize));
+        let epochs =
+            Vec::from_iter(chain.iter_epochs().filter(|chain| chain.epoch() >= first_epoch));
         // Any member may need the blocks of a former node.
         let is_former =
             |node| chain.get_node(node).is_none() && chain.find_removal_height(node).is_some();

@@ -53,7 +53,7 @@ pub(crate) fn load_floor(config: &NodeConfig, chain: &Chain) -> Result<Chain, No
     if let Some(EpochFile { proofs, abandoned_before: Some(time) }) = read_floor(config)? {
         for (index, stored) in chain.iter_epochs().skip(1).enumerate() {
             let start_block = stored.start_block();
-            let certificate = proofs.get(index).map(|proof| &proof.finality_proof.certificate);
+            let certificate = proofs.get(index).map(|proof| proof.get_commit_certificate());
             if certificate.and_then(|qc| qc.get_finalized_block()) != Some(start_block)
                 && stored.get_slot_start(start_block.slot) < time
             {

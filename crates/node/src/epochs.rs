@@ -205,8 +205,7 @@ pub(crate) async fn poll_epoch_proofs(
 
 async fn fetch_proofs(address: String, chain: Arc<Chain>, inbox: Inbox) {
     let latest = fetch_later_epochs(&address, Chain::clone(&chain)).await;
-    let proofs = latest.list_epoch_proofs(latest.epoch());
-    inbox.push_epoch_proofs(&proofs[chain.epoch().0 as usize..]);
+    inbox.push_epoch_proofs(&latest.list_proofs_after(chain.epoch()));
 }
 
 fn shuffle_addresses(chain: &Chain) -> Vec<String> {

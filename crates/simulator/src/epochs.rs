@@ -79,7 +79,7 @@ impl Cluster {
     /// Returns the keys of `node` in the epoch of `chain`, or its last ones if it is no member.
     pub(crate) fn get_keys(&self, chain: &Chain, node: NodeId) -> NodeKeys {
         let proofs = chain.list_epoch_proofs(chain.epoch());
-        let mut changes = proofs.iter().map(|proof| &proof.change);
+        let mut changes = proofs.iter().filter_map(|proof| Some(&proof.as_node_change()?.change));
         match changes.rfind(|change| change.updates.iter().any(|update| update.node == node)) {
             Some(change) => derive_keys(node, change.epoch.next()),
             None => self
@@ -97,7 +97,8 @@ impl Cluster {
         let proof = chain.start_proof().expect("an epoch ended");
         self.hosts[index].disk.append_record(Record::Epoch(proof.clone()));
         self.sync_disk(index, None);
-        if proof.change.updates.iter().any(|update| update.node == node) {
+        let updates = proof.as_node_change().map_or(&[][..], |proof| &proof.change.updates);
+        if updates.iter().any(|update| update.node == node) {
             let event = Event::KeysLoaded(Box::new(self.get_keys(chain, node)));
             self.schedule_input(self.now(), index, Input::Event(event));
         }

@@ -90,6 +90,10 @@ impl BlockHeader {
     pub fn compute_id(&self) -> BlockId {
         BlockId(Hash::of_value("hinterland/block-id", self).0)
     }
+
+    pub fn to_ref(&self) -> BlockRef {
+        BlockRef { height: self.height, slot: self.slot, id: self.compute_id() }
+    }
 }
 
 /// A header with its producer's signature.

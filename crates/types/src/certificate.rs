@@ -54,10 +54,7 @@ pub struct Vote {
 
 impl Vote {
     pub fn verify(&self, chain: &Chain, voter: ValidatorIndex) -> bool {
-        let scheme = chain.scheme();
-        let digest = chain.compute_digest(&self.data);
-        let signature = scheme.aggregate_shares(&[self.share]);
-        signature.is_some_and(|signature| scheme.verify_aggregate(&[voter], &digest, &signature))
+        chain.verify_share(voter, &self.data, self.share)
     }
 }
 
@@ -177,8 +174,15 @@ pub struct SafetyRecord {
 }
 
 impl SafetyRecord {
+    /// Returns the earliest epoch in which the validator may still sign. It is later than that of the
+    /// lock once the validator has signed a restore.
     pub fn get_epoch(&self) -> Epoch {
-        self.locked_qc.data.epoch
+        self.last_vote.map_or(Epoch(0), |vote| vote.epoch).max(self.locked_qc.data.epoch)
+    }
+
+    /// Returns whether the validator has voted or locked in `epoch`, and in no later one.
+    pub fn is_of_epoch(&self, epoch: Epoch) -> bool {
+        self.locked_qc.data.epoch == epoch && self.get_epoch() == epoch
     }
 
     /// Returns the record of a validator that has never voted in the epoch of `chain`.

@@ -12,7 +12,7 @@ use crate::genesis_validation::check_network_delay;
 use crate::{
     BlockId, BlockRef, ChainId, Directory, Epoch, Genesis, GenesisError, GenesisNode, Hash, Height,
     NodeId, NodeSet, Parameters, PublicKey, Role, Settings, Signable, Signature, SignatureClaim,
-    SignatureScheme, SignatureShare, SigningKey, Slot, StandardScheme, VotingKey,
+    SignatureScheme, SignatureShare, SigningKey, Slot, StandardScheme, ValidatorIndex, VotingKey,
 };
 
 #[derive(Clone)]
@@ -23,7 +23,7 @@ pub struct Chain {
     pub(crate) min_network_delay_ms: u64,
     pub(crate) directory: Arc<Directory>,
     pub(crate) current: Arc<EpochState>,
-    /// Indexed by epoch. The entries after `current` belong to a later chain that shares the list.
+    /// Ordered by epoch. The entries after `current` belong to a later chain that shares the list.
     pub(crate) epochs: Arc<[Arc<EpochState>]>,
 }
 
@@ -181,6 +181,17 @@ impl Chain {
 
     pub fn sign_share(&self, key: &VotingKey, message: &impl Signable) -> SignatureShare {
         self.scheme().sign_share(key, &self.compute_digest(message))
+    }
+
+    pub fn verify_share(
+        &self,
+        signer: ValidatorIndex,
+        message: &impl Signable,
+        share: SignatureShare,
+    ) -> bool {
+        let (scheme, digest) = (self.scheme(), self.compute_digest(message));
+        let signature = scheme.aggregate_shares(&[share]);
+        signature.is_some_and(|signature| scheme.verify_aggregate(&[signer], &digest, &signature))
     }
 }
 

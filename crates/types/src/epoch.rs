@@ -1,53 +1,14 @@
-//! The proof that an epoch has ended, and the methods of [`Chain`] that move between epochs.
+//! The methods of [`Chain`] that move between epochs. A change of the nodes adds 1 to the epoch, and
+//! a restore skips the numbers that an abandoned branch may have used.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
-
 use crate::{
-    AdminAction, Block, BlockRef, Chain, Epoch, FinalityProof, GenesisError, Height, NodeChange,
-    NodeChangeError, NodeId, NodePublicKeys, NodeSet, NodeUpdate, ProofError, QuorumCertificate,
-    SignatureScheme, iter_transactions,
+    BlockRef, Chain, Epoch, EpochProof, FinalityProof, GenesisError, Height, NodeChange,
+    NodeChangeError, NodeId, NodePublicKeys, NodeSet, NodeUpdate, ProofError, Restore,
+    SignatureScheme,
 };
-
-/// Proves, to whoever knows the nodes of `change.epoch`, the nodes of the next epoch.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[serde(deny_unknown_fields)]
-pub struct EpochProof {
-    pub change: NodeChange,
-    /// Has one header, whose `node_change` is the digest of `change`.
-    pub finality_proof: FinalityProof,
-}
-
-impl EpochProof {
-    /// Returns `None` unless `block`, which `certificate` finalizes, ends its epoch.
-    pub fn for_block(block: &Block, certificate: &QuorumCertificate) -> Option<Self> {
-        let digest = block.header().node_change?;
-        let change = iter_transactions(block.batches()).find_map(|t| match &t.action {
-            AdminAction::ChangeNodes(change) if change.compute_digest() == digest => Some(change),
-            _ => None,
-        })?;
-        let certificate = certificate.clone();
-        let headers = vec![block.header().clone()];
-        Some(Self {
-            change: change.clone(),
-            finality_proof: FinalityProof { certificate, headers },
-        })
-    }
-
-    /// Returns the block that ends the epoch of `chain`.
-    fn verify(&self, chain: &Chain) -> Result<BlockRef, ProofError> {
-        let FinalityProof { certificate, headers } = &self.finality_proof;
-        ProofError::check_field("the number of headers", headers.len(), 1)?;
-        let header = self.finality_proof.verify_headers()?;
-        let expected = header.node_change.ok_or(ProofError::EpochNotEnded)?;
-        ProofError::check_root("node_change", self.change.compute_digest(), expected)?;
-        certificate.verify(chain)?;
-        Ok(BlockRef { height: header.height, slot: header.slot, id: header.compute_id() })
-    }
-}
 
 /// What is constant within one epoch.
 pub(crate) struct EpochState {
@@ -57,6 +18,12 @@ pub(crate) struct EpochState {
     pub start_block: BlockRef,
     /// `None` for epoch 0.
     pub start_proof: Option<Arc<EpochProof>>,
+}
+
+impl EpochState {
+    fn find_restore(&self) -> Option<&Restore> {
+        self.start_proof.as_ref()?.as_restore()
+    }
 }
 
 impl Chain {
@@ -74,10 +41,26 @@ impl Chain {
         self.current.start_proof.as_ref()
     }
 
-    /// Returns the chain in `epoch`, unless that is later than the epoch of `self`.
+    /// Returns the chain in `epoch`, unless that is abandoned or later than the epoch of `self`.
     pub fn find_epoch(&self, epoch: Epoch) -> Option<Self> {
-        let current = self.list_states().get(epoch.0 as usize)?.clone();
-        Some(Self { current, ..self.clone() })
+        let states = self.list_states();
+        let index = states.binary_search_by_key(&epoch, |state| state.epoch).ok()?;
+        Some(self.select_state(&states[index]))
+    }
+
+    /// Returns the chain in the first epoch that has a greater number than `epoch`.
+    pub fn find_next_epoch(&self, epoch: Epoch) -> Option<Self> {
+        self.list_states_after(epoch).first().map(|state| self.select_state(state))
+    }
+
+    /// Returns the chain in the epoch of a child of the block at `height`, whose state names `epoch`.
+    /// The epochs differ if a restore starts from that block.
+    pub fn find_child_epoch(&self, epoch: Epoch, height: Height) -> Option<Self> {
+        let chain = self.find_epoch(epoch)?;
+        let restored = (self.list_states_after(epoch).iter()).take_while(|state| {
+            state.find_restore().is_some() && state.start_block.height <= height
+        });
+        Some(restored.last().map_or(chain, |state| self.select_state(state)))
     }
 
     /// Lists the proofs that lead from the genesis file to `epoch`, or to the epoch of `self` if
@@ -87,26 +70,75 @@ impl Chain {
         states.filter_map(|state| state.start_proof.clone()).collect()
     }
 
+    /// Lists the proofs that start an epoch with a greater number than `epoch`.
+    pub fn list_proofs_after(&self, epoch: Epoch) -> Vec<Arc<EpochProof>> {
+        let states = self.list_states_after(epoch).iter();
+        states.filter_map(|state| state.start_proof.clone()).collect()
+    }
+
     /// Iterates over the chain in each epoch from 0 to that of `self`.
-    pub fn iter_epochs(&self) -> impl Iterator<Item = Self> {
-        (0..).map_while(|index| self.find_epoch(Epoch(index)))
+    pub fn iter_epochs(&self) -> impl DoubleEndedIterator<Item = Self> + ExactSizeIterator {
+        self.list_states().iter().map(|state| self.select_state(state))
+    }
+
+    /// Iterates over the restores that lead to the epoch of `self`, oldest first.
+    pub fn iter_restores(&self) -> impl DoubleEndedIterator<Item = &Restore> {
+        self.list_states().iter().filter_map(|state| state.find_restore())
     }
 
     /// Returns the height of the latest block that removed `node`.
     pub fn find_removal_height(&self, node: NodeId) -> Option<Height> {
         let removal = self.list_states().iter().rfind(|state| {
-            state.start_proof.as_ref().is_some_and(|proof| proof.change.removals.contains(&node))
+            let proof = state.start_proof.as_ref().and_then(|proof| proof.as_node_change());
+            proof.is_some_and(|proof| proof.change.removals.contains(&node))
         });
         removal.map(|state| state.start_block.height)
     }
 
+    /// Checks that neither a restore nor the end of `epoch` excludes `block`, which is of that epoch.
+    /// The validators of an epoch that has ended are no longer assumed to be honest.
+    pub fn check_block(&self, epoch: Epoch, block: BlockRef) -> Result<(), ProofError> {
+        let Some(next) = self.list_states_after(epoch).first() else {
+            let is_current = epoch == self.epoch();
+            return if is_current { Ok(()) } else { Err(ProofError::UnknownEpoch { epoch }) };
+        };
+        let is_skipped = next.start_proof.as_ref().is_some_and(|proof| proof.get_epoch() != epoch);
+        match self.find_restore_after(epoch) {
+            Some(restore) if is_skipped || restore.abandons_block(block) => {
+                Err(restore.create_abandonment_error())
+            }
+            _ if next.start_block.excludes_block(block) => {
+                Err(ProofError::AfterEpochEnd { epoch, last_height: next.start_block.height })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the chain in epoch 0.
     pub fn to_genesis(&self) -> Self {
-        Self { current: self.epochs[0].clone(), ..self.clone() }
+        self.select_state(&self.epochs[0])
+    }
+
+    fn select_state(&self, state: &Arc<EpochState>) -> Self {
+        Self { current: state.clone(), ..self.clone() }
     }
 
     fn list_states(&self) -> &[Arc<EpochState>] {
-        &self.epochs[..=self.epoch().0 as usize]
+        &self.epochs[..self.epochs.partition_point(|state| state.epoch <= self.epoch())]
+    }
+
+    fn list_states_after(&self, epoch: Epoch) -> &[Arc<EpochState>] {
+        let states = self.list_states();
+        &states[states.partition_point(|state| state.epoch <= epoch)..]
+    }
+
+    fn find_restore_after(&self, epoch: Epoch) -> Option<&Restore> {
+        self.list_states_after(epoch).iter().find_map(|state| state.find_restore())
+    }
+
+    /// Returns the epoch that the latest restore has started, or 0.
+    fn get_restore_epoch(&self) -> Epoch {
+        self.iter_restores().next_back().map_or(Epoch(0), |restore| restore.next_epoch)
     }
 
     /// Returns the nodes that follow those of this epoch if `change` applies.
@@ -147,14 +179,17 @@ impl Chain {
     }
 
     /// Verifies `proof` under the epoch that it ends. Returns the chain in the next epoch, or `self`
-    /// if it already contains that epoch.
+    /// if it already contains that epoch. It never replaces an epoch, or retired keys could revert a
+    /// running chain.
     pub fn with_epoch(&self, proof: &Arc<EpochProof>) -> Result<Self, ProofError> {
-        let epoch = proof.change.epoch;
-        let ended = self.find_epoch(epoch).ok_or(ProofError::UnknownEpoch { epoch })?;
-        if let Some(next) = self.find_epoch(epoch.next()) {
-            if next.start_proof() != Some(proof) {
-                let start_block = proof.verify(&ended)?;
-                ProofError::check_field("block_id", start_block.id, next.start_block().id)?;
+        let epoch = proof.get_epoch();
+        let ended = self.get_epoch(epoch)?;
+        if let Some(next) = self.list_states_after(epoch).first() {
+            if next.start_proof.as_ref() != Some(proof)
+                && (proof.verify(&ended)? != next.start_block
+                    || proof.get_next_epoch() != next.epoch)
+            {
+                return Err(self.create_conflict_error(proof));
             }
             return Ok(self.clone());
         }
@@ -169,17 +204,54 @@ impl Chain {
         proofs.iter().try_fold(self.clone(), |chain, proof| chain.with_epoch(proof))
     }
 
+    /// Like [`Chain::with_epochs`], for `proofs` that start at epoch 0 and that a person has chosen to
+    /// trust. Where they contradict `self`, it returns the epochs that have the later restore.
+    pub fn import_epochs(&self, proofs: &[Arc<EpochProof>]) -> Result<Self, ProofError> {
+        self.with_epochs(proofs).or_else(|error| {
+            let imported = self.to_genesis().with_epochs(proofs)?;
+            match imported.get_restore_epoch().cmp(&self.get_restore_epoch()) {
+                Ordering::Greater => Ok(imported),
+                Ordering::Less => Ok(self.clone()),
+                Ordering::Equal => Err(error),
+            }
+        })
+    }
+
+    /// Like [`Chain::find_epoch`], with an error that says whether `epoch` is unknown or abandoned.
+    pub(crate) fn get_epoch(&self, epoch: Epoch) -> Result<Self, ProofError> {
+        self.find_epoch(epoch).ok_or_else(|| match self.find_restore_after(epoch) {
+            Some(restore) => restore.create_abandonment_error(),
+            None => ProofError::UnknownEpoch { epoch },
+        })
+    }
+
+    /// Requires a verified `proof` that ends an epoch differently than `self` does.
+    fn create_conflict_error(&self, proof: &EpochProof) -> ProofError {
+        let epoch = proof.get_epoch();
+        match (proof.as_restore(), self.find_restore_after(epoch)) {
+            (Some(&Restore { next_epoch, start_block, .. }), _)
+                if next_epoch > self.get_restore_epoch() =>
+            {
+                ProofError::UnimportedRestore { next_epoch, start_height: start_block.height }
+            }
+            (_, Some(restore)) => restore.create_abandonment_error(),
+            (_, None) => ProofError::ConflictingEpochEnd { epoch },
+        }
+    }
+
     /// Verifies `proofs`, which must lead from epoch 0 to that of `finality_proof`.
     pub(crate) fn with_receipt_epochs(
         &self,
         proofs: &[Arc<EpochProof>],
         finality_proof: &FinalityProof,
     ) -> Result<Self, ProofError> {
-        let expected = finality_proof.get_epoch().0 as usize;
-        ProofError::check_field("the number of epoch_proofs", proofs.len(), expected)?;
-        for (proof, index) in proofs.iter().zip(0..) {
-            ProofError::check_field("the epoch of a change", proof.change.epoch, Epoch(index))?;
+        let mut epoch = Epoch(0);
+        for proof in proofs {
+            ProofError::check_field("the epoch that a proof ends", proof.get_epoch(), epoch)?;
+            epoch = proof.get_next_epoch();
         }
+        let expected = finality_proof.get_epoch();
+        ProofError::check_field("the epoch that epoch_proofs lead to", epoch, expected)?;
         self.with_epochs(proofs)
     }
 
@@ -188,11 +260,13 @@ impl Chain {
         proof: &Arc<EpochProof>,
         start_block: BlockRef,
     ) -> Result<EpochState, NodeChangeError> {
-        let nodes = self.apply_node_change(&proof.change)?;
-        let scheme = self.scheme().with_voting_keys(&nodes.list_voting_keys());
-        let scheme = scheme.ok_or(GenesisError::MalformedVotingKey)?.into();
-        let epoch = self.epoch().next();
-        let start_proof = Some(proof.clone());
+        let (mut nodes, mut scheme) = (self.nodes().clone(), self.current.scheme.clone());
+        if let Some(proof) = proof.as_node_change() {
+            nodes = self.apply_node_change(&proof.change)?;
+            let next_scheme = scheme.with_voting_keys(&nodes.list_voting_keys());
+            scheme = next_scheme.ok_or(GenesisError::MalformedVotingKey)?.into();
+        }
+        let (epoch, start_proof) = (proof.get_next_epoch(), Some(proof.clone()));
         Ok(EpochState { epoch, nodes, scheme, start_block, start_proof })
     }
 }

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Block, BlockHeader, BlockId, BlockRef, BlockResults, CertificateError, Chain, Epoch, Hash,
-    Height, NodeChangeError, QuorumCertificate, View,
+    Block, BlockHeader, BlockId, BlockResults, CertificateError, Chain, Epoch, Hash, Height,
+    NodeChangeError, QuorumCertificate, View,
 };
 
 /// Why a proof, a receipt or an answer from a node does not verify.
@@ -24,6 +24,22 @@ pub enum ProofError {
         "epoch {epoch} ended at height {last_height}; the proof finalizes a later or conflicting block"
     )]
     AfterEpochEnd { epoch: Epoch, last_height: Height },
+    #[error(
+        "a restore of the network has abandoned the block or its epoch, and the chain continues from \
+         height {start_height} in epoch {next_epoch}; look the trade or transaction up, and submit it \
+         again if it has no result"
+    )]
+    Abandoned { next_epoch: Epoch, start_height: Height },
+    #[error(
+        "a restore of the network to height {start_height}, which starts epoch {next_epoch}, abandons \
+         blocks or epochs that were verified earlier; if the operators confirm it, run `hinterland \
+         trust import` with their certificate"
+    )]
+    UnimportedRestore { next_epoch: Epoch, start_height: Height },
+    #[error("two valid proofs end epoch {epoch} with different blocks")]
+    ConflictingEpochEnd { epoch: Epoch },
+    #[error("the restore certificate is invalid: {reason}")]
+    InvalidRestore { reason: &'static str },
     #[error("the header of an epoch proof has no node_change")]
     EpochNotEnded,
     #[error("the node change is invalid: {0}")]
@@ -80,25 +96,20 @@ impl FinalityProof {
     /// Returns the header of the proven block if that block is final on `chain`.
     pub fn verify(&self, chain: &Chain) -> Result<&BlockHeader, ProofError> {
         let header = self.verify_headers()?;
-        let epoch = self.get_epoch();
-        self.certificate
-            .verify(&chain.find_epoch(epoch).ok_or(ProofError::UnknownEpoch { epoch })?)?;
+        self.certificate.verify(&chain.get_epoch(self.get_epoch())?)?;
         self.check_epoch_end(chain)?;
         Ok(header)
     }
 
-    /// The validators of an epoch that has ended are no longer assumed to be honest, so their
-    /// certificate proves no block that the last block of that epoch excludes.
+    /// The proof of a block that a restore keeps may name an abandoned descendant. No block descends
+    /// from one that changes the nodes within its epoch.
     fn check_epoch_end(&self, chain: &Chain) -> Result<(), ProofError> {
         let epoch = self.get_epoch();
-        let finalized = &self.headers[0];
-        let Some(next) = chain.find_epoch(epoch.next()) else { return Ok(()) };
-        let last_block = next.start_block();
-        let (height, slot) = (finalized.height, finalized.slot);
-        if last_block.excludes_block(BlockRef { height, slot, id: finalized.compute_id() }) {
-            return Err(ProofError::AfterEpochEnd { epoch, last_height: last_block.height });
-        }
-        Ok(())
+        let Some(next) = chain.find_next_epoch(epoch) else { return Ok(()) };
+        let is_restore =
+            chain.iter_restores().any(|restore| restore.start_block == next.start_block());
+        let header = if is_restore { self.header() } else { &self.headers[0] };
+        chain.check_block(epoch, header.to_ref())
     }
 
     /// Checks everything except the signature of `certificate`, for a caller that has verified it.

@@ -220,8 +220,8 @@ impl Fixture {
         self.prove_header(block.header().clone())
     }
 
-    fn prove_header(&self, header: BlockHeader) -> FinalityProof {
-        let block = BlockRef { height: header.height, slot: header.slot, id: header.compute_id() };
+    pub fn prove_header(&self, header: BlockHeader) -> FinalityProof {
+        let block = header.to_ref();
         let create_view = |round| View { term: Term(0), round: Round(round) };
         let certificate = self.certify(VoteData {
             epoch: self.chain.epoch(),
@@ -253,8 +253,29 @@ impl Fixture {
             state_root: Hash::ZERO,
             node_change: Some(change.compute_digest()),
         });
-        let chain = self.chain.with_epoch(&Arc::new(EpochProof { change, finality_proof }));
-        Self { chain: Arc::new(chain.expect("the change is valid")), ..self.clone() }
+        self.enter_epoch(&Arc::new(EpochProof::for_change(change, finality_proof)))
+    }
+
+    /// Returns a restore of this epoch to `start_block`, whose ancestors are all known to be final.
+    pub fn create_restore(&self, start_block: BlockRef, next_epoch: Epoch) -> Restore {
+        let (epoch, epoch_start_id) = (self.chain.epoch(), self.chain.start_block().id);
+        Restore { epoch, epoch_start_id, start_block, ancestor_ids: Vec::new(), next_epoch }
+    }
+
+    pub fn certify_restore(&self, restore: Restore) -> Arc<EpochProof> {
+        let signatures = self.sign_aggregate(&restore, self.chain.quorum_threshold());
+        let commit_votes = self.certify(restore.create_commit_vote(restore.epoch)).votes;
+        Arc::new(EpochProof::Restore(RestoreCertificate { restore, signatures, commit_votes }))
+    }
+
+    /// Returns the fixture in `next_epoch`, after a restore to `start_block`.
+    pub fn restore(&self, start_block: BlockRef, next_epoch: Epoch) -> Self {
+        self.enter_epoch(&self.certify_restore(self.create_restore(start_block, next_epoch)))
+    }
+
+    fn enter_epoch(&self, proof: &Arc<EpochProof>) -> Self {
+        let chain = self.chain.with_epoch(proof).expect("the proof is valid");
+        Self { chain: Arc::new(chain), ..self.clone() }
     }
 }
 

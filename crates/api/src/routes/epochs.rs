@@ -37,14 +37,12 @@ pub async fn list_epochs(
     let status = state.get_status();
     let chain = state.epochs.get_chain();
     // A removed node refuses reads, but has its last height once its last epoch has ended.
-    let is_member =
-        |epoch| chain.find_epoch(Epoch(epoch)).is_some_and(|c| c.get_node(status.name).is_some());
-    let last_epoch = (0..=chain.epoch().0).rfind(|&epoch| is_member(epoch));
-    let next_chain = last_epoch.and_then(|epoch| chain.find_epoch(Epoch(epoch + 1)));
+    let last_chain = chain.iter_epochs().rfind(|chain| chain.get_node(status.name).is_some());
+    let next_chain = last_chain.and_then(|last| chain.find_next_epoch(last.epoch()));
     let is_removed = next_chain.is_some_and(|c| c.start_block().height <= status.finalized_height);
     let height = status.find_readable_height().or(is_removed.then_some(status.finalized_height));
     let epoch = chain.epoch();
-    let proofs = chain.list_epoch_proofs(epoch).into_iter().skip(query.first_epoch as usize);
+    let proofs = chain.list_proofs_after(Epoch(query.first_epoch)).into_iter();
     Json(EpochsResponse {
         height,
         epoch,

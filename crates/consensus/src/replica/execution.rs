@@ -53,9 +53,8 @@ impl Replica {
             let is_ahead = self.certificates.final_block().height > height;
             return self.certificates.finalizing_qc().filter(|_| is_ahead).map(|qc| (**qc).clone());
         }
-        let proofs = chain.list_epoch_proofs(chain.epoch());
-        let proof = proofs.iter().find(|proof| proof.finality_proof.header().height > height)?;
-        Some(proof.finality_proof.certificate.clone())
+        let next = chain.iter_epochs().find(|next| next.start_block().height > height)?;
+        Some(next.start_proof()?.get_commit_certificate())
     }
 
     fn finalize_block(&mut self, context: &mut Context, block: Arc<Block>, proof: FinalityProof) {

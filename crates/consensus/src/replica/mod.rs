@@ -96,7 +96,7 @@ impl Replica {
             }
         }
         let record =
-            setup.safety_record.as_ref().filter(|record| record.get_epoch() == chain.epoch());
+            setup.safety_record.as_ref().filter(|record| record.is_of_epoch(chain.epoch()));
         if let Some(record) = record {
             certificates.insert_verified_qc(record.locked_qc.clone());
             if let Some(certificate) = &record.timeout_certificate {
@@ -178,11 +178,11 @@ impl Replica {
         chain: &Chain,
         proof: &Arc<EpochProof>,
     ) -> Result<(), PeerError> {
-        let epoch = proof.change.epoch;
+        let epoch = proof.get_epoch();
         if let Some(ended) = chain.find_epoch(epoch)
-            && let Some(own) = chain.find_epoch(epoch.next()).map(|next| next.start_block())
+            && let Some(own) = chain.find_next_epoch(epoch).map(|next| next.start_block())
             && self.tree.finalized().height < own.height
-            && let Some(other) = proof.finality_proof.certificate.get_finalized_block()
+            && let Some(other) = proof.get_commit_certificate().get_finalized_block()
             && other.slot > own.slot
         {
             ended.with_epoch(proof)?;

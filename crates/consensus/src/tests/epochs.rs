@@ -49,7 +49,7 @@ fn end_epoch_on_other_branch(height: u64, slot: u64) -> Arc<EpochProof> {
         ..build_chain(1, 0)[0].block.header().clone()
     };
     let finality_proof = FIXTURE.prove_finality(&FIXTURE.sign_block(header, vec![]));
-    Arc::new(EpochProof { change, finality_proof })
+    Arc::new(EpochProof::for_change(change, finality_proof))
 }
 
 #[test]
@@ -75,8 +75,9 @@ fn node_that_lacks_the_start_of_its_epoch_halts_only_if_another_branch_started_i
         let chain = FIXTURE.chain.with_epoch(&end_epoch_on_other_branch(3, 5)).unwrap();
         TestNode::start(VALIDATOR, |setup| setup.chain = chain.into())
     };
-    let mut forged = EpochProof::clone(&end_epoch_on_other_branch(3, 6));
+    let mut forged = end_epoch_on_other_branch(3, 6).as_node_change().unwrap().clone();
     forged.finality_proof.certificate.data.view = create_view(99);
+    let forged = EpochProof::NodeChange(forged);
     for proof in [end_epoch_on_other_branch(3, 4), end_epoch_on_other_branch(3, 5), forged.into()] {
         let event =
             Event::MessageReceived { sender: PRODUCER, message: Message::EpochProof(proof) };

@@ -6,7 +6,6 @@
 
 mod safety_rules;
 
-use std::cmp::Ordering;
 use std::sync::Arc;
 
 use hinterland_types::{
@@ -50,10 +49,12 @@ impl Voter {
     /// one. A record from an earlier epoch states that it has not voted in this one.
     pub fn new(chain: &Chain, voting_key: VotingKey, state: VotingState) -> Option<Self> {
         let VotingState { record, sequence } = state;
-        let record = match record.as_ref().map(|record| record.get_epoch().cmp(&chain.epoch())) {
-            Some(Ordering::Greater) => return None,
-            Some(Ordering::Less) => Some(SafetyRecord::for_genesis(chain)),
-            Some(Ordering::Equal) | None => record,
+        let record = match record {
+            Some(record) if record.get_epoch() > chain.epoch() => return None,
+            Some(record) if !record.is_of_epoch(chain.epoch()) => {
+                Some(SafetyRecord::for_genesis(chain))
+            }
+            record => record,
         };
         Some(Self {
             record_sequence: sequence + u64::from(record.is_none()),

@@ -52,7 +52,7 @@ pub fn check_chain(history: &History, violations: &mut Violations) -> FinalChain
     for proof in &history.audit.epoch_proofs {
         if let Err(error) = history.chain.with_epoch(proof) {
             let description =
-                format!("the proof of epoch {} is invalid: {error}", proof.change.epoch);
+                format!("the proof of epoch {} is invalid: {error}", proof.get_epoch());
             violations.add(Check::ValidProof, description);
         }
     }
@@ -98,7 +98,12 @@ fn verify_proofs(history: &History, violations: &mut Violations) -> FinalChain {
     let mut proofs: Vec<&FinalityProof> = (audit.proofs.iter())
         .chain(audit.accounts.iter().map(|account| &account.proven_account.finality_proof))
         .chain(history.results.iter().map(|results| &results.finality_proof))
-        .chain(audit.epoch_proofs.iter().map(|proof| &proof.finality_proof))
+        .chain(
+            audit
+                .epoch_proofs
+                .iter()
+                .filter_map(|proof| Some(&proof.as_node_change()?.finality_proof)),
+        )
         .chain(history.transactions.iter().map(|receipt| &receipt.result.finality_proof))
         .chain(receipts.map(|receipt| &receipt.finality_proof))
         .chain(history.iter_honest_accounts().map(|(_, account)| &account.finality_proof))

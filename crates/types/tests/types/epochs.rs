@@ -21,7 +21,7 @@ fn ended_epoch_finalizes_no_conflicting_or_later_block() {
     let last = prove_block((3, 10), Some(change.compute_digest()));
     let [earlier, conflicting, later, of_later_slot, without_slot_for_child] =
         [(1, 8), (3, 10), (4, 11), (1, 20), (1, 9)].map(|block| prove_block(block, None));
-    let epoch_proof = EpochProof { change, finality_proof: last.clone() };
+    let epoch_proof = EpochProof::for_change(change, last.clone());
     let registry = EpochRegistry::new(fixture.chain.clone());
     registry.clone().add_epoch(&Arc::new(epoch_proof)).unwrap();
     let chain = registry.get_chain();

@@ -97,7 +97,8 @@ fn detects_blocks_that_stay_in_an_ended_epoch() {
 fn detects_false_epoch_proof() {
     let mut history = build_history(|_| {});
     history.audit.epoch_proofs = build_with_actions([(create_node_change(), 0)]).audit.epoch_proofs;
-    let proof = std::sync::Arc::make_mut(&mut history.audit.epoch_proofs[0]);
-    proof.finality_proof = history.audit.proofs[0].clone();
+    let change = history.audit.epoch_proofs[0].as_node_change().unwrap().change.clone();
+    let proof = hinterland_types::EpochProof::for_change(change, history.audit.proofs[0].clone());
+    history.audit.epoch_proofs[0] = proof.into();
     assert_failures(&history, &[ValidProof]);
 }

@@ -1,0 +1,107 @@
+//! The reports that a restore is based on.
+
+use std::collections::BTreeSet;
+
+use borsh::BorshSerialize;
+use serde::{Deserialize, Serialize};
+
+use super::selection::select_restore;
+use crate::{
+    CertificateError, Chain, Epoch, Height, NodeId, ProofError, RestoreReport, RestoreSelection,
+    Signable, Timestamp,
+};
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum RestorePlanError {
+    #[error("the report of {node} is invalid: {cause}")]
+    InvalidReport { node: NodeId, cause: ProofError },
+    #[error("the plan names {node} twice, in its reports or as lost")]
+    RepeatedNode { node: NodeId },
+    #[error(
+        "{} of the nodes of epoch {epoch} have no report and are not declared lost, such as {}",
+        nodes.len(), nodes[0]
+    )]
+    MissingReports { epoch: Epoch, nodes: Vec<NodeId> },
+    #[error("the plan has no report")]
+    NoReports,
+    #[error("next_epoch is {next_epoch}, but {node} has reached epoch {epoch}; create a new plan")]
+    OutdatedPlan { next_epoch: Epoch, node: NodeId, epoch: Epoch },
+    #[error(
+        "the plan has no current report of {node}, which has run or been restored since; create a \
+         new plan from new reports"
+    )]
+    OutdatedReport { node: NodeId },
+    #[error("the block at height {height} changes the nodes, but no report has that change")]
+    UnknownNodeChange { height: Height },
+    #[error("{node} holds no voting key of the validators of epoch {epoch}")]
+    NoVotingKey { node: NodeId, epoch: Epoch },
+    #[error("the signature of {node} is invalid, or belongs to another plan")]
+    InvalidSignature { node: NodeId },
+    #[error("the signatures do not certify the plan in epoch {epoch}: {cause}")]
+    NoQuorum { epoch: Epoch, cause: CertificateError },
+    #[error("the plan yields an invalid epoch proof: {0}")]
+    InvalidProof(#[from] ProofError),
+}
+
+/// The inputs of a restore. Everyone who checks or signs it derives the outcome from them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize)]
+#[serde(deny_unknown_fields)]
+pub struct RestorePlan {
+    pub next_epoch: Epoch,
+    pub lost_nodes: Vec<NodeId>,
+    pub reports: Vec<RestoreReport>,
+}
+
+impl Signable for RestorePlan {
+    const DOMAIN: &'static str = "hinterland/restore-plan";
+}
+
+impl RestorePlan {
+    /// An abandoned branch may have used the next epoch numbers, with the same keys. No chain changes its
+    /// nodes once a second, so the seconds since genesis exceed those numbers.
+    pub fn new(
+        chain: &Chain,
+        mut reports: Vec<RestoreReport>,
+        lost_nodes: Vec<NodeId>,
+        now: Timestamp,
+    ) -> Result<Self, RestorePlanError> {
+        reports.sort_by_key(|report| report.node);
+        let age = now.duration_since(chain.genesis().genesis_time_ms).as_secs();
+        let last_epoch =
+            reports.iter().map(RestoreReport::get_last_epoch).max().unwrap_or_default();
+        // An unproven change uses the number after the last epoch.
+        let next_epoch = last_epoch.0.saturating_add(2).max(age.try_into().unwrap_or(u32::MAX));
+        let plan = Self { next_epoch: Epoch(next_epoch), lost_nodes, reports };
+        plan.evaluate(chain)?;
+        Ok(plan)
+    }
+
+    /// Verifies the reports, and selects the block with the highest certified epoch and view whose
+    /// state some node can rebuild. A dead branch can have a greater height.
+    pub fn evaluate(&self, chain: &Chain) -> Result<RestoreSelection, RestorePlanError> {
+        let next_epoch = self.next_epoch;
+        if let Some(report) = self.reports.iter().find(|r| r.get_last_epoch() >= next_epoch) {
+            let (node, epoch) = (report.node, report.get_last_epoch());
+            return Err(RestorePlanError::OutdatedPlan { next_epoch, node, epoch });
+        }
+        let selection = select_restore(chain, &self.reports, next_epoch)?;
+        self.check_coverage(&selection.chain)?;
+        Ok(selection)
+    }
+
+    /// A node with a higher certificate must not be left out by accident.
+    fn check_coverage(&self, chain: &Chain) -> Result<(), RestorePlanError> {
+        let mut named_nodes = BTreeSet::new();
+        for &node in self.reports.iter().map(|report| &report.node).chain(&self.lost_nodes) {
+            if !named_nodes.insert(node) {
+                return Err(RestorePlanError::RepeatedNode { node });
+            }
+        }
+        let members = chain.nodes().iter().map(|(node, _)| node);
+        let nodes = Vec::from_iter(members.filter(|node| !named_nodes.contains(node)));
+        if nodes.is_empty() {
+            return Ok(());
+        }
+        Err(RestorePlanError::MissingReports { epoch: chain.epoch(), nodes })
+    }
+}

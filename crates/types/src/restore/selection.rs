@@ -1,0 +1,185 @@
+//! Selects the block from which a restored chain continues.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
+
+use crate::{
+    BlockHeader, BlockId, BlockRef, Chain, Epoch, MAX_RESTORE_ANCESTORS, NodeChange, NodeId,
+    QuorumCertificate, Restore, RestorePlanError, RestoreReport, View,
+};
+
+/// The outcome of a [`crate::RestorePlan`].
+#[derive(Debug, Clone)]
+pub struct RestoreSelection {
+    pub restore: Restore,
+    /// In `restore.epoch`, or in the epoch before if `unproven_change` is set.
+    pub chain: Chain,
+    /// Set if the start block changes the nodes and no report has its epoch proof. The previous
+    /// validators then finalize it, and the next ones sign the restore.
+    pub unproven_change: Option<(BlockHeader, NodeChange)>,
+    /// The blocks that a node reports as final, and that the restore abandons.
+    pub abandoned_blocks: Vec<(NodeId, BlockRef)>,
+}
+
+/// A verified report.
+struct Source<'a> {
+    report: &'a RestoreReport,
+    /// In the latest epoch of the report.
+    chain: Chain,
+}
+
+/// A certified block whose state some node can rebuild.
+struct Candidate<'a> {
+    block: BlockRef,
+    /// In the epoch of the certificate.
+    chain: Chain,
+    view: View,
+    /// The headers from `block` down to the nearest block that a node has finalized, without that one.
+    unfinalized_headers: Vec<&'a BlockHeader>,
+}
+
+pub(super) fn select_restore(
+    chain: &Chain,
+    reports: &[RestoreReport],
+    next_epoch: Epoch,
+) -> Result<RestoreSelection, RestorePlanError> {
+    let sources = reports.iter().map(|report| match report.verify(chain) {
+        Ok(chain) => Ok(Source { report, chain }),
+        Err(cause) => Err(RestorePlanError::InvalidReport { node: report.node, cause }),
+    });
+    let sources: Vec<Source> = sources.collect::<Result<_, _>>()?;
+    let branches = Branches::new(&sources);
+    let Candidate { block: start_block, chain, unfinalized_headers, .. } =
+        branches.select_candidate(&sources).ok_or(RestorePlanError::NoReports)?;
+
+    let ancestors = unfinalized_headers.iter().skip(1);
+    let mut restore = Restore {
+        epoch: chain.epoch(),
+        epoch_start_id: chain.start_block().id,
+        start_block,
+        ancestor_ids: ancestors.map(|header| header.compute_id()).collect(),
+        next_epoch,
+    };
+    let header = branches.find_header(start_block.id);
+    let last_header = header.filter(|h| h.epoch == chain.epoch() && h.node_change.is_some());
+    let find_change = |header: &BlockHeader| {
+        let mut changes = reports.iter().flat_map(|report| &report.node_changes);
+        let change = changes.find(|change| header.node_change == Some(change.compute_digest()));
+        let error = RestorePlanError::UnknownNodeChange { height: header.height };
+        change.map(|change| (header.clone(), change.clone())).ok_or(error)
+    };
+    let unproven_change = last_header.map(find_change).transpose()?;
+    if unproven_change.is_some() {
+        (restore.epoch, restore.epoch_start_id) = (chain.epoch().next(), start_block.id);
+    }
+    let abandoned_blocks = list_abandoned_blocks(&sources, &chain, &restore);
+    Ok(RestoreSelection { restore, chain, unproven_change, abandoned_blocks })
+}
+
+/// Lists, for each report, the highest block that it proves final, if `restore` abandons that block.
+fn list_abandoned_blocks(
+    sources: &[Source],
+    chain: &Chain,
+    restore: &Restore,
+) -> Vec<(NodeId, BlockRef)> {
+    let find_abandoned_block = |Source { report, chain: own_chain }: &Source| {
+        let proven_blocks = report.iter_certificates().filter_map(|qc| {
+            Some((own_chain.find_epoch(qc.data.epoch)?, qc.get_finalized_block()?))
+        });
+        let blocks = proven_blocks.chain([(own_chain.clone(), own_chain.start_block())]);
+        let abandoned_blocks = blocks.filter(|(own_chain, block)| {
+            // The start block of an epoch is of an earlier one.
+            let mut epochs = own_chain.iter_epochs();
+            let own_epoch = epochs.rfind(|epoch| epoch.start_block().height < block.height);
+            own_epoch.is_some_and(|own_epoch| {
+                let kept_start = chain.find_epoch(own_epoch.epoch()).map(|c| c.start_block());
+                kept_start != Some(own_epoch.start_block())
+                    || chain.check_block(own_epoch.epoch(), *block).is_err()
+                    || restore.abandons_block(*block)
+            })
+        });
+        Some((report.node, abandoned_blocks.map(|(_, block)| block).max()?))
+    };
+    sources.iter().filter_map(find_abandoned_block).collect()
+}
+
+/// The blocks from which some node can continue.
+struct Branches<'a> {
+    /// The last final block of each node, with its header unless it is genesis.
+    final_blocks: BTreeMap<BlockId, Option<&'a BlockHeader>>,
+    /// The blocks that one node holds together with all their ancestors above its final block.
+    unfinalized_blocks: BTreeMap<BlockId, &'a BlockHeader>,
+}
+
+impl<'a> Branches<'a> {
+    fn new(sources: &[Source<'a>]) -> Self {
+        let (mut final_blocks, mut unfinalized_blocks) = (BTreeMap::new(), BTreeMap::new());
+        for &Source { report, ref chain } in sources {
+            let final_id = report.get_final_block(chain).id;
+            final_blocks.insert(final_id, report.finalized.as_ref().map(|proof| proof.header()));
+            let mut linked_ids = BTreeSet::from([final_id]);
+            let mut headers = Vec::from_iter(&report.unfinalized_headers);
+            headers.sort_by_key(|header| header.height);
+            for header in headers {
+                if linked_ids.contains(&header.parent_id) {
+                    linked_ids.insert(header.compute_id());
+                    unfinalized_blocks.insert(header.compute_id(), header);
+                }
+            }
+        }
+        Self { final_blocks, unfinalized_blocks }
+    }
+
+    fn find_header(&self, id: BlockId) -> Option<&'a BlockHeader> {
+        self.unfinalized_blocks.get(&id).copied().or(*self.final_blocks.get(&id).unwrap_or(&None))
+    }
+
+    /// Returns `None` if no node can rebuild the state of the block `id`.
+    fn list_unfinalized_headers(&self, id: BlockId) -> Option<Vec<&'a BlockHeader>> {
+        let find_unfinalized = |id| {
+            let header = self.unfinalized_blocks.get(&id).copied();
+            header.filter(|_| !self.final_blocks.contains_key(&id))
+        };
+        let headers = successors(find_unfinalized(id), |child| find_unfinalized(child.parent_id));
+        let headers = Vec::from_iter(headers);
+        let is_linked = !headers.is_empty() || self.final_blocks.contains_key(&id);
+        (is_linked && headers.len() <= MAX_RESTORE_ANCESTORS).then_some(headers)
+    }
+
+    fn select_candidate(&self, sources: &[Source]) -> Option<Candidate<'a>> {
+        let candidates = sources.iter().flat_map(|source| self.list_candidates(source));
+        candidates.max_by_key(|candidate| {
+            (candidate.chain.epoch(), candidate.view, candidate.block.slot, candidate.block)
+        })
+    }
+
+    /// A certificate stands for its block, the block of its justification and their ancestors. It
+    /// contributes the highest of them that can be rebuilt, with the view that covers that block.
+    fn list_candidates(&self, Source { report, chain }: &Source) -> Vec<Candidate<'a>> {
+        let mut certified_blocks = Vec::new();
+        for epoch in chain.iter_epochs() {
+            certified_blocks.push((epoch.start_block(), View::default(), epoch));
+        }
+        for qc in report.iter_certificates() {
+            // A lock can be of an epoch that the node has since abandoned.
+            let Some(epoch) = find_certified_epoch(chain, qc) else { continue };
+            certified_blocks.push((qc.block(), qc.view(), epoch.clone()));
+            certified_blocks.push((qc.data.justify_block, qc.data.justify_view, epoch));
+        }
+        if let Some(proof) = &report.finalized {
+            let epoch = chain.find_epoch(proof.get_epoch()).expect("the report is verified");
+            let view = proof.certificate.data.justify_view;
+            certified_blocks
+                .extend(proof.headers.iter().map(|h| (h.to_ref(), view, epoch.clone())));
+        }
+        let candidates = certified_blocks.into_iter().filter_map(|(block, view, chain)| {
+            let unfinalized_headers = self.list_unfinalized_headers(block.id)?;
+            Some(Candidate { block, chain, view, unfinalized_headers })
+        });
+        candidates.collect()
+    }
+}
+
+fn find_certified_epoch(chain: &Chain, qc: &QuorumCertificate) -> Option<Chain> {
+    chain.find_epoch(qc.data.epoch).filter(|epoch| qc.verify(epoch).is_ok())
+}
