@@ -161,7 +161,8 @@ async fn create_feed_of_old_epoch(delay: Duration) -> Feed {
     let epoch = Epoch(1);
     let height = Height(2);
     let epoch_proofs = replace_producers(&fixture).list_epoch_proofs(epoch);
-    let FinalityProof { certificate, headers } = &epoch_proofs[0].finality_proof;
+    let FinalityProof { certificate, headers } =
+        &epoch_proofs[0].as_node_change().unwrap().finality_proof;
     let header = BlockHeader { epoch, height, node_change: None, ..headers[0].clone() };
     let block = BlockRef { height, slot: header.slot, id: header.compute_id() };
     let data = VoteData { epoch, block, justify_block: block, ..certificate.data };

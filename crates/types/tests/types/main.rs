@@ -10,3 +10,4 @@ mod merkle;
 mod parsing;
 mod published_vectors;
 mod receipts;
+mod restores;

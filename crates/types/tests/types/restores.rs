@@ -1,0 +1,304 @@
+//! Restore certificates, and the plans that lead to them.
+
+use std::sync::Arc;
+
+use hinterland_types::testing::Fixture;
+use hinterland_types::*;
+
+use crate::receipts::create_block;
+
+const NEXT_EPOCH: Epoch = Epoch(1_000);
+
+/// Returns an empty child of `parent` that is `slot_count` slots later.
+fn create_child(fixture: &Fixture, parent: BlockRef, slot_count: u64) -> BlockHeader {
+    BlockHeader {
+        epoch: fixture.chain.epoch(),
+        height: parent.height.next(),
+        slot: Slot(parent.slot.0 + slot_count),
+        parent_id: parent.id,
+        ..*create_block(fixture).0.header()
+    }
+}
+
+/// Returns the first blocks of the epoch of `fixture`, ten slots apart.
+fn create_branch<const LENGTH: usize>(fixture: &Fixture) -> [BlockHeader; LENGTH] {
+    let mut parent = fixture.chain.start_block();
+    [(); LENGTH].map(|()| {
+        let header = create_child(fixture, parent, 10);
+        parent = header.to_ref();
+        header
+    })
+}
+
+/// Returns a certificate of `header` that finalizes nothing.
+fn certify_block(fixture: &Fixture, header: &BlockHeader, term: u64) -> QuorumCertificate {
+    let view = View { term: Term(term), round: Round(1) };
+    let genesis_qc = QuorumCertificate::for_genesis(&fixture.chain);
+    fixture.certify(genesis_qc.create_vote_data(view, header.to_ref()))
+}
+
+fn remove_producer(fixture: &Fixture) -> Fixture {
+    fixture.change_nodes(vec!["producer-1".parse().unwrap()], Vec::new())
+}
+
+fn list_proofs(chain: &Chain) -> Vec<Arc<EpochProof>> {
+    chain.list_epoch_proofs(chain.epoch())
+}
+
+#[test]
+fn both_kinds_of_proof_round_trip_and_a_change_keeps_its_released_forms() {
+    let changed = remove_producer(&Fixture::default());
+    let restored = changed.restore(changed.chain.start_block(), NEXT_EPOCH);
+    let proofs = list_proofs(&restored.chain);
+    assert_eq!(borsh::from_slice::<Vec<Arc<EpochProof>>>(&encode(&proofs)).unwrap(), proofs);
+    let json = serde_json::to_value(&proofs).unwrap();
+    assert_eq!(serde_json::from_value::<Vec<Arc<EpochProof>>>(json.clone()).unwrap(), proofs);
+
+    let NodeChangeProof { change, finality_proof } = proofs[0].as_node_change().unwrap();
+    assert_eq!(encode(&proofs[0]), encode(&(change, finality_proof)));
+    assert_eq!(json[0], serde_json::json!({"change": change, "finality_proof": finality_proof}));
+    let mut mixed = json[0].clone();
+    mixed["restore"] = json[1]["restore"].clone();
+    assert!(serde_json::from_value::<EpochProof>(mixed).is_err());
+}
+
+#[test]
+fn restore_abandons_every_block_that_does_not_lead_to_its_start_block() {
+    let fixture = Fixture::default();
+    let [first, parent, start, later] = create_branch(&fixture);
+    let parent_sibling = create_child(&fixture, first.to_ref(), 1);
+    let start_sibling = create_child(&fixture, parent.to_ref(), 1);
+    let mut restore = fixture.create_restore(start.to_ref(), NEXT_EPOCH);
+    restore.ancestor_ids = vec![parent.compute_id()];
+    assert_eq!(restore.get_common_height(), first.height);
+    let certificate = fixture.certify_restore(restore);
+    let chain = fixture.chain.with_epoch(&certificate).unwrap();
+
+    let mut through_descendant = fixture.prove_header(later.clone());
+    through_descendant.headers.push(start.clone());
+    let by_commit_vote =
+        FinalityProof { certificate: certificate.get_commit_certificate(), headers: vec![start] };
+    let kept = [first, parent].map(|header| fixture.prove_header(header));
+    for proof in kept.iter().chain([&through_descendant, &by_commit_vote]) {
+        assert_eq!(proof.verify(&chain), Ok(proof.header()));
+    }
+    let expected = ProofError::Abandoned { next_epoch: NEXT_EPOCH, start_height: Height(3) };
+    for header in [later, start_sibling, parent_sibling] {
+        assert_eq!(fixture.prove_header(header).verify(&chain), Err(expected.clone()));
+    }
+}
+
+#[test]
+fn invalid_restore_certificate_is_refused() {
+    let fixture = remove_producer(&Fixture::default());
+    let [block] = create_branch(&fixture);
+    let restore = fixture.create_restore(block.to_ref(), NEXT_EPOCH);
+    let invalid_restores = [
+        Restore { next_epoch: restore.epoch, ..restore.clone() },
+        Restore { next_epoch: Epoch(u32::MAX), ..restore.clone() },
+        Restore { epoch_start_id: block.compute_id(), ..restore.clone() },
+        Restore { start_block: fixture.chain.genesis_block(), ..restore.clone() },
+        Restore { ancestor_ids: vec![block.compute_id()], ..restore.clone() },
+    ];
+    for restore in invalid_restores {
+        let proof = fixture.certify_restore(restore);
+        assert!(fixture.chain.with_epoch(&proof).is_err(), "{proof:?}");
+    }
+    let EpochProof::Restore(valid) = &*fixture.certify_restore(restore.clone()) else { panic!() };
+    let commit_vote = restore.create_commit_vote(restore.epoch);
+    for certificate in [
+        RestoreCertificate { signatures: fixture.sign_aggregate(&restore, 2), ..valid.clone() },
+        RestoreCertificate {
+            commit_votes: fixture.sign_aggregate(&commit_vote, 2),
+            ..valid.clone()
+        },
+        RestoreCertificate {
+            restore: Restore { next_epoch: Epoch(9), ..restore },
+            ..valid.clone()
+        },
+    ] {
+        let result = fixture.chain.with_epoch(&Arc::new(EpochProof::Restore(certificate)));
+        assert!(matches!(result, Err(ProofError::Certificate(_))), "{result:?}");
+    }
+}
+
+#[test]
+fn restore_that_goes_back_before_an_epoch_needs_an_import() {
+    let fixture = Fixture::default();
+    let abandoned = remove_producer(&fixture);
+    let genesis_block = fixture.chain.genesis_block();
+    let [first, second] = [500, 1_000].map(|epoch| fixture.restore(genesis_block, Epoch(epoch)));
+    let (next_epoch, start_height) = (NEXT_EPOCH, Height(0));
+    for earlier in [&abandoned, &first] {
+        let error = earlier.chain.with_epochs(&list_proofs(&second.chain)).unwrap_err();
+        assert_eq!(error, ProofError::UnimportedRestore { next_epoch, start_height });
+        let expected = ProofError::Abandoned { next_epoch, start_height };
+        assert_eq!(second.chain.with_epochs(&list_proofs(&earlier.chain)).unwrap_err(), expected);
+        let [block] = create_branch(earlier);
+        assert_eq!(second.chain.check_block(block.epoch, block.to_ref()), Err(expected.clone()));
+        assert_eq!(earlier.prove_header(block).verify(&second.chain), Err(expected));
+        for (own, other) in [(earlier, &second), (&second, earlier)] {
+            let chain = own.chain.import_epochs(&list_proofs(&other.chain)).unwrap();
+            assert_eq!(list_proofs(&chain), list_proofs(&second.chain));
+        }
+    }
+    let forked = fixture.change_nodes(vec!["producer-2".parse().unwrap()], Vec::new());
+    let error = abandoned.chain.import_epochs(&list_proofs(&forked.chain)).unwrap_err();
+    assert_eq!(error, ProofError::ConflictingEpochEnd { epoch: Epoch(0) });
+}
+
+#[test]
+fn epochs_continue_after_the_numbers_that_a_restore_skips() {
+    let fixture = Fixture::default();
+    let [block] = create_branch(&fixture);
+    let restored = fixture.restore(block.to_ref(), Epoch(500)).restore(block.to_ref(), NEXT_EPOCH);
+    let chain = remove_producer(&restored).chain;
+    let epochs = Vec::from_iter(chain.iter_epochs().map(|chain| chain.epoch().0));
+    assert_eq!(epochs, [0, 500, 1_000, 1_001]);
+    assert!(chain.find_epoch(Epoch(1)).is_none());
+    assert_eq!(chain.find_next_epoch(Epoch(1)).unwrap().epoch(), Epoch(500));
+    assert_eq!(chain.list_proofs_after(Epoch(500)), list_proofs(&chain)[1..]);
+    let find_child_epoch = |height| chain.find_child_epoch(Epoch(0), Height(height)).unwrap();
+    assert_eq!([0, 1].map(|height| find_child_epoch(height).epoch()), [Epoch(0), NEXT_EPOCH]);
+}
+
+/// Returns a report of each node, which holds only genesis. Those of the validators come first.
+fn create_reports(fixture: &Fixture) -> Vec<RestoreReport> {
+    let nodes = fixture.chain.nodes().iter().map(|(node, _)| node);
+    let create_report =
+        |node| RestoreReport::new(&fixture.chain, node, Nonce::ZERO, None, &[], None);
+    let mut reports = Vec::from_iter(nodes.map(create_report));
+    reports.sort_by_key(|report| report.node.role != Role::Validator);
+    reports
+}
+
+fn create_plan(fixture: &Fixture, reports: &[RestoreReport]) -> RestorePlan {
+    let now = Timestamp(fixture.chain.genesis().genesis_time_ms.0 + 1_000_000);
+    RestorePlan::new(&fixture.chain, reports.to_vec(), Vec::new(), now).unwrap()
+}
+
+fn sign_plan(
+    fixture: &Fixture,
+    plan: &RestorePlan,
+    report: &RestoreReport,
+    record: Option<&SafetyRecord>,
+) -> Result<(RestoreSignature, SafetyRecord), RestorePlanError> {
+    let keys = fixture.node_keys[&report.node].voting_key.as_slice();
+    plan.sign(&fixture.chain, report, keys, record)
+}
+
+fn collect_signatures(fixture: &Fixture, plan: &RestorePlan) -> Vec<RestoreSignature> {
+    let validators = plan.reports.iter().filter(|report| report.node.role == Role::Validator);
+    validators.map(|report| sign_plan(fixture, plan, report, None).unwrap().0).collect()
+}
+
+#[test]
+fn plan_selects_the_highest_view_that_a_node_can_rebuild() {
+    let fixture = Fixture::default();
+    let [first, second, third, lost] = create_branch(&fixture);
+    let dead_parent = create_child(&fixture, first.to_ref(), 1);
+    let dead_child = create_child(&fixture, dead_parent.to_ref(), 1);
+    let dead_tip = create_child(&fixture, dead_child.to_ref(), 1);
+    let mut reports = create_reports(&fixture);
+    reports.iter_mut().for_each(|r| r.finalized = Some(fixture.prove_header(first.clone())));
+    reports[0].locked_qc = Some(certify_block(&fixture, &dead_tip, 1));
+    reports[0].unfinalized_headers = vec![dead_tip, dead_child, dead_parent];
+    // One node has the lock, and another the blocks.
+    reports[1].locked_qc = Some(certify_block(&fixture, &third, 2));
+    reports[5].unfinalized_headers = vec![second.clone(), third.clone()];
+    reports[2].locked_qc = Some(fixture.certify(VoteData {
+        view: View { term: Term(3), round: Round(2) },
+        justify_view: View { term: Term(3), round: Round(1) },
+        justify_block: lost.to_ref(),
+        ..certify_block(&fixture, &lost, 3).data
+    }));
+    reports[2].unfinalized_headers = vec![lost.clone()];
+    let mut forged_qc = certify_block(&fixture, &second, 1);
+    forged_qc.data.view.term = Term(9);
+    reports[3].locked_qc = Some(forged_qc);
+
+    let plan = create_plan(&fixture, &reports);
+    let selection = plan.evaluate(&fixture.chain).unwrap();
+    let expected = fixture.create_restore(third.to_ref(), NEXT_EPOCH);
+    assert_eq!(selection.restore, Restore { ancestor_ids: vec![second.compute_id()], ..expected });
+    assert_eq!(selection.abandoned_blocks, [(reports[2].node, lost.to_ref())]);
+    let chain = plan.certify(&fixture.chain, &collect_signatures(&fixture, &plan)).unwrap();
+    assert_eq!((chain.epoch(), chain.start_block()), (NEXT_EPOCH, third.to_ref()));
+}
+
+#[test]
+fn plan_needs_every_node_and_exceeds_every_reported_epoch() {
+    let fixture = Fixture::default();
+    let now = fixture.chain.genesis().genesis_time_ms;
+    let mut reports = create_reports(&fixture);
+    let lost = reports.pop().unwrap().node;
+    reports[0].signing_epoch = Epoch(70);
+    let create = |lost_nodes| RestorePlan::new(&fixture.chain, reports.clone(), lost_nodes, now);
+    let expected = RestorePlanError::MissingReports { epoch: Epoch(0), nodes: vec![lost] };
+    assert_eq!(create(vec![]), Err(expected));
+    let node = reports[0].node;
+    assert_eq!(create(vec![lost, node]), Err(RestorePlanError::RepeatedNode { node }));
+    let plan = create(vec![lost]).unwrap();
+    assert!(plan.next_epoch > Epoch(71));
+    let result = RestorePlan { next_epoch: Epoch(70), ..plan }.evaluate(&fixture.chain);
+    assert!(matches!(result, Err(RestorePlanError::OutdatedPlan { .. })));
+}
+
+#[test]
+fn validator_signs_only_a_plan_with_its_current_report() {
+    let fixture = Fixture::default();
+    let [block] = create_branch(&fixture);
+    let mut reports = create_reports(&fixture);
+    let locked_qc = certify_block(&fixture, &block, 1);
+    let record = SafetyRecord { locked_qc, ..SafetyRecord::for_genesis(&fixture.chain) };
+    let create_report = |nonce, record| {
+        RestoreReport::new(&fixture.chain, "validator-0".parse().unwrap(), nonce, None, &[], record)
+    };
+    let unlocked_plan = create_plan(&fixture, &reports);
+    reports[0] = create_report(Nonce::ZERO, Some(&record));
+    let plan = create_plan(&fixture, &reports);
+    let expected = Err(RestorePlanError::OutdatedReport { node: reports[0].node });
+    assert_eq!(sign_plan(&fixture, &unlocked_plan, &reports[0], Some(&record)), expected);
+    let restored_again = create_report(Nonce([1; 16]), Some(&record));
+    assert_eq!(sign_plan(&fixture, &plan, &restored_again, Some(&record)), expected);
+
+    let signed = sign_plan(&fixture, &plan, &reports[0], Some(&record)).unwrap();
+    assert_eq!((signed.1.get_epoch(), &signed.1.locked_qc), (NEXT_EPOCH, &record.locked_qc));
+    let report = create_report(Nonce::ZERO, Some(&signed.1));
+    assert_eq!(sign_plan(&fixture, &plan, &report, Some(&signed.1)).as_ref(), Ok(&signed));
+    let earlier_plan = RestorePlan { next_epoch: Epoch(999), ..plan };
+    assert_eq!(sign_plan(&fixture, &earlier_plan, &report, Some(&signed.1)), expected);
+}
+
+#[test]
+fn certificate_needs_valid_signatures_of_a_quorum() {
+    let fixture = Fixture::default();
+    let plan = create_plan(&fixture, &create_reports(&fixture));
+    let mut signatures = collect_signatures(&fixture, &plan);
+    assert!(plan.certify(&fixture.chain, &signatures[1..]).is_ok());
+    let repeated = [0, 0, 1].map(|index| signatures[index].clone());
+    let result = plan.certify(&fixture.chain, &repeated);
+    assert!(matches!(result, Err(RestorePlanError::NoQuorum { .. })));
+    signatures[0].restore_share = signatures[1].restore_share;
+    let expected = RestorePlanError::InvalidSignature { node: signatures[0].node };
+    assert_eq!(plan.certify(&fixture.chain, &signatures).unwrap_err(), expected);
+}
+
+#[test]
+fn certified_change_of_the_nodes_is_finalized_before_the_restore() {
+    let fixture = Fixture::default();
+    let removed: NodeId = "validator-0".parse().unwrap();
+    let change = NodeChange { epoch: Epoch(0), removals: vec![removed], updates: Vec::new() };
+    let [block] = create_branch(&fixture);
+    let block = BlockHeader { node_change: Some(change.compute_digest()), ..block };
+    let mut reports = create_reports(&fixture);
+    reports[0].locked_qc = Some(certify_block(&fixture, &block, 1));
+    (reports[0].unfinalized_headers, reports[0].node_changes) = (vec![block.clone()], vec![change]);
+    let plan = create_plan(&fixture, &reports);
+    let signatures = collect_signatures(&fixture, &plan);
+    assert!(signatures[0].change_share.is_some() && signatures[0].restore_share.is_none());
+
+    let chain = plan.certify(&fixture.chain, &signatures).unwrap();
+    assert_eq!(Vec::from_iter(chain.iter_epochs().map(|chain| chain.epoch().0)), [0, 1, 1_000]);
+    assert_eq!((chain.start_block(), chain.get_node(removed)), (block.to_ref(), None));
+}
