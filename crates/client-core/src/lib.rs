@@ -2,14 +2,17 @@
 //! seed, the nodes' replies and verified blocks, and performs the requests that the core returns.
 //!
 //! [`dispatcher`] signs and resends batches, `router` selects producers, `schedule` times the
-//! flushes and [`tracker`] matches results to submissions. `docs/client-internals.md` has the rules.
+//! flushes and [`tracker`] matches results to submissions. [`quorum`] decides the reads that have no
+//! proof. `docs/client-internals.md` has the rules.
 
 #![cfg_attr(test, allow(clippy::disallowed_methods))]
 
 pub mod clock;
 pub mod dispatcher;
 pub mod limits;
+pub mod open_item_tally;
 pub mod probe;
+pub mod quorum;
 pub mod refusals;
 pub mod resolution;
 pub mod router;

@@ -2,12 +2,13 @@
 
 mod transfers;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::mem::discriminant;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use hinterland_client_core::quorum::{Quorum, QuorumRead};
 use hinterland_types::{NodeId, Role};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -29,12 +30,12 @@ pub(crate) const MAX_CONCURRENT_REQUESTS: usize = 256;
 pub(crate) type Answer<T> = (NodeId, Result<T, NodeError>);
 
 /// Returns the first success. A failure starts requests to two further nodes. A negative answer
-/// has no proof, so it is returned only when more than `fault_threshold` validators have given the
-/// same one. After a node that has pruned the data, the archives are asked next. A response that
+/// has no proof, so it is returned only when `quorum` has given the same one.
+/// After a node that has pruned the data, the archives are asked next. A response that
 /// keeps arriving extends `total_timeout`.
 pub(crate) async fn query_nodes<T, F: Future<Output = Result<T, NodeError>>>(
     nodes: &[NodeId],
-    fault_threshold: usize,
+    quorum: Quorum,
     total_timeout: Duration,
     query: impl Fn(NodeId) -> F,
 ) -> Answer<T> {
@@ -46,7 +47,7 @@ pub(crate) async fn query_nodes<T, F: Future<Output = Result<T, NodeError>>>(
     let mut transfers = Transfers::new(total_timeout);
     let mut requests = FuturesUnordered::new();
     let mut unasked = VecDeque::from_iter(nodes.iter().copied());
-    let mut negative_answers = BTreeMap::new();
+    let mut negative_answers = QuorumRead::new(quorum);
     let mut start_count = 1;
     while Instant::now() < transfers.get_deadline() {
         for node in unasked.drain(..unasked.len().min(start_count)) {
@@ -60,13 +61,9 @@ pub(crate) async fn query_nodes<T, F: Future<Output = Result<T, NodeError>>>(
                     unasked.make_contiguous().sort_by_key(|node| node.role != Role::Archive);
                 }
                 if is_negative(&error) {
-                    if node.role == Role::Validator {
-                        negative_answers.insert(node, classify_answer(&error));
-                        let answer = &negative_answers[&node];
-                        let equal_answers = negative_answers.values().filter(|&a| a == answer);
-                        if equal_answers.count() > fault_threshold {
-                            return (node, Err(error));
-                        }
+                    negative_answers.record_answer(node, classify_answer(&error));
+                    if negative_answers.is_confirmed(&classify_answer(&error)) {
+                        return (node, Err(error));
                     }
                     last_failure = (node, NodeError::Unconfirmed(Box::new(error)));
                 } else {

@@ -33,6 +33,7 @@ pub use error::*;
 pub use files::*;
 pub use hinterland_api_types as api;
 pub use hinterland_client_core::limits::get_max_statement_frame_bytes;
+pub use hinterland_client_core::quorum::MIN_ARCHIVE_COUNT;
 pub use hinterland_client_core::resolution::*;
 pub use open_items::{OpenItemChange, OpenItemWatcher};
 pub use options::*;

@@ -1,7 +1,5 @@
 //! Reads a participant's open items, page by page, and follows their changes.
 
-mod tally;
-
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
@@ -9,13 +7,13 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use hinterland_client_core::open_item_tally::{ItemList, OpenItemTally};
 use hinterland_types::{
     Height, MAX_OPEN_ITEMS_PER_PAGE, Name, NodeId, OpenItem, OpenItemCursor, OpenItemsResponse,
     Role, TradeIdentity,
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use self::tally::{ItemList, Tally};
 use crate::failover::{Answer, HEDGE_DELAY, run_until_silent};
 use crate::reader::{check_min_height, convert_answer};
 use crate::transport::NodeError;
@@ -123,7 +121,7 @@ impl ChainReader {
                 reader: self,
                 path: format!("/v1/accounts/{participant}/open-items"),
                 min_height: self.get_verified_height(),
-                tally: Mutex::default(),
+                tally: OpenItemTally::new(&self.chain()).into(),
             };
             let answer = read.collect_lists().await;
             if answer.1.is_ok() || Instant::now() >= deadline {
@@ -146,7 +144,7 @@ struct OpenItemRead<'a> {
     reader: &'a ChainReader,
     path: String,
     min_height: Height,
-    tally: Mutex<Tally>,
+    tally: Mutex<OpenItemTally>,
 }
 
 impl OpenItemRead<'_> {
@@ -154,7 +152,7 @@ impl OpenItemRead<'_> {
     /// or a delay.
     async fn collect_lists(&self) -> Answer<Vec<OpenItem>> {
         let started_at = Instant::now();
-        let required_count = self.reader.chain().fault_threshold() + 1;
+        let required_count = self.lock_tally().quorum().size();
         let validators = self.reader.list_nodes(&[Role::Validator], rand::random::<u16>().into());
         let mut unasked = VecDeque::from(validators);
         let mut requests = FuturesUnordered::new();
@@ -178,8 +176,8 @@ impl OpenItemRead<'_> {
             match timeout(delay, requests.next()).await {
                 Ok(Some((node, Ok(list)))) => {
                     let mut tally = self.lock_tally();
-                    tally.add_list(list);
-                    match tally.select_items(required_count) {
+                    tally.add_list(node, list);
+                    match tally.select_items() {
                         Ok(items) => return (node, Ok(items)),
                         Err(count) => missing_count = count,
                     }
@@ -229,7 +227,7 @@ impl OpenItemRead<'_> {
         Err(NodeError::Malformed(format!("the list does not end within {max_page_count} pages")))
     }
 
-    fn lock_tally(&self) -> std::sync::MutexGuard<'_, Tally> {
+    fn lock_tally(&self) -> std::sync::MutexGuard<'_, OpenItemTally> {
         self.tally.lock().expect("no holder of the tally panics")
     }
 

@@ -25,7 +25,6 @@ use tokio::sync::OnceCell;
 pub use self::download::*;
 pub use self::history::*;
 pub(crate) use self::query::{check_min_height, convert_answer};
-pub use self::search::MIN_ARCHIVE_COUNT;
 pub(crate) use self::search::ResultSearch;
 pub use self::trades::*;
 use crate::feed_progress::FeedProgress;

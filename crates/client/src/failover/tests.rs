@@ -1,9 +1,15 @@
 use hinterland_api_types::{ErrorCode, ErrorResponse};
+use hinterland_types::testing::{Fixture, FixtureConfig};
 
 use super::*;
 use crate::received_bytes::record_received_bytes;
 
 const ARCHIVE: NodeId = NodeId::new(Role::Archive, 0);
+
+fn create_quorum(validator_count: u16) -> Quorum {
+    let fixture = Fixture::new(&FixtureConfig { validator_count, ..Default::default() });
+    Quorum::with_honest_validator(&fixture.chain)
+}
 
 /// The validators refuse with `codes` in order, and the archive answers later.
 async fn query_cluster(codes: [ErrorCode; 4]) -> Answer<()> {
@@ -17,7 +23,7 @@ async fn query_cluster(codes: [ErrorCode; 4]) -> Answer<()> {
         let code = codes[usize::from(node.index)];
         Err(NodeError::Refused(ErrorResponse { code, message: String::new(), height: None }))
     };
-    query_nodes(&nodes, 1, Duration::from_secs(60), query).await
+    query_nodes(&nodes, create_quorum(4), Duration::from_secs(60), query).await
 }
 
 #[tokio::test]
@@ -46,13 +52,14 @@ async fn trade_is_not_unknown_if_one_validator_says_so_and_the_others_time_out()
         let message = String::new();
         Err::<(), _>(NodeError::Refused(ErrorResponse { code, message, height: None }))
     };
-    let (_, result) = query_nodes(&nodes, 1, Duration::from_millis(50), query).await;
+    let (_, result) = query_nodes(&nodes, create_quorum(4), Duration::from_millis(50), query).await;
     assert!(result.is_err_and(|error| !is_negative(&error)));
 }
 
 #[tokio::test]
 async fn fails_if_no_node_has_an_endpoint() {
-    let (_, result) = query_nodes(&[], 1, Duration::from_secs(60), async |_| Ok(())).await;
+    let (_, result) =
+        query_nodes(&[], create_quorum(4), Duration::from_secs(60), async |_| Ok(())).await;
     assert!(result.unwrap_err().to_string().contains("api_url"));
 }
 
@@ -79,7 +86,7 @@ async fn download_response(length: Option<usize>, faulty_count: u16) -> (bool, u
         Ok(())
     };
     let started_at = Instant::now();
-    let (_, result) = query_nodes(&nodes, 33, Duration::from_secs(10), query).await;
+    let (_, result) = query_nodes(&nodes, create_quorum(100), Duration::from_secs(10), query).await;
     (result.is_ok(), started_at.elapsed().as_secs())
 }
 

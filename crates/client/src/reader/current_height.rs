@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt, stream};
 use hinterland_api_types::{CursorMismatch, FeedCursor, StatusResponse};
+use hinterland_client_core::quorum::{Quorum, QuorumRead};
 use hinterland_types::{BlockHeader, Height, NodeId, NodeStatus, ProofError, Role, Timestamp};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -155,7 +156,8 @@ impl ChainReader {
     /// Verifies a final block whose height no `certified_height` of some quorum exceeds.
     async fn verify_quorum_height(&self, status_timeout: Duration) -> Answer<Height> {
         let chain = self.chain();
-        let quorum_size = chain.quorum_threshold();
+        let quorum = Quorum::with_honest_signer(&chain);
+        let quorum_size = quorum.size();
         // The previous epoch's quorum finalized the start block, so this epoch's quorum may lack it.
         let min_height = chain.start_block().height.max(Height(1));
         let mut requests = std::pin::pin!(self.request_statuses(status_timeout).fuse());
@@ -163,10 +165,10 @@ impl ChainReader {
             NodeId::new(Role::Validator, 0),
             "the other validators are silent or share an api_url".to_owned(),
         );
-        let mut heights = Vec::<(Height, NodeId)>::new();
-        let mut clock_leads_ms = Vec::new();
+        let mut heights = QuorumRead::new(quorum.clone());
+        let mut clock_leads_ms = QuorumRead::new(quorum);
         let (node, cause) = loop {
-            let target = heights.get(quorum_size - 1).copied();
+            let target = heights.find_upper_bound();
             // Returns true once a further answer completes the quorum or lowers its height.
             let collect_answers = async {
                 while self.chain().epoch() == chain.epoch()
@@ -174,15 +176,13 @@ impl ChainReader {
                 {
                     match result {
                         Ok(StatusResponse { status, time_ms, .. }) => {
-                            heights.push((status.certified_height.max(min_height), node));
-                            // An older node reports no time.
+                            heights.record_answer(node, status.certified_height.max(min_height));
                             let lead_ms = Timestamp::now().0.saturating_sub(time_ms.0);
-                            clock_leads_ms.push(if time_ms.0 == 0 { 0 } else { lead_ms });
+                            clock_leads_ms.record_answer(node, lead_ms);
                         }
                         Err(error) => failure = (node, error.to_string()),
                     }
-                    heights.sort_unstable();
-                    if heights.get(quorum_size - 1).map(|entry| entry.0) != target.map(|t| t.0) {
+                    if heights.find_upper_bound().map(|entry| entry.0) != target.map(|t| t.0) {
                         return true;
                     }
                 }
@@ -192,7 +192,7 @@ impl ChainReader {
                 if collect_answers.await {
                     continue;
                 }
-                let ((node, error), count) = (failure, heights.len());
+                let ((node, error), count) = (failure, heights.count_answers());
                 break (
                     node,
                     format!("{error}; {count} of the {quorum_size} required validators answered"),
@@ -211,11 +211,8 @@ impl ChainReader {
                     );
                 }
                 Ok(Ok(_)) => {
-                    // Most of a quorum is honest.
-                    clock_leads_ms.sort_unstable();
-                    self.0
-                        .clock_lead_ms
-                        .store(clock_leads_ms[clock_leads_ms.len() / 2], Ordering::Relaxed);
+                    let lead_ms = clock_leads_ms.find_median().expect("a quorum has answered");
+                    self.0.clock_lead_ms.store(lead_ms, Ordering::Relaxed);
                     return (node, Ok(height));
                 }
                 _ => break (node, format!("certified_height {height} is not final on any node")),

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use hinterland_client_core::limits::JsonResponse;
+use hinterland_client_core::quorum::Quorum;
 use hinterland_types::{Height, NodeId, Role};
 use rand::seq::SliceRandom;
 use tokio::sync::Notify;
@@ -124,11 +125,12 @@ impl ChainReader {
                 }
                 result
             };
+            let quorum = Quorum::with_honest_validator(&chain);
             let answer = tokio::select! {
                 biased;
                 () = epoch_change.notified() => continue,
                 () = discover_epoch => continue,
-                answer = query_nodes(&nodes, chain.fault_threshold(), total_timeout, query_node) => answer,
+                answer = query_nodes(&nodes, quorum, total_timeout, query_node) => answer,
             };
             if answer.1.is_ok() || self.chain().epoch() == chain.epoch() {
                 return answer;

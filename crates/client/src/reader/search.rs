@@ -13,6 +13,7 @@ use futures_util::{StreamExt, stream};
 use hinterland_api_types::{
     ErrorCode, MAX_PAGE_BLOCKS, ResultsRequest, SearchRequest, SearchResponse, TradeQuery,
 };
+use hinterland_client_core::quorum::{Quorum, QuorumRead};
 use hinterland_types::{Height, Name, NodeId, Role, VerifiedResults};
 use tokio::time::{sleep, timeout};
 
@@ -24,8 +25,6 @@ use crate::{Credentials, FeedError, ReadError, ResultHandle};
 const PATH: &str = "/v1/results/search";
 /// How long the nodes search before the feed is read too.
 const FEED_DELAY: Duration = Duration::from_secs(1);
-/// One archive's word proves no absence, and validators prune only if there are this many.
-pub const MIN_ARCHIVE_COUNT: usize = 2;
 
 /// The queries share [`TradeQuery::select_party`]. Cancellation loses no progress.
 pub(crate) struct ResultSearch<'a> {
@@ -96,20 +95,15 @@ impl<'a> ResultSearch<'a> {
     /// Returns the height from which on no result is hidden.
     pub fn get_confirmed_height(&self) -> u64 {
         let progress = self.lock_progress();
-        let list_heights = |role| {
-            let nodes = self.reader.transport().list_nodes(&[role], 0).into_iter();
-            let heights =
-                nodes.map(|n| *progress.node_heights.get(&n).unwrap_or(&self.heights.end));
-            let mut heights = Vec::from_iter(heights);
-            heights.sort_unstable();
-            heights
+        let find_height = |quorum| {
+            let answers = progress.node_heights.iter().map(|(&node, &height)| (node, height));
+            Some(QuorumRead::from_answers(quorum, answers).find_upper_bound()?.0)
         };
-        let fault_threshold = self.reader.chain().fault_threshold();
-        let validator_height = list_heights(Role::Validator).get(fault_threshold).copied();
-        let archive_height =
-            list_heights(Role::Archive).into_iter().skip(MIN_ARCHIVE_COUNT - 1).max();
-        let heights = [validator_height, archive_height].into_iter().flatten();
-        heights.fold(progress.feed_height, u64::min)
+        let quorums = [
+            Quorum::with_honest_validator(&self.reader.chain()),
+            Quorum::of_archives(self.reader.list_archives()),
+        ];
+        quorums.into_iter().filter_map(find_height).fold(progress.feed_height, u64::min)
     }
 
     pub fn is_complete(&self) -> bool {
@@ -136,7 +130,8 @@ impl<'a> ResultSearch<'a> {
             let query = |node| async move { (node, self.query_node(node, Arc::default()).await) };
             stream::iter(nodes).map(query).buffer_unordered(max_count)
         };
-        let validators = query_nodes(validators, self.reader.chain().fault_threshold() + 1);
+        let quorum = Quorum::with_honest_validator(&self.reader.chain());
+        let validators = query_nodes(validators, quorum.size());
         let mut answers = stream::select(query_nodes(archives, usize::MAX), validators);
         while !self.is_complete() {
             match answers.next().await {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hinterland_api_types::{ErrorCode, TradeQuery, TradeResponse};
+use hinterland_client_core::quorum::{Quorum, QuorumRead};
 use hinterland_types::{
     Height, Name, NodeId, ProofError, QuarterHour, Receipt, Role, Timestamp, Trade, TradeIdentity,
 };
@@ -40,16 +41,20 @@ pub enum TradeLookup {
 #[derive(Default)]
 struct OldResults {
     latest: Option<Box<Receipt>>,
-    /// The validators that have returned such a result.
-    validators: BTreeSet<NodeId>,
+    /// The nodes that have returned such a result.
+    nodes: BTreeSet<NodeId>,
 }
 
 impl OldResults {
     fn insert_receipt(&mut self, node: NodeId, receipt: Box<Receipt>) {
-        self.validators.extend((node.role == Role::Validator).then_some(node));
+        self.nodes.insert(node);
         if self.latest.as_ref().is_none_or(|latest| latest.height < receipt.height) {
             self.latest = Some(receipt);
         }
+    }
+
+    fn has_quorum(&self, quorum: Quorum) -> bool {
+        QuorumRead::from_answers(quorum, self.nodes.iter().map(|&node| (node, ()))).is_complete()
     }
 
     fn take_lookup(&mut self) -> TradeLookup {
@@ -187,8 +192,7 @@ impl ChainReader {
         }
 
         // One of f + 1 results is an honest validator's, which is the latest.
-        let fault_threshold = self.chain().fault_threshold();
-        if lock_results().validators.len() > fault_threshold {
+        if lock_results().has_quorum(Quorum::with_honest_validator(&self.chain())) {
             return Ok(lock_results().take_lookup());
         }
         let query_archive = async |node| {

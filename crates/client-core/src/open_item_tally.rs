@@ -4,20 +4,31 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use hinterland_types::{OpenItem, TradeIdentity};
+use hinterland_types::{Chain, NodeId, OpenItem, TradeIdentity};
+
+use crate::quorum::{Quorum, QuorumRead};
 
 /// One validator's items: the index of a version by the index of its identity.
-pub(super) type ItemList = HashMap<u32, u32>;
+pub type ItemList = HashMap<u32, u32>;
 
-#[derive(Default)]
-pub(super) struct Tally {
+pub struct OpenItemTally {
     identity_indexes: BTreeMap<TradeIdentity, u32>,
     /// The versions of each identity, each with the number of complete lists that have it.
     versions: Vec<Vec<(OpenItem, usize)>>,
-    list_count: usize,
+    /// The validators whose lists are complete.
+    read: QuorumRead<()>,
 }
 
-impl Tally {
+impl OpenItemTally {
+    pub fn new(chain: &Chain) -> Self {
+        let read = QuorumRead::new(Quorum::with_honest_validator(chain));
+        Self { identity_indexes: BTreeMap::new(), versions: Vec::new(), read }
+    }
+
+    pub fn quorum(&self) -> &Quorum {
+        self.read.quorum()
+    }
+
     /// A confirmation that is replaced between two pages is in both, and the later one counts.
     pub fn extend_list(&mut self, list: &mut ItemList, page: Vec<OpenItem>) {
         for OpenItem { submitter, trade, refused_trade, .. } in page {
@@ -36,28 +47,31 @@ impl Tally {
         }
     }
 
-    pub fn add_list(&mut self, list: ItemList) {
-        self.list_count += 1;
+    pub fn add_list(&mut self, node: NodeId, list: ItemList) {
+        if !self.read.record_answer(node, ()) {
+            return;
+        }
         for (identity_index, version_index) in list {
             self.versions[identity_index as usize][version_index as usize].1 += 1;
         }
     }
 
-    /// Takes for each identity the version, or the absence, that `required_count` lists share. If
+    /// Takes for each identity the version, or the absence, that a quorum of lists share. If
     /// an identity has none, returns the least number of further lists that can decide all.
-    pub fn select_items(&self, required_count: usize) -> Result<Vec<OpenItem>, usize> {
+    pub fn select_items(&self) -> Result<Vec<OpenItem>, usize> {
         let mut items = Vec::new();
-        let mut min_count = self.list_count;
+        let list_count = self.read.count_answers();
+        let mut min_count = list_count;
         for &identity_index in self.identity_indexes.values() {
             let versions = &self.versions[identity_index as usize];
-            let absence_count = self.list_count - versions.iter().map(|v| v.1).sum::<usize>();
+            let absence_count = list_count - versions.iter().map(|v| v.1).sum::<usize>();
             let candidates = versions.iter().map(|(item, count)| (Some(item), *count));
             let candidates = [(None, absence_count)].into_iter().chain(candidates);
             let (item, count) = candidates.max_by_key(|c| c.1).expect("absence is a candidate");
             min_count = min_count.min(count);
             items.extend(item);
         }
-        match required_count.saturating_sub(min_count) {
+        match self.read.count_missing(min_count) {
             0 => Ok(items.into_iter().cloned().collect()),
             missing_count => Err(missing_count),
         }
