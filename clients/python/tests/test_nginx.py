@@ -56,7 +56,7 @@ def test_feed_is_not_buffered_and_submit_settles(devnet, proxied_genesis, tmp_pa
     trade_file = tmp_path / "trades.csv"
     row = create_trade().to_json()
     genesis_file.write_text(json.dumps(proxied_genesis))
-    trade_file.write_text(",".join(row) + "\n" + ",".join(map(str, row.values())))
+    trade_file.write_text(",".join(row) + "\n" + ",".join(map(str, row.values())) + "\n")
     identity = ["--genesis", genesis_file, "--key", devnet.directory / "keys/exchange.secret.json", "--as", "exchange"]
     assert "settled" in run_command("submit", *identity, "--receipts", tmp_path / "receipts", trade_file)
 

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
-use std::io::Read;
 use std::str::FromStr;
 use std::time::Duration;
 
 use csv::StringRecord;
+use hinterland_trade_import::{ExtraColumns, TableOptions};
 use hinterland_types::{Chain, Directory, Name, QuarterHour, Settings, Timestamp, Trade};
 
 use crate::generator::Generator;
@@ -62,6 +62,8 @@ pub enum WorkloadError {
     MissingColumn { column: &'static str },
     #[error("line {line}: {reason}")]
     InvalidRow { line: u64, reason: String },
+    #[error(transparent)]
+    InvalidTable(#[from] anyhow::Error),
 }
 
 impl Workload {
@@ -128,25 +130,40 @@ impl Workload {
 }
 
 /// Parses a workload file, and checks that every trade is well formed under `directory`. Headers ignore
-/// case and treat spaces as underscores, and empty rows are skipped.
-pub fn parse_workload(directory: &Directory, input: impl Read) -> Result<Workload, WorkloadError> {
+/// case and treat spaces as underscores, and empty rows are skipped. Also returns the notices about
+/// ignored columns.
+pub fn parse_workload(
+    directory: &Directory,
+    text: &str,
+    options: &TableOptions,
+) -> Result<(Workload, Vec<String>), WorkloadError> {
     let mut reader =
-        csv::ReaderBuilder::new().trim(csv::Trim::All).flexible(true).from_reader(input);
+        csv::ReaderBuilder::new().trim(csv::Trim::All).flexible(true).from_reader(text.as_bytes());
     let header: Vec<_> =
         reader.headers()?.iter().map(|name| name.to_lowercase().replace(' ', "_")).collect();
     if let Some(column) = COLUMNS.into_iter().find(|column| !header.iter().any(|h| h == column)) {
         return Err(WorkloadError::MissingColumn { column });
     }
+    let mut extra_columns = ExtraColumns::new(reader.headers()?, 1, &COLUMNS, options)?;
     let mut rows = Vec::new();
-    for record in reader.records() {
-        let record = record?;
+    let mut record = StringRecord::new();
+    while reader.read_record(&mut record)? {
+        let position = record.position().expect("the reader sets the position");
+        let line = position.line();
+        let to_error = |reason| WorkloadError::InvalidRow { line, reason };
+        if reader.position().byte() == text.len() as u64 {
+            let row_text = &text[position.byte() as usize..];
+            let result = options.check_last_row(&record, row_text, b',', &extra_columns);
+            result.map_err(|error| to_error(error.to_string()))?;
+        }
         if !record.iter().all(str::is_empty) {
-            let line = record.position().map_or(0, csv::Position::line);
             let row = RowParser { header: &header, record: &record }.parse_row(directory);
-            rows.push(row.map_err(|reason| WorkloadError::InvalidRow { line, reason })?);
+            rows.push(row.map_err(to_error)?);
+            extra_columns.check_row(&record, line).map_err(|error| to_error(error.to_string()))?;
         }
     }
-    Ok(Workload::Rows(rows))
+    options.check_row_count(rows.len())?;
+    Ok((Workload::Rows(rows), extra_columns.list_notices()))
 }
 
 struct RowParser<'a> {

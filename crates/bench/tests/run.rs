@@ -75,9 +75,13 @@ async fn passes_with_dead_paused_and_stale_nodes() {
 async fn shows_original_results_when_a_workload_file_runs_again() {
     let cluster = Cluster::start();
     let file = tempfile::NamedTempFile::new().unwrap();
-    let workload =
-        parse_workload(cluster.fixture.chain.genesis_directory(), WORKLOAD_FILE.as_bytes())
-            .unwrap();
+    let workload = parse_workload(
+        cluster.fixture.chain.genesis_directory(),
+        WORKLOAD_FILE,
+        &Default::default(),
+    )
+    .unwrap()
+    .0;
     let options = Options { history_file: Some(file.path().into()), ..Options::default() };
     let mut settlements = Vec::new();
     let mut quarter_hours = Vec::new();

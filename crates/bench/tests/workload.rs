@@ -1,7 +1,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hinterland_bench::{ScheduledTrade, Workload, parse_workload};
+use hinterland_bench::{ScheduledTrade, Workload, WorkloadError, parse_workload};
+use hinterland_trade_import::TableOptions;
 use hinterland_types::testing::{FIXTURE_GENESIS_TIME, Fixture, FixtureConfig, get_utility_name};
 use hinterland_types::{Chain, QuarterHour, Timestamp, Trade};
 
@@ -106,6 +107,10 @@ fn repeats_traffic_but_not_trade_ids_for_one_seed() {
     assert_ne!(first, other);
 }
 
+fn parse_text(chain: &Chain, text: &str) -> Result<Workload, WorkloadError> {
+    Ok(parse_workload(chain.genesis_directory(), text, &TableOptions::default())?.0)
+}
+
 #[test]
 fn schedules_file_rows_by_offset_from_the_next_quarter_hour() {
     let chain = create_fixture().chain;
@@ -113,8 +118,7 @@ fn schedules_file_rows_by_offset_from_the_next_quarter_hour() {
         "{HEADER}\n20,b,utility-001,utility-002,zone-0,30,60,1.5,-3.25\n\
          0.5,a,utility-002,utility-001,zone-1,-15,15,2,40\n"
     );
-    let rows =
-        list_trades(&chain, parse_workload(chain.genesis_directory(), text.as_bytes()).unwrap());
+    let rows = list_trades(&chain, parse_text(&chain, &text).unwrap());
     let boundary = QuarterHour::containing(START).0 + 1;
     let actual: Vec<_> = rows
         .iter()
@@ -130,9 +134,8 @@ fn reads_a_spreadsheet_export_like_a_clean_file() {
     let row = "0,a,utility-001,utility-002,zone-0,30,60,1.5,3";
     let exported_header = HEADER.to_uppercase().replace('_', " ");
     let exported = format!("\u{feff}{exported_header}\r\n\r\n{}\r\n,,\r\n", row.replace(',', ", "));
-    let [actual, expected] = [exported, format!("{HEADER}\n{row}")].map(|text| {
-        list_trades(&chain, parse_workload(chain.genesis_directory(), text.as_bytes()).unwrap())
-    });
+    let [actual, expected] = [exported, format!("{HEADER}\n{row}\n")]
+        .map(|text| list_trades(&chain, parse_text(&chain, &text).unwrap()));
     assert_eq!((actual, expected.len()), (expected, 1));
 }
 
@@ -148,12 +151,44 @@ fn names_the_line_and_the_field_of_an_invalid_row() {
         ("0,a,utility-001,utility-002,zone-0,30,60,1,3,50", "line 2: the row has 10 fields"),
     ];
     for (row, expected) in cases {
-        let error =
-            parse_workload(chain.genesis_directory(), format!("{HEADER}\n{row}").as_bytes())
-                .unwrap_err();
+        let error = parse_text(&chain, &format!("{HEADER}\n{row}\n")).unwrap_err();
         assert!(error.to_string().starts_with(expected), "{error}");
     }
-    let error =
-        parse_workload(chain.genesis_directory(), HEADER.replace(',', ";").as_bytes()).unwrap_err();
+    let error = parse_text(&chain, &HEADER.replace(',', ";")).unwrap_err();
     assert!(error.to_string().starts_with("the header has no column offset_ms"), "{error}");
+}
+
+#[test]
+fn truncation_at_any_byte_changes_no_row() {
+    let chain = create_fixture().chain;
+    let row = "0,a,utility-001,utility-002,zone-0,30,60,1.5";
+    let text = format!("{HEADER}\r\n{row},31.25\r\n{row},\"42.75\"\r\n");
+    let expected = list_trades(&chain, parse_text(&chain, &text).unwrap());
+    for prefix in (HEADER.len()..text.len()).map(|length| &text[..length]) {
+        match parse_text(&chain, prefix) {
+            Ok(workload) => {
+                let row_count = prefix.lines().count() - 1;
+                assert_eq!(list_trades(&chain, workload), expected[..row_count], "{prefix}");
+            }
+            Err(error) => assert!(error.to_string().contains("--assume-complete"), "{error}"),
+        }
+    }
+}
+
+#[test]
+fn applies_the_checks_and_options_of_trade_files() {
+    let chain = create_fixture().chain;
+    let text = format!("{HEADER},status\n0,a,utility-001,utility-002,zone-0,30,60,1.5,3,void\n");
+    let error = parse_text(&chain, &text).unwrap_err().to_string();
+    assert!(error.starts_with("line 2: in column status"), "{error}");
+    let parse_with_count = |expected_row_count| {
+        let ignored_columns = vec!["status".into()];
+        let options = TableOptions { expected_row_count, ignored_columns, assume_complete: false };
+        parse_workload(chain.genesis_directory(), &text, &options)
+    };
+    assert_eq!(
+        parse_with_count(Some(1)).unwrap().1,
+        ["these columns are ignored, and not sent: status"]
+    );
+    assert!(parse_with_count(Some(2)).unwrap_err().to_string().contains("--expected-row-count"));
 }

@@ -18,7 +18,6 @@ mod receipt_bundle;
 mod receipt_files;
 mod session;
 mod terminal;
-mod trade_file;
 
 use std::process::ExitCode;
 

@@ -14,6 +14,7 @@ use hinterland_bench::{
 use hinterland_client::Credentials;
 use hinterland_devnet::Devnet;
 use hinterland_provisioning::key_files::{KeyFiles, read_member_secret_key};
+use hinterland_trade_import::TableOptions;
 use hinterland_types::{Directory, Name, SigningKey, Timestamp};
 
 use crate::identity::{TlsArgs, load_chain};
@@ -55,6 +56,8 @@ pub struct Args {
     /// delivery_offset_min, duration_min, quantity_mwh and price_per_mwh.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["rate", "duration_s"])]
     workload: Option<PathBuf>,
+    #[command(flatten)]
+    table_options: TableOptions,
     /// Selects the generated traffic. Trade ids are new in every run, whatever the seed.
     #[arg(long, value_name = "N", default_value_t = 0)]
     seed: u64,
@@ -105,8 +108,11 @@ pub fn run(args: Args) -> Result<()> {
     let workload = match (&args.workload, args.rate.zip(args.duration_s)) {
         (Some(path), _) => {
             let context = || format!("cannot read the workload file {}", path.display());
-            parse_workload(&directory, File::open(path).with_context(context)?)
-                .with_context(context)?
+            let text = std::fs::read_to_string(path).with_context(context)?;
+            let (workload, notices) =
+                parse_workload(&directory, &text, &args.table_options).with_context(context)?;
+            notices.iter().for_each(|notice| eprintln!("{notice}"));
+            workload
         }
         (None, generated) => {
             let (rate, duration_s) = generated.expect("clap requires --rate and --duration-s");

@@ -11,6 +11,7 @@ use hinterland_client::{
 };
 use hinterland_ledger::Cutoffs;
 use hinterland_provisioning::files::create_private_directory;
+use hinterland_trade_import::{ReadOptions, TradeFile, parse_trades, read_trade_bytes};
 use hinterland_types::{Directory, Height, Intent, Outcome, Timestamp, Trade};
 use rayon::prelude::*;
 use tokio::sync::mpsc;
@@ -26,7 +27,6 @@ use crate::terminal::{
     create_progress_bar, intercept_termination, open_standard_output, print_json_lines,
     wait_until_interrupted,
 };
-use crate::trade_file::{ReadOptions, TradeFile, parse_trades, read_trade_bytes};
 
 /// The file system creates one file at a time in a directory, and further threads only spin on
 /// its lock (`journal/read-paths.md`).
@@ -90,11 +90,11 @@ pub fn run(args: Args) -> Result<()> {
         let reader = ChainReader::new(identity.chain.clone(), Credentials::Anonymous, &options)?;
         runtime.spawn(report_stalls(reader));
     }
-    let TradeFile { trades: rows, skipped_row_numbers, .. } = runtime
+    let TradeFile { trades: rows, notices, .. } = runtime
         .block_on(check_file(&args, &identity))
         .with_context(|| format!("nothing was sent from {}", args.file.display()))?;
-    for number in skipped_row_numbers {
-        eprintln!("row {number} is skipped as a comment, a note or a control record");
+    for notice in notices {
+        eprintln!("{notice}");
     }
     if rows.is_empty() {
         eprintln!("{} has a header and no trades.", args.file.display());

@@ -7,6 +7,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
+use crate::header::COLUMNS;
 
 const SEED_COUNT: u64 = 2_000;
 const FIRST_DELIVERY: &str = "2030-01-01T00:00:00Z";
@@ -151,7 +152,7 @@ fn reads_every_convention_exactly_or_refuses_it() {
                 time_zone: Some(style.time_zone.clone()),
                 date_order: is_declared.then_some(style.date_order),
                 decimal_mark: is_declared.then_some(style.decimal_mark),
-                hash_rows: None,
+                ..ReadOptions::default()
             };
             match parse_trades(&bytes, &options, fixture.chain.genesis_directory(), signer, None) {
                 Ok(TradeFile { trades: actual, .. }) => {
@@ -214,10 +215,8 @@ fn truncation_at_any_byte_changes_no_trade() {
             let row_count = text.lines().count() - 1;
             assert!(actual.is_none_or(|actual| actual == expected[..row_count]), "{text}");
         }
-        // An id, and an unquoted quantity with one decimal, can continue.
-        let is_complete = !["trade_id\n", "trade_id\"\n", "quantity_mwh\n"]
-            .iter()
-            .any(|end| text[..start].ends_with(end));
+        let is_complete = text.ends_with("x\n")
+            || (text.ends_with("\"\n") && !text[..start].ends_with("trade_id\"\n"));
         let actual = parse_or_name_row(chain.genesis_directory(), text.trim_end());
         assert_eq!(actual, is_complete.then_some(expected), "{text}");
     }

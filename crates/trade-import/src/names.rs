@@ -21,13 +21,13 @@ impl<'a> Names<'a> {
         self.has_miss.get()
     }
 
-    pub(super) fn find_participant(&self, text: &str) -> Result<Name> {
+    pub fn find_participant(&self, text: &str) -> Result<Name> {
         let names = self.directory.participants().iter().map(|participant| participant.name);
         let exact_match = text.parse().ok().and_then(|name| self.directory.find_participant(name));
         exact_match.map_or_else(|| self.find_name(text, names, "participant"), |p| Ok(p.name))
     }
 
-    pub(super) fn find_zone(&self, text: &str) -> Result<Name> {
+    pub fn find_zone(&self, text: &str) -> Result<Name> {
         self.find_name(text, self.directory.zones().iter().copied(), "zone")
     }
 
@@ -42,16 +42,12 @@ impl<'a> Names<'a> {
         }
     }
 
-    pub(super) fn is_name(&self, text: &str) -> bool {
+    pub fn is_name(&self, text: &str) -> bool {
         self.has_name(|name| name.eq_ignore_ascii_case(text))
     }
 
-    /// Returns whether a name of at least `min_length` bytes starts with `text`.
-    pub(super) fn is_name_prefix(&self, text: &str, min_length: usize) -> bool {
-        self.has_name(|name| {
-            let prefix = name.get(..text.len()).filter(|_| name.len() >= min_length);
-            prefix.is_some_and(|prefix| prefix.eq_ignore_ascii_case(text))
-        })
+    pub fn is_name_prefix(&self, text: &str) -> bool {
+        self.has_name(|name| name.get(..text.len()).is_some_and(|s| s.eq_ignore_ascii_case(text)))
     }
 
     fn has_name(&self, predicate: impl Fn(&str) -> bool) -> bool {

@@ -1,27 +1,30 @@
+use std::sync::{Arc, LazyLock};
+
 use hinterland_types::Quantity;
 use hinterland_types::testing::{Fixture, parse_name};
 
 use super::*;
+use crate::convention::Convention;
+use crate::number::NumberFormat;
+
+mod completeness;
+mod extra_columns;
 
 const HEADER: &str =
     "trade_id,buyer,seller,zone,delivery_start,duration_min,quantity_mwh,price_per_mwh";
 const ROW: &str = "T-1,utility-000,utility-001,zone-0,2030-01-31T14:15:00Z,15,1234.5,-50.25";
 
+static DIRECTORY: LazyLock<Arc<Directory>> =
+    LazyLock::new(|| Fixture::default().chain.genesis_directory().clone());
+
 fn parse_file(bytes: impl AsRef<[u8]>, options: &ReadOptions) -> Result<Vec<Trade>, String> {
-    let chain = Fixture::default().chain;
-    parse_trades(
-        bytes.as_ref(),
-        options,
-        chain.genesis_directory(),
-        parse_name("utility-000"),
-        None,
-    )
-    .map(|file| file.trades)
-    .map_err(|error| format!("{error:#}"))
+    parse_trades(bytes.as_ref(), options, &DIRECTORY, parse_name("utility-000"), None)
+        .map(|file| file.trades)
+        .map_err(|error| format!("{error:#}"))
 }
 
 fn assert_refused(text: &str, expected: &str) {
-    let error = parse_file(text, &ReadOptions::default()).unwrap_err();
+    let error = parse_file(format!("{text}\n"), &ReadOptions::default()).unwrap_err();
     assert!(error.contains(expected), "error {error:?} does not contain {expected:?}");
 }
 
@@ -41,13 +44,13 @@ fn reads_saved_variants_like_the_clean_file() {
     };
     let variants = [
         clean.clone(),
-        format!("\u{feff}{HEADER}\r\n{ROW}"),
+        format!("\u{feff}{HEADER}\r\n{ROW}\r\n"),
         clean.replace('\n', "\r"),
         clean.replace(',', "\t"),
         clean.replace(',', ";").replace('.', ","),
         format!("sep=;\n{}", clean.replace(',', ";").replace('.', ",").replace("1234", "1.234")),
         format!("Trades of \"January\n\n,,,\n{HEADER}\n\n,,,,,,,\n  \n{ROW}\n\n"),
-        format!("{}\n{ROW}", HEADER.to_uppercase().replace('_', " ")),
+        format!("{}\n{ROW}\n", HEADER.to_uppercase().replace('_', " ")),
         format!("note,{HEADER},\n\"two\nlines\",{ROW},\n"),
         format!("{HEADER}\n{ROW}\n{HEADER}\n# checked\nTotal,,,,,,1234.5,\n"),
         clean.replace(",utility-001", ", \"Utility-001\"").replace(",15,", ", 15.0 ,"),
@@ -81,7 +84,7 @@ fn refuses_files_whose_rows_would_be_misread_or_lost() {
     assert_refused(&HEADER.replace("buyer", "purchaser"), "has no column buyer");
     assert_refused(&create_file("1234.5", &["1.23E+03"]), "scientific notation");
     assert_refused("", "no header row");
-    let bytes = [HEADER.as_bytes(), b"\n\xe9", ROW.as_bytes()].concat();
+    let bytes = [HEADER.as_bytes(), b"\n\xe9", ROW.as_bytes(), b"\n"].concat();
     let error = parse_file(bytes, &ReadOptions::default()).unwrap_err();
     assert!(error.contains("row 2: trade_id is not valid UTF-8"), "{error}");
 }
@@ -258,7 +261,7 @@ fn ignores_windows_1252_bytes_outside_the_used_cells() {
 
 #[test]
 fn skips_control_records_but_never_a_damaged_trade() {
-    let expected = parse_file(format!("{HEADER}\n{ROW}"), &ReadOptions::default()).unwrap();
+    let expected = parse_file(format!("{HEADER}\n{ROW}\n"), &ReadOptions::default()).unwrap();
     for record in [
         "HDR,utility-000,20300131,120000,001,1",
         "TRL,1,1234.5",
@@ -281,54 +284,6 @@ fn skips_control_records_but_never_a_damaged_trade() {
     for row in truncated_rows.chain(damaged_rows) {
         assert_refused(&format!("{HEADER}\n{ROW}\n{row}\nEOF"), "row 3");
     }
-}
-
-#[test]
-fn refuses_a_last_row_that_starts_like_a_trade_and_has_no_line_ending() {
-    let row = ROW.replace("T-1", "EPEX-4711");
-    let spaced_row = row.replace("EPEX-", "EPEX ");
-    let cases: [(_, &[_], &[_]); 5] = [
-        (format!("{HEADER}\n{row}"), &["E", "EPEX-"], &["EOF", "E,1,12.5", "EOF\nEOF"]),
-        (format!("{HEADER}\n{spaced_row}"), &["EPEX 4712", "EPEX 4712,"], &["Record count: 1"]),
-        (
-            format!("kind,{HEADER}\nDTL,{row}"),
-            &["D", "DTL,", "DTL,4712", "ADD,EPEX-4712,"],
-            &["TRL,1", "TRL,EPEX,1"],
-        ),
-        (format!("note,{HEADER}\n,{row}"), &[",EP"], &[",End of report"]),
-        (HEADER.to_owned(), &["EPEX-"], &["TRL,0,0"]),
-    ];
-    for (start, cut_rows, trailers) in cases {
-        let line_count = start.lines().count();
-        let expected = format!("row {}: the file may be cut off", line_count + 1);
-        for cut_row in cut_rows {
-            assert_refused(&format!("{start}\n{cut_row}"), &expected);
-        }
-        for trailer in trailers {
-            let trades = parse_file(format!("{start}\n{trailer}"), &ReadOptions::default());
-            assert_eq!(trades.map(|trades| trades.len()), Ok(line_count - 1), "{trailer}");
-        }
-    }
-}
-
-#[test]
-fn refuses_a_last_word_without_a_line_ending_unless_it_is_an_end_marker() {
-    let start = format!("{HEADER}\n{ROW}");
-    for cut_row in ["O", "OTC-", "OTC,", "\"OTC\"", "fe", "ENDEX-"] {
-        assert_refused(&format!("{start}\n{cut_row}"), "row 3: the file may be cut off");
-    }
-    for trailer in ["EOF", "<EOF>", "End", "END-OF-FILE", "Trailer,", "Count=1", "Confidential\n"] {
-        let trades = parse_file(format!("{start}\n{trailer}"), &ReadOptions::default());
-        assert_eq!(trades.map(|trades| trades.len()), Ok(1), "{trailer}");
-    }
-}
-
-/// A known defect: the truncated row has the form of the note `Records 47`.
-#[test]
-#[should_panic(expected = "the truncated row is skipped")]
-fn truncation_within_the_only_trade_id_with_a_space_is_refused() {
-    let result = parse_file(format!("{HEADER}\n{ROW}\nOTC 47"), &ReadOptions::default());
-    assert!(result.is_err(), "the truncated row is skipped");
 }
 
 #[test]
@@ -366,75 +321,9 @@ fn takes_no_row_in_another_encoding_and_no_truncated_row_for_a_note() {
     for parts in [[file.clone().into(), encode(&row)], [encode(&file), row.into()]] {
         let error = parse_file(parts.concat(), &ReadOptions::default()).unwrap_err();
         assert!(error.contains("row 3"), "{error}");
+        let table = TableOptions { assume_complete: true, ..Default::default() };
+        let error = parse_file(parts.concat(), &ReadOptions { table, ..Default::default() });
+        assert!(error.is_err_and(|error| error.contains("row 3")));
     }
     assert_refused(&format!("{file}Deal 2,utility-000,util"), "row 3");
-    for prices in [["84", "85", "8"], ["84.25", "90", "84.2"]] {
-        let text = create_file("-50.25", &prices).replace('"', "");
-        assert_refused(text.trim_end(), "row 4: the file may be cut off");
-    }
-}
-
-/// Returns the prefixes of the last cell that settle another trade, and whether the complete file is
-/// read without a line ending. `value` is that cell, in the column `COLUMNS[column_index]`.
-fn truncate_last_cell(column_index: usize, value: &str, separator: &str) -> (Vec<String>, bool) {
-    let format_line = |line: &str, last_cell| {
-        let mut cells = Vec::from_iter(line.split(','));
-        cells.remove(column_index);
-        cells.join(separator) + separator + last_cell
-    };
-    let header = format_line(HEADER, COLUMNS[column_index]);
-    let start = format!("{header}\n{}", format_line(&ROW.replace(".5", "").replace(".25", ""), ""));
-    let options = ReadOptions { time_zone: Some(TimeZone::UTC), ..ReadOptions::default() };
-    let parse_cell = |cell: &str| parse_file(format!("{start}{cell}"), &options);
-    let expected = parse_cell(&format!("{value}\n")).unwrap();
-    let prefixes = (0..value.len()).map(|length| value[..length].to_owned());
-    let misread = prefixes.filter(|cell| parse_cell(cell).is_ok_and(|actual| actual != expected));
-    (misread.collect(), parse_cell(value).is_ok())
-}
-
-#[test]
-fn truncation_of_the_only_row_changes_no_trade() {
-    for (column_index, value, separator, is_complete) in [
-        (0, "T-12", ",", false),
-        (0, "\"5\"\" pipe\"", ",", false),
-        (2, "utility-001", ",", true),
-        (4, "2030-01-31T14:15:00Z", ",", true),
-        (4, "2030-01-31T14:15:00+05:30", ",", true),
-        (4, "2030-01-31 14:15:00 -0330", ",", true),
-        (4, "2030-01-31T14:15:00+05", ",", false),
-        (4, "1/31/2030 2:15 PM", ",", false),
-        (5, "15", ",", true),
-        (6, "12.125", ",", true),
-        (6, "1.234,125", ";", true),
-        (6, "12.5", ",", false),
-        (7, "-50.25", ",", true),
-        (7, "84.20", ",", true),
-        (7, "\"84\"", ",", true),
-        (7, "(84)", ",", true),
-        (7, "84,-", ";", true),
-        (7, "1,234.50", ";", true),
-        (7, "1.234,50", ";", true),
-        (7, "1 234,50", ";", true),
-        (7, "842", ",", false),
-    ] {
-        let actual = truncate_last_cell(column_index, value, separator);
-        assert_eq!(actual, (vec![], is_complete), "{value}");
-    }
-}
-
-#[test]
-fn earlier_rows_show_only_the_conventions_of_the_last_cell() {
-    let format_file = |prices| create_file("-50.25", prices).replace('"', "").trim_end().to_owned();
-    for prices in [&["84", "10"], &["84.2", "84.2"], &["5.00-", "84.20"]] {
-        assert_refused(&format_file(prices), "row 3: the file may be cut off");
-    }
-    let text = format_file(&["5.1", "84.20"]).replace(".5,", ",").replace(',', ";");
-    assert_eq!(parse_file(text.replace('.', ","), &ReadOptions::default()).unwrap().len(), 2);
-}
-
-/// A known defect: the truncated file is the most common form of a complete one.
-#[test]
-#[should_panic(expected = "the truncated row is accepted")]
-fn truncation_of_the_only_trailing_minus_changes_no_trade() {
-    assert!(truncate_last_cell(7, "84.20-", ",").0.is_empty(), "the truncated row is accepted");
 }

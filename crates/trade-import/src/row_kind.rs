@@ -2,10 +2,10 @@
 
 use csv::StringRecord;
 
-use super::names::Names;
-use super::number::parse_duration;
-use super::table::{COLUMNS, Cells, normalize_name};
-use super::time::interpret_time;
+use crate::header::{COLUMNS, Cells, normalize_name};
+use crate::names::Names;
+use crate::number::parse_duration;
+use crate::time::interpret_time;
 
 /// The meaning of a row that starts with `#` and has the cells of a trade.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -36,14 +36,17 @@ pub fn is_total_label(text: &str) -> bool {
         && ["total", "totals", "subtotal", "sum", "grand_total"].contains(&&*normalize_name(text))
 }
 
-/// Returns whether a row is empty, a rule, a comment, a total or a repetition of the header.
-pub fn is_decoration(record: &StringRecord, cells: &Cells, has_comment_mark: bool) -> bool {
+/// Returns whether a row is empty, a rule, a comment or a total.
+pub fn is_non_data_row(record: &StringRecord, cells: &Cells, has_comment_mark: bool) -> bool {
     let Some(first_text) = find_first_text(record) else { return true };
     let [_, buyer, seller, zone, ..] = cells;
     let name_count = [buyer, seller, zone].iter().filter(|name| !name.is_empty()).count();
     let is_label = has_comment_mark || is_total_label(first_text);
-    (is_label && name_count <= 1 && !has_terms(cells))
-        || cells.iter().zip(COLUMNS).all(|(cell, column)| normalize_name(cell) == column)
+    is_label && name_count <= 1 && !has_terms(cells)
+}
+
+pub fn is_repeated_header(cells: &Cells) -> bool {
+    cells.iter().zip(COLUMNS).all(|(cell, column)| normalize_name(cell) == column)
 }
 
 /// Returns whether a row names at least three columns, in any order.
@@ -72,8 +75,8 @@ pub fn is_trailer(record: &StringRecord, cells: &Cells, names: &Names) -> bool {
     let name_count = words.filter(|word| names.is_name(word)).count();
     let starts_with_value =
         find_first_text(record).is_some_and(|text| has_digit(text) && !text.contains([' ', '=']));
-    let is_incomplete = names.is_name_prefix(buyer, 0)
-        && (starts_with_value || (!buyer.is_empty() && names.is_name_prefix(seller, 0)));
+    let is_incomplete = names.is_name_prefix(buyer)
+        && (starts_with_value || (!buyer.is_empty() && names.is_name_prefix(seller)));
     name_count <= 1 && !is_incomplete
 }
 

@@ -4,8 +4,8 @@ use anyhow::{Result, ensure};
 use hinterland_types::TradeId;
 use unicode_general_category::{GeneralCategory, get_general_category};
 
-use super::number::{is_digits, is_scientific_notation};
-use super::row_kind::is_total_label;
+use crate::number::{is_digits, is_scientific_notation};
+use crate::row_kind::is_total_label;
 
 /// A spreadsheet keeps this many digits of a number, and replaces the others with zeros.
 const SPREADSHEET_DIGIT_COUNT: usize = 15;

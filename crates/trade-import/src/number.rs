@@ -5,7 +5,7 @@ use std::str::FromStr;
 use anyhow::{Result, bail};
 use hinterland_types::ParseError;
 
-use super::convention::{Convention, Interpretations, Style, list_interpretations};
+use crate::convention::{Convention, Interpretations, Style, list_interpretations};
 
 const NEUTRAL_GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{2009}', '\u{202f}', '\'', '’'];
 const DASHES: [char; 4] = ['-', '−', '–', '—'];
@@ -50,21 +50,6 @@ impl NumberFormat {
             Convention::Declared(style) | Convention::Inferred { style, .. } => Some(style),
             Convention::Unknown => self.default_mark,
         }
-    }
-
-    /// Returns whether every number of at most `decimal_count` decimals that starts with `text` has
-    /// its magnitude. Without a known mark, `1,23` may be the start of `1,234.50`.
-    pub fn has_all_digits(&self, text: &str, decimal_count: usize) -> bool {
-        let has_all_decimals = |(mark, other_mark): (DecimalMark, DecimalMark)| {
-            let is_grouped = |suffix| other_mark.normalize(&format!("{text}{suffix}")).is_some();
-            text.rsplit_once(mark.to_char())
-                .is_some_and(|(_, fraction)| is_digits(fraction) && fraction.len() >= decimal_count)
-                && (self.get_mark() == Some(mark) || !["", "0"].into_iter().any(is_grouped))
-        };
-        text.ends_with(DASHES)
-            || text.ends_with(')')
-            || has_all_decimals((DecimalMark::Point, DecimalMark::Comma))
-            || has_all_decimals((DecimalMark::Comma, DecimalMark::Point))
     }
 
     pub fn parse_number<T: FromStr<Err = ParseError>>(&self, text: &str) -> Result<T> {

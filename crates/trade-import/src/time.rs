@@ -10,8 +10,7 @@ use jiff::fmt::strtime;
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::{Offset, TimeZone};
 
-use super::convention::{Convention, Interpretations, Style, list_interpretations};
-use super::number::is_digits;
+use crate::convention::{Convention, Interpretations, Style, list_interpretations};
 
 const MAX_TEXT_BYTES: usize = 64;
 const UNAMBIGUOUS_DATE_FORMATS: [&str; 10] = [
@@ -112,13 +111,6 @@ fn check_offset(text: &str, time: DateTime, offset: Offset) -> Result<()> {
          only after the seconds, as in 2030-01-31T04:00:00-05:00"
     );
     Ok(())
-}
-
-/// Returns whether `text` ends with a UTC offset that is a name or has its minutes.
-pub fn has_complete_offset(text: &str) -> bool {
-    let end = text.rsplit(['+', '-', '−']).next().unwrap_or(text).replace(':', "");
-    interpret_time(text).iter().any(|(_, WrittenTime(_, offset))| offset.is_some())
-        && (end.len() >= "0530".len() || !is_digits(&end))
 }
 
 pub fn interpret_time(text: &str) -> Interpretations<DateOrder, WrittenTime> {

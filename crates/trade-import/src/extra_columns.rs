@@ -1,0 +1,155 @@
+//! Checks the columns that hold no term of a trade. A currency, a unit, a status or an action
+//! changes the meaning of a row, so it must agree with what the ledger does with that row.
+
+mod kind;
+
+use anyhow::{Result, anyhow, bail, ensure};
+use csv::StringRecord;
+
+pub(crate) use self::kind::ends_with_foreign_unit;
+use self::kind::{ColumnKind, find_currency};
+use crate::TableOptions;
+use crate::header::{normalize_name, trim_cell};
+
+/// A notice names at most this many columns.
+const MAX_LISTED_COLUMNS: usize = 50;
+
+pub struct ExtraColumns {
+    columns: Vec<Column>,
+    /// The first currency of the file, with its row number.
+    currency: Option<(String, u64)>,
+}
+
+struct Column {
+    /// The normalized header, which is empty for a column without one.
+    name: String,
+    kind: ColumnKind,
+    has_value: bool,
+}
+
+impl ExtraColumns {
+    /// `term_names` are the columns that the caller reads.
+    pub fn new(
+        header: &StringRecord,
+        row_number: u64,
+        term_names: &[&str],
+        options: &TableOptions,
+    ) -> Result<Self> {
+        let ignored_names =
+            Vec::from_iter(options.ignored_columns.iter().map(|n| normalize_name(n)));
+        let create_column = |(text, number): (&str, usize)| {
+            let name = normalize_name(text);
+            let kind = if term_names.contains(&&*name) {
+                ColumnKind::Term
+            } else if ignored_names.contains(&name) || ignored_names.contains(&number.to_string()) {
+                ColumnKind::Ignored
+            } else {
+                ColumnKind::classify(text)
+            };
+            Column { name, kind, has_value: false }
+        };
+        let columns = header.iter().zip(1..).map(create_column).collect();
+        let mut extra_columns = Self { columns, currency: None };
+        extra_columns.check_header(header, row_number)?;
+        Ok(extra_columns)
+    }
+
+    /// Checks the first header or a repetition of it. The header of the price may have a symbol, as
+    /// in `price_per_mwh (€)`.
+    pub(crate) fn check_header(&mut self, header: &StringRecord, row_number: u64) -> Result<()> {
+        for (index, text) in header.iter().enumerate().take(self.columns.len()) {
+            let (name, first_name) = (normalize_name(text), &self.columns[index].name);
+            let kind = self.columns[index].kind;
+            ensure!(
+                name == *first_name
+                    || kind == ColumnKind::Ignored
+                    || (kind, ColumnKind::classify(text)) == (ColumnKind::Other, ColumnKind::Other),
+                "row {row_number} is a header with {text:?} in place of {first_name:?}"
+            );
+            for symbol in text.matches(kind::is_unit_symbol).filter(|_| kind == ColumnKind::Term) {
+                let result = self.check_currency(symbol, row_number);
+                result.map_err(|error| anyhow!("row {row_number}, header {text:?}: {error}"))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks the row of a trade.
+    pub fn check_row(&mut self, record: &StringRecord, row_number: u64) -> Result<()> {
+        for (index, text) in record.iter().map(trim_cell).enumerate().take(self.columns.len()) {
+            let column = &mut self.columns[index];
+            column.has_value |= !text.is_empty();
+            let kind = column.kind;
+            let result = if kind.is_currency(text) {
+                self.check_currency(text, row_number)
+            } else {
+                kind.check_value(text)
+            };
+            if let Err(error) = result {
+                let label = self.format_label(index);
+                bail!(
+                    "in column {label}, {error}; correct or delete the row, or pass \
+                     --ignore-column {label} to confirm it as it is"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn check_currency(&mut self, text: &str, row_number: u64) -> Result<()> {
+        let Some(currency) = find_currency(text) else {
+            bail!("{text:?} is not the main unit of a currency, such as EUR");
+        };
+        let (first_currency, first_row_number) =
+            self.currency.get_or_insert_with(|| (currency.clone(), row_number));
+        ensure!(
+            currency == *first_currency,
+            "{text:?} differs from the currency {first_currency} in row {first_row_number}, and \
+             the ledger has one currency"
+        );
+        Ok(())
+    }
+
+    /// Names the columns that hold no term, and the currency.
+    pub fn list_notices(&self) -> Vec<String> {
+        let is_extra = |&index: &usize| {
+            let Column { name, kind, has_value } = &self.columns[index];
+            *kind != ColumnKind::Term && (*has_value || !name.is_empty())
+        };
+        let indexes = (0..self.columns.len()).filter(is_extra);
+        let mut labels = Vec::from_iter(indexes.map(|index| self.format_label(index)));
+        if labels.len() > MAX_LISTED_COLUMNS {
+            let remainder = format!("and {} more", labels.len() - MAX_LISTED_COLUMNS);
+            labels.splice(MAX_LISTED_COLUMNS.., [remainder]);
+        }
+        let columns = (!labels.is_empty())
+            .then(|| format!("these columns are ignored, and not sent: {}", labels.join(", ")));
+        let currency = self.currency.as_ref().map(|(currency, _)| {
+            format!("the prices are in {currency}, which must be the ledger's currency")
+        });
+        columns.into_iter().chain(currency).collect()
+    }
+
+    /// Returns the number of the header's cells, including those of terms.
+    pub(crate) fn count_all(&self) -> usize {
+        self.columns.len()
+    }
+
+    pub(crate) fn get_name(&self, index: usize) -> &str {
+        self.columns.get(index).map_or("", |column| &column.name)
+    }
+
+    /// Returns whether the column's header gives its cells no meaning.
+    pub(crate) fn is_ignored(&self, index: usize) -> bool {
+        let is_ignored = |c: &Column| matches!(c.kind, ColumnKind::Ignored | ColumnKind::Other);
+        self.columns.get(index).is_none_or(is_ignored)
+    }
+
+    /// Returns the value of `--ignore-column` that selects a column.
+    fn format_label(&self, index: usize) -> String {
+        match self.get_name(index) {
+            "" => (index + 1).to_string(),
+            name => name.into(),
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! The words by which a header or a cell shows a currency, a unit, a status or an action.
+
+use anyhow::{Result, ensure};
+use unicode_general_category::{GeneralCategory, get_general_category};
+
+use crate::header::normalize_name;
+
+const CURRENCY_HEADERS: &[&str] = &[
+    "currency", "ccy", "cur", "curr", "währung", "waehrung", "devise", "valuta", "moneda", "divisa",
+];
+const UNIT_HEADERS: &[&str] = &["unit", "units", "uom", "einheit", "unité", "unidad"];
+/// With these words, a unit is one of measurement, unlike a `business_unit`.
+const MEASURE_WORDS: &[&str] =
+    &["quantity", "qty", "volume", "energy", "price", "duration", "measure", "measurement", "of"];
+const STATUS_HEADERS: &[&str] =
+    &["status", "state", "statut", "estado", "stato", "action", "operation", "aktion", "event"];
+const LIVE_FLAG_HEADERS: &[&str] = &["active", "live", "valid", "confirmed"];
+/// The statuses and actions of a trade that is to be settled.
+const LIVE_VALUES: &[&str] = &[
+    "accepted",
+    "acti",
+    "active",
+    "add",
+    "aktiv",
+    "approved",
+    "b",
+    "booked",
+    "buy",
+    "complete",
+    "completed",
+    "confirm",
+    "confirmed",
+    "create",
+    "created",
+    "done",
+    "executed",
+    "filled",
+    "final",
+    "insert",
+    "live",
+    "matched",
+    "new",
+    "newt",
+    "ok",
+    "s",
+    "sell",
+    "trade",
+    "traded",
+    "valid",
+    "validated",
+    "verified",
+];
+/// These mark a trade that must not be settled, in a column with any header.
+const VOID_VALUES: &[&str] = &[
+    "annulé",
+    "annulled",
+    "busted",
+    "canc",
+    "cancel",
+    "canceled",
+    "cancellation",
+    "cancelled",
+    "cxl",
+    "delete",
+    "deleted",
+    "draft",
+    "inactive",
+    "invalid",
+    "recalled",
+    "rejected",
+    "reversal",
+    "reversed",
+    "storniert",
+    "storno",
+    "void",
+    "voided",
+    "withdrawn",
+];
+/// The words of a flag's header that leave its meaning unchanged.
+const FLAG_WORDS: &[&str] = &["is", "trade", "deal", "flag", "indicator"];
+/// With these words, a header such as `status_date` only describes a status.
+const ATTRIBUTE_WORDS: &[&str] = &["id", "date", "time", "timestamp", "at", "on", "by", "reason"];
+const TRUE_VALUES: &[&str] = &["1", "true", "t", "yes", "y", "x", "ja", "wahr"];
+const FALSE_VALUES: &[&str] = &["", "0", "false", "f", "no", "n", "nein", "falsch", "null"];
+/// These show the unit of a term in a column with any header.
+const FOREIGN_UNITS: &[&str] = &["kwh", "gwh", "twh"];
+/// These show a currency in a column with any header. Any code does so in a column of currencies.
+const COMMON_CURRENCIES: &[&str] = &[
+    "AUD", "BGN", "BRL", "CAD", "CHF", "CNY", "CZK", "DKK", "EUR", "GBP", "HUF", "INR", "JPY",
+    "NOK", "NZD", "PLN", "RON", "SEK", "TRY", "USD", "€", "£", "$",
+];
+/// Codes of three letters for a hundredth of a currency. `GBp` is also one, unlike `GBP`.
+const SUBUNIT_CODES: &[&str] = &["GBX", "USX", "USC", "EUX", "EUC", "ZAC", "CTS", "ORE"];
+/// A longer cell is free text.
+const MAX_KEYWORD_BYTES: usize = 24;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ColumnKind {
+    Term,
+    /// `--ignore-column` names it.
+    Ignored,
+    Currency,
+    Unit,
+    /// A status or an action.
+    Status,
+    /// Such as `is_active`.
+    LiveFlag,
+    /// Such as `cancelled` or `deleted_at`.
+    VoidFlag,
+    Other,
+}
+
+impl ColumnKind {
+    pub fn classify(header: &str) -> Self {
+        let words = split_words(header);
+        let has_word = |list: &[&str]| words.iter().any(|word| list.contains(&&**word));
+        let has_only = |list: &[&str], qualifiers: &[&[&str]]| {
+            let is_qualifier = |word| qualifiers.iter().any(|list| list.contains(&word));
+            has_word(list) && words.iter().all(|word| list.contains(&&**word) || is_qualifier(word))
+        };
+        let last_word = words.last().map_or("", String::as_str);
+        if has_word(CURRENCY_HEADERS) {
+            Self::Currency
+        } else if has_only(UNIT_HEADERS, &[MEASURE_WORDS]) && last_word != "price" {
+            Self::Unit
+        } else if has_only(VOID_VALUES, &[FLAG_WORDS, ATTRIBUTE_WORDS]) {
+            Self::VoidFlag
+        } else if has_only(LIVE_FLAG_HEADERS, &[FLAG_WORDS]) {
+            Self::LiveFlag
+        } else if has_word(STATUS_HEADERS) && !ATTRIBUTE_WORDS.contains(&last_word) {
+            Self::Status
+        } else {
+            Self::Other
+        }
+    }
+
+    /// Returns whether a cell with `text` states the currency of its row.
+    pub fn is_currency(self, text: &str) -> bool {
+        let (amount_unit, energy_unit) = text.split_once('/').unwrap_or((text, ""));
+        match self {
+            Self::Currency => !text.is_empty(),
+            Self::Unit | Self::Other => {
+                COMMON_CURRENCIES.contains(&text)
+                    || (is_mwh(energy_unit) && !amount_unit.is_empty())
+            }
+            _ => false,
+        }
+    }
+
+    /// Fails unless a cell with `text`, which is no currency, leaves the meaning of its row unchanged.
+    pub fn check_value(self, text: &str) -> Result<()> {
+        let is_in = |list: &[&str]| {
+            text.len() <= MAX_KEYWORD_BYTES && list.contains(&&*normalize_name(text))
+        };
+        let is_live = match self {
+            Self::Term | Self::Ignored | Self::Currency => true,
+            Self::Unit => {
+                ensure!(
+                    text.is_empty() || is_in(&["mwh", "min", "minutes"]),
+                    "the unit {text:?} is not MWh, a currency per MWh or minutes"
+                );
+                true
+            }
+            Self::Status => text.is_empty() || is_in(LIVE_VALUES),
+            Self::LiveFlag => is_in(TRUE_VALUES),
+            Self::VoidFlag => is_in(FALSE_VALUES),
+            Self::Other => {
+                // A trader's initials can spell the other units of power.
+                let is_unit = text == "MW" || (!text.contains(' ') && ends_with_foreign_unit(text));
+                ensure!(!is_unit, "the unit {text:?} is not MWh");
+                !is_in(VOID_VALUES)
+            }
+        };
+        ensure!(is_live, "{text:?} does not plainly mean a trade that is to be settled");
+        Ok(())
+    }
+}
+
+/// Splits both `Trade status` and `TradeStatus` into lowercase words.
+fn split_words(header: &str) -> Vec<String> {
+    let characters = Vec::from_iter(header.chars());
+    let parts = characters.chunk_by(|left, right| !(left.is_lowercase() && right.is_uppercase()));
+    let spaced_header = Vec::from_iter(parts.map(String::from_iter)).join(" ");
+    normalize_name(&spaced_header).split('_').map(String::from).collect()
+}
+
+/// Matches `kWh`, `ct/kWh` and `Quantities in [GWh]`.
+pub fn ends_with_foreign_unit(text: &str) -> bool {
+    let last_word = text.rsplit(|c: char| !c.is_alphabetic()).find(|word| !word.is_empty());
+    last_word.is_some_and(|word| FOREIGN_UNITS.iter().any(|unit| unit.eq_ignore_ascii_case(word)))
+}
+
+fn is_mwh(text: &str) -> bool {
+    text.trim().eq_ignore_ascii_case("mwh")
+}
+
+/// Returns whether `character` states a unit although [`normalize_name`] drops it.
+pub fn is_unit_symbol(character: char) -> bool {
+    get_general_category(character) == GeneralCategory::CurrencySymbol || character == '%'
+}
+
+/// Returns the code of the currency in `text`, such as `EUR` for `€/MWh`, or `None` for a subunit.
+pub fn find_currency(text: &str) -> Option<String> {
+    let currency = text.split_once('/').filter(|(_, unit)| is_mwh(unit));
+    let currency = currency.map_or(text, |(currency, _)| currency.trim());
+    match &*currency.to_uppercase() {
+        "€" | "EURO" => Some("EUR".into()),
+        "£" => Some("GBP".into()),
+        "$" => Some("USD".into()),
+        code => {
+            let is_code = code.len() == 3 && code.bytes().all(|byte| byte.is_ascii_uppercase());
+            (is_code && currency != "GBp" && !SUBUNIT_CODES.contains(&code)).then(|| code.into())
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! Selects the rows of a CSV file that hold trades, or should.
+
+use anyhow::{Result, bail, ensure};
+use csv::StringRecord;
+
+use crate::extra_columns::ends_with_foreign_unit;
+use crate::header::{COLUMNS, Cells, Header, create_reader, parse_line};
+use crate::names::Names;
+use crate::quotes::{find_quote_defect, find_stray_quote};
+use crate::row_kind::{
+    has_comment_mark, has_terms, is_certain_comment, is_header, is_misplaced_trade,
+    is_non_data_row, is_repeated_header, is_trailer,
+};
+use crate::{ExtraColumns, ReadOptions};
+
+const MAX_ROW_COUNT: usize = 1_000_000;
+const MAX_TRAILER_ROWS: usize = 100;
+const AMBIGUOUS_COMMENT: &str = "it starts with # and has the cells of a trade; delete it, or pass \
+                                 --hash-rows comment or --hash-rows trade";
+
+pub struct Table {
+    pub separator: u8,
+    pub rows: Vec<Row>,
+    pub notices: Vec<String>,
+    /// The error of a last row that may be truncated. That row is not in `rows`.
+    pub truncation: Option<String>,
+}
+
+pub struct Row {
+    /// The line of the file on which the row starts, counted from 1.
+    pub number: u64,
+    pub cells: Cells,
+    /// Why the row's cells cannot be read.
+    pub defect: Option<String>,
+    /// Why the row may not be the trade that its cells describe.
+    pub ambiguity: Option<String>,
+}
+
+impl Row {
+    /// Returns the quantity and the price, each with the row number.
+    pub fn list_numbers(&self) -> [(u64, &str); 2] {
+        let [.., quantity, price] = &self.cells;
+        [(self.number, quantity), (self.number, price)]
+    }
+}
+
+/// A record from the header on, with the part of the file that it was read from.
+#[derive(Clone, Copy)]
+struct SourceRow<'a> {
+    number: u64,
+    record: &'a StringRecord,
+    text: &'a str,
+    is_last: bool,
+}
+
+struct TableBuilder<'a> {
+    header: &'a Header,
+    names: &'a Names<'a>,
+    options: &'a ReadOptions,
+    /// The name of the encoding, if the file has bytes that are invalid in it.
+    violated_encoding: Option<&'static str>,
+    extra_columns: ExtraColumns,
+    rows: Vec<Row>,
+    skipped_row_numbers: Vec<u64>,
+    first_commented_trade: Option<u64>,
+    /// The number of the last `rows` that are control records or notes.
+    trailer_count: usize,
+    truncation: Option<String>,
+}
+
+impl Table {
+    pub fn parse(bytes: &[u8], names: &Names, options: &ReadOptions) -> Result<Self> {
+        // Invalid bytes become U+FFFD, which matters only in a cell that is used.
+        let (text, encoding, has_errors) = encoding_rs::UTF_8.decode(bytes);
+        let text = text.replace("\r\n", "\n").replace('\r', "\n");
+        let header = &Header::find(&text)?;
+        check_titles(&text, header, names)?;
+        let header_number = header.line_index as u64 + 1;
+        let mut builder = TableBuilder {
+            header,
+            names,
+            options,
+            violated_encoding: has_errors.then(|| encoding.name()),
+            extra_columns: ExtraColumns::new(
+                &header.record,
+                header_number,
+                &COLUMNS,
+                &options.table,
+            )?,
+            rows: Vec::new(),
+            skipped_row_numbers: Vec::new(),
+            first_commented_trade: None,
+            trailer_count: 0,
+            truncation: None,
+        };
+        let body = &text[header.byte_offset..];
+        let mut reader = create_reader(body, header.separator);
+        let mut record = StringRecord::new();
+        while reader.read_record(&mut record)? {
+            // The position of a record precedes the empty lines that the reader skipped.
+            let position = record.position().expect("the reader sets the position");
+            let (start, end) = (position.byte() as usize, reader.position().byte() as usize);
+            let text = body[start..end].trim_start_matches('\n');
+            let number = position.line() + (header.line_index + end - start - text.len()) as u64;
+            builder.add_row(SourceRow {
+                number,
+                record: &record,
+                text,
+                is_last: end == body.len(),
+            })?;
+        }
+        builder.build_table()
+    }
+}
+
+/// Refuses a trade or another unit among the lines of `text` above the header.
+fn check_titles(text: &str, header: &Header, names: &Names) -> Result<()> {
+    for (line, number) in text.lines().take(header.line_index).zip(1..) {
+        let record = parse_line(line, header.separator)?;
+        ensure!(
+            !is_misplaced_trade(&record, &header.select_cells(&record), names),
+            "row {number} has data above the header in row {}",
+            header.line_index + 1
+        );
+        if let Some(title) = record.iter().find(|cell| ends_with_foreign_unit(cell)) {
+            bail!("row {number} has {title:?}, but the columns are in MWh; correct or delete it");
+        }
+    }
+    Ok(())
+}
+
+impl TableBuilder<'_> {
+    fn add_row(&mut self, source: SourceRow) -> Result<()> {
+        let SourceRow { number, record, text, is_last } = source;
+        let Self { header, names, options, .. } = *self;
+        let quote_defect = find_quote_defect(record, text, is_last, header, names);
+        if is_last
+            && quote_defect.is_none()
+            && let Err(error) =
+                options.table.check_last_row(record, text, header.separator, &self.extra_columns)
+        {
+            self.truncation = Some(format!("row {number}: {error}"));
+            return Ok(());
+        }
+        let cells = header.select_cells(record);
+        if quote_defect.is_none() && self.skip_row(source, &cells)? {
+            return Ok(());
+        }
+        // Beyond the limit, such rows are reported as errors.
+        if self.trailer_count <= MAX_TRAILER_ROWS {
+            let is_trailer = quote_defect.is_none() && is_trailer(record, &cells, names);
+            self.trailer_count = if is_trailer { self.trailer_count + 1 } else { 0 };
+        }
+        let defect = quote_defect
+            .or_else(|| header.find_defect(record))
+            .or_else(|| self.find_encoding_defect(&cells))
+            .or_else(|| find_stray_quote(&cells, text));
+        let ambiguity = if has_comment_mark(record, options.hash_rows) {
+            Some(AMBIGUOUS_COMMENT.into())
+        } else if self.trailer_count == 0 && defect.is_none() {
+            self.extra_columns.check_row(record, number).err().map(|error| error.to_string())
+        } else {
+            None
+        };
+        ensure!(self.rows.len() < MAX_ROW_COUNT, "the file has more than {MAX_ROW_COUNT} rows");
+        self.rows.push(Row { number, cells, defect, ambiguity });
+        Ok(())
+    }
+
+    /// Returns whether the row is a header, a comment or another row without data.
+    fn skip_row(&mut self, source: SourceRow, cells: &Cells) -> Result<bool> {
+        let SourceRow { number, record, text, .. } = source;
+        let hash_rows = self.options.hash_rows;
+        let has_mark = has_comment_mark(record, hash_rows);
+        if self.header.find_defect(record).is_none() {
+            if is_repeated_header(cells) || number == self.header.line_index as u64 + 1 {
+                return self.extra_columns.check_header(record, number).map(|()| true);
+            }
+            if is_non_data_row(record, cells, has_mark) {
+                return Ok(true);
+            }
+        }
+        let is_comment = has_mark && is_certain_comment(text, hash_rows);
+        if is_comment {
+            ensure!(!is_header(record), "row {number} is a header with other columns");
+            if hash_rows.is_none() && has_terms(cells) {
+                self.first_commented_trade.get_or_insert(number);
+            }
+            self.skipped_row_numbers.push(number);
+        }
+        Ok(is_comment)
+    }
+
+    fn find_encoding_defect(&self, cells: &Cells) -> Option<String> {
+        let encoding = self.violated_encoding?;
+        let column = COLUMNS[cells.iter().position(|cell| cell.contains('\u{fffd}'))?];
+        Some(format!("{column} is not valid {encoding}; save the file as CSV UTF-8"))
+    }
+
+    fn build_table(self) -> Result<Table> {
+        let Self { mut rows, mut skipped_row_numbers, trailer_count, truncation, .. } = self;
+        if trailer_count <= MAX_TRAILER_ROWS {
+            skipped_row_numbers.extend(rows.drain(rows.len() - trailer_count..).map(|r| r.number));
+        }
+        // If every trade starts with the mark, it may be part of the first cell.
+        if let Some(number) = self.first_commented_trade.filter(|_| rows.is_empty()) {
+            bail!("row {number}: {AMBIGUOUS_COMMENT}");
+        }
+        let mut notices = self.extra_columns.list_notices();
+        notices.extend(skipped_row_numbers.iter().map(|number| {
+            format!("row {number} is skipped as a comment, a note or a control record")
+        }));
+        Ok(Table { separator: self.header.separator, rows, notices, truncation })
+    }
+}
