@@ -6,7 +6,8 @@ use foldhash::HashSet;
 use hinterland_types::TransactionOutcome as Outcome;
 use hinterland_types::{
     AdminAction, Amount, DirectoryEntry, GateExtension, MAX_AGENT_COUNT, MAX_PARTICIPANT_COUNT,
-    Name, PaymentDirection, PaymentReference, PublicKey, ResultLocation, RulesVersion, Transaction,
+    Name, PaymentDirection, PaymentReference, PublicKey, ReferenceMatching, ResultLocation,
+    Transaction,
 };
 
 use crate::cutoffs::is_in_retention;
@@ -64,8 +65,7 @@ impl Transition<'_> {
             AdminAction::ChangeNodes(ref change) => {
                 let is_valid = self.node_change.is_none()
                     && self.chain.apply_node_change(change).is_ok()
-                    && (self.rules_version < RulesVersion::V3
-                        || self.chain.check_retired_keys(change).is_ok());
+                    && (!self.rules.retires_keys || self.chain.check_retired_keys(change).is_ok());
                 require(is_valid, Outcome::InvalidNodeChange)?;
                 self.node_change = Some(change.compute_digest());
             }
@@ -98,6 +98,7 @@ impl Transition<'_> {
             AdminAction::RevealReferences { ref references } => {
                 references.iter().for_each(|reference| self.reveal_reference(reference));
             }
+            AdminAction::DeclareLostBlocks(declared) => self.declare_lost_blocks(declared)?,
             AdminAction::AddAuditor { auditor, public_key } => {
                 self.add_reader(ReaderRole::Auditor, auditor, public_key)?;
             }
@@ -134,7 +135,7 @@ impl Transition<'_> {
     fn authorise_agent(&mut self, participant: Name, agent: Name) -> ActionResult {
         self.find_participant_index(agent)?;
         let revoked_counts = self.directory.participants.iter().map(|p| p.revoked_agents.len());
-        let counts_revoked = self.rules_version == RulesVersion::V1
+        let counts_revoked = !self.rules.exempts_revoked_agents
             || revoked_counts.sum::<usize>() >= MAX_EXEMPT_REVOKED_AGENT_COUNT;
         let entry = self.edit_participant(participant)?;
         let revoked_agents = entry.revoked_agents.iter().filter(|_| counts_revoked);
@@ -180,8 +181,9 @@ impl Transition<'_> {
     /// From version 3 the prefix tree holds every reference, because no payment executes while one is
     /// unrevealed.
     fn is_duplicate_reference(&mut self, reference: &PaymentReference) -> bool {
-        if self.rules_version < RulesVersion::V3 {
-            return self.has_any_record(list_duplicate_keys(reference, self.rules_version));
+        if self.rules.reference_matching != ReferenceMatching::LookAlike {
+            return self
+                .has_any_record(list_duplicate_keys(reference, self.rules.reference_matching));
         }
         self.reference_forms.has_resembling_reference(reference.as_str(), |range| {
             let inherited = self.parent.records.iter_from(*range.start()).map(|record| record.key);
@@ -192,8 +194,9 @@ impl Transition<'_> {
 
     /// `location` is that of the payment.
     pub fn record_reference(&mut self, reference: &PaymentReference, location: ResultLocation) {
-        if self.rules_version < RulesVersion::V3 {
-            let records = Record::list_for_payment(reference, location, self.rules_version);
+        if self.rules.reference_matching != ReferenceMatching::LookAlike {
+            let records =
+                Record::list_for_payment(reference, location, self.rules.reference_matching);
             return self.records.extend(records);
         }
         for key in self.reference_forms.list_edge_keys(reference.as_str()) {
@@ -211,7 +214,7 @@ impl Transition<'_> {
 
     /// Keeps `public_key` from being used again, which would revive its tokens and signatures.
     pub fn retire_key(&mut self, public_key: PublicKey) {
-        if self.rules_version >= RulesVersion::V3 {
+        if self.rules.retires_keys {
             let location = self.get_transaction_location();
             self.records.push(Record::create_permanent(get_retirement_key(public_key), location));
         }
@@ -222,7 +225,7 @@ impl Transition<'_> {
     fn find_participant_index(&self, name: Name) -> ActionResult<usize> {
         let index = self.find_entry_index(name)?;
         let has_summary = index < self.parent.directory.participants().len();
-        require(has_summary || self.rules_version < RulesVersion::V3, Outcome::UnknownParticipant)?;
+        require(has_summary || !self.rules.defers_admissions, Outcome::UnknownParticipant)?;
         Ok(index)
     }
 
@@ -253,7 +256,7 @@ impl Transition<'_> {
     /// The key of an auditor or an operator of the genesis file stays reserved for its name. From
     /// version 3 no retired key returns, which includes each key of that file that is not in use.
     pub fn require_unused_key(&self, name: Name, public_key: PublicKey) -> ActionResult {
-        if self.rules_version >= RulesVersion::V3 {
+        if self.rules.retires_keys {
             let genesis = self.chain.genesis();
             let was_used = self.has_any_record([get_retirement_key(public_key)])
                 || genesis.iter_readers().any(|reader| reader.public_key == public_key)

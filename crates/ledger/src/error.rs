@@ -28,9 +28,7 @@ pub enum InvalidBlock {
     TooManyTransactions { authority: Authority, limit: usize },
     #[error("a batch has an intent, which rules version {rules_version} does not support")]
     UnsupportedIntent { rules_version: RulesVersion },
-    #[error(
-        "a transaction changes a setting, which rules version {rules_version} does not support"
-    )]
+    #[error("a transaction has an action that rules version {rules_version} does not support")]
     UnsupportedAction { rules_version: RulesVersion },
     #[error(
         "no payment executes until the reference of the payment at height {height} is revealed"

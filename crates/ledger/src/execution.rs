@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use hinterland_types::merkle::LeafHasher;
 use hinterland_types::{
     Batch, Block, BlockHeader, Chain, IdentityDigest, IndexEntry, Outcome, ResultTree,
     RulesVersion, compute_payload_root, iter_transactions,
@@ -71,7 +70,7 @@ pub(crate) fn reproduce_block(
     block: &Block,
     source: &OutcomeSource,
 ) -> Result<Execution, InvalidBlock> {
-    let mut rules_version = parent.rules_version;
+    let mut rules_version = parent.rules.version;
     loop {
         let result = execute_block(chain, parent, template, rules_version, block.batches(), source)
             .and_then(|execution| {
@@ -97,20 +96,15 @@ pub(crate) fn execute_block(
     if matches!(source, OutcomeSource::WriteSet(outcomes) if outcomes.len() != confirmation_count) {
         return Err(InvalidBlock::WrongWriteSet { field: "the length of outcomes" });
     }
-    if rules_version < RulesVersion::V2 && batches.iter().any(|batch| !batch.intent().is_confirm())
-    {
+    let rules = rules_version.get_rules();
+    if !rules.has_intents && batches.iter().any(|batch| !batch.intent().is_confirm()) {
         return Err(InvalidBlock::UnsupportedIntent { rules_version });
     }
-    if rules_version < RulesVersion::V2
-        && iter_transactions(batches).any(|transaction| transaction.action.changes_settings())
-    {
-        return Err(InvalidBlock::UnsupportedAction { rules_version });
-    }
     for transaction in iter_transactions(batches) {
-        parent.check_references(chain, rules_version, &transaction.action)?;
+        parent.check_action(chain, rules, &transaction.action)?;
     }
     let chain = &find_child_epoch(chain, parent)?;
-    let mut transition = Transition::begin(chain, parent, template.slot, rules_version, batches);
+    let mut transition = Transition::begin(chain, parent, template.slot, rules, batches);
     let expired = &transition.entries().added;
     let mut identities = IdentityTable::with_capacity(expired.len() + confirmation_count);
     expired.iter().for_each(|entry| identities.push_item(entry.identity));
@@ -150,7 +144,7 @@ pub(crate) fn execute_block(
         leaf_count: tree.leaf_count(),
         payload_root: compute_payload_root(batches),
         results_root: tree.root(),
-        state_root: state.compute_root(&mut LeafHasher::default()),
+        state_root: state.compute_root(),
         node_change,
     };
     Ok(Execution { header, state: Arc::new(state), tree: Arc::new(tree), entries, identities })

@@ -2,7 +2,7 @@
 //! outage executes before the pending confirmations expire and the results are dropped.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_types::{Chain, MAX_GATE_EXTENSION, RulesVersion, Slot, Timestamp};
+use hinterland_types::{Chain, MAX_GATE_EXTENSION, Rules, Slot, Timestamp};
 
 use crate::cutoffs::Cutoffs;
 use crate::state::State;
@@ -22,17 +22,11 @@ pub(crate) struct ExpiryHold {
 
 impl ExpiryHold {
     /// Returns the hold that covers the child of `parent` in `slot`.
-    pub fn find_for_child(
-        chain: &Chain,
-        parent: &State,
-        slot: Slot,
-        rules_version: RulesVersion,
-    ) -> Option<Self> {
+    pub fn find_for_child(chain: &Chain, parent: &State, slot: Slot, rules: Rules) -> Option<Self> {
         let parent_slot = parent.fixed_state.slot;
-        // From version 3, any gap during which a gate closes is an outage.
         let get_first_open = |slot| Cutoffs::new(chain, &parent.directory, slot).first_open;
         let is_outage = chain.is_outage(parent_slot, slot)
-            || (rules_version >= RulesVersion::V3
+            || (rules.holds_every_missed_gate
                 && slot > parent_slot.next()
                 && get_first_open(slot) > get_first_open(parent_slot));
         let can_extend_gates = !parent.directory.settings().operators.is_empty();
@@ -40,7 +34,7 @@ impl ExpiryHold {
         let new_hold =
             Self { slot: parent_slot, remaining_block_count: block_count - 1, renewal_count: 0 };
         match parent.expiry_hold.filter(|hold| hold.remaining_block_count > 0) {
-            Some(hold) if is_outage && rules_version >= RulesVersion::V3 => {
+            Some(hold) if is_outage && rules.holds_every_missed_gate => {
                 Some(Self { slot: hold.slot.max(get_earliest_hold_slot(chain, slot)), ..new_hold })
             }
             Some(hold) if is_outage && hold.renewal_count < MAX_RENEWAL_COUNT => {
@@ -49,7 +43,7 @@ impl ExpiryHold {
             Some(hold) => {
                 Some(Self { remaining_block_count: hold.remaining_block_count - 1, ..hold })
             }
-            None => (rules_version >= RulesVersion::V2 && is_outage && can_extend_gates)
+            None => (rules.holds_expiry_after_outage && is_outage && can_extend_gates)
                 .then_some(new_hold),
         }
     }

@@ -109,13 +109,15 @@ impl Ledger {
         let mut validator = PayloadValidator::new(chain, parent, template.slot, template.producer)?;
         let are_all_valid =
             Batch::verify_all(chain, &parent.directory, candidates.iter().map(Arc::as_ref)).is_ok();
-        let rules_version = self.build_version.max(parent.rules_version);
+        let rules_version = self.build_version.max(parent.rules.version);
         let is_admitted = |batch: &&Arc<Batch>| {
             let size = validator.confirmation_count();
             (size == 0 || size + batch.trade_count() <= template.size_limit as usize)
                 && (are_all_valid || batch.verify(chain, &parent.directory).is_ok())
                 && batch.transaction().is_none_or(|transaction| {
-                    parent.check_references(chain, rules_version, &transaction.action).is_ok()
+                    parent
+                        .check_action(chain, rules_version.get_rules(), &transaction.action)
+                        .is_ok()
                 })
                 && validator.admit_batch(batch).is_ok()
         };
@@ -180,7 +182,7 @@ impl Ledger {
     /// Returns whether an executed, unfinalized block has a rules version before the latest.
     pub fn has_old_rules(&self, block_id: BlockId) -> bool {
         let entry = self.executed.get(&block_id);
-        entry.is_some_and(|(_, execution)| execution.state.rules_version < RulesVersion::LATEST)
+        entry.is_some_and(|(_, execution)| execution.state.rules.version < RulesVersion::LATEST)
     }
 
     fn is_executed(&self, block_id: BlockId) -> bool {

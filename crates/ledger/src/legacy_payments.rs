@@ -5,7 +5,7 @@
 //! each of them is revealed.
 
 use hinterland_types::{
-    AdminAction, Chain, Height, PaymentReference, ResultLocation, RulesVersion,
+    AdminAction, Chain, Height, PaymentReference, ResultLocation, Rules, RulesVersion,
 };
 
 use crate::markers::MarkerKind;
@@ -20,17 +20,23 @@ impl State {
         self.records.find_entry(MarkerKind::UnrevealedPayment.get_key(location))
     }
 
-    /// Checks that the unrevealed references allow `action` in a child under `rules_version`.
-    pub fn check_references(
+    /// Checks that `rules` and the unrevealed references allow `action` in a child.
+    pub fn check_action(
         &self,
         chain: &Chain,
-        rules_version: RulesVersion,
+        rules: Rules,
         action: &AdminAction,
     ) -> Result<(), InvalidBlock> {
         match action {
+            AdminAction::DeclareLostBlocks(_) if !rules.has_lost_blocks => {
+                Err(InvalidBlock::UnsupportedAction { rules_version: rules.version })
+            }
+            _ if action.changes_settings() && !rules.has_settings => {
+                Err(InvalidBlock::UnsupportedAction { rules_version: rules.version })
+            }
             AdminAction::RecordPayment { .. } => {
                 let kind = MarkerKind::UnrevealedPayment;
-                let new_markers = self.list_new_markers(chain, rules_version);
+                let new_markers = self.list_new_markers(chain, rules);
                 let new_marker =
                     new_markers.iter().find(|marker| marker.key == kind.get_key(marker.location));
                 let location =
@@ -75,6 +81,6 @@ impl LedgerView {
 
     /// Checks that the unrevealed references allow `action` in the next block.
     pub fn check_references(&self, action: &AdminAction) -> Result<(), InvalidBlock> {
-        self.state.check_references(&self.chain, RulesVersion::LATEST, action)
+        self.state.check_action(&self.chain, RulesVersion::LATEST.get_rules(), action)
     }
 }

@@ -6,6 +6,7 @@
 
 mod administration;
 mod cutoffs;
+mod day_heads;
 mod entries;
 mod error;
 mod execution;
@@ -15,6 +16,7 @@ mod hash_chain;
 mod identity_table;
 mod ledger;
 mod legacy_payments;
+mod lost_blocks;
 mod markers;
 mod memory_index;
 mod mismatches;

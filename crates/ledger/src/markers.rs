@@ -1,7 +1,7 @@
 //! Records of what the first block of rules version 3 finds outstanding. A later transaction removes
 //! each. Their keys are not hashes, so those of one kind are adjacent.
 
-use hinterland_types::{Amount, Chain, Height, ResultLocation, RulesVersion};
+use hinterland_types::{Amount, Chain, Height, ResultLocation, Rules};
 
 use crate::records::Record;
 use crate::state::State;
@@ -44,9 +44,9 @@ impl State {
             .map(|record| record.location)
     }
 
-    /// Returns the markers that a child under `rules_version` adds, ordered by key.
-    pub fn list_new_markers(&self, chain: &Chain, rules_version: RulesVersion) -> Vec<Record> {
-        if self.rules_version >= RulesVersion::V3 || rules_version < RulesVersion::V3 {
+    /// Returns the markers that a child under `rules` adds, ordered by key.
+    pub fn list_new_markers(&self, chain: &Chain, rules: Rules) -> Vec<Record> {
+        if self.rules.has_markers || !rules.has_markers {
             return Vec::new();
         }
         let genesis = chain.genesis();

@@ -8,7 +8,7 @@ use hinterland_types::{
     Amount, ChangeHasher, Hash, PositionChange, PositionRecord, sum_position_changes,
 };
 
-use crate::trie::{Trie, sort_changes};
+use crate::trie::{Entry, Trie, sort_changes};
 
 /// A block merges an account's recent changes into its trie once there are this many.
 const MERGE_CHANGE_COUNT: usize = 256;

@@ -5,15 +5,11 @@
 
 use std::sync::OnceLock;
 
-use hinterland_types::RulesVersion;
+use hinterland_types::Rules;
 
 use crate::state::State;
 
 const RESERVED_UNITS: u64 = 250_000;
-/// A greater `pending_quota` replaces it, so that one participant can always reach its quota. It leaves
-/// 250,000 of 1,000,000 units for the shares of participants that are admitted while all else is held.
-const MIN_POOL_UNITS: u64 = 500_000;
-const VERSION_2_MIN_POOL_UNITS: u64 = 750_000;
 
 /// The quota during one block. Released units return to the pool only in the next block, so that
 /// after a refusal only a final result of the same participant lets it store another confirmation.
@@ -28,22 +24,18 @@ pub(crate) struct PendingQuota<'a> {
 }
 
 impl<'a> PendingQuota<'a> {
-    pub fn new(parent: &'a State, rules_version: RulesVersion) -> Self {
+    pub fn new(parent: &'a State, rules: Rules) -> Self {
         let participant_limit = parent.directory.settings().pending_quota.into();
-        let fair_share = match rules_version {
-            RulesVersion::V1 => participant_limit,
-            _ => RESERVED_UNITS / parent.directory.participants().len() as u64,
-        };
-        let min_pool_units = if rules_version >= RulesVersion::V3 {
-            MIN_POOL_UNITS
-        } else {
-            VERSION_2_MIN_POOL_UNITS
+        let fair_share = match rules.min_quota_pool_units {
+            Some(_) => RESERVED_UNITS / parent.directory.participants().len() as u64,
+            None => participant_limit,
         };
         Self {
             parent,
             participant_limit,
             fair_share,
-            pool_limit: min_pool_units.max(participant_limit),
+            // One participant can always reach its quota.
+            pool_limit: rules.min_quota_pool_units.unwrap_or(0).max(participant_limit),
             inherited_pool_units: OnceLock::new(),
             added_pool_units: 0,
         }

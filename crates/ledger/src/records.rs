@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::{LeafHasher, LeafKind};
 use hinterland_types::{
-    Hash, PaymentReference, PublicKey, ResultLocation, RulesVersion, Timestamp, Transaction,
+    Hash, PaymentReference, PublicKey, ReferenceMatching, ResultLocation, Timestamp, Transaction,
     TransactionId,
 };
 
@@ -39,10 +39,10 @@ impl Record {
     pub fn list_for_payment(
         reference: &PaymentReference,
         location: ResultLocation,
-        rules_version: RulesVersion,
+        matching: ReferenceMatching,
     ) -> impl Iterator<Item = Self> + use<> {
         let canonical_key =
-            (rules_version >= RulesVersion::V2).then(|| get_canonical_key(reference));
+            (matching == ReferenceMatching::CanonicalForm).then(|| get_canonical_key(reference));
         let keys = [get_exact_key(reference.as_str())].into_iter().chain(canonical_key);
         keys.map(move |key| Self::create_permanent(key, location))
     }
@@ -65,9 +65,9 @@ fn get_canonical_key(reference: &PaymentReference) -> u128 {
 /// Returns the keys of the records that make `reference` a duplicate before version 3.
 pub(crate) fn list_duplicate_keys(
     reference: &PaymentReference,
-    rules_version: RulesVersion,
+    matching: ReferenceMatching,
 ) -> Vec<u128> {
-    if rules_version == RulesVersion::V1 {
+    if matching == ReferenceMatching::Identical {
         return vec![get_exact_key(reference.as_str())];
     }
     let spellings = list_common_spellings(reference.as_str());

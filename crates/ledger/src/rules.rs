@@ -1,6 +1,6 @@
 //! The settlement rules. They decide the outcome of one confirmation and change nothing.
 
-use hinterland_types::{Amount, Intent, Outcome, RulesVersion};
+use hinterland_types::{Amount, Intent, Outcome};
 
 use crate::request::Request;
 use crate::transition::Transition;
@@ -76,7 +76,7 @@ pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outc
         _ if is_agent => check_credit(transition, request),
         Some(pending) if pending.submitter == request.submitter => {
             let may_replace = (intent == Intent::Replace && !transition.is_overtaken(request))
-                || transition.rules_version < RulesVersion::V2;
+                || !transition.rules.has_intents;
             if may_replace || pending.trade_digest == request.trade_digest {
                 Outcome::Pending
             } else {

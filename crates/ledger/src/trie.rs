@@ -16,7 +16,9 @@ pub(crate) trait Entry: Clone {
     fn get_key(&self) -> u128;
 
     /// Returns the value that [`Trie::list_expired`] compares with its cutoff.
-    fn get_expiry(&self) -> u64;
+    fn get_expiry(&self) -> u64 {
+        u64::MAX
+    }
 
     /// Returns the entry's share of the limit of [`Trie::list_subtrees`].
     fn get_weight(&self) -> usize {
@@ -59,6 +61,12 @@ impl<E: Entry> Trie<E> {
             return Self::from_bucket(hasher, entries);
         }
         Self::from_prefix(hasher, entries.len(), &mut entries.drain(..))
+    }
+
+    /// Returns `None` unless the keys of `entries` are strictly increasing.
+    pub fn try_from_sorted(hasher: &mut LeafHasher, entries: Vec<E>) -> Option<Self> {
+        let is_sorted = entries.is_sorted_by(|left, right| left.get_key() < right.get_key());
+        is_sorted.then(|| Self::from_sorted(hasher, entries))
     }
 
     /// Moves the first `entry_count` of `entries` into a trie.

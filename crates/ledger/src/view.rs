@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use hinterland_types::merkle::LeafHasher;
 use hinterland_types::{
-    Account, AccountProof, Amount, BlockRef, Chain, Confirmation, Directory, DirectoryProof,
-    Height, IdentityDigest, IndexEntry, Name, Position, ResultLocation, RulesVersion,
-    SettingsProof, TradeIdentity, TradeIndex, TransactionId,
+    Account, AccountLeaf, AccountProof, Amount, BlockRef, Chain, Confirmation, Directory,
+    DirectoryProof, Height, IdentityDigest, IndexEntry, Name, Position, ResultLocation,
+    RulesVersion, SettingsProof, TradeIdentity, TradeIndex, TransactionId,
 };
 
 use crate::records::get_transaction_key;
@@ -45,7 +44,7 @@ impl LedgerView {
 
     /// The version under which the block executed.
     pub fn rules_version(&self) -> RulesVersion {
-        self.state.rules_version
+        self.state.rules.version
     }
 
     pub fn clearing_balance(&self) -> Amount {
@@ -54,12 +53,12 @@ impl LedgerView {
 
     /// A state under rules version 1 has no settings.
     pub fn prove_directory(&self) -> (DirectoryProof, Option<SettingsProof>) {
-        let directory = self.directory();
-        let rules_version = self.rules_version();
-        let secret_digest = self.state.compute_secret_digest(&mut LeafHasher::default());
-        let private_digest = directory.compute_private_digest(rules_version, secret_digest);
-        let settings = (rules_version >= RulesVersion::V2)
-            .then(|| SettingsProof { overrides: directory.overrides().to_vec(), secret_digest });
+        let roots = self.state.get_roots();
+        let private_digest = self.state.compute_private_digest(&roots);
+        let settings = self.state.rules.has_settings.then(|| SettingsProof {
+            overrides: self.directory().overrides().to_vec(),
+            secret_digest: self.state.compute_secret_digest(&roots),
+        });
         (DirectoryProof { accounts_root: self.state.accounts.root(), private_digest }, settings)
     }
 
@@ -78,9 +77,14 @@ impl LedgerView {
             leaf_index: entry.participant_index,
             leaf_count: self.state.accounts.entry_count() as u32,
             merkle_path: self.state.accounts.prove_entry(entry.get_key()),
-            internal_digest: self.state.compute_internal_digest(&mut LeafHasher::default()),
+            internal_digest: self.state.compute_internal_digest(&self.state.get_roots()),
         };
         Some((entry.account.clone(), proof))
+    }
+
+    /// Iterates over the leaves of all accounts, in the order of the directory.
+    pub fn iter_account_leaves(&self) -> impl Iterator<Item = AccountLeaf<'_>> {
+        self.state.accounts.iter_from(0).map(AccountEntry::to_leaf)
     }
 
     /// Returns the nonzero positions, ordered by delivery and zone.

@@ -13,7 +13,7 @@ use hinterland_network::Lane;
 use hinterland_storage::StoreReader;
 use hinterland_types::{
     AdminAction, Batch, DateTime, Height, MAX_BATCH_BYTES, MAX_BATCH_LIFETIME,
-    MAX_REVEALED_REFERENCE_COUNT, NodeId, NodeState, Nonce, PaymentReference, Role, RulesVersion,
+    MAX_REVEALED_REFERENCE_COUNT, NodeId, NodeState, Nonce, PaymentReference, Role,
     SignedTransaction, Transaction, encode, iter_transactions,
 };
 
@@ -57,7 +57,7 @@ impl ReferenceRelay {
     /// Ends once every reference is revealed.
     pub async fn run_rounds(self) {
         let mut view = self.api.wait_for_height(Height(0)).await;
-        while view.rules_version() < RulesVersion::V3
+        while !view.rules_version().get_rules().has_markers
             || view.iter_unrevealed_heights().next().is_some()
         {
             let received = std::mem::take(&mut *self.received.lock_lists()).into_values().flatten();

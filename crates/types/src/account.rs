@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::merkle::{LeafHasher, LeafKind, compute_root_from_path, compute_state_root};
+use crate::merkle::{LeafHasher, LeafKind, TrieEntry, compute_root_from_path, compute_state_root};
 use crate::{
     Amount, BlockHeader, Directory, Hash, Name, Position, PositionChange, PositionRecord,
     ProofError, Salt, compute_positions_root,

@@ -9,7 +9,7 @@ use crate::merkle::hash_node;
 use crate::merkle::{compute_internal_digest, compute_state_root};
 use crate::{
     Auditor, Authority, BlockHeader, DateTime, Genesis, Hash, Height, Name, ProofError, PublicKey,
-    QuarterHour, RulesVersion, Setting, Settings,
+    QuarterHour, Setting, Settings,
 };
 
 /// The number of `agents` at which a participant can authorise no other.
@@ -94,7 +94,7 @@ impl DirectoryProof {
         directory: &Directory,
         secret_digest: Hash,
     ) -> Result<(), ProofError> {
-        let private_digest = directory.compute_private_digest(RulesVersion::V2, secret_digest);
+        let private_digest = directory.compute_private_digest(secret_digest);
         ProofError::check_root("private_digest", private_digest, self.private_digest)?;
         let internal_digest = directory.compute_internal_digest(private_digest);
         let state_root = compute_state_root(&self.accounts_root, &internal_digest);
@@ -145,12 +145,17 @@ impl Directory {
         }
     }
 
-    /// Returns the `private_digest` of a state under `rules_version` that has this directory.
-    pub fn compute_private_digest(&self, rules_version: RulesVersion, secret_digest: Hash) -> Hash {
-        match rules_version {
-            RulesVersion::V1 => secret_digest,
-            _ => hash_node(&self.settings_digest, &secret_digest),
-        }
+    /// Returns the `private_digest` of a state that has these settings.
+    pub fn compute_private_digest(&self, secret_digest: Hash) -> Hash {
+        hash_node(&self.settings_digest, &secret_digest)
+    }
+
+    pub fn state_digest(&self) -> Hash {
+        self.state_digest
+    }
+
+    pub fn settings_digest(&self) -> Hash {
+        self.settings_digest
     }
 
     /// Returns the digest of all state other than the accounts.

@@ -31,6 +31,10 @@ pub enum LeafKind {
     TradeTerms = 8,
     TransactionResult = 9,
     PositionChanges = 10,
+    HeadLink = 11,
+    DayHeads = 12,
+    MemberHeads = 13,
+    HeadCoverage = 14,
 }
 
 /// Hashes leaves through one reused buffer.
@@ -245,4 +249,28 @@ pub fn compute_root_from_path(
 pub fn compute_split_key(first_key: u128, last_key: u128) -> u128 {
     let split_bit = (first_key ^ last_key).ilog2();
     last_key >> split_bit << split_bit
+}
+
+/// An entry of a trie whose root a client recomputes from all of its entries.
+pub trait TrieEntry: Sized {
+    /// The greatest number of entries in one leaf.
+    const BUCKET_SIZE: usize;
+
+    fn get_key(&self) -> u128;
+
+    fn hash_bucket(hasher: &mut LeafHasher, entries: &[Self]) -> Hash;
+}
+
+/// Returns the root of the trie of `entries`, whose keys are strictly increasing.
+pub(crate) fn compute_trie_root<E: TrieEntry>(hasher: &mut LeafHasher, entries: &[E]) -> Hash {
+    match entries {
+        [] => Hash::ZERO,
+        [first, .., last] if entries.len() > E::BUCKET_SIZE => {
+            let split_key = compute_split_key(first.get_key(), last.get_key());
+            let (left, right) =
+                entries.split_at(entries.partition_point(|entry| entry.get_key() < split_key));
+            hash_node(&compute_trie_root(hasher, left), &compute_trie_root(hasher, right))
+        }
+        _ => E::hash_bucket(hasher, entries),
+    }
 }

@@ -10,7 +10,7 @@ use foldhash::{HashMap, HashMapExt};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::merkle::{LeafHasher, LeafKind, compute_split_key, hash_node};
+use crate::merkle::{LeafHasher, LeafKind, TrieEntry, compute_trie_root, hash_node};
 use crate::varint::{append_varint, encode_zigzag};
 use crate::{Amount, Hash, Name, Quantity, QuarterHour, append_encoding};
 
@@ -36,19 +36,18 @@ pub struct PositionRecord {
     pub net_quantity_mwh: Amount,
 }
 
-impl PositionRecord {
-    /// The greatest number of records in one leaf of the trie of positions.
-    pub const BUCKET_SIZE: usize = 32;
+impl TrieEntry for PositionRecord {
+    const BUCKET_SIZE: usize = 32;
 
     /// Returns the key in the trie. Trading concentrates on the nearest deliveries, and with this
     /// order they share few leaves.
     #[inline]
-    pub fn get_key(&self) -> u128 {
+    fn get_key(&self) -> u128 {
         u128::from(self.delivery_start.0) << u16::BITS | u128::from(self.zone_index)
     }
 
     /// The keys of `records` are increasing.
-    pub fn hash_bucket(hasher: &mut LeafHasher, records: &[Self]) -> Hash {
+    fn hash_bucket(hasher: &mut LeafHasher, records: &[Self]) -> Hash {
         hasher.hash_with(LeafKind::Positions, |output| {
             let mut previous_key = 0;
             for record in records {
@@ -57,20 +56,6 @@ impl PositionRecord {
                 previous_key = record.get_key();
             }
         })
-    }
-}
-
-/// Returns the root of the trie of `records`, whose keys are strictly increasing.
-fn compute_trie_root(hasher: &mut LeafHasher, records: &[PositionRecord]) -> Hash {
-    match records {
-        [] => Hash::ZERO,
-        [first, .., last] if records.len() > PositionRecord::BUCKET_SIZE => {
-            let split_key = compute_split_key(first.get_key(), last.get_key());
-            let (left, right) =
-                records.split_at(records.partition_point(|record| record.get_key() < split_key));
-            hash_node(&compute_trie_root(hasher, left), &compute_trie_root(hasher, right))
-        }
-        _ => PositionRecord::hash_bucket(hasher, records),
     }
 }
 

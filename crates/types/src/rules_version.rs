@@ -1,4 +1,4 @@
-//! The versions of the ledger's rules.
+//! The versions of the ledger's rules, and the features of each.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
@@ -17,18 +17,102 @@ pub enum RulesVersion {
     V2 = 2,
     #[display("3")]
     V3 = 3,
+    #[display("4")]
+    V4 = 4,
 }
 
 impl RulesVersion {
     /// The version of every block that a producer builds.
-    pub const LATEST: Self = Self::V3;
+    pub const LATEST: Self = Self::V4;
 
     /// Returns the version after this one, unless this is the latest.
     pub fn get_next(self) -> Option<Self> {
         match self {
             Self::V1 => Some(Self::V2),
             Self::V2 => Some(Self::V3),
-            Self::V3 => None,
+            Self::V3 => Some(Self::V4),
+            Self::V4 => None,
         }
     }
+
+    /// The only comparison of versions. The features of a released version never change, because
+    /// its stored blocks must keep their outcomes and roots.
+    pub fn get_rules(self) -> Rules {
+        let [from_v2, from_v3, from_v4] = [Self::V2, Self::V3, Self::V4].map(|first| self >= first);
+        Rules {
+            version: self,
+            has_intents: from_v2,
+            has_settings: from_v2,
+            records_mismatches: from_v2,
+            holds_expiry_after_outage: from_v2,
+            extension_covers_own_block: from_v2,
+            rotation_cancels_pending: from_v2,
+            exempts_revoked_agents: from_v2,
+            has_tombstones: from_v3,
+            has_markers: from_v3,
+            retires_keys: from_v3,
+            defers_admissions: from_v3,
+            holds_every_missed_gate: from_v3,
+            has_day_heads: from_v4,
+            has_lost_blocks: from_v4,
+            min_quota_pool_units: match self {
+                Self::V1 => None,
+                Self::V2 => Some(750_000),
+                Self::V3 | Self::V4 => Some(500_000),
+            },
+            reference_matching: match self {
+                Self::V1 => ReferenceMatching::Identical,
+                Self::V2 => ReferenceMatching::CanonicalForm,
+                Self::V3 | Self::V4 => ReferenceMatching::LookAlike,
+            },
+        }
+    }
+}
+
+/// The features of one [`RulesVersion`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Rules {
+    pub version: RulesVersion,
+    /// A batch may replace or withdraw. Otherwise `confirm` acts as `replace`.
+    pub has_intents: bool,
+    /// Transactions change the settings, and `state_root` covers them, the version, the mismatches
+    /// and the hold.
+    pub has_settings: bool,
+    /// The state keeps the terms that the other party's pending confirmation contradicts.
+    pub records_mismatches: bool,
+    pub holds_expiry_after_outage: bool,
+    /// A gate extension also covers the expiries and confirmations of the block that applies it.
+    pub extension_covers_own_block: bool,
+    /// The rotation of a key cancels the participant's pending confirmations and revokes its agents.
+    pub rotation_cancels_pending: bool,
+    /// `revoked_agents` do not count toward the limit on a participant's agents.
+    pub exempts_revoked_agents: bool,
+    /// Replaced and refused terms leave tombstones, and `expiry_slot` orders replacements.
+    pub has_tombstones: bool,
+    /// The state marks the unrevealed payments and the credit limits that were never set.
+    pub has_markers: bool,
+    /// No retired key of a member or a node returns.
+    pub retires_keys: bool,
+    /// No action finds a participant that its own block has admitted.
+    pub defers_admissions: bool,
+    /// Every gap during which a gate closes is an outage, and outages renew a hold without limit.
+    pub holds_every_missed_gate: bool,
+    /// The state has a hash chain per participant and delivery day.
+    pub has_day_heads: bool,
+    /// The operators can declare blocks lost.
+    pub has_lost_blocks: bool,
+    /// The least size of the common pool of pending confirmations. `None` leaves `pending_quota` as
+    /// the only limit.
+    pub min_quota_pool_units: Option<u64>,
+    pub reference_matching: ReferenceMatching,
+}
+
+/// When two payment references denote the same payment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ReferenceMatching {
+    Identical,
+    /// Their canonical forms under Unicode's confusable characters are equal.
+    CanonicalForm,
+    /// Each character resembles that of the other reference.
+    LookAlike,
 }

@@ -11,9 +11,9 @@ use crate::genesis_validation::{
     check_network_delay, check_pending_quota, check_price_limit, check_quantity_limit,
 };
 use crate::{
-    Amount, Chain, ChainId, DateTime, Directory, GateExtension, GenesisError, Hash,
-    MAX_CREDIT_LIMIT, MAX_OPERATOR_COUNT, Name, NodeChange, Nonce, Price, PublicKey, Quantity,
-    Signable, Signature, SignatureClaim, SigningKey, Timestamp, TradeId,
+    Amount, Chain, ChainId, DateTime, Directory, GateExtension, GenesisError, Hash, Height,
+    LostBlocks, MAX_CREDIT_LIMIT, MAX_OPERATOR_COUNT, Name, NodeChange, Nonce, Price, PublicKey,
+    Quantity, Signable, Signature, SignatureClaim, SigningKey, Timestamp, TradeId,
 };
 
 /// How far `expires_at` of a participant's transaction may be after the block that executes it.
@@ -134,6 +134,8 @@ pub enum AdminAction {
     RevealReferences {
         references: Vec<PaymentReference>,
     },
+    /// Replaces each earlier declaration that it overlaps.
+    DeclareLostBlocks(LostBlocks),
 }
 
 /// Who signs an action.
@@ -176,7 +178,10 @@ impl AdminAction {
         self.get_participant().is_none()
             && !matches!(
                 self,
-                Self::ExtendGate(_) | Self::ChangeNodes(_) | Self::RevealReferences { .. }
+                Self::ExtendGate(_)
+                    | Self::ChangeNodes(_)
+                    | Self::RevealReferences { .. }
+                    | Self::DeclareLostBlocks(_)
             )
     }
 
@@ -216,6 +221,11 @@ impl AdminAction {
                 if references.len() > MAX_REVEALED_REFERENCE_COUNT =>
             {
                 Err(Error::TooManyReferences { count: references.len() })
+            }
+            Self::DeclareLostBlocks(LostBlocks { first_height, last_height, .. })
+                if !(Height(1)..=last_height).contains(&first_height) =>
+            {
+                Err(Error::InvalidHeightRange { first_height, last_height })
             }
             Self::SetPriceLimit { price_limit } => Ok(check_price_limit(price_limit)?),
             Self::SetQuantityLimit { quantity_limit } => Ok(check_quantity_limit(quantity_limit)?),
@@ -323,6 +333,8 @@ pub enum TransactionError {
     ZeroThreshold,
     #[error("references has {count} entries; the limit is {MAX_REVEALED_REFERENCE_COUNT}")]
     TooManyReferences { count: usize },
+    #[error("first_height {first_height} must be from 1 to last_height {last_height}")]
+    InvalidHeightRange { first_height: Height, last_height: Height },
     #[error(transparent)]
     InvalidSetting(Box<GenesisError>),
     #[error("the batch of a transaction has trades, a nonce, a signature or another signer")]
@@ -427,8 +439,8 @@ pub enum TransactionOutcome {
     NameInUse,
     /// A participant, an auditor or an operator has the key.
     KeyInUse,
-    /// The limit on participants, auditors, operators or zones, on one participant's agents, or on the
-    /// combinations of a payment reference's look-alikes is reached.
+    /// The limit on participants, auditors, operators, zones or ranges of lost blocks, or on one
+    /// participant's agents is reached.
     LimitReached,
     /// A payment with the reference has been recorded.
     DuplicateReference,
@@ -445,4 +457,6 @@ pub enum TransactionOutcome {
     /// There would be fewer operators than `operator_threshold`.
     TooFewOperators,
     UnknownZone,
+    /// The `last_height` of the lost blocks is not below the height of the transaction's block.
+    InvalidHeightRange,
 }

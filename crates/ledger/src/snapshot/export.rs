@@ -17,6 +17,8 @@ const RECORDS_PER_CHUNK: usize = 40_000;
 const TRANSACTION_RECORDS_PER_CHUNK: usize = 25_000;
 /// A mismatch is encoded in 43 bytes.
 const MISMATCHES_PER_CHUNK: usize = 25_000;
+/// A head is encoded in 60 bytes. A participant's heads stay in one chunk, which holds 190 years.
+const HEADS_PER_CHUNK: usize = 20_000;
 
 type ChunkWriter<'a, E> = dyn FnMut(Vec<u8>) -> Result<(), E> + 'a;
 
@@ -44,10 +46,13 @@ impl LedgerView {
             batches: export_trie(&self.state.batches, RECORDS_PER_CHUNK, write_chunk)?,
             records: export_trie(&self.state.records, TRANSACTION_RECORDS_PER_CHUNK, write_chunk)?,
             accumulators: self.state.accumulators.list_entries(),
-            rules_version: self.state.rules_version,
+            rules_version: self.state.rules.version,
             mismatches: export_trie(&self.state.mismatches, MISMATCHES_PER_CHUNK, write_chunk)?,
             setting_overrides: self.state.directory.overrides().to_vec(),
             expiry_hold: self.state.expiry_hold,
+            head_coverage: self.state.head_coverage,
+            member_heads: export_trie(&self.state.member_heads, HEADS_PER_CHUNK, write_chunk)?,
+            lost_blocks: self.state.lost_blocks.to_vec(),
         }))
     }
 

@@ -5,13 +5,12 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 use hinterland_types::merkle::{LeafHasher, LeafKind, MerkleTree, compute_state_root};
 use hinterland_types::{
-    AccountLeaf, BlockHeader, BlockRef, Chain, Directory, Hash, Height, ResultLocation,
-    RulesVersion, TradeIndex,
+    AccountLeaf, BlockHeader, BlockRef, Chain, Directory, Hash, Height, ResultLocation, TradeIndex,
 };
 
 use super::{ChunkId, ChunkRoots, IndexChunk, MAX_CHUNK_BYTES, Manifest, SnapshotError};
 use crate::pending::{GroupEntry, PendingSet};
-use crate::state::{AccountEntry, Accumulator, State};
+use crate::state::{AccountEntry, Accumulator, State, TrieRoots};
 use crate::trie::{Entry, Trie};
 use crate::{Ledger, LedgerView};
 
@@ -23,6 +22,7 @@ enum Destination {
     Batches,
     Records,
     Mismatches,
+    MemberHeads,
 }
 
 /// Imports the state, and then each hash chain from its head backwards, beginning with the chain
@@ -50,14 +50,7 @@ impl SnapshotImporter {
         indexed_height: Height,
         manifest: &[u8],
     ) -> Result<Self, SnapshotError> {
-        let manifest = Manifest::decode(manifest).filter(|manifest| {
-            manifest.accounts.len() == manifest.directory.participants.len()
-                && !manifest.accounts.is_empty()
-                // A root of rules version 1 does not cover these fields.
-                && (manifest.rules_version >= RulesVersion::V2
-                    || (manifest.setting_overrides.is_empty() && manifest.expiry_hold.is_none() && manifest.mismatches.0.is_empty()))
-        });
-        let manifest = manifest.ok_or(SnapshotError::MalformedManifest)?;
+        let manifest = Manifest::decode(manifest).ok_or(SnapshotError::MalformedManifest)?;
         let mut hasher = LeafHasher::default();
         let mut state = State::for_genesis(&chain);
         let mut state_chunks = Vec::new();
@@ -89,18 +82,21 @@ impl SnapshotImporter {
             leaves.push(hasher.hash_leaf(LeafKind::Account, &leaf));
             accounts.push(entry);
         }
-        (state.rules_version, state.fixed_state) = (manifest.rules_version, manifest.fixed_state);
-        state.accumulators = build_trie(&mut hasher, manifest.accumulators.clone())
+        state.rules = manifest.rules_version.get_rules();
+        state.fixed_state = manifest.fixed_state;
+        state.head_coverage = manifest.head_coverage;
+        state.lost_blocks = manifest.lost_blocks.into();
+        state.accumulators = Trie::try_from_sorted(&mut hasher, manifest.accumulators.clone())
             .ok_or(SnapshotError::MalformedManifest)?;
-        let roots = [
-            expect_chunks(Destination::Pending, &manifest.pending)?,
-            expect_chunks(Destination::Batches, &manifest.batches)?,
-            state.accumulators.root(),
-            expect_chunks(Destination::Records, &manifest.records)?,
-            expect_chunks(Destination::Mismatches, &manifest.mismatches)?,
-        ];
-        let internal_digest =
-            state.hash_internal_state(state.hash_secret_state(&mut hasher, roots));
+        let roots = TrieRoots {
+            pending: expect_chunks(Destination::Pending, &manifest.pending)?,
+            batches: expect_chunks(Destination::Batches, &manifest.batches)?,
+            accumulators: state.accumulators.root(),
+            records: expect_chunks(Destination::Records, &manifest.records)?,
+            mismatches: expect_chunks(Destination::Mismatches, &manifest.mismatches)?,
+            member_heads: expect_chunks(Destination::MemberHeads, &manifest.member_heads)?,
+        };
+        let internal_digest = state.compute_internal_digest(&roots);
         let actual = compute_state_root(&MerkleTree::new(leaves).root(), &internal_digest);
         if actual != header.state_root {
             return Err(SnapshotError::WrongStateRoot { actual, expected: header.state_root });
@@ -176,6 +172,9 @@ impl SnapshotImporter {
             Destination::Mismatches => {
                 prepend_chunk(hasher, &mut self.state.mismatches, root, bytes)
             }
+            Destination::MemberHeads => {
+                prepend_chunk(hasher, &mut self.state.member_heads, root, bytes)
+            }
         }?;
         self.state_chunks.pop();
         Some(Vec::new())
@@ -215,12 +214,6 @@ fn get_index_chunk_id(&(missing, end): &(Accumulator, ResultLocation)) -> ChunkI
     ChunkId::Index { delivery_start: missing.delivery_start, end }
 }
 
-/// Returns `None` unless the keys of `entries` are strictly increasing.
-fn build_trie<E: Entry>(hasher: &mut LeafHasher, entries: Vec<E>) -> Option<Trie<E>> {
-    let is_sorted = entries.is_sorted_by(|left, right| left.get_key() < right.get_key());
-    is_sorted.then(|| Trie::from_sorted(hasher, entries))
-}
-
 /// Adds the entries in `bytes` to `trie` if they are the subtree with the trusted `root`.
 fn prepend_chunk<E: Entry + BorshDeserialize>(
     hasher: &mut LeafHasher,
@@ -228,6 +221,6 @@ fn prepend_chunk<E: Entry + BorshDeserialize>(
     root: Hash,
     bytes: &[u8],
 ) -> Option<()> {
-    let subtree = build_trie(hasher, borsh::from_slice(bytes).ok()?)?;
+    let subtree = Trie::try_from_sorted(hasher, borsh::from_slice(bytes).ok()?)?;
     (subtree.root() == root).then(|| *trie = Trie::join(hasher, subtree, trie.clone()))
 }

@@ -8,8 +8,8 @@ mod import;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::hash_node;
 use hinterland_types::{
-    Amount, DirectoryState, Hash, PositionChange, QuarterHour, ResultLocation, RulesVersion, Salt,
-    Setting, encode,
+    Amount, DirectoryState, Hash, HeadCoverage, LostBlocks, PositionChange, QuarterHour,
+    ResultLocation, RulesVersion, Salt, Setting, encode,
 };
 
 pub use chunk::IndexChunk;
@@ -18,9 +18,7 @@ pub use import::SnapshotImporter;
 use crate::expiry_hold::ExpiryHold;
 use crate::state::{Accumulator, FixedState};
 
-const FORMAT_VERSION: u32 = 4;
-/// A manifest of this version ends before `rules_version`, which is then 1, and the later
-/// fields are empty.
+const FORMAT_VERSION: u32 = 5;
 const OLDEST_FORMAT_VERSION: u32 = 3;
 pub const MAX_CHUNK_BYTES: usize = 4 * 1024 * 1024;
 
@@ -34,7 +32,7 @@ pub enum ChunkId {
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum SnapshotError {
-    #[error("the manifest is not in format_version {OLDEST_FORMAT_VERSION} or {FORMAT_VERSION}")]
+    #[error("the manifest is not in format_version {OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}")]
     MalformedManifest,
     #[error("the manifest leads to state_root {actual}; expected {expected}")]
     WrongStateRoot { actual: Hash, expected: Hash },
@@ -44,8 +42,8 @@ pub enum SnapshotError {
     WrongChunkCount,
 }
 
-/// The chunks of the state are the positions of each account, `pending`, `batches`, `records` and
-/// `mismatches`.
+/// The chunks of the state are the positions of each account, `pending`, `batches`, `records`,
+/// `mismatches` and `member_heads`.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Manifest {
     format_version: u32,
@@ -60,23 +58,41 @@ struct Manifest {
     mismatches: ChunkRoots,
     setting_overrides: Vec<Setting>,
     expiry_hold: Option<ExpiryHold>,
+    head_coverage: Option<HeadCoverage>,
+    member_heads: ChunkRoots,
+    lost_blocks: Vec<LostBlocks>,
 }
 
 impl Manifest {
+    /// Each format appends fields to the previous one. Those that `bytes` lack are empty.
     fn decode(bytes: &[u8]) -> Option<Self> {
-        match u32::deserialize(&mut &*bytes).ok()? {
-            FORMAT_VERSION => borsh::from_slice(bytes).ok(),
-            OLDEST_FORMAT_VERSION => {
-                let later_fields = encode(&(
-                    RulesVersion::V1,
-                    ChunkRoots(Vec::new()),
-                    Vec::<Setting>::new(),
-                    None::<ExpiryHold>,
-                ));
-                borsh::from_slice(&[bytes, &later_fields].concat()).ok()
-            }
-            _ => None,
-        }
+        let format_4_fields = encode(&(
+            RulesVersion::V1,
+            ChunkRoots::default(),
+            Vec::<Setting>::new(),
+            None::<ExpiryHold>,
+        ));
+        let format_5_fields =
+            encode(&(None::<HeadCoverage>, ChunkRoots::default(), Vec::<LostBlocks>::new()));
+        let format_version = u32::deserialize(&mut &*bytes).ok()?;
+        let appended_fields = [format_4_fields, format_5_fields];
+        let format_index = format_version.checked_sub(OLDEST_FORMAT_VERSION)? as usize;
+        let missing_fields = appended_fields.get(format_index..)?.concat();
+        borsh::from_slice(&[bytes, &missing_fields].concat()).ok().filter(Self::is_well_formed)
+    }
+
+    /// A field that the root of `rules_version` does not cover must be empty.
+    fn is_well_formed(&self) -> bool {
+        let rules = self.rules_version.get_rules();
+        let has_settings = !self.setting_overrides.is_empty()
+            || self.expiry_hold.is_some()
+            || !self.mismatches.0.is_empty();
+        self.accounts.len() == self.directory.participants.len()
+            && !self.accounts.is_empty()
+            && (rules.has_settings || !has_settings)
+            && rules.has_day_heads == self.head_coverage.is_some()
+            && rules.has_day_heads != self.member_heads.0.is_empty()
+            && (rules.has_lost_blocks || self.lost_blocks.is_empty())
     }
 }
 
@@ -91,7 +107,7 @@ struct ManifestAccount {
 }
 
 /// The top of a trie in postfix order: `Some` is the root of a chunk, and `None` an inner node.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 struct ChunkRoots(Vec<Option<Hash>>);
 
 impl ChunkRoots {

@@ -5,12 +5,14 @@ mod trie_entries;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_types::merkle::{LeafHasher, LeafKind, compute_state_root};
+use hinterland_types::merkle::{LeafHasher, LeafKind, compute_state_root, hash_leaf};
 use hinterland_types::{
-    Amount, Chain, Directory, Epoch, Hash, Height, RECENT_SIZE_COUNT, RulesVersion, Slot,
+    Amount, Chain, Directory, Epoch, Hash, HeadCoverage, Height, LostBlocks, RECENT_SIZE_COUNT,
+    Rules, RulesVersion, Slot,
 };
 
 pub(crate) use self::trie_entries::{AccountEntry, Accumulator, BatchEntry};
+use crate::day_heads::MemberHeads;
 use crate::expiry_hold::ExpiryHold;
 use crate::mismatches::MismatchEntry;
 use crate::pending::PendingSet;
@@ -20,8 +22,8 @@ use crate::trie::Trie;
 /// All that execution reads. A clone shares the tries.
 #[derive(Clone)]
 pub(crate) struct State {
-    /// The version under which the block executed.
-    pub rules_version: RulesVersion,
+    /// The rules under which the block executed.
+    pub rules: Rules,
     pub fixed_state: FixedState,
     /// The hold that covered the block. Absent under rules version 1.
     pub expiry_hold: Option<ExpiryHold>,
@@ -33,6 +35,22 @@ pub(crate) struct State {
     pub batches: Trie<BatchEntry>,
     pub accumulators: Trie<Accumulator>,
     pub records: Trie<Record>,
+    /// Present exactly if the rules have day heads.
+    pub head_coverage: Option<HeadCoverage>,
+    /// Has every participant if `head_coverage` is present, and is empty otherwise.
+    pub member_heads: Trie<MemberHeads>,
+    /// Disjoint and ordered by height.
+    pub lost_blocks: Arc<[LostBlocks]>,
+}
+
+/// The roots of the tries other than that of the accounts.
+pub(crate) struct TrieRoots {
+    pub pending: Hash,
+    pub batches: Hash,
+    pub accumulators: Hash,
+    pub records: Hash,
+    pub mismatches: Hash,
+    pub member_heads: Hash,
 }
 
 /// The part of the state that has a fixed size.
@@ -56,7 +74,7 @@ impl State {
         let accounts =
             participants.map(|(index, p)| AccountEntry::new(index, p.name, p.credit_limit));
         Self {
-            rules_version: RulesVersion::V1,
+            rules: RulesVersion::V1.get_rules(),
             fixed_state: FixedState {
                 salt_seed: Hash(chain.id().0),
                 height: Height(0),
@@ -73,6 +91,9 @@ impl State {
             batches: Trie::EMPTY,
             accumulators: Trie::EMPTY,
             records: Trie::EMPTY,
+            head_coverage: None,
+            member_heads: Trie::EMPTY,
+            lost_blocks: Arc::default(),
         }
     }
 
@@ -80,42 +101,55 @@ impl State {
         self.accounts.find_entry(participant_index as u128).expect("a participant has an account")
     }
 
-    pub fn compute_secret_digest(&self, hasher: &mut LeafHasher) -> Hash {
-        let roots = [
-            self.pending.trie().root(),
-            self.batches.root(),
-            self.accumulators.root(),
-            self.records.root(),
-            self.mismatches.root(),
-        ];
-        self.hash_secret_state(hasher, roots)
-    }
-
-    /// Returns the digest of all state other than the accounts, the directory and the settings, given
-    /// the roots of the pending confirmations, the batch ids, the accumulators, the records and the mismatches.
-    pub fn hash_secret_state(&self, hasher: &mut LeafHasher, roots: [Hash; 5]) -> Hash {
-        let [roots @ .., mismatches_root] = roots;
-        let content = (&self.fixed_state, roots);
-        match self.rules_version {
-            RulesVersion::V1 => hasher.hash_leaf(LeafKind::InternalState, &content),
-            version => {
-                let content = (content, version, mismatches_root, self.expiry_hold);
-                hasher.hash_leaf(LeafKind::InternalState, &content)
-            }
+    pub fn get_roots(&self) -> TrieRoots {
+        TrieRoots {
+            pending: self.pending.trie().root(),
+            batches: self.batches.root(),
+            accumulators: self.accumulators.root(),
+            records: self.records.root(),
+            mismatches: self.mismatches.root(),
+            member_heads: self.member_heads.root(),
         }
     }
 
-    pub fn compute_internal_digest(&self, hasher: &mut LeafHasher) -> Hash {
-        self.hash_internal_state(self.compute_secret_digest(hasher))
+    /// Returns the digest of the state that no client reads. It includes the salt seed.
+    pub fn compute_hidden_digest(&self, roots: &TrieRoots) -> Hash {
+        let content =
+            (&self.fixed_state, [roots.pending, roots.batches, roots.accumulators, roots.records]);
+        if !self.rules.has_settings {
+            return hash_leaf(LeafKind::InternalState, &content);
+        }
+        let content = (content, self.rules.version, roots.mismatches, self.expiry_hold);
+        if !self.rules.has_lost_blocks {
+            return hash_leaf(LeafKind::InternalState, &content);
+        }
+        hash_leaf(LeafKind::InternalState, &(content, &*self.lost_blocks))
     }
 
-    pub fn hash_internal_state(&self, secret_digest: Hash) -> Hash {
-        let private_digest =
-            self.directory.compute_private_digest(self.rules_version, secret_digest);
-        self.directory.compute_internal_digest(private_digest)
+    /// Returns the digest of all state other than the accounts, the directory and the settings.
+    pub fn compute_secret_digest(&self, roots: &TrieRoots) -> Hash {
+        let hidden_digest = self.compute_hidden_digest(roots);
+        self.head_coverage.map_or(hidden_digest, |coverage| {
+            coverage.compute_secret_digest(roots.member_heads, hidden_digest)
+        })
     }
 
-    pub fn compute_root(&self, hasher: &mut LeafHasher) -> Hash {
-        compute_state_root(&self.accounts.root(), &self.compute_internal_digest(hasher))
+    /// Returns the digest of all state other than the accounts and the directory.
+    pub fn compute_private_digest(&self, roots: &TrieRoots) -> Hash {
+        let secret_digest = self.compute_secret_digest(roots);
+        if self.rules.has_settings {
+            self.directory.compute_private_digest(secret_digest)
+        } else {
+            secret_digest
+        }
+    }
+
+    /// Returns the digest of all state other than the accounts.
+    pub fn compute_internal_digest(&self, roots: &TrieRoots) -> Hash {
+        self.directory.compute_internal_digest(self.compute_private_digest(roots))
+    }
+
+    pub fn compute_root(&self) -> Hash {
+        compute_state_root(&self.accounts.root(), &self.compute_internal_digest(&self.get_roots()))
     }
 }

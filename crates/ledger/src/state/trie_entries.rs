@@ -1,7 +1,7 @@
 //! The accounts, positions, batch ids and accumulators, as the tries of the state hold them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_types::merkle::{LeafHasher, LeafKind};
+use hinterland_types::merkle::{LeafHasher, LeafKind, TrieEntry};
 use hinterland_types::{
     Account, AccountLeaf, Amount, Batch, Hash, Name, PositionRecord, QuarterHour, Salt, Slot,
 };
@@ -30,6 +30,12 @@ impl AccountEntry {
             positions: Positions::EMPTY,
         }
     }
+
+    pub fn to_leaf(&self) -> AccountLeaf<'_> {
+        let &Self { salt, ref account, pending_count, ref positions, .. } = self;
+        let positions_root = positions.compute_root(positions.trie.root());
+        AccountLeaf { salt, account, pending_count, positions_root }
+    }
 }
 
 /// With consecutive keys and one entry per bucket, the trie has the shape of a `MerkleTree`.
@@ -46,18 +52,15 @@ impl Entry for AccountEntry {
     }
 
     fn hash_bucket(hasher: &mut LeafHasher, entries: &[Self]) -> Hash {
-        let &Self { salt, ref account, pending_count, ref positions, .. } = &entries[0];
-        let positions_root = positions.compute_root(positions.trie.root());
-        let leaf = AccountLeaf { salt, account, pending_count, positions_root };
-        hasher.hash_leaf(LeafKind::Account, &leaf)
+        hasher.hash_leaf(LeafKind::Account, &entries[0].to_leaf())
     }
 }
 
 impl Entry for PositionRecord {
-    const BUCKET_SIZE: usize = Self::BUCKET_SIZE;
+    const BUCKET_SIZE: usize = <Self as TrieEntry>::BUCKET_SIZE;
 
     fn get_key(&self) -> u128 {
-        self.get_key()
+        TrieEntry::get_key(self)
     }
 
     fn get_expiry(&self) -> u64 {
@@ -65,7 +68,7 @@ impl Entry for PositionRecord {
     }
 
     fn hash_bucket(hasher: &mut LeafHasher, entries: &[Self]) -> Hash {
-        Self::hash_bucket(hasher, entries)
+        TrieEntry::hash_bucket(hasher, entries)
     }
 }
 

@@ -8,10 +8,11 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashMapExt};
 use hinterland_types::merkle::LeafHasher;
 use hinterland_types::{
-    Amount, Batch, BlockResults, Directory, Hash, IndexEntry, QuarterHour, ResultTree, Salt,
+    Amount, Batch, BlockResults, Directory, Epoch, Hash, IndexEntry, QuarterHour, ResultTree, Salt,
 };
 
 use super::{AccountDraft, Transition};
+use crate::day_heads::{HeadEvents, MemberHeads};
 use crate::entries::BlockEntries;
 use crate::hash_chain::{accumulate_link, are_in_same_link};
 use crate::parallel::Parallelism;
@@ -35,11 +36,14 @@ impl Transition<'_> {
             participant_count: parent.directory.participants().len() as u32,
             transaction_outcomes: mem::take(&mut self.transaction_outcomes),
         });
-        let drafts = self.take_account_drafts();
-        let ((tree, accumulators), (accounts, pending)) = parallelism.run_both(
+        let mut drafts = self.take_account_drafts();
+        let head_events = self.take_head_events(&mut drafts);
+        let ((tree, (accumulators, member_heads)), (accounts, pending)) = parallelism.run_both(
             || {
                 let create_tree = || ResultTree::new(&parent.directory, batches, results);
-                parallelism.run_both(create_tree, || self.commit_accumulators())
+                parallelism.run_both(create_tree, || {
+                    (self.commit_accumulators(), self.commit_heads(head_events, &fixed_state))
+                })
             },
             || {
                 let accounts = self.commit_accounts(drafts, fixed_state.salt_seed);
@@ -47,12 +51,17 @@ impl Transition<'_> {
             },
         );
         let state = State {
-            rules_version: self.rules_version,
+            rules: self.rules,
             fixed_state,
             expiry_hold: self.expiry_hold,
             accounts,
             batches: self.commit_batches(batches),
             accumulators,
+            head_coverage: parent.head_coverage.or_else(|| {
+                self.rules.has_day_heads.then(|| parent.compute_head_coverage(self.chain))
+            }),
+            member_heads,
+            lost_blocks: self.lost_blocks.clone(),
             records: self.commit_records(),
             pending,
             mismatches: self.mismatches.commit(&mut LeafHasher::default()),
@@ -77,7 +86,7 @@ impl Transition<'_> {
         fixed_state.recent_sizes.rotate_right(1);
         fixed_state.recent_sizes[0] = self.outcomes.len() as u32;
         fixed_state.clearing_balance = self.clearing_balance;
-        fixed_state.epoch.0 += u32::from(self.node_change.is_some());
+        fixed_state.epoch = Epoch(self.chain.epoch().0 + u32::from(self.node_change.is_some()));
         fixed_state
     }
 
@@ -103,8 +112,7 @@ impl Transition<'_> {
             let name = self.directory.participants[index].name;
             let stored = self.parent.accounts.find_entry(index as u128).cloned();
             let mut entry = stored.unwrap_or_else(|| AccountEntry::new(index, name, Amount(0)));
-            let salt = Hash::of_value("hinterland/account-salt", &(salt_seed, index as u32));
-            entry.salt = Salt(salt.truncate().to_le_bytes());
+            entry.salt = derive_salt("hinterland/account-salt", salt_seed, index);
             entry.account.cash_balance = draft.cash_balance;
             entry.account.credit_limit = draft.credit_limit;
             entry.pending_count = draft.pending_count;
@@ -112,6 +120,39 @@ impl Transition<'_> {
             changes.push((entry.get_key(), entry));
         }
         self.parent.accounts.update(hasher, &changes, &|_, entry| Some(entry.clone()))
+    }
+
+    /// Returns the events of each participant that has any, or that has no leaf of heads yet.
+    fn take_head_events(&self, drafts: &mut [Option<AccountDraft>]) -> Vec<(usize, HeadEvents)> {
+        if !self.rules.has_day_heads {
+            return Vec::new();
+        }
+        let leaf_count = self.parent.member_heads.entry_count();
+        let take_events = |draft: &mut AccountDraft| mem::take(&mut draft.head_events);
+        let events = drafts.iter_mut().map(|draft| draft.as_mut().map_or(Vec::new(), take_events));
+        events
+            .enumerate()
+            .filter(|(index, events)| !events.is_empty() || *index >= leaf_count)
+            .collect()
+    }
+
+    fn commit_heads(
+        &self,
+        head_events: Vec<(usize, HeadEvents)>,
+        fixed_state: &FixedState,
+    ) -> Trie<MemberHeads> {
+        let hasher = &mut LeafHasher::default();
+        let timestamp = self.chain.get_slot_start(self.slot);
+        let mut changes = Vec::with_capacity(head_events.len());
+        for (index, events) in head_events {
+            let name = self.directory.participants[index].name;
+            let stored = self.parent.member_heads.find_entry(index as u128).cloned();
+            let mut entry = stored.unwrap_or_else(|| MemberHeads::new(index, name));
+            entry.salt = derive_salt("hinterland/heads-salt", fixed_state.salt_seed, index);
+            entry.append_events(hasher, fixed_state.height, timestamp, events);
+            changes.push((entry.get_key(), entry));
+        }
+        self.parent.member_heads.update(hasher, &changes, &|_, entry| Some(entry.clone()))
     }
 
     fn commit_batches(&self, batches: &[Arc<Batch>]) -> Trie<BatchEntry> {
@@ -161,4 +202,8 @@ impl Transition<'_> {
         let updated = old.update(hasher, &changes, &|_, new| Some(*new));
         updated.remove_expired(hasher, self.cutoffs.oldest_result.0.into())
     }
+}
+
+fn derive_salt(domain: &str, salt_seed: Hash, participant_index: usize) -> Salt {
+    Salt(Hash::of_value(domain, &(salt_seed, participant_index as u32)).truncate().to_le_bytes())
 }

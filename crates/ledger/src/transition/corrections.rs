@@ -1,6 +1,6 @@
 //! Keeps an old file or a delayed batch from undoing a correction, from rules version 3.
 
-use hinterland_types::{Hash, IndexEntry, Intent, Outcome, QuarterHour, RulesVersion};
+use hinterland_types::{Hash, IndexEntry, Intent, Outcome, QuarterHour};
 
 use super::Transition;
 use crate::mismatches::{Tombstone, get_overflow_key};
@@ -35,7 +35,7 @@ impl Transition<'_> {
     /// Precedes the other effects of the outcome `Pending`.
     #[inline]
     pub(super) fn record_correction(&mut self, request: &Request) {
-        if self.rules_version < RulesVersion::V3 || request.batch.intent() != Intent::Replace {
+        if !self.rules.has_tombstones || request.batch.intent() != Intent::Replace {
             return;
         }
         self.record_replaced_terms(request);
@@ -63,7 +63,7 @@ impl Transition<'_> {
 
     /// Records the terms of a confirmation that a rotation has cancelled.
     pub(super) fn record_cancelled_terms(&mut self, record: &PendingRecord) {
-        if self.rules_version < RulesVersion::V3 {
+        if !self.rules.has_tombstones {
             return;
         }
         let tombstone = Tombstone {
@@ -103,7 +103,7 @@ impl Transition<'_> {
     fn record_tombstone(&mut self, request: &Request, trade_digest: &Hash, tombstone: Tombstone) {
         let identity = request.identity;
         let limit = self.get_tombstone_limit();
-        if self.rules_version < RulesVersion::V3
+        if !self.rules.has_tombstones
             || self.mismatches.add_tombstone(identity, trade_digest, tombstone, limit)
         {
             return;

@@ -11,12 +11,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hinterland_types::{
-    AdminAction, Amount, Batch, Chain, Confirmation, DirectoryState, Hash, IdentityDigest,
-    IndexEntry, MAX_EXPIRIES_PER_BLOCK, Outcome, PositionChange, Quantity, QuarterHour,
-    ResultLocation, RulesVersion, Setting, Slot, TransactionOutcome, iter_transactions,
+    AdminAction, Amount, Batch, Chain, Confirmation, DeliveryDay, DirectoryState, Hash, HeadEvent,
+    IdentityDigest, IndexEntry, LostBlocks, MAX_EXPIRIES_PER_BLOCK, Outcome, PositionChange,
+    Quantity, QuarterHour, ResultLocation, Rules, Setting, Slot, TransactionOutcome,
+    iter_transactions,
 };
 
 use crate::cutoffs::Cutoffs;
+use crate::day_heads::HeadEvents;
 use crate::entries::BlockEntries;
 use crate::expiry_hold::ExpiryHold;
 use crate::markers::create_credit_limit_marker;
@@ -40,14 +42,14 @@ pub(crate) struct AccountDraft {
     /// The greatest `pending_count` since the end of the parent block.
     peak_pending_count: u64,
     position_changes: Vec<PositionChange>,
+    head_events: HeadEvents,
 }
 
 pub(crate) struct Transition<'a> {
     pub chain: &'a Chain,
     pub parent: &'a State,
     pub slot: Slot,
-    /// A rule that differs between versions reads this, so that stored blocks keep their outcomes.
-    pub rules_version: RulesVersion,
+    pub rules: Rules,
     cutoffs: Cutoffs,
     pub expiry_hold: Option<ExpiryHold>,
     /// Indexed by participant.
@@ -66,6 +68,7 @@ pub(crate) struct Transition<'a> {
     pub clearing_balance: Amount,
     /// The digest of the change with which the block ends its epoch.
     pub node_change: Option<Hash>,
+    pub lost_blocks: Arc<[LostBlocks]>,
     pub records: Vec<Record>,
     /// The keys of those `records` that are edges of the prefix tree of payment references.
     pub reference_edges: BTreeSet<u128>,
@@ -83,15 +86,14 @@ impl<'a> Transition<'a> {
         chain: &'a Chain,
         parent: &'a State,
         slot: Slot,
-        rules_version: RulesVersion,
+        rules: Rules,
         batches: &[Arc<Batch>],
     ) -> Self {
-        let expiry_hold = ExpiryHold::find_for_child(chain, parent, slot, rules_version);
+        let expiry_hold = ExpiryHold::find_for_child(chain, parent, slot, rules);
         let mut cutoffs = Cutoffs::with_hold(chain, &parent.directory, slot, expiry_hold);
-        // From version 2, an extension also covers the expiries and confirmations of its own block.
         for transaction in iter_transactions(batches) {
             if let AdminAction::ExtendGate(extension) = &transaction.action
-                && rules_version >= RulesVersion::V2
+                && rules.extension_covers_own_block
                 && cutoffs.allows_extension(extension, chain.get_slot_start(slot))
             {
                 cutoffs.open_gates(extension.first_delivery);
@@ -109,13 +111,13 @@ impl<'a> Transition<'a> {
             chain,
             parent,
             slot,
-            rules_version,
+            rules,
             cutoffs,
             expiry_hold,
             accounts: vec![None; participant_count],
             pending: PendingDraft::new(&parent.pending, capacity),
             mismatches: MismatchDraft::new(&parent.mismatches),
-            quota: PendingQuota::new(parent, rules_version),
+            quota: PendingQuota::new(parent, rules),
             entries: BlockEntries::with_capacity(capacity),
             next_location: ResultLocation { height, leaf_index },
             expired: Vec::new(),
@@ -124,10 +126,11 @@ impl<'a> Transition<'a> {
             setting_overrides: Cow::Borrowed(parent.directory.overrides()),
             clearing_balance: parent.fixed_state.clearing_balance,
             node_change: None,
+            lost_blocks: parent.lost_blocks.clone(),
             records: Vec::new(),
             reference_edges: BTreeSet::new(),
             reference_forms: FormCache::default(),
-            new_markers: parent.list_new_markers(chain, rules_version),
+            new_markers: parent.list_new_markers(chain, rules),
             removed_marker_keys: Vec::new(),
             transaction_outcomes: Vec::new(),
         };
@@ -244,7 +247,7 @@ impl<'a> Transition<'a> {
     #[cold]
     fn record_mismatch(&mut self, request: &Request) {
         let pending = self.pending.find_confirmation(request.identity_index);
-        if self.rules_version >= RulesVersion::V2
+        if self.rules.records_mismatches
             && !request.is_from_agent()
             && pending.is_some_and(|pending| pending.submitter != request.submitter)
         {
@@ -275,6 +278,7 @@ impl<'a> Transition<'a> {
                 pending_count: *pending_count,
                 peak_pending_count: *pending_count,
                 position_changes: Vec::with_capacity(INITIAL_CHANGE_CAPACITY),
+                head_events: HeadEvents::new(),
             }
         })
     }
@@ -289,6 +293,8 @@ impl<'a> Transition<'a> {
             duration_min: request.trade.duration_min,
             quantity_mwh: Quantity(quantity),
         });
+        let day = DeliveryDay::containing(request.trade.delivery_start);
+        draft.head_events.push((day, HeadEvent::Settlement(*request.trade_digest)));
     }
 
     #[inline]

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hinterland_types::{AdminAction, Batch, RulesVersion, TransactionOutcome, iter_transactions};
+use hinterland_types::{AdminAction, Batch, TransactionOutcome, iter_transactions};
 
 use super::Transition;
 
@@ -24,7 +24,7 @@ impl Transition<'_> {
             }
         });
         let rotated: Vec<_> = rotated.collect();
-        if rotated.is_empty() || self.rules_version < RulesVersion::V2 {
+        if rotated.is_empty() || !self.rules.rotation_cancels_pending {
             return;
         }
         let mut is_rotated = vec![false; self.accounts.len()];

@@ -3,10 +3,12 @@
 mod administration;
 mod blocks;
 mod corrections;
+mod day_heads;
 mod epochs;
 mod first_credit_limits;
 mod governance;
 mod harness;
+mod lost_blocks;
 mod memory;
 mod model;
 mod payments;

@@ -66,6 +66,7 @@ struct Model {
     candidates: BTreeMap<TradeIdentity, HashMap<Trade, bool>>,
     /// The candidates of all results, and the terms that got `conflict`.
     superseded: HashMap<Trade, bool>,
+    heads: BTreeMap<Name, BTreeMap<DeliveryDay, DayHead>>,
 }
 
 fn get_gate_closure(trade: &Trade) -> u64 {
@@ -220,6 +221,33 @@ impl Model {
             location.leaf_index += u32::from(outcome != Outcome::Pending);
         }
         self.positions.retain(|key, net| *net != 0 && now < key.1.start().0 + 7 * 24 * HOUR_MS);
+        self.extend_heads(now, block, results);
+    }
+
+    /// Follows the byte format in `docs/ledger.md`, without the library's implementation.
+    fn extend_heads(&mut self, now: u64, block: &Block, results: &BlockResults) {
+        let mut links = BTreeMap::<_, Vec<(u8, Hash)>>::new();
+        let results = results.iter_results(block.batches());
+        for ResultRef { trade, .. } in results.filter(|r| r.outcome == Outcome::Settled) {
+            let day = DeliveryDay((trade.delivery_start.start().0 / (24 * HOUR_MS)) as u32);
+            let digest = TradeDigests::new([trade].into_iter()).trades[0];
+            for party in [*trade.buyer, *trade.seller] {
+                links.entry((party, day)).or_default().push((0, digest));
+            }
+        }
+        let height = block.header().height;
+        for ((party, day), events) in links {
+            let head = self.heads.entry(party).or_default().entry(day).or_insert(DayHead {
+                day,
+                head: Hash::ZERO,
+                event_count: 0,
+                first_height: height,
+                last_height: height,
+            });
+            head.head = Hash::of_bytes(&encode(&(11u8, head.head, height.0, now, &events)));
+            head.event_count += events.len() as u64;
+            head.last_height = height;
+        }
     }
 
     fn check_state(&self, harness: &Harness, header: &BlockHeader) {
@@ -235,6 +263,10 @@ impl Model {
                 .verify_positions(chain.genesis_directory(), header, &account, &positions)
                 .unwrap();
             assert_eq!(account.cash_balance.0, self.cash.get(&name).copied().unwrap_or(0));
+            let proof = view.prove_heads(name).unwrap();
+            proof.verify(header, name).unwrap();
+            let heads = self.heads.get(&name).into_iter().flat_map(BTreeMap::values);
+            assert_eq!(proof.heads, Vec::from_iter(heads.copied()));
             cash_sum += account.cash_balance.0;
             for Position { zone, delivery_start, net_quantity_mwh } in positions {
                 *position_sums.entry((zone, delivery_start)).or_insert(0) += net_quantity_mwh.0;

@@ -69,24 +69,36 @@ fn snapshot_keeps_its_version_and_a_manifest_of_format_3_has_version_1() {
     let mut snapshot = export_snapshot(&harness, (&view, block.header()), Height(0));
     harness.producer.set_build_version(RulesVersion::LATEST);
     let next = harness.append_block(2, &[]);
-    let convert_to_format_3 = |manifest: &mut Vec<u8>| {
-        manifest[0] = 3;
-        let later_fields = (RulesVersion::V1, Vec::<u8>::new(), Vec::<u8>::new(), None::<u8>);
-        manifest.truncate(manifest.len() - encode(&later_fields).len());
-    };
-    for _ in 0..2 {
+    for format_version in [5, 4, 3] {
+        convert_manifest(&mut snapshot[0], format_version);
         let mut ledger = import_snapshot(&harness, block.header(), &snapshot).unwrap();
         assert_eq!(ledger.get_view().rules_version(), RulesVersion::V1);
         assert_eq!(ledger.replay_block(&next.block), Ok(()));
-        convert_to_format_3(&mut snapshot[0]);
     }
 
     let mut snapshot = export_snapshot(&harness, (&next.view, next.block.header()), Height(0));
     let ledger = import_snapshot(&harness, next.block.header(), &snapshot).unwrap();
     assert_eq!(ledger.get_view().rules_version(), RulesVersion::LATEST);
-    convert_to_format_3(&mut snapshot[0]);
+    let member_heads_root = [Some(Hash::ZERO)];
+    let coverage = next.view.prove_heads(testing::get_utility_name(0)).unwrap().coverage;
+    let tail_length = encode(&(Some(coverage), &member_heads_root[..], Vec::<u8>::new())).len();
+    let format_4_length = snapshot[0].len() - tail_length;
+    snapshot[0].truncate(format_4_length);
+    snapshot[0][0] = 4;
     let result = import_snapshot(&harness, next.block.header(), &snapshot);
-    assert!(matches!(result, Err(SnapshotError::WrongStateRoot { .. })));
+    assert_eq!(result.err(), Some(SnapshotError::MalformedManifest));
+}
+
+/// Removes the empty fields that the format after `format_version` appends.
+fn convert_manifest(manifest: &mut Vec<u8>, format_version: u8) {
+    let empty_list = Vec::<u8>::new;
+    let later_fields = match format_version {
+        3 => encode(&(RulesVersion::V1, empty_list(), empty_list(), None::<u8>)),
+        4 => encode(&(None::<u8>, empty_list(), empty_list())),
+        _ => Vec::new(),
+    };
+    manifest[0] = format_version;
+    manifest.truncate(manifest.len() - later_fields.len());
 }
 
 #[test]
@@ -103,6 +115,7 @@ fn version_1_has_no_expiry_hold() {
 fn a_manifest_of_version_1_with_mismatches_is_malformed() {
     let (harness, Finalization { block, view, .. }) = start_version_1_chain();
     let mut manifest = export_snapshot(&harness, (&view, block.header()), Height(0)).remove(0);
+    convert_manifest(&mut manifest, 4);
     let encode_tail =
         |mismatches: &[Option<Hash>]| encode(&(mismatches, Vec::<u8>::new(), None::<u8>));
     manifest.truncate(manifest.len() - encode_tail(&[]).len());

@@ -97,6 +97,8 @@ fn imported_state_has_the_root_of_the_incrementally_updated_state() {
         let view = import_snapshot(&harness, &header, &snapshot).unwrap().get_view();
         let (account, proof) = view.prove_account(testing::get_utility_name(0)).unwrap();
         assert_eq!(proof.verify_account(&header, &account), Ok(()));
+        let participant = account.participant;
+        assert_eq!(view.prove_heads(participant), harness.get_view().prove_heads(participant));
     }
 }
 

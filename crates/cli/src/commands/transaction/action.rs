@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use hinterland_provisioning::key_files::read_member_public_key;
 use hinterland_types::{
-    AdminAction, Amount, DateTime, GateExtension, Name, PaymentDirection, PaymentReference, Price,
-    Quantity, QuarterHour,
+    AdminAction, Amount, BlockId, DateTime, GateExtension, Height, LostBlocks, Name,
+    PaymentDirection, PaymentReference, Price, Quantity, QuarterHour,
 };
 
 use super::node_change::NodeChangeArgs;
@@ -84,6 +84,13 @@ pub enum ActionArgs {
         #[arg(value_name = "TEXT", required = true)]
         references: Vec<PaymentReference>,
     },
+    /// Declares that no node holds a range of blocks, so that pruning continues
+    DeclareLostBlocks {
+        first_height: u64,
+        last_height: u64,
+        /// The id of the block below FIRST_HEIGHT
+        previous_block_id: BlockId,
+    },
 }
 
 #[derive(clap::Args)]
@@ -157,6 +164,13 @@ impl ActionArgs {
                 AdminAction::SetNetworkDelay { network_delay_ms }
             }
             Self::RevealReferences { references } => AdminAction::RevealReferences { references },
+            Self::DeclareLostBlocks { first_height, last_height, previous_block_id } => {
+                AdminAction::DeclareLostBlocks(LostBlocks {
+                    first_height: Height(first_height),
+                    last_height: Height(last_height),
+                    previous_block_id,
+                })
+            }
             Self::PaymentFrom(payment) => payment.into_action(PaymentDirection::FromParticipant),
             Self::PaymentTo(payment) => payment.into_action(PaymentDirection::ToParticipant),
             Self::AuthoriseAgent { participant, agent } => {

@@ -1,0 +1,139 @@
+//! The heads of the hash chains per participant and delivery day, as the state holds them.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_types::merkle::{LeafHasher, TrieEntry};
+use hinterland_types::{
+    Chain, DayHead, DeliveryDay, Hash, HeadCoverage, HeadEvent, HeadLink, HeadsProof, Height, Name,
+    Salt, Timestamp, hash_member_heads,
+};
+
+use crate::LedgerView;
+use crate::cutoffs::Cutoffs;
+use crate::state::State;
+use crate::trie::{Entry, Trie};
+
+/// The heads of one participant.
+#[derive(Clone)]
+pub(crate) struct MemberHeads {
+    participant_index: u32,
+    participant: Name,
+    /// Renewed whenever a head changes.
+    pub salt: Salt,
+    days: Trie<DayHead>,
+}
+
+/// The events of one participant in one block, in order of execution.
+pub(crate) type HeadEvents = Vec<(DeliveryDay, HeadEvent)>;
+
+impl MemberHeads {
+    pub fn new(participant_index: usize, participant: Name) -> Self {
+        let participant_index = participant_index as u32;
+        Self { participant_index, participant, salt: Salt::ZERO, days: Trie::EMPTY }
+    }
+
+    /// Adds one link to the chain of each day of `events`.
+    pub fn append_events(
+        &mut self,
+        hasher: &mut LeafHasher,
+        height: Height,
+        timestamp: Timestamp,
+        mut events: HeadEvents,
+    ) {
+        events.sort_by_key(|&(day, _)| day);
+        let mut link_events = Vec::with_capacity(events.len());
+        let extend_head = |day_events: &[(DeliveryDay, HeadEvent)]| {
+            let day = day_events[0].0;
+            link_events.clear();
+            link_events.extend(day_events.iter().map(|&(_, event)| event));
+            let link = HeadLink { height, timestamp, events: &link_events };
+            (day.0.into(), link.extend_head(hasher, day, self.days.find_entry(day.0.into())))
+        };
+        let changes = Vec::from_iter(events.chunk_by(|a, b| a.0 == b.0).map(extend_head));
+        self.days = self.days.update(hasher, &changes, &|_, head| Some(*head));
+    }
+}
+
+/// With consecutive keys and one entry per bucket, the trie has the shape of a `MerkleTree`.
+impl Entry for MemberHeads {
+    const BUCKET_SIZE: usize = 1;
+
+    fn get_key(&self) -> u128 {
+        self.participant_index.into()
+    }
+
+    fn get_weight(&self) -> usize {
+        1 + self.days.entry_count()
+    }
+
+    fn hash_bucket(hasher: &mut LeafHasher, entries: &[Self]) -> Hash {
+        let Self { salt, participant_index, participant, ref days } = entries[0];
+        hash_member_heads(hasher, salt, participant_index, participant, days.root())
+    }
+}
+
+impl Entry for DayHead {
+    const BUCKET_SIZE: usize = <Self as TrieEntry>::BUCKET_SIZE;
+
+    fn get_key(&self) -> u128 {
+        TrieEntry::get_key(self)
+    }
+
+    fn hash_bucket(hasher: &mut LeafHasher, entries: &[Self]) -> Hash {
+        TrieEntry::hash_bucket(hasher, entries)
+    }
+}
+
+impl BorshSerialize for MemberHeads {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.participant_index, self.participant, self.salt, self.days.list_entries())
+            .serialize(writer)
+    }
+}
+
+impl BorshDeserialize for MemberHeads {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (participant_index, participant, salt, heads) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let days = Trie::try_from_sorted(&mut LeafHasher::default(), heads)
+            .ok_or_else(|| io::Error::other("the days of the heads are not increasing"))?;
+        Ok(Self { participant_index, participant, salt, days })
+    }
+}
+
+impl State {
+    /// Returns the coverage of heads that start with the child of this state.
+    pub fn compute_head_coverage(&self, chain: &Chain) -> HeadCoverage {
+        // Each settled delivery has an accumulator until its gate has closed.
+        let first_open = Cutoffs::new(chain, &self.directory, self.fixed_state.slot).first_open;
+        let deliveries = self.accumulators.iter_from(0).map(|entry| entry.delivery_start);
+        let last_day = DeliveryDay::containing(deliveries.fold(first_open, Ord::max));
+        let is_genesis = self.fixed_state.height == Height(0);
+        HeadCoverage {
+            first_height: self.fixed_state.height.next(),
+            first_complete_day: DeliveryDay(if is_genesis { 0 } else { last_day.0 + 1 }),
+        }
+    }
+}
+
+impl LedgerView {
+    /// Returns `None` if `participant` is unknown, or if the block's rules have no heads.
+    pub fn prove_heads(&self, participant: Name) -> Option<HeadsProof> {
+        let State { member_heads, directory, .. } = &*self.state;
+        let key = directory.find_participant_index(participant)? as u128;
+        let member = member_heads.find_entry(key)?;
+        Some(HeadsProof {
+            coverage: self.state.head_coverage?,
+            heads: member.days.list_entries(),
+            salt: member.salt,
+            leaf_index: member.participant_index,
+            leaf_count: member_heads.entry_count() as u32,
+            merkle_path: member_heads.prove_entry(key),
+            accounts_root: self.state.accounts.root(),
+            directory_digest: directory.state_digest(),
+            settings_digest: directory.settings_digest(),
+            hidden_digest: self.state.compute_hidden_digest(&self.state.get_roots()),
+        })
+    }
+}
