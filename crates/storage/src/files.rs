@@ -77,6 +77,15 @@ pub fn remove_file(path: &Path) -> Result<()> {
     fs::remove_file(path).context("remove", path)
 }
 
+/// Durably moves `source` to `name` in `directory`, which it creates if it is missing. It does nothing
+/// if `source` is lost.
+pub fn move_file(source: &Path, directory: &Path, name: impl AsRef<Path>) -> Result<()> {
+    create_directory(&std::path::absolute(directory).context("resolve", directory)?)?;
+    ignore_data_loss(fs::rename(source, directory.join(name))).context("move", source)?;
+    sync_directory(directory)?;
+    sync_parent(source).context("sync", source)
+}
+
 /// Creates `path` in `directory` durably. After a crash the file is absent or complete.
 pub fn create_file_atomically(directory: &Path, path: &Path, content: &[u8]) -> Result<()> {
     replace_file(&directory.join("new.tmp"), path, content)

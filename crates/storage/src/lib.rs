@@ -1,6 +1,7 @@
 //! Durable storage: the log of blocks and voting state, the trade and member indexes, and checkpoints.
 //! `docs/storage.md` specifies the formats.
 
+mod abandoned;
 mod envelope;
 mod epochs;
 mod error;
@@ -13,6 +14,7 @@ mod priority;
 mod state;
 mod table;
 
+pub use abandoned::set_aside_abandoned_blocks;
 pub use epochs::{
     EpochFile, FloorMarker, load_epoch_file, load_epochs, read_epoch_file, read_last_epoch,
     rebuild_epoch_proof, remove_epoch_file, store_epoch_file, store_epochs,

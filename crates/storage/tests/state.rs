@@ -523,3 +523,35 @@ fn archive_finds_an_expired_trade_below_lost_blocks() {
     node.ledger = ledger;
     assert!(has_result(&node), "the archive lacks a result whose block it holds");
 }
+
+#[test]
+fn abandoned_blocks_checkpoints_and_index_entries_are_set_aside() {
+    let chain = create_chain(&FIXTURE, 30);
+    let restored = FIXTURE.restore(chain[19].block.to_ref(), Epoch(100)).chain;
+    for segment_length in [20_000, 200_000, DEFAULT_SEGMENT_LENGTH] {
+        let mut node = start_node(&FIXTURE, &[], 2, true);
+        node.store.set_segment_length(segment_length);
+        let record = create_safety_record(&chain[29]);
+        chain[..29].iter().for_each(|finalized| node.append_block(finalized));
+        node.store.append_block(&chain[29].block).unwrap();
+        node.store.append_safety_record(&record).and_then(|()| node.store.sync()).unwrap();
+        let (state, directory) = (node.state.clone(), node.directory.path().to_owned());
+        let node = node.restart(|_| {
+            for expected_height in [Some(Height(20)), None] {
+                let result = set_aside_abandoned_blocks(&directory, &state, &restored, NODE);
+                assert_eq!(result.unwrap(), expected_height);
+            }
+            let (_, contents) = Store::open(&directory, get_chain_id(), NODE).unwrap();
+            assert_eq!(contents.safety_record, Some(record));
+            assert!(contents.unfinalized_blocks.contains(&chain[29].block));
+        });
+        assert_eq!(node.get_height(), Height(20));
+        assert_eq!(node.store.create_reader().get_greatest_height(), Height(20));
+        let identity = create_trades(25)[0].to_identity();
+        assert_eq!(node.ledger.get_view().find_later_result_height(&identity), None);
+        let abandoned = directory.join("abandoned");
+        assert_eq!(list_paths(abandoned.clone(), ".checkpoint").len(), 2);
+        let reader = Store::open(&abandoned, get_chain_id(), NODE).unwrap().0.create_reader();
+        assert_eq!(reader.get_contiguous_height(Height(20)), Height(29));
+    }
+}

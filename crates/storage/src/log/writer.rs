@@ -1,5 +1,7 @@
 //! The writing half of the log.
 
+mod removal;
+
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
@@ -13,7 +15,7 @@ use hinterland_types::{
 
 use super::compression::BlockCompressor;
 use super::record::{Entry, Position, RecordKey};
-use super::recovery::{RecoveredLog, load_summary, recover_log};
+use super::recovery::{RecoveredLog, recover_log};
 use super::segment::{LogLocation, Segment, Summary};
 use super::{StoreContents, StoreReader};
 use crate::envelope::{encode_envelope, read_envelope};
@@ -152,17 +154,19 @@ impl Store {
     pub fn append_finalized(&mut self, finalized: &FinalizedBlock) -> Result<()> {
         self.poison_on_error(|store| {
             let height = finalized.block.header().height;
-            if store.is_finalized(height) {
-                return Ok(());
-            }
-            let block = store.store_block(&finalized.block)?;
-            let key = RecordKey::Finalization { height, block };
-            let position = store.append_record(key, &(&finalized.proof, &finalized.results))?;
-            store.unsynced_finalizations.insert(height, (position, block));
-            let ids = (height, BlockId::ZERO)..=(height, BlockId([u8::MAX; 32]));
-            store.unfinalized_blocks.extract_if(ids, |_, _| true).for_each(drop);
-            Ok(())
+            if store.is_finalized(height) { Ok(()) } else { store.store_finalized(finalized) }
         })
+    }
+
+    fn store_finalized(&mut self, finalized: &FinalizedBlock) -> Result<()> {
+        let height = finalized.block.header().height;
+        let block = self.store_block(&finalized.block)?;
+        let key = RecordKey::Finalization { height, block };
+        let position = self.append_record(key, &(&finalized.proof, &finalized.results))?;
+        self.unsynced_finalizations.insert(height, (position, block));
+        let ids = (height, BlockId::ZERO)..=(height, BlockId([u8::MAX; 32]));
+        self.unfinalized_blocks.extract_if(ids, |_, _| true).for_each(drop);
+        Ok(())
     }
 
     /// Does nothing with an invalid block whose producer has used its budget of disk space.
@@ -266,59 +270,6 @@ impl Store {
             }
             store.reader.write_catalog().pruned_height = height;
             Ok(())
-        })
-    }
-
-    /// Deletes the oldest segment if it is sealed and has no block above `height`, and returns
-    /// whether it did. Its evidence and the latest safety record are appended again first.
-    pub fn prune_segment(&mut self, height: Height) -> Result<bool> {
-        // The stored height covers every pruned block that is absent, and need not cover the others.
-        // A height below the estimate is not stored, because the next start would then make none.
-        let estimated_height = self.reader.read_catalog().estimated_pruned_height;
-        if height >= estimated_height
-            && self.reader.list_gaps().first().is_some_and(|gap| *gap.start() <= height)
-        {
-            self.store_pruned_height(height)?;
-        }
-        self.raise_pruned_height(height);
-        self.poison_on_error(|store| {
-            let oldest = store.reader.read_catalog().segments.values().next().cloned();
-            let active_sequence = store.active.segment.sequence();
-            let Some(segment) = oldest.filter(|oldest| oldest.sequence() != active_sequence) else {
-                return Ok(false);
-            };
-            if store.oldest_segment.is_some_and(|(sequence, greatest_height)| {
-                sequence == segment.sequence() && greatest_height > height
-            }) {
-                return Ok(false);
-            }
-            let summary = load_summary(&segment)?;
-            let greatest_height = summary.get_greatest_height();
-            store.oldest_segment = Some((segment.sequence(), greatest_height));
-            if greatest_height > height {
-                return Ok(false);
-            }
-            for (offset, entry) in summary.entries {
-                if entry == Entry::Intact(RecordKey::Evidence)
-                    && let Some(evidence) = store.reader.read_value(segment.get_position(offset))?
-                {
-                    store.store_evidence(&evidence)?;
-                }
-            }
-            if let Some(record) = store.safety_record.clone() {
-                store.append_safety_record(&record)?;
-            }
-            store.sync()?;
-            store.store_pruned_height(store.reader.get_pruned_height())?;
-            store.unfinalized_blocks.retain(|_, position| position.sequence != segment.sequence());
-            store.reader.write_catalog().remove_segment(segment.sequence(), greatest_height);
-            // A reader that has found damage may have removed the summary already.
-            std::fs::remove_file(segment.get_summary_path()).ok();
-            let result = files::ignore_data_loss(std::fs::remove_file(&segment.path));
-            result.context("remove", &segment.path)?;
-            // Deletions become durable in order, because a gap would hide the safety record.
-            files::sync_directory(&store.location.directory)?;
-            Ok(true)
         })
     }
 

@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use hinterland_ledger::{ChunkId, IndexChunk, Ledger, SnapshotError, SnapshotImporter};
-use hinterland_types::{Chain, Epoch, FinalityProof, Height, TradeIndex, encode};
+use hinterland_types::{BlockHeader, Chain, Epoch, FinalityProof, Height, TradeIndex, encode};
 
 use self::catalog::JournalCatalog;
 pub use self::checkpoint_writer::CheckpointWriter;
@@ -79,6 +79,28 @@ impl StateDirectory {
             }
         }
         Ok(epoch)
+    }
+
+    /// Moves the intact checkpoints whose block satisfies `is_selected` to `directory`.
+    pub(crate) fn move_checkpoints(
+        &self,
+        directory: &Path,
+        is_selected: impl Fn(&BlockHeader) -> bool,
+    ) -> Result<()> {
+        let _directory_lock = files::lock_directory(&self.path)?;
+        for generation in self.list_generations()? {
+            for height in generation.list_checkpoints()? {
+                let (proof, _) = match generation.read_manifest(height) {
+                    Err(StorageError::DamagedState { .. }) => continue,
+                    result => result?,
+                };
+                if is_selected(proof.header()) {
+                    let name = format!("{height}-{}.checkpoint", proof.header().compute_id());
+                    files::move_file(&generation.get_checkpoint_path(height), directory, name)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Checks the format versions of the journal and the index.
