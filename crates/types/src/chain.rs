@@ -5,6 +5,7 @@
 //! ones. Tasks that follow later epochs together share an [`crate::EpochRegistry`].
 
 use std::fmt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use crate::epoch::EpochState;
@@ -21,6 +22,7 @@ pub struct Chain {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) parameters: Arc<Parameters>,
     pub(crate) min_network_delay_ms: u64,
+    pub(crate) trust_file: Option<Arc<Path>>,
     pub(crate) directory: Arc<Directory>,
     pub(crate) current: Arc<EpochState>,
     /// Ordered by epoch. The entries after `current` belong to a later chain that shares the list.
@@ -75,6 +77,7 @@ impl Chain {
             genesis: Arc::new(genesis),
             parameters,
             min_network_delay_ms: 0,
+            trust_file: None,
             directory,
             current,
             epochs,
@@ -97,6 +100,15 @@ impl Chain {
     /// quota are in the [`Settings`].
     pub fn parameters(&self) -> &Parameters {
         &self.parameters
+    }
+
+    /// Returns this chain with the file in which its clients keep their epochs and their latest block.
+    pub fn with_trust_file(self, path: PathBuf) -> Self {
+        Self { trust_file: Some(path.into()), ..self }
+    }
+
+    pub fn trust_file(&self) -> Option<&Path> {
+        self.trust_file.as_deref()
     }
 
     /// Returns this chain with a lower bound on its own delay and on every one that it adopts.

@@ -137,7 +137,7 @@ impl Chain {
     }
 
     /// Returns the epoch that the latest restore has started, or 0.
-    fn get_restore_epoch(&self) -> Epoch {
+    pub fn get_restore_epoch(&self) -> Epoch {
         self.iter_restores().next_back().map_or(Epoch(0), |restore| restore.next_epoch)
     }
 
