@@ -73,8 +73,9 @@ def main() -> None:
         digest = hashlib.sha256(body).hexdigest()[:8]
         print_result(start, member=member, read="csv", rows=body.count(b'"trade"'), sha256=digest)
         start = time.monotonic()
-        byte_count = len(read_body(url + "&format=proven", token))
-        print_result(start, member=member, read="proven", byte_count=byte_count)
+        options = ["--dir", args.dir, "--as", member, "--day", args.day, "--time-zone", "UTC"]
+        body = subprocess.check_output([args.binary, "statement", *options, "--height", str(args.height)])
+        print_result(start, member=member, read="verified", sha256=hashlib.sha256(body).hexdigest()[:8])
         start, height = time.monotonic(), 1
         while height <= args.height:
             page = read_body(f"{base_url}/v1/feed/page?from_height={height}", token)

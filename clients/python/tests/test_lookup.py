@@ -190,10 +190,12 @@ def test_search_of_the_only_archive_confirms_no_absence():
         client._reader.search_results(ResultSearch({TRADE.identity: None}, range(1, 10)), time.monotonic() + 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lookup accepts an absence from all archives")
-def test_lookup_finds_a_result_that_all_archives_deny():
+def test_absence_without_a_day_is_labelled_unproven():
     with patch("hinterland.reader._RESULT_RETENTION_S", 0):
-        assert find_trade(["unknown"] * 4, ["unknown"], stored=["old"] * 4) == REPLIES["old"]
+        status = find_trade(["unknown"] * 4, ["unknown"], stored=["old"] * 4)
+    assert (status.status, status.is_proven) == ("unknown", False)
+    assert REPLIES["old"].is_proven
+    assert not REPLIES["pending"].is_proven
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="every attempt uploads to several nodes at once")

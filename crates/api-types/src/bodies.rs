@@ -70,6 +70,9 @@ pub struct AccountResponse {
     pub account: Account,
     pub proof: AccountProof,
     pub finality_proof: FinalityProof,
+    /// The directory of the same block, if the request has `with_directory=true`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub directory: Option<DirectoryResponse>,
 }
 
 /// The response of `GET /v1/accounts/{participant}/positions`, for that participant or an auditor.

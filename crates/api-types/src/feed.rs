@@ -19,8 +19,6 @@ use hinterland_types::{
 pub const FEED_KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(100);
 /// A frame holds at most a block's confirmations and the pending confirmations that expire in it.
 pub const MAX_FEED_FRAME_BYTES: usize = 512 * 1024 * 1024;
-/// The length that a frame of a statement can have without a preceding [`FeedFrame::Header`].
-pub const MAX_UNPROVEN_FRAME_BYTES: usize = 1024 * 1024;
 const PREFIX_BYTES: usize = size_of::<u32>();
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,8 +31,6 @@ pub enum FeedFrame {
     CompactWithoutMatches(Box<CompactPrefix>),
     /// The same for a feed that was also opened with `matches=true`.
     Compact(Box<CompactResults>),
-    /// Proves the block of a statement's next frame, which exceeds [`MAX_UNPROVEN_FRAME_BYTES`].
-    Header(Box<FinalityProof>),
 }
 
 /// The fields of [`CompactResults`] before `matched_results`.

@@ -3,6 +3,7 @@
 //! Every read takes the query parameter `min_height`. A private route takes the header
 //! `Authorization: Bearer TOKEN` with a [`hinterland_types::Token`].
 
+mod accounts;
 mod bodies;
 mod cursor;
 mod diagnosis;
@@ -11,7 +12,9 @@ mod error;
 mod feed;
 mod history;
 mod search;
+mod settlements;
 
+pub use self::accounts::*;
 pub use self::bodies::*;
 pub use self::cursor::*;
 pub use self::diagnosis::*;
@@ -20,6 +23,7 @@ pub use self::error::*;
 pub use self::feed::*;
 pub use self::history::*;
 pub use self::search::*;
+pub use self::settlements::*;
 
 /// The media type of a Borsh body, in `Content-Type` and `Accept`.
 pub const BINARY_MEDIA_TYPE: &str = "application/octet-stream";

@@ -1,7 +1,7 @@
 //! The false answers of a validator with the `invalid` fault. Each keeps its genuine proof, which
 //! then fails to verify.
 
-use hinterland_api_types::{AccountResponse, TradeResponse};
+use hinterland_api_types::{AccountResponse, AccountsResponse, SettlementPage, TradeResponse};
 use hinterland_types::{BatchId, CompactResults, ProvenResults};
 
 pub trait Falsify {
@@ -11,6 +11,21 @@ pub trait Falsify {
 impl Falsify for AccountResponse {
     fn falsify(&mut self) {
         self.account.cash_balance.0 += 100_000;
+    }
+}
+
+impl Falsify for AccountsResponse {
+    /// Omits an account, and keeps the sum at zero.
+    fn falsify(&mut self) {
+        if let Some(row) = self.accounts.pop() {
+            self.clearing_balance.0 += row.account.cash_balance.0;
+        }
+    }
+}
+
+impl Falsify for SettlementPage {
+    fn falsify(&mut self) {
+        self.blocks.pop();
     }
 }
 

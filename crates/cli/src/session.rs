@@ -1,21 +1,21 @@
 //! Blocking reads from a chain's nodes, as one member.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::io::{self, BufRead, BufReader, Cursor, Read};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use hinterland_api_types::ErrorCode;
-use hinterland_client::{ChainReader, Credentials, Download, ReadError, ReadErrorKind};
+use hinterland_client::{
+    ChainReader, Credentials, Download, HistorySources, ReadError, ReadErrorKind,
+};
 use hinterland_types::{Chain, Height, Name, NodeId};
 use tokio::runtime::Runtime;
 
 use crate::commands::UsageError;
 use crate::identity::{ConnectionArgs, Identity, IdentityArgs};
-
-const ROUND_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct SessionArgs {
@@ -122,35 +122,28 @@ impl Session {
     /// search, because another node would not cure it. Unavailable nodes are tried again until the timeout passes without progress.
     pub fn try_nodes<T>(&self, mut attempt: impl FnMut(NodeId) -> Result<T>) -> Result<T> {
         let is_local = |error: &io::Error| error.raw_os_error().is_some();
-        let mut faulty_nodes = HashSet::new();
+        let mut sources = HistorySources::new(&self.reader, self.timeout);
         let mut warnings = HashSet::new();
-        let mut deadlines = HashMap::new();
-        loop {
-            let mut nodes = self.reader.list_history_nodes();
-            let node_count = nodes.len();
-            nodes.retain(|node| !faulty_nodes.contains(node));
-            while let Some(node) = self.runtime.block_on(self.reader.find_responsive_node(&nodes)) {
-                nodes.retain(|&other| other != node);
-                let error = match attempt(node) {
-                    Err(error) if !error.downcast_ref().is_some_and(is_local) => error,
-                    result => return result,
-                };
-                let may_recover = self.was_interrupted.swap(false, Ordering::Relaxed)
-                    || error.downcast_ref().is_some_and(is_unavailable);
-                faulty_nodes.extend((!may_recover).then_some(node));
-                let warning = format!("warning: {node}: {error:#}");
-                if warnings.insert(warning.clone()) {
-                    eprintln!("{warning}");
-                }
-            }
+        while let Some(node) = self.runtime.block_on(sources.select_node()) {
             let path_count = self.lock_download_paths().len();
-            let deadline = *deadlines.entry(path_count).or_insert(Instant::now() + self.timeout);
-            if faulty_nodes.len() >= node_count || Instant::now() >= deadline {
-                bail!("none of the {node_count} nodes gave a verified answer");
+            let error = match attempt(node) {
+                Err(error) if !error.downcast_ref().is_some_and(is_local) => error,
+                result => return result,
+            };
+            if self.lock_download_paths().len() > path_count {
+                sources.record_progress();
             }
-            std::thread::sleep(ROUND_DELAY);
-            self.runtime.block_on(self.reader.refresh_epochs(ROUND_DELAY));
+            let may_recover = self.was_interrupted.swap(false, Ordering::Relaxed)
+                || error.downcast_ref().is_some_and(is_unavailable);
+            if !may_recover {
+                sources.exclude_node(node);
+            }
+            let warning = format!("warning: {node}: {error:#}");
+            if warnings.insert(warning.clone()) {
+                eprintln!("{warning}");
+            }
         }
+        bail!("none of the {} nodes gave a verified answer", self.reader.list_history_nodes().len())
     }
 }
 

@@ -2,12 +2,13 @@
 //! limits bound the memory that a lying node can make a client allocate.
 
 use hinterland_api_types::{
-    AccountResponse, BlockResponse, Diagnosis, DirectoryResponse, EpochsResponse,
-    MAX_EPOCH_PROOFS_PER_RESPONSE, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES, SearchResponse,
-    StatusResponse, TimingsResponse, TradeResponse, TransactionResponse,
+    AccountResponse, AccountsResponse, BlockResponse, Diagnosis, DirectoryResponse, EpochsResponse,
+    HeadsResponse, MAX_EPOCH_PROOFS_PER_RESPONSE, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES,
+    MAX_SETTLEMENT_PAGE_TRADES, SearchResponse, StatusResponse, TimingsResponse, TradeResponse,
+    TransactionResponse,
 };
 use hinterland_types::{
-    BlockHeader, Chain, MAX_BLOCK_BYTES, MAX_OPEN_ITEMS_PER_PAGE, OpenItemsResponse, TradeId,
+    BlockHeader, Chain, MAX_OPEN_ITEMS_PER_PAGE, MAX_PARTICIPANT_COUNT, OpenItemsResponse,
 };
 use serde::de::DeserializeOwned;
 
@@ -30,6 +31,11 @@ const MAX_BYTES_PER_PAGE_BLOCK: usize = 4 * KIB;
 pub const BASE_PAGE_BYTES: usize = MAX_PROOF_BYTES
     + MAX_PAGE_ENTRIES * MAX_BYTES_PER_ISOLATED_LEAF
     + MAX_PAGE_BLOCKS * MAX_BYTES_PER_PAGE_BLOCK;
+/// A trade with its block's height and timestamp is shorter than a leaf.
+pub const MAX_SETTLEMENT_PAGE_BYTES: usize = KIB + MAX_SETTLEMENT_PAGE_TRADES * MAX_BYTES_PER_LEAF;
+const MAX_ACCOUNT_JSON_BYTES: usize = 512;
+const VALUES_PER_ACCOUNT: usize = 6;
+const MAX_DIRECTORY_VALUE_COUNT: usize = 2_000_000;
 const MAX_EPOCH_PROOF_JSON_BYTES: usize = 256 * KIB;
 /// Exceeds an item whose two trades have the longest `trade_id` and names.
 const MAX_ITEM_JSON_BYTES: usize = 4 * 1024;
@@ -46,15 +52,6 @@ pub fn get_max_results_bytes(result_count: usize) -> usize {
 pub fn get_max_page_bytes(last_header: &BlockHeader) -> usize {
     let entry_count = last_header.leaf_count as usize + last_header.confirmation_count as usize;
     BASE_PAGE_BYTES + entry_count * MAX_BYTES_PER_LEAF
-}
-
-/// Returns the limit on a frame of a proven statement, which has the settled trades of one block.
-pub fn get_max_statement_frame_bytes(header: &BlockHeader) -> usize {
-    const MAX_TRADE_ID_BYTES: usize = TradeId::MAX_CHARACTERS * char::MAX.len_utf8();
-    let leaf_count = header.leaf_count as usize;
-    // A settled trade is in one of the block's batches.
-    let trade_id_bytes = MAX_BLOCK_BYTES.min(leaf_count * MAX_TRADE_ID_BYTES);
-    MAX_PROOF_BYTES + leaf_count * (MAX_BYTES_PER_LEAF - MAX_TRADE_ID_BYTES) + trade_id_bytes
 }
 
 pub trait JsonResponse: DeserializeOwned {
@@ -119,10 +116,38 @@ impl JsonResponse for EpochsResponse {
 /// 10,000 participants with 100 agents each take 33 MB, and 500,000 more revoked agents 17 MB.
 /// The rest is for gate extensions.
 impl JsonResponse for DirectoryResponse {
-    const MAX_VALUE_COUNT: Option<usize> = Some(2_000_000);
+    const MAX_VALUE_COUNT: Option<usize> = Some(MAX_DIRECTORY_VALUE_COUNT);
 
     fn get_max_bytes(_: &Chain) -> usize {
         64 * MIB
+    }
+}
+
+/// An account with the directory of its block.
+#[derive(serde::Deserialize)]
+pub struct AccountWithDirectory(pub AccountResponse);
+
+impl JsonResponse for AccountWithDirectory {
+    const MAX_VALUE_COUNT: Option<usize> = AccountsResponse::MAX_VALUE_COUNT;
+
+    fn get_max_bytes(chain: &Chain) -> usize {
+        MAX_PROOF_BYTES + DirectoryResponse::get_max_bytes(chain)
+    }
+}
+
+impl JsonResponse for AccountsResponse {
+    const MAX_VALUE_COUNT: Option<usize> =
+        Some(MAX_DIRECTORY_VALUE_COUNT + MAX_PARTICIPANT_COUNT * VALUES_PER_ACCOUNT);
+
+    fn get_max_bytes(chain: &Chain) -> usize {
+        MAX_PARTICIPANT_COUNT * MAX_ACCOUNT_JSON_BYTES + DirectoryResponse::get_max_bytes(chain)
+    }
+}
+
+/// A head takes at most 200 bytes, so this holds those of 100 years.
+impl JsonResponse for HeadsResponse {
+    fn get_max_bytes(_: &Chain) -> usize {
+        MAX_PROOF_BYTES + 7 * MIB
     }
 }
 

@@ -75,6 +75,24 @@ pub enum FeedError {
     Read(#[from] ReadError),
 }
 
+/// Why no complete list of settled trades could be proven.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum SettlementError {
+    /// With the failure of the first node that was asked, which is an archive if one responds.
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error("no node that could hold the trades responds")]
+    NoResponsiveNode,
+    /// Only days that opened before rules version 4 need the feed.
+    #[error(transparent)]
+    Feed(#[from] FeedError),
+    #[error("cannot store the trades until they are verified")]
+    Storage(#[from] std::io::Error),
+    #[error("party {party} is neither the buyer nor the seller")]
+    NotParty { party: Name },
+}
+
 /// The client was dropped, its key rotated or the network restored before the trade was resolved.
 /// The trade may still execute, and submitting it again is safe.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

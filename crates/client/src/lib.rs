@@ -32,7 +32,6 @@ pub use descriptors::has_reached_descriptor_limit;
 pub use error::*;
 pub use files::*;
 pub use hinterland_api_types as api;
-pub use hinterland_client_core::limits::get_max_statement_frame_bytes;
 pub use hinterland_client_core::quorum::MIN_ARCHIVE_COUNT;
 pub use hinterland_client_core::resolution::*;
 pub use open_items::{OpenItemChange, OpenItemWatcher};

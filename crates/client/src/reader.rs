@@ -8,6 +8,8 @@ mod history;
 mod monitoring;
 mod query;
 mod search;
+mod settlements;
+mod sources;
 mod status_pacer;
 mod trades;
 
@@ -22,10 +24,13 @@ use hinterland_types::{
 };
 use tokio::sync::OnceCell;
 
+pub use self::accounts::*;
 pub use self::download::*;
 pub use self::history::*;
 pub(crate) use self::query::{check_min_height, convert_answer};
 pub(crate) use self::search::ResultSearch;
+pub use self::settlements::*;
+pub use self::sources::*;
 pub use self::trades::*;
 use crate::feed_progress::FeedProgress;
 use crate::transport::Transport;

@@ -60,9 +60,15 @@ impl LocalDay {
         self.periods.clone()
     }
 
+    /// Returns the values of `delivery_start` that are on this day.
+    pub fn get_starts(&self) -> Range<QuarterHour> {
+        QuarterHour(self.periods.start)..QuarterHour(self.periods.end)
+    }
+
     /// Returns the values of `delivery_start` with which a trade can deliver on this day.
-    pub fn get_possible_starts(&self) -> Range<u32> {
-        self.periods.start.saturating_sub(MAX_TRADE_PERIODS - 1)..self.periods.end
+    pub fn get_possible_starts(&self) -> Range<QuarterHour> {
+        let Range { start, end } = self.periods;
+        QuarterHour(start.saturating_sub(MAX_TRADE_PERIODS - 1))..QuarterHour(end)
     }
 
     pub fn has_delivery(&self, trade: TradeRef) -> bool {

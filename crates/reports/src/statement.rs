@@ -8,10 +8,9 @@ use std::fmt;
 use std::io::{self, Write};
 use std::str::FromStr;
 
-use hinterland_ledger::Cutoffs;
 use hinterland_types::{
-    Amount, BlockHeader, BlockId, Chain, ChainId, DateTime, Height, MAX_GATE_EXTENSION, Name,
-    Outcome, ParseError, Position, Price, ProofError, Quantity, QuarterHour, ResultRef, Slot,
+    Amount, BlockHeader, BlockId, Chain, ChainId, DateTime, Height, Name, Outcome, ParseError,
+    Price, Quantity, ResultRef, TradeRef,
 };
 use serde::{Serialize, Serializer};
 use utoipa::ToSchema;
@@ -47,26 +46,6 @@ pub struct StatementScope {
     pub participant: Name,
     pub day: LocalDay,
     pub header: BlockHeader,
-}
-
-impl StatementScope {
-    /// Returns whether the day has entered the delivery horizon by `slot`.
-    pub fn has_trading_started(&self, chain: &Chain, slot: Slot) -> bool {
-        let last_open = Cutoffs::new(chain, chain.genesis_directory(), slot).last_open;
-        last_open.0 >= self.day.get_possible_starts().start
-    }
-
-    /// Returns whether no extension can keep a gate of the day open at `slot`.
-    pub fn has_trading_ended(&self, chain: &Chain, slot: Slot) -> bool {
-        let end = QuarterHour(self.day.get_possible_starts().end);
-        chain.get_slot_start(slot) >= end.start() + MAX_GATE_EXTENSION
-    }
-
-    pub fn includes_result(&self, result: ResultRef) -> bool {
-        result.outcome == Outcome::Settled
-            && result.trade.has_party(self.participant)
-            && self.day.has_delivery(result.trade)
-    }
 }
 
 /// The JSON form of a statement. [`StatementWriter`] writes it without holding it.
@@ -139,8 +118,6 @@ pub struct StatementWriter<W: Write> {
     output: Output<W>,
     scope: StatementScope,
     summary: StatementSummary,
-    /// The earliest quarter-hour of which the state holds positions.
-    oldest_position: QuarterHour,
     local_times: BTreeMap<u32, String>,
     /// For each zone with a trade, the net energy of each quarter-hour of the day.
     positions: BTreeMap<Name, Vec<Amount>>,
@@ -156,7 +133,6 @@ impl<W: Write> StatementWriter<W> {
         let output = Output::new(format, writer)?;
         let day = &scope.day;
         let slot = scope.header.slot;
-        let oldest_position = Cutoffs::new(chain, chain.genesis_directory(), slot).oldest_position;
         let summary = StatementSummary {
             format_version: STATEMENT_FORMAT_VERSION,
             chain_id: chain.id(),
@@ -171,29 +147,30 @@ impl<W: Write> StatementWriter<W> {
             net_cash: Amount(0),
         };
         let local_times = day.periods().map(|p| (p, day.format_period(p))).collect();
-        Ok(Self {
-            output,
-            scope,
-            summary,
-            oldest_position,
-            local_times,
-            positions: BTreeMap::new(),
-        })
+        Ok(Self { output, scope, summary, local_times, positions: BTreeMap::new() })
     }
 
     /// Writes the trade of `result`, which is final at `height`, if the statement includes it.
     pub fn add_result(&mut self, height: Height, result: ResultRef) -> io::Result<()> {
-        if !self.scope.includes_result(result) {
+        if result.outcome != Outcome::Settled {
             return Ok(());
         }
-        let trade = result.trade.to_trade();
+        self.add_trade(height, result.trade)
+    }
+
+    /// Writes `trade`, which settled at `height`, if the statement includes it.
+    pub fn add_trade(&mut self, height: Height, trade: TradeRef) -> io::Result<()> {
+        if !trade.has_party(self.scope.participant) || !self.scope.day.has_delivery(trade) {
+            return Ok(());
+        }
+        let trade_periods = get_trade_periods(trade);
+        let trade = trade.to_trade();
         let day_periods = self.scope.day.periods();
         let (side, counterparty, sign) = if trade.buyer == self.scope.participant {
             ("buy", trade.seller, 1)
         } else {
             ("sell", trade.buyer, -1)
         };
-        let trade_periods = get_trade_periods(result.trade);
         let periods =
             trade_periods.start.max(day_periods.start)..trade_periods.end.min(day_periods.end);
         let energy = i128::from(trade.quantity_mwh.0) * AMOUNT_UNITS_PER_QUANTITY_UNIT;
@@ -226,46 +203,17 @@ impl<W: Write> StatementWriter<W> {
         self.output.flush()
     }
 
-    /// Checks the sums of the added trades against the member's `proven` positions at the
-    /// statement's height. Returns `false` if the state no longer holds the whole day.
-    pub fn check_positions(&self, proven: &[Position]) -> Result<bool, ProofError> {
-        let periods = self.scope.day.periods();
-        let retained = periods.start.max(self.oldest_position.0)..periods.end;
-        let mut sums = BTreeMap::<_, [Amount; 2]>::new();
-        for (zone, period, amount) in iter_positions(&self.positions, periods.start) {
-            sums.entry((zone, period)).or_default()[0] = amount;
-        }
-        for &Position { zone, delivery_start, net_quantity_mwh } in proven {
-            sums.entry((zone, delivery_start.0)).or_default()[1] = net_quantity_mwh;
-        }
-        for ((zone, period), [actual, expected]) in sums {
-            if retained.contains(&period) && actual != expected {
-                let actual = format!("{actual} in {zone} at {}", QuarterHour(period));
-                let field = "the sum of the trades";
-                let expected = expected.to_string();
-                return Err(ProofError::WrongField { field, actual, expected });
-            }
-        }
-        Ok(retained == periods)
-    }
-
     /// Writes the positions and the summary, whose presence marks a statement as whole.
     pub fn finish(self) -> io::Result<StatementSummary> {
         let Self { output, scope, summary, local_times, positions, .. } = self;
         let first_period = scope.day.periods().start;
-        let rows = iter_positions(&positions, first_period).map(|(zone, period, amount)| {
-            PositionRow { zone, delivery_start: &local_times[&period], net_quantity_mwh: amount }
+        let local_times = &local_times;
+        let rows = positions.into_iter().flat_map(|(zone, amounts)| {
+            amounts.into_iter().zip(local_times.values()).map(move |(amount, delivery_start)| {
+                PositionRow { zone, delivery_start, net_quantity_mwh: amount }
+            })
         });
         output.write_end(rows.collect(), &summary, &local_times[&first_period])?;
         Ok(summary)
     }
-}
-
-fn iter_positions(
-    positions: &BTreeMap<Name, Vec<Amount>>,
-    first_period: u32,
-) -> impl Iterator<Item = (Name, u32, Amount)> {
-    positions.iter().flat_map(move |(&zone, amounts)| {
-        amounts.iter().zip(first_period..).map(move |(&amount, period)| (zone, period, amount))
-    })
 }

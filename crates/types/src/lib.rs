@@ -47,6 +47,7 @@ mod token;
 mod topology;
 mod trade;
 mod trade_validation;
+mod trading_window;
 mod transaction;
 mod transaction_receipt;
 mod varint;

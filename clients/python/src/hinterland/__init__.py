@@ -1,8 +1,9 @@
 """Client and receipt verifier for the Hinterland settlement ledger. It trusts the genesis file and no node."""
 
-from hinterland.accounts import Account, Position
+from hinterland.accounts import Account, AccountList, Position
 from hinterland.chain import Chain
 from hinterland.client import Client
+from hinterland.day_heads import Settlement
 from hinterland.errors import (
     AccessDeniedError,
     CursorMismatchError,
@@ -16,6 +17,7 @@ from hinterland.errors import (
 from hinterland.open_items import OpenItem, OpenItemChange
 from hinterland.reader import TradeStatus
 from hinterland.results import Confirmation, FeedBlock, FinalResult, verify_receipt
+from hinterland.settlements import SettledTrades
 from hinterland.signing import Signer
 from hinterland.submission import Resolution, Submission
 from hinterland.trade import Trade
@@ -23,6 +25,7 @@ from hinterland.trade import Trade
 __all__ = [
     "AccessDeniedError",
     "Account",
+    "AccountList",
     "Chain",
     "Client",
     "Confirmation",
@@ -37,6 +40,8 @@ __all__ = [
     "OpenItemChange",
     "Position",
     "Resolution",
+    "SettledTrades",
+    "Settlement",
     "Signer",
     "Submission",
     "Trade",

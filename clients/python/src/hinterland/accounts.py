@@ -1,6 +1,5 @@
 """Verification of accounts, positions and the directory against a final header's `state_root`."""
 
-from bisect import bisect_left
 from dataclasses import dataclass
 from datetime import datetime
 from decimal import Decimal
@@ -22,7 +21,7 @@ from hinterland.encoding import (
     require_type,
 )
 from hinterland.errors import VerificationError, require_equal
-from hinterland.merkle import PartialTree, hash_leaf, hash_node
+from hinterland.merkle import PartialTree, compute_trie_root, hash_leaf, hash_node
 
 _BUCKET_SIZE = 32
 
@@ -46,6 +45,16 @@ class Account:
     """All nonzero positions, or `None` if they were not requested."""
 
 
+@dataclass(frozen=True)
+class AccountList:
+    """All accounts of one block."""
+
+    height: int
+    accounts: list[Account]
+    clearing_balance: Decimal
+    """Payments to participants less payments from them. With it, the cash balances sum to zero."""
+
+
 def verify_directory(header: Json, response: Json) -> dict[str, Json]:
     """Returns the directory's entries by name."""
     directory_hash = formats.compute_hash("hinterland/directory", formats.encode_directory(response["directory"]))
@@ -67,22 +76,43 @@ def verify_settings(response: Json) -> dict[str, Json]:
 def verify_account(header: Json, response: Json, participant: str, positions: list[Position] | None) -> Account:
     """Checks that `response` is the account of `participant`. `positions` come from `verify_positions`."""
     proof = response["proof"]
-    leaf = hash_leaf(
-        3,
-        formats.encode_salt(proof["salt"])
-        + encode_name(participant)
-        + formats.encode_amount(response["cash_balance"])
-        + formats.encode_amount(response["credit_limit"])
-        + encode_u64(proof["pending_count"])
-        + formats.encode_hash(proof["positions_root"]),
-    )
+    leaf = _hash_account(participant, response, proof)
     leaf_count = require_type(proof["leaf_count"], int)
     leaf_index = require_type(proof["leaf_index"], int)
     tree = PartialTree(leaf_count, [(leaf_index, leaf)], map(formats.encode_hash, proof["merkle_path"]))
     state_root = hash_node(tree.root, formats.encode_hash(proof["internal_digest"]))
     require_equal("the computed state_root", state_root.hex(), header["state_root"])
-    cash_balance = parse_decimal(response["cash_balance"])
-    credit_limit = parse_decimal(response["credit_limit"])
+    return _parse_account(header, participant, response, positions)
+
+
+def verify_account_list(header: Json, response: Json) -> AccountList:
+    """Checks that `response` has exactly the accounts of `header`, and that they sum to zero with the clearing one."""
+    verify_directory(header, response)
+    rows = response["accounts"]
+    tree = PartialTree(len(rows), list(enumerate(_hash_account(row["participant"], row, row) for row in rows)), [])
+    require_equal("the computed accounts_root", tree.root.hex(), response["proof"]["accounts_root"])
+    accounts = [_parse_account(header, row["participant"], row, None) for row in rows]
+    clearing_balance = parse_decimal(response["clearing_balance"])
+    balances = [clearing_balance, *(account.cash_balance for account in accounts)]
+    require_equal("the sum of the balances", sum(convert_to_units(balance, AMOUNT_SCALE) for balance in balances), 0)
+    return AccountList(header["height"], accounts, clearing_balance)
+
+
+def _hash_account(participant: str, account: Json, proof: Json) -> bytes:
+    return hash_leaf(
+        3,
+        formats.encode_salt(proof["salt"])
+        + encode_name(participant)
+        + formats.encode_amount(account["cash_balance"])
+        + formats.encode_amount(account["credit_limit"])
+        + encode_u64(proof["pending_count"])
+        + formats.encode_hash(proof["positions_root"]),
+    )
+
+
+def _parse_account(header: Json, participant: str, account: Json, positions: list[Position] | None) -> Account:
+    cash_balance = parse_decimal(account["cash_balance"])
+    credit_limit = parse_decimal(account["credit_limit"])
     return Account(participant, header["height"], cash_balance, credit_limit, positions)
 
 
@@ -111,7 +141,14 @@ def verify_positions(zones: list[str], response: Json) -> list[Position]:
             key = _compute_key(parse_time(change["delivery_start"]), change["zone_index"]) + (offset << 16)
             quantities[key] = quantities.get(key, 0) - share
 
-    trie_root = _compute_trie_root(sorted(key for key, quantity in quantities.items() if quantity), quantities)
+    def hash_bucket(keys: list[int]) -> bytes:
+        records = (
+            encode_varint(key - previous) + encode_zigzag(quantities[key]) for previous, key in pairwise([0, *keys])
+        )
+        return hash_leaf(6, b"".join(records))
+
+    nonzero_keys = sorted(key for key, quantity in quantities.items() if quantity)
+    trie_root = compute_trie_root(nonzero_keys, _BUCKET_SIZE, hash_bucket)
     positions_root = hash_node(trie_root, changes_digest)
     require_equal("the computed positions_root", positions_root.hex(), response["proof"]["positions_root"])
     return positions
@@ -119,18 +156,3 @@ def verify_positions(zones: list[str], response: Json) -> list[Position]:
 
 def _compute_key(delivery_start: datetime, zone_index: int) -> int:
     return count_intervals(delivery_start, QUARTER_HOUR) << 16 | zone_index
-
-
-def _compute_trie_root(keys: list[int], quantities: dict[int, int]) -> bytes:
-    if not keys:
-        return bytes(32)
-    if len(keys) <= _BUCKET_SIZE:
-        records = (
-            encode_varint(key - previous) + encode_zigzag(quantities[key]) for previous, key in pairwise([0, *keys])
-        )
-        return hash_leaf(6, b"".join(records))
-    bit_index = (keys[0] ^ keys[-1]).bit_length() - 1
-    split_index = bisect_left(keys, keys[-1] >> bit_index << bit_index)
-    left_keys = keys[:split_index]
-    right_keys = keys[split_index:]
-    return hash_node(_compute_trie_root(left_keys, quantities), _compute_trie_root(right_keys, quantities))

@@ -4,19 +4,21 @@ import ssl
 import time
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
+from datetime import date, datetime
 from decimal import Decimal
 from typing import Self
 
-from hinterland.accounts import Account
+from hinterland.accounts import Account, AccountList
 from hinterland.chain import Chain
 from hinterland.cursor import FeedCursor
 from hinterland.encoding import Json, encode_name
 from hinterland.errors import InvalidTradeError, InvalidValueError, KeyRefusedError, UnavailableError
 from hinterland.failover import SINGLE_ATTEMPT, logger
 from hinterland.open_items import OpenItem, OpenItemChange, poll_changes
-from hinterland.reader import Reader, TradeStatus
+from hinterland.reader import TradeStatus
 from hinterland.results import FeedBlock
 from hinterland.router import Router
+from hinterland.settlements import SettledTrades, SettlementReader
 from hinterland.signing import Intent, Signer
 from hinterland.submission import TERMINAL_ERRORS, Submission, select_timeout_s
 from hinterland.trade import Identity, Trade, validate_trade_id
@@ -46,7 +48,7 @@ class Client:
         self._signer = signer
         self._read_timeout_s = read_timeout_s
         self._transport = Transport(chain, signer, {} if endpoints is None else endpoints, ssl_context)
-        self._reader = Reader(chain, self._transport, verified_height)
+        self._reader = SettlementReader(chain, self._transport, verified_height)
         self._has_height = verified_height > 0
         self._router = Router(chain, self._transport)
         self._unexecuted_submissions: list[Submission] = []
@@ -126,15 +128,36 @@ class Client:
             ]
         return submission
 
-    def find_trade(self, buyer: str, seller: str, trade_id: str) -> TradeStatus:
-        """Returns the latest trade with this identity.
+    def find_trade(self, buyer: str, seller: str, trade_id: str, *, day: date | None = None) -> TradeStatus:
+        """Returns the latest trade with this identity. The status `unknown` has no proof.
 
         Fails if an archive that may know it does not answer, or if there is none and a search of the blocks times out.
+        With the UTC `day` of `delivery_start`, a party or an auditor gets `settled` or `not_settled`, both proven.
         """
         encode_name(buyer)
         encode_name(seller)
         validate_trade_id(trade_id)
-        return self._reader.find_trade((buyer, seller, trade_id), self._prepare_read())
+        if day is None:
+            return self._reader.find_trade((buyer, seller, trade_id), self._prepare_read())
+        party = seller if self._signer.name == seller else buyer
+        return self._reader.find_settled_trade(party, (buyer, seller, trade_id), _check_day(day), self._prepare_read())
+
+    def list_settled_trades(
+        self, day: date, participant: str | None = None, *, height: int | None = None
+    ) -> SettledTrades:
+        """Returns all settled trades of `participant`, by default the signer, whose delivery starts on the UTC `day`.
+
+        It is proven that none is missing up to `height`, which is by default the latest.
+        """
+        participant = participant or self._signer.name
+        encode_name(participant)
+        if height is not None and height < 1:
+            raise InvalidValueError(f"height is {height}; the first block has height 1")
+        return self._reader.list_settled_trades(participant, _check_day(day), height, self._prepare_read())
+
+    def list_accounts(self) -> AccountList:
+        """Returns all accounts of one block to an operator or an auditor. It is proven that none is missing."""
+        return self._reader.list_accounts(self._prepare_read())
 
     def get_account(self, participant: str | None = None, *, with_positions: bool = False) -> Account:
         """Returns the proven account of `participant`, by default the signer."""
@@ -270,3 +293,10 @@ class Client:
                 raise UnavailableError(
                     f"earlier terms of trade_id {trade.trade_id!r} may still execute; this call's trades were not sent"
                 )
+
+
+def _check_day(day: date) -> date:
+    """A `datetime` is a `date` too, but equals none, so it would prove the absence of every trade."""
+    if not isinstance(day, date) or isinstance(day, datetime):
+        raise InvalidValueError(f"day is {day!r:.80}, expected a datetime.date in UTC")
+    return day

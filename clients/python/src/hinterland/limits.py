@@ -16,6 +16,10 @@ MAX_PROOF_BYTES = 1 << 20
 # 10,000 participants with 100 agents each take 33 MB, and 500,000 more revoked agents 17 MB.
 # The rest is for gate extensions.
 MAX_DIRECTORY_BYTES = 64 << 20
+# The directory, and 10,000 accounts.
+MAX_ACCOUNTS_BYTES = MAX_DIRECTORY_BYTES + 10_000 * 512
+# A head takes at most 200 bytes, so this holds those of 100 years.
+MAX_HEADS_BYTES = MAX_PROOF_BYTES + (7 << 20)
 _MAX_EPOCH_PROOF_BYTES = 256 << 10
 MAX_EPOCHS_BYTES = 64 * _MAX_EPOCH_PROOF_BYTES
 _MAX_POSITION_BYTES = 160
@@ -25,6 +29,8 @@ MAX_OPEN_ITEMS_BYTES = 1_000 * (4 << 10)
 MAX_SEARCH_BYTES = 8 << 20
 # A result with the longest `trade_id` and names, and one sibling.
 _MAX_BYTES_PER_LEAF = 1_280
+# A trade with its block's height and timestamp is shorter than a leaf.
+MAX_SETTLEMENT_PAGE_BYTES = 20_000 * _MAX_BYTES_PER_LEAF
 # Adds the siblings of a leaf that shares none. A tree has at most 20 levels.
 _MAX_BYTES_PER_ISOLATED_LEAF = _MAX_BYTES_PER_LEAF + 20 * 67
 # What a block of a page has besides its entries: a certificate and a summary's path.

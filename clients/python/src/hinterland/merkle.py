@@ -1,7 +1,8 @@
 """The hashes and Merkle proofs of docs/api.md, "Merkle proof"."""
 
 import hashlib
-from collections.abc import Iterable
+from bisect import bisect_left
+from collections.abc import Callable, Iterable
 
 from blake3 import blake3
 
@@ -20,6 +21,20 @@ def hash_leaf(tag: int, data: bytes) -> bytes:
 
 def hash_node(left: bytes, right: bytes) -> bytes:
     return hash_keyed(0, left + right)
+
+
+def compute_trie_root(keys: list[int], bucket_size: int, hash_bucket: Callable[[list[int]], bytes]) -> bytes:
+    """Returns the root of the binary trie of the increasing `keys`, whose leaves hold up to `bucket_size` of them."""
+    if not keys:
+        return bytes(32)
+    if len(keys) <= bucket_size:
+        return hash_bucket(keys)
+    bit_index = (keys[0] ^ keys[-1]).bit_length() - 1
+    split_index = bisect_left(keys, keys[-1] >> bit_index << bit_index)
+    left, right = (
+        compute_trie_root(half, bucket_size, hash_bucket) for half in (keys[:split_index], keys[split_index:])
+    )
+    return hash_node(left, right)
 
 
 class PartialTree:

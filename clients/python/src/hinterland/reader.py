@@ -16,7 +16,15 @@ from typing import TypeVar
 from urllib.parse import quote
 
 from hinterland import limits
-from hinterland.accounts import Account, verify_account, verify_directory, verify_positions, verify_settings
+from hinterland.accounts import (
+    Account,
+    AccountList,
+    verify_account,
+    verify_account_list,
+    verify_directory,
+    verify_positions,
+    verify_settings,
+)
 from hinterland.chain import Chain, FinalBlock
 from hinterland.current_height import HeightSynchronizer
 from hinterland.cursor import FeedCursor
@@ -45,9 +53,16 @@ _MIN_PAGE_BLOCKS = 100
 @dataclass(frozen=True)
 class TradeStatus:
     status: str
-    """A final outcome, `pending` or `unknown`. Only a final outcome is proven."""
+    """A final outcome, `pending` or `unknown`. A lookup with a day gives `settled` or `not_settled`."""
     result: FinalResult | None = None
     pending: Confirmation | None = None
+    height: int | None = None
+    """The final block up to which `not_settled` holds."""
+
+    @property
+    def is_proven(self) -> bool:
+        """`pending` and `unknown` rest on the word of the nodes that were asked."""
+        return self.status not in ("pending", "unknown")
 
 
 class Reader:
@@ -130,6 +145,12 @@ class Reader:
             return verify_account(header, response, participant, verify_positions(zones, response))
 
         return self._call_nodes(request_positions if with_positions else request_account, deadline)
+
+    def list_accounts(self, deadline: float) -> AccountList:
+        def request(node: str) -> AccountList:
+            return verify_account_list(*self._read_state(node, "/v1/accounts", limits.MAX_ACCOUNTS_BYTES))
+
+        return self._call_nodes(request, deadline)
 
     def get_block(self, height: int, deadline: float) -> FinalBlock:
         """Waits for `height`, and returns its block."""
@@ -264,6 +285,7 @@ class Reader:
                 "/v1/feed/page",
                 limits.BASE_PAGE_BYTES,
                 extend_limit=lambda content: self._fetch_page_limit(node, from_height, content),
+                participant=participant,
                 from_height=from_height,
                 min_height=from_height,
             )

@@ -15,6 +15,7 @@ mod openapi;
 mod parameters;
 mod public;
 mod search;
+mod settlements;
 mod statement;
 mod trades;
 mod transactions;
@@ -45,9 +46,12 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
         .routes(routes!(epochs::list_epochs))
         .routes(routes!(public::list_timings))
         .routes(routes!(evidence::list_evidence))
+        .routes(routes!(accounts::list_accounts))
         .routes(routes!(accounts::get_account))
         .routes(routes!(accounts::list_positions))
         .routes(routes!(open_items::list_open_items))
+        .routes(routes!(settlements::get_heads))
+        .routes(routes!(settlements::list_settlements))
         .routes(routes!(statement::get_statement))
         .routes(routes!(trades::get_trade))
         .routes(routes!(trades::get_trade_by_query))

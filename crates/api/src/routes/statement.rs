@@ -1,23 +1,22 @@
 //! A member's statement for a delivery day.
 
-use std::io::Write;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use axum::extract::State;
 use axum::http::Version;
 use axum::response::Response;
-use hinterland_api_types::{BINARY_MEDIA_TYPE, ErrorCode, FeedFrame, MAX_UNPROVEN_FRAME_BYTES};
 use hinterland_reports::{
     JsonStatement, LocalDay, StatementFormat, StatementScope, StatementWriter,
 };
-use hinterland_types::{Height, Name, ResultRef, Slot};
+use hinterland_types::{Height, Name, Slot};
 
+use super::accounts::find_participant_index;
 use super::{JSON_MEDIA_TYPE, SharedState};
 use crate::blocks::{BlockSource, MemberReader, create_missing_error};
-use crate::error::{ApiError, ApiResult};
+use crate::error::ApiResult;
 use crate::extract::{Caller, PathParameters, TypedQuery, create_parameter_error};
-use crate::scan::{ChunkSender, ScanOutput, stream_scan};
+use crate::scan::{ScanOutput, stream_scan};
 use crate::state::ServerState;
 
 /// A slow scan sends its rows after this long, so that no proxy times out while a chunk fills.
@@ -34,9 +33,6 @@ pub struct StatementQuery {
     format: ResponseFormat,
     /// The last block that the statement covers. The default is the latest.
     height: Option<Height>,
-    /// Whether a finality proof precedes each frame of over 1 MiB in the format `proven`.
-    #[serde(default)]
-    header_frames: bool,
     /// Every route has this parameter.
     #[param(ignore)]
     min_height: Option<Height>,
@@ -48,10 +44,6 @@ enum ResponseFormat {
     #[default]
     Json,
     Csv,
-    /// The trades with their proofs, in the framing of the feed.
-    Proven,
-    /// The number of trades, after one space per block that was read.
-    Count,
 }
 
 /// Returns the trades, positions and cash of a delivery day.
@@ -59,9 +51,7 @@ enum ResponseFormat {
     get, path = "/v1/accounts/{participant}/statements/{day}",
     params(("participant" = Name, Path), ("day" = String, Path), StatementQuery),
     security(("token" = [])),
-    responses((status = 200, content(
-        (JsonStatement = "application/json"), ("text/csv"), ("application/octet-stream")
-    ))),
+    responses((status = 200, content((JsonStatement = "application/json"), ("text/csv")))),
 )]
 pub async fn get_statement(
     State(state): SharedState,
@@ -86,123 +76,57 @@ pub async fn get_statement(
     }
     let min_height = query.height.max(query.min_height).unwrap_or_default().max(Height(1));
     let view = caller.get_readable_view(&state, min_height).await?;
-    let Some(participant_index) = view.directory().find_participant_index(participant) else {
-        let message = format_args!("participant {participant} does not exist");
-        return Err(ApiError::new(ErrorCode::UnknownParticipant, message));
-    };
+    let reader = MemberReader::new(find_participant_index(view.directory(), participant)?);
     let proof = state.blocks.load_proof(query.height.unwrap_or(view.block().height)).await?;
     let scope = StatementScope { participant, day, header: proof.header().clone() };
     let (media_type, format) = match query.format {
-        ResponseFormat::Json => (JSON_MEDIA_TYPE, Some(StatementFormat::Json)),
-        ResponseFormat::Csv => ("text/csv; charset=utf-8", Some(StatementFormat::Csv)),
-        ResponseFormat::Proven => (BINARY_MEDIA_TYPE, None),
-        ResponseFormat::Count => (JSON_MEDIA_TYPE, None),
+        ResponseFormat::Json => (JSON_MEDIA_TYPE, StatementFormat::Json),
+        ResponseFormat::Csv => ("text/csv; charset=utf-8", StatementFormat::Csv),
     };
-    let reader = MemberReader::new(participant_index);
-    let scan = move |state: &ServerState, output: &mut ScanOutput| match format {
-        Some(format) => write_statement(state, &scope, reader, format, output),
-        None if matches!(query.format, ResponseFormat::Count) => {
-            write_count(state, &scope, reader, output)
-        }
-        None => write_proofs(state, &scope, reader, query.header_frames, output),
-    };
-    stream_scan(state, &caller, media_type, scan).await
+    let response = stream_scan(state, &caller, media_type, move |state, output| {
+        write_statement(state, scope, reader, format, output)
+    });
+    response.await
 }
 
 fn write_statement(
     state: &ServerState,
-    scope: &StatementScope,
-    reader: MemberReader,
+    scope: StatementScope,
+    mut reader: MemberReader,
     format: StatementFormat,
     output: &mut ScanOutput,
 ) -> ApiResult<()> {
-    let heights = find_trading_heights(state, scope)?;
+    let heights = find_trading_heights(state, &scope)?;
     let sender = output.get_ref().clone();
-    let mut writer = StatementWriter::new(&state.chain, scope.clone(), format, output)?;
+    let mut writer = StatementWriter::new(&state.chain, scope, format, output)?;
     let mut flushed_at = Instant::now();
-    visit_blocks(state, reader, heights, &sender, |reader, height| {
+    let mut height = Height(heights.start);
+    while height.0 < heights.end {
+        sender.wait_for_capacity()?;
+        let next_height = reader.skip_empty_blocks(&state.blocks, height);
+        if next_height > height {
+            height = next_height;
+            continue;
+        }
         reader.visit_results(&state.blocks, height, |result| writer.add_result(height, result))?;
         if flushed_at.elapsed() >= FLUSH_INTERVAL {
             flushed_at = Instant::now();
             writer.flush()?;
         }
-        Ok(())
-    })?;
+        height = height.next();
+    }
     Ok(writer.finish().map(drop)?)
 }
 
-fn write_count(
-    state: &ServerState,
-    scope: &StatementScope,
-    reader: MemberReader,
-    output: &mut ScanOutput,
-) -> ApiResult<()> {
-    let heights = find_trading_heights(state, scope)?;
-    let sender = output.get_ref().clone();
-    let mut trade_count = 0;
-    visit_blocks(state, reader, heights, &sender, |reader, height| {
-        reader.visit_results(&state.blocks, height, |result| {
-            trade_count += u64::from(scope.includes_result(result));
-            Ok(())
-        })?;
-        output.write_all(b" ")?;
-        Ok(output.flush()?)
-    })?;
-    Ok(write!(output, "{trade_count}")?)
-}
-
-fn write_proofs(
-    state: &ServerState,
-    scope: &StatementScope,
-    reader: MemberReader,
-    sends_headers: bool,
-    output: &mut ScanOutput,
-) -> ApiResult<()> {
-    let heights = find_trading_heights(state, scope)?;
-    let sender = output.get_ref().clone();
-    visit_blocks(state, reader, heights, &sender, |reader, height| {
-        let is_included = |result: ResultRef| scope.includes_result(result);
-        if let Some(proven) = reader.prove_selection(&state.blocks, height, is_included)? {
-            let proof = proven.finality_proof.clone();
-            let frame = FeedFrame::Results(Box::new(state.apply_fault(proven))).encode_prefixed();
-            if sends_headers && frame.len() > MAX_UNPROVEN_FRAME_BYTES {
-                output.write_all(&FeedFrame::Header(proof.into()).encode_prefixed())?;
-            }
-            return Ok(output.write_all(&frame)?);
-        }
-        // A client sees progress while the node reads blocks without a trade of the day.
-        output.write_all(&FeedFrame::KeepAlive.encode_prefixed())?;
-        Ok(output.flush()?)
-    })
-}
-
-/// Calls `visit`, in order, with those of `heights` that may hold a result for `reader`.
-fn visit_blocks(
-    state: &ServerState,
-    mut reader: MemberReader,
-    heights: Range<u64>,
-    sender: &ChunkSender,
-    mut visit: impl FnMut(&mut MemberReader, Height) -> ApiResult<()>,
-) -> ApiResult<()> {
-    let mut height = Height(heights.start);
-    while height.0 < heights.end {
-        sender.wait_for_capacity()?;
-        height = match reader.skip_empty_blocks(&state.blocks, height) {
-            next_height if next_height > height => next_height,
-            _ => visit(&mut reader, height).map(|()| height.next())?,
-        };
-    }
-    Ok(())
-}
-
-/// Returns the heights from the day's entry into the delivery horizon until no extension can keep a
-/// gate of it open.
+/// Returns the heights of the blocks that can hold a trade of `scope`.
 fn find_trading_heights(state: &ServerState, scope: &StatementScope) -> ApiResult<Range<u64>> {
-    let chain = &state.chain;
+    let ServerState { chain, blocks, .. } = state;
+    let window = chain.get_trading_window(&scope.day.get_possible_starts());
     let end = scope.header.height.0 + 1;
-    let blocks = &state.blocks;
-    let first = find_first_height(blocks, 1..end, |slot| scope.has_trading_started(chain, slot))?;
-    Ok(first..find_first_height(blocks, first..end, |slot| scope.has_trading_ended(chain, slot))?)
+    let find_height =
+        |start, time| find_first_height(blocks, start..end, |s| chain.get_slot_start(s) >= time);
+    let first = find_height(1, window.start)?;
+    Ok(first..find_height(first, window.end)?)
 }
 
 /// Searches `heights` for the first block whose slot satisfies the monotonic `predicate`.

@@ -188,15 +188,22 @@ pub async fn get_directory(
 ) -> ApiResult<Json<DirectoryResponse>> {
     // Genesis has no header that a proof could lead to.
     let view = caller.get_readable_view(&state, query.min_height.max(Height(1))).await?;
+    Ok(Json(prove_directory(&state, &view).await?))
+}
+
+pub(super) async fn prove_directory(
+    state: &ServerState,
+    view: &LedgerView,
+) -> ApiResult<DirectoryResponse> {
     let height = view.block().height;
     let (proof, settings) = view.prove_directory();
-    Ok(Json(DirectoryResponse {
+    Ok(DirectoryResponse {
         height,
         directory: view.directory().state().clone(),
         proof,
         settings,
         finality_proof: state.blocks.load_proof(height).await?,
-    }))
+    })
 }
 
 /// Returns the clearing house's cash balance.

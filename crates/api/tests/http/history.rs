@@ -163,31 +163,6 @@ async fn statement_needs_exactly_the_blocks_of_its_trading_window() {
 }
 
 #[tokio::test]
-async fn a_header_precedes_a_long_frame_of_a_statement_on_request() {
-    let mut server = TestServer::start().await;
-    server.confirm_trade("exchange", "short");
-    let create_trade = |index| server.fixture.create_trade(&format!("{index:€>100}"), 0, 1);
-    let trades = Vec::from_iter((0..3_000).map(create_trade));
-    let batches = trades.chunks(250).map(|trades| server.sign_batch("exchange", trades.to_vec()));
-    server.finalize_block(&Vec::from_iter(batches));
-    for (query, expected) in
-        [("", &[None, None][..]), ("&header_frames=true", &[None, Some(2), None])]
-    {
-        let path = format!("{STATEMENT_PATH}&format=proven{query}");
-        let answer = server.get(&path, "utility-000").await;
-        let (mut bytes, mut header_heights) = (&answer.body[..], Vec::new());
-        while let Some((frame, length)) = FeedFrame::decode_prefixed(bytes).unwrap() {
-            bytes = &bytes[length..];
-            header_heights.push(match frame {
-                FeedFrame::Header(proof) => Some(proof.header().height.0),
-                _ => None,
-            });
-        }
-        assert_eq!(header_heights, expected, "{path}");
-    }
-}
-
-#[tokio::test]
 async fn statement_ignores_missing_blocks_after_its_trading_window() {
     let mut server = TestServer::start().await;
     server.confirm_trade("exchange", "a");

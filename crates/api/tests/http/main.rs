@@ -1,5 +1,6 @@
 //! Tests of the server over loopback HTTP, with a real ledger and store.
 
+mod accounts;
 mod batches;
 mod budgets;
 mod connections;
@@ -14,4 +15,5 @@ mod openapi;
 mod privacy;
 mod reads;
 mod reused_identity;
+mod settlements;
 mod transactions;

@@ -7,9 +7,11 @@ use futures_util::future::join_all;
 use hinterland_api::MemberIndexer;
 use hinterland_api_types::*;
 use hinterland_types::*;
+use serde_json::{Value, json};
 
 use crate::feed::FeedReader;
 use crate::harness::*;
+use crate::settlements::list_settlements;
 
 /// Its cache holds one block, so that reads use the index or the log.
 async fn start_server() -> TestServer {
@@ -39,18 +41,36 @@ fn add_blocks(server: &mut TestServer, prefix: &str) {
     server.finalize_block(&[server.sign_batch("utility-001", trades)]);
 }
 
+/// Proves the first and the last trade of `statement`, each as a selection from its block.
+async fn prove_statement_trades(
+    server: &TestServer,
+    member: &str,
+    statement: &Value,
+) -> Vec<Vec<u8>> {
+    let rows = statement["trades"].as_array().unwrap();
+    let mut answers = Vec::new();
+    for row in rows.first().into_iter().chain(rows.last()) {
+        let seller = if member == "utility-000" { &row["counterparty"] } else { &json!(member) };
+        let trade = json!({"buyer": "utility-000", "seller": seller, "trade_id": row["trade_id"]});
+        let height = row["height"].as_u64().unwrap();
+        let body = json!({"trades": [trade], "from_height": height, "end_height": height + 1});
+        let mut page: SearchResponse =
+            server.post("/v1/results/search", member, body).await.parse();
+        answers.push(encode(&page.blocks));
+        page.blocks.remove(0).verify(&server.fixture.chain).unwrap();
+    }
+    answers
+}
+
 async fn read_all(server: &TestServer) -> Vec<Vec<u8>> {
     let mut answers = Vec::new();
     for member in ["utility-000", "utility-001", "utility-002", "utility-003", "exchange"] {
         let path = format!("/v1/accounts/{member}/statements/2030-01-02?time_zone=UTC");
         let json = server.get(&path, member).await;
-        let proven = server.get(&format!("{path}&format=proven"), member).await;
-        assert_eq!((json.status, proven.status), (200, 200));
-        let mut frames = &proven.body[..];
-        while let Some((frame, length)) = FeedFrame::decode_prefixed(frames).unwrap() {
-            answers.extend((frame != FeedFrame::KeepAlive).then(|| encode(&frame)));
-            frames = &frames[length..];
-        }
+        assert_eq!(json.status, 200);
+        let height = server.store.create_reader().get_greatest_height();
+        answers.push(encode(&list_settlements(server, member, height).await));
+        answers.extend(prove_statement_trades(server, member, &json.parse()).await);
         answers.push(json.body.to_vec());
         let mut feed = FeedReader::open(server, "?from_height=1", member).await;
         let mut next_height = Height(1);

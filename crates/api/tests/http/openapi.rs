@@ -23,6 +23,10 @@ fn fill_path(template: &str) -> String {
         ("{seller}/{trade_id}", "utility-001/t"),
         ("{seller}", "utility-001?trade_id=t"),
         ("{height}", "1"),
+        (
+            "/settlements",
+            "/settlements?first_day=2030-01-02&last_day=2030-01-02&from_height=1&to_height=2",
+        ),
         ("{day}", "2030-01-02?time_zone=UTC"),
     ];
     values.iter().fold(template.to_owned(), |path, (name, value)| path.replace(name, value))

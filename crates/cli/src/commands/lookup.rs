@@ -3,16 +3,15 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use hinterland_client::{TradeLookup, Verified};
-use hinterland_types::{Name, TradeId, TradeIdentity};
+use hinterland_client::{AccountList, TradeLookup, Verified};
+use hinterland_reports::LocalDay;
+use hinterland_types::{Account, Directory, Height, Name, Receipt, TradeId, TradeIdentity};
 use serde_json::{Value, json};
 
+use super::UsageError;
 use crate::receipt_files::ReceiptVerifier;
-use crate::session::{SessionArgs, warn_unless_refused};
+use crate::session::{Session, SessionArgs, warn_unless_refused};
 use crate::terminal::{is_output_closed, print_json_lines, print_line};
-
-/// How often `account` tries to read the directory and an account within one block interval.
-const MAX_REREAD_COUNT: usize = 10;
 
 #[derive(clap::Args)]
 pub struct AccountArgs {
@@ -34,7 +33,8 @@ pub struct OpenItemsArgs {
 
 /// Prints the status of a trade as JSON, with its verified terms once it is final.
 ///
-/// Exits 1 if the trade is unknown.
+/// Exits 1 if the trade is unknown, which has no proof. With --day it proves whether the trade has
+/// settled, and exits 1 if it has not.
 #[derive(clap::Args)]
 pub struct TradeArgs {
     #[command(flatten)]
@@ -43,6 +43,12 @@ pub struct TradeArgs {
     buyer: Name,
     #[arg(long, value_name = "NAME")]
     seller: Name,
+    /// The day on which the trade's delivery starts, such as 2030-01-31
+    #[arg(long, value_name = "DATE")]
+    day: Option<String>,
+    /// The IANA time zone of --day, such as Europe/Berlin
+    #[arg(long, value_name = "NAME", default_value = "UTC", requires = "day")]
+    time_zone: String,
     /// Saves the receipt of a final result in this file
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
@@ -55,38 +61,34 @@ fn print_json(value: &Value) -> Result<()> {
 
 pub fn print_accounts(args: AccountArgs) -> Result<()> {
     let session = args.session.open()?;
-    let directory = session.reader.get_directory();
-    let participants = match (args.participant, session.find_admission_height()) {
-        (None, None) => directory.participants().iter().map(|entry| entry.name).collect(),
-        (participant, _) => vec![session.select_participant(participant)?],
-    };
-    let mut reread_count = 0;
-    for participant in participants {
-        let read_account = || session.runtime.block_on(session.reader.get_account(participant));
-        let mut account = read_account()?;
-        let mut directory = session.reader.get_verified_directory();
-        while directory.height != account.height && reread_count < MAX_REREAD_COUNT {
-            reread_count += 1;
-            session.runtime.block_on(session.reader.refresh_directory())?;
-            directory = session.reader.get_verified_directory();
-            if directory.height != account.height {
-                account = read_account()?;
-            }
-        }
-        let mut value = json!(account.value);
-        value["height"] = json!(account.height);
-        if directory.height == account.height {
-            reread_count = 0;
-        } else {
-            value["directory_height"] = json!(directory.height);
-        }
-        if let Some(entry) = directory.value.find_participant(participant) {
-            value["is_suspended"] = json!(entry.is_suspended);
-            value["agents"] = json!(entry.agents);
-        }
-        print_line(value)?;
+    if args.participant.is_some() || session.find_admission_height().is_some() {
+        let participant = session.select_participant(args.participant)?;
+        let Verified { height, value: (account, directory) } =
+            session.runtime.block_on(session.reader.get_account_with_directory(participant))?;
+        return print_account_lines(height, &[account], &directory);
     }
+    let Verified { height, value: AccountList { accounts, clearing_balance, directory } } =
+        session.runtime.block_on(session.reader.list_accounts())?;
+    print_account_lines(height, &accounts, &directory)?;
+    eprintln!(
+        "{} accounts at height {height}, which sum to zero with the clearing balance of \
+         {clearing_balance}",
+        accounts.len()
+    );
     Ok(())
+}
+
+fn print_account_lines(height: Height, accounts: &[Account], directory: &Directory) -> Result<()> {
+    let create_line = |account: &Account| {
+        let entry = directory.find_participant(account.participant);
+        let entry = entry.expect("the directory of a block lists each of its accounts");
+        let mut line = json!(account);
+        line["height"] = json!(height);
+        line["is_suspended"] = json!(entry.is_suspended);
+        line["agents"] = json!(entry.agents);
+        line
+    };
+    print_json_lines(&Vec::from_iter(accounts.iter().map(create_line)))
 }
 
 pub fn print_positions(args: AccountArgs) -> Result<()> {
@@ -115,22 +117,65 @@ pub fn print_open_items(OpenItemsArgs { account, follow }: OpenItemsArgs) -> Res
 }
 
 pub fn print_trade(args: TradeArgs) -> Result<()> {
-    let session = args.session.connect()?;
     let identity =
         TradeIdentity { buyer: args.buyer, seller: args.seller, trade_id: args.trade_id };
-    match session.runtime.block_on(session.reader.find_trade(&identity))? {
-        TradeLookup::Unknown => bail!("trade {identity} has no confirmation or result"),
-        TradeLookup::Pending => print_json(&json!({"status": "pending"})),
-        TradeLookup::Final(receipt) => {
-            if let Some(path) = &args.receipt {
-                ReceiptVerifier::new(session.chain)?.save_receipt(path, &receipt)?;
+    let (session, receipt) = if let Some(day) = &args.day {
+        let day = LocalDay::parse(day, &args.time_zone);
+        let day = day.map_err(|error| UsageError(error.to_string()))?;
+        let session = args.session.open()?;
+        let receipt = require_settled_trade(&session, &identity, &day)?;
+        (session, receipt)
+    } else {
+        let session = args.session.connect()?;
+        match session.runtime.block_on(session.reader.find_trade(&identity))? {
+            TradeLookup::Final(receipt) => (session, *receipt),
+            TradeLookup::Pending => return print_json(&json!({"status": "pending"})),
+            TradeLookup::Unknown => {
+                print_json(&json!({"status": "unknown", "is_proven": false}))?;
+                bail!(
+                    "trade {identity} has no confirmation or result on the nodes that were asked. \
+                     That is unproven; with --day, a party proves whether it has settled"
+                )
             }
-            print_json(&json!({
-                "status": receipt.result,
-                "height": receipt.height,
-                "submitter": receipt.submitter,
-                "trade": receipt.trade,
-            }))
         }
+    };
+    if let Some(path) = &args.receipt {
+        ReceiptVerifier::new(session.chain)?.save_receipt(path, &receipt)?;
     }
+    print_json(&json!({
+        "status": receipt.result,
+        "height": receipt.height,
+        "submitter": receipt.submitter,
+        "trade": receipt.trade,
+    }))
+}
+
+/// Prints the proven absence, and fails, unless the trade has settled for delivery on `day`.
+fn require_settled_trade(
+    session: &Session,
+    identity: &TradeIdentity,
+    day: &LocalDay,
+) -> Result<Receipt> {
+    let name = session.name;
+    let party = match session.find_admission_height() {
+        None => identity.buyer,
+        Some(_) if name == identity.buyer || name == identity.seller => name,
+        Some(_) => bail!(UsageError(format!(
+            "--day reads all of a party's trades of that day, so it needs the buyer, the seller \
+             or an auditor, and --as {name} is none of them"
+        ))),
+    };
+    let request = session.reader.find_settled_trade(party, identity, day.get_starts());
+    let Verified { height, value: receipt } = session.runtime.block_on(request)?;
+    let Some(receipt) = receipt else {
+        print_json(&json!({"status": "not_settled", "is_proven": true, "height": height}))?;
+        bail!(
+            "it is proven that trade {identity} has not settled up to height {height} with a \
+             delivery that starts on {} in {}. Without --day, the command also finds a pending \
+             confirmation, another result or another day",
+            day.date(),
+            day.time_zone_name()
+        )
+    };
+    Ok(receipt)
 }

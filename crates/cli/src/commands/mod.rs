@@ -19,8 +19,6 @@ pub mod lookup;
 mod replay;
 pub mod run;
 pub mod statement;
-mod statement_completeness;
-mod statement_frames;
 pub mod status;
 pub mod submit;
 pub mod token;

@@ -1,76 +1,127 @@
-//! Archives that omit trades from a statement.
+//! Nodes that omit settled trades from a statement, or deny them.
 
 use std::fs;
 use std::io::{self, BufRead, BufReader, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::thread;
 
+use hinterland_api_types::SettlementPage;
 use hinterland_devnet::Signal;
+use hinterland_types::{Height, encode};
+use serde_json::{Value, json};
 
-use crate::harness::Workspace;
+use crate::harness::{Workspace, wait_for_value};
 
-/// Answers each request for a statement with no trades, and forwards all others to `target`.
+const MEMBERS: [&str; 2] = ["utility-000", "auditor --participant utility-000"];
+
+/// Answers each request for settlements with none, and forwards other GET requests to `target`.
 fn serve_connection(mut client: &TcpStream, target: SocketAddr) -> io::Result<()> {
     let lines = BufReader::new(client).lines().map_while(Result::ok);
     let head = String::from_iter(lines.take_while(|line| !line.is_empty()).map(|l| l + "\r\n"));
-    if head.contains("/statements/") {
-        let body = if head.contains("format=proven") { "" } else { "0" };
+    if head.contains("/settlements?") {
+        let height = Height(u32::MAX.into());
+        let page = SettlementPage { height, next_height: height, next_index: 0, blocks: vec![] };
+        let body = encode(&page);
         let headers = format!("connection: close\r\ncontent-length: {}", body.len());
-        return write!(client, "HTTP/1.1 200 OK\r\n{headers}\r\n\r\n{body}");
+        write!(client, "HTTP/1.1 200 OK\r\n{headers}\r\n\r\n")?;
+        return client.write_all(&body);
+    }
+    if !head.starts_with("GET") {
+        return Ok(());
     }
     let mut server = TcpStream::connect(target)?;
     write!(server, "{head}connection: close\r\n\r\n")?;
     io::copy(&mut server, &mut client).map(drop)
 }
 
-#[test]
-fn statement_has_the_trades_that_its_first_source_omits() {
-    check_statements_with_lying_archives(&["archive-0"]);
+fn spawn_liar(listener: TcpListener, target: SocketAddr) {
+    thread::spawn(move || {
+        for client in listener.incoming().map_while(Result::ok) {
+            thread::spawn(move || serve_connection(&client, target));
+        }
+    });
 }
 
-#[test]
-#[should_panic(expected = "0 trades in 96 quarter-hours")]
-fn statement_has_the_trades_that_all_archives_omit() {
-    check_statements_with_lying_archives(&["archive-0", "archive-1"]);
+fn get_address(workspace: &Workspace, node: &str) -> SocketAddr {
+    workspace.get_node(node).api_url.trim_start_matches("http://").parse().unwrap()
 }
 
-fn check_statements_with_lying_archives(archives: &[&'static str]) {
-    let workspace = Workspace::with_devnet(&format!("--archives {}", archives.len()));
-    // The energy of the two trades cancels, so the proven positions do not show their absence.
+/// Settles two trades whose energy cancels, so that no position shows their absence. Returns their
+/// day and the height of the second.
+fn settle_opposite_trades(workspace: &Workspace) -> (String, String) {
     workspace.submit_as_agent("out", &[("a", "50")], 0);
     let text = fs::read_to_string(workspace.resolve_path("trades.csv")).unwrap();
     let text = text.replace("000,utility-001", "001,utility-000").replace(",50", ",80");
     workspace.write_file("trades.csv", &text);
     let output =
         workspace.run_command("submit --dir net --as exchange --receipts out trades.csv", 0);
-    let height = output.stdout.split('\t').nth(4).unwrap();
     let day = &text.split_once("zone-0,").unwrap().1[.."2030-01-31".len()];
+    (day.into(), output.stdout.split('\t').nth(4).unwrap().into())
+}
 
-    let get_address = |node| -> SocketAddr {
-        workspace.get_node(node).api_url.trim_start_matches("http://").parse().unwrap()
-    };
-    let target = get_address("validator-0");
+#[test]
+fn statement_has_the_trades_that_its_first_source_omits() {
+    check_reads_with_lying_archives(&["archive-0"]);
+}
+
+#[test]
+fn statement_has_the_trades_that_all_archives_omit() {
+    check_reads_with_lying_archives(&["archive-0", "archive-1"]);
+}
+
+fn check_reads_with_lying_archives(archives: &[&'static str]) {
+    let workspace = Workspace::with_devnet(&format!("--archives {}", archives.len()));
+    let (day, height) = settle_opposite_trades(&workspace);
     for &archive in archives {
         workspace.signal_node(archive, Signal::SIGKILL);
-        let bind = || TcpListener::bind(get_address(archive)).ok();
-        let listener = crate::harness::wait_for_value("the port of the archive", bind);
-        thread::spawn(move || {
-            for client in listener.incoming().map_while(Result::ok) {
-                thread::spawn(move || serve_connection(&client, target));
-            }
-        });
+        let bind = || TcpListener::bind(get_address(&workspace, archive)).ok();
+        let listener = wait_for_value("the port of the archive", bind);
+        spawn_liar(listener, get_address(&workspace, "validator-0"));
     }
-    let check_statements = |options: &str| {
-        for member in ["utility-000", "auditor --participant utility-000"] {
+    let check_reads = |options: &str| {
+        for member in MEMBERS {
             let arguments = format!("statement --dir net --as {member} --day {day} {options}");
             let output = workspace.run_command(&arguments, 0);
             assert!(output.stderr.contains("net cash 60.00000"), "{output:?}");
+            assert!(output.stderr.contains("omits 2 settled trades"), "{output:?}");
         }
+        let parties = "--buyer utility-000 --seller utility-001";
+        let arguments = format!("trade --dir net --as utility-001 {parties} --day {day} {options}");
+        let trade = workspace.run_command(&format!("{arguments} a"), 0).stdout;
+        assert_eq!(serde_json::from_str::<Value>(&trade).unwrap()["status"], json!("settled"));
     };
-    check_statements("--time-zone UTC");
+    check_reads("--time-zone UTC");
 
-    // One validator cannot confirm a count, so only the feed proves completeness.
+    // The proof of completeness needs only one validator.
     workspace.read_buyer_balance("validator-0", &height.parse().unwrap());
     (1..4).for_each(|index| workspace.signal_node(&format!("validator-{index}"), Signal::SIGKILL));
-    check_statements(&format!("--time-zone UTC --min-height {height}"));
+    check_reads(&format!("--time-zone UTC --min-height {height}"));
+}
+
+#[test]
+fn statement_and_lookup_fail_if_every_node_omits_the_trades() {
+    let workspace = Workspace::with_devnet("--archives 2");
+    let (day, _) = settle_opposite_trades(&workspace);
+    // The chain id does not cover the URLs.
+    let mut genesis = fs::read_to_string(workspace.resolve_path("net/genesis.json")).unwrap();
+    for node in workspace.open_devnet().nodes() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}\"", listener.local_addr().unwrap());
+        genesis = genesis.replace(&format!("{}\"", node.api_url), &url);
+        spawn_liar(listener, get_address(&workspace, &node.name.to_string()));
+    }
+    workspace.write_file("liars.json", &genesis);
+    workspace.write_file("day.csv", "earlier");
+    let member = "--genesis liars.json --key net/keys/utility-000.secret.json --as utility-000";
+    for command in [
+        "statement",
+        "statement --output day.csv",
+        "trade --buyer utility-000 --seller utility-001 a",
+    ] {
+        let arguments = format!("{command} {member} --day {day} --time-zone UTC");
+        let output = workspace.run_command(&arguments, 1);
+        assert_eq!(output.stdout, "");
+        assert!(output.stderr.contains("omits 2 settled trades"), "{output:?}");
+    }
+    assert_eq!(fs::read_to_string(workspace.resolve_path("day.csv")).unwrap(), "earlier");
 }

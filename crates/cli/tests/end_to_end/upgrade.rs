@@ -101,7 +101,8 @@ fn chain_and_files_of_release_0_1_0_continue_to_work() {
 
     let statement = "statement --dir net --as utility-000 --day 2027-01-12 --time-zone UTC";
     let statement = workspace.run_command(statement, 0).stdout;
-    let old_statement = read_text(&workspace, "statement.csv");
+    // That release quoted empty cells.
+    let old_statement = read_text(&workspace, "statement.csv").replace(",\"\"", ",");
     assert_eq!(list_trade_rows(&statement)[..2], list_trade_rows(&old_statement));
 
     workspace.run_command("bench --dir net --rate 200 --duration-s 2", 0);

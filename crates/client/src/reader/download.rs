@@ -3,9 +3,11 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use hinterland_api_types::ErrorCode;
 use hinterland_types::{NodeId, Role};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -23,12 +25,13 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_PROBE_DOUBLING_COUNT: u32 = 4;
 
-/// A response body from one node. The caller verifies its content.
+/// A response body, or a sequence of pages, from one node. The caller verifies the content.
 pub struct Download {
     reader: ChainReader,
     node: NodeId,
     path: String,
-    body: Incoming,
+    /// Absent before the first response.
+    body: Option<Incoming>,
     silence_timeout: Duration,
     /// The remaining wait. Each byte restores `time_per_byte` of it, up to `silence_timeout`.
     time_left: Duration,
@@ -36,23 +39,83 @@ pub struct Download {
 }
 
 impl Download {
-    /// Replaces the minimum rate of 8 kB/s, for a response whose bytes only show progress.
+    pub(crate) fn new(reader: &ChainReader, node: NodeId, silence_timeout: Duration) -> Self {
+        Self {
+            reader: reader.clone(),
+            node,
+            path: String::new(),
+            body: None,
+            silence_timeout,
+            time_left: silence_timeout,
+            time_per_byte: TIME_PER_BYTE,
+        }
+    }
+
+    /// Replaces the minimum rate of 8 kB/s.
     pub fn set_time_per_byte(&mut self, time_per_byte: Duration) {
         self.time_per_byte = time_per_byte;
     }
 
+    /// Extends the remaining wait for progress other than bytes.
+    pub(crate) fn restore_time(&mut self, duration: Duration) {
+        self.time_left = (self.time_left + duration).min(self.silence_timeout);
+    }
+
     /// Returns `None` at the end of a complete body.
     pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, ReadError> {
-        let frame =
-            async { self.body.frame().await.transpose().map_err(NodeError::from_transport) };
+        let Some(body) = &mut self.body else { return Ok(None) };
+        let frame = async { body.frame().await.transpose().map_err(NodeError::from_transport) };
         let started_at = Instant::now();
         let frame = self.reader.wait_while_responsive(self.node, self.time_left, frame).await;
-        let frame = convert_answer(&self.path, (self.node, frame))?;
-        let chunk = frame.map(|frame| frame.into_data().unwrap_or_default());
-        let restored = self.time_per_byte * chunk.as_ref().map_or(0, Bytes::len) as u32;
-        let time_left = (self.time_left + restored).saturating_sub(started_at.elapsed());
-        self.time_left = time_left.min(self.silence_timeout);
+        let chunk = self.convert_result(frame)?.map(|frame| frame.into_data().unwrap_or_default());
+        self.time_left = self.time_left.saturating_sub(started_at.elapsed());
+        self.restore_time(self.time_per_byte * chunk.as_ref().map_or(0, Bytes::len) as u32);
         Ok(chunk)
+    }
+
+    /// Reads a Borsh response within the wait that the earlier pages have left. After the first
+    /// page it waits for an overloaded node, because another node would have to start again.
+    pub(crate) async fn read_page<T: BorshDeserialize>(
+        &mut self,
+        path: String,
+        max_bytes: usize,
+    ) -> Result<T, ReadError> {
+        self.path = path;
+        loop {
+            match self.send_request(Payload::AcceptBinary).await {
+                Err(NodeError::Refused(error))
+                    if error.code == ErrorCode::Overloaded
+                        && self.body.is_some()
+                        && self.time_left > HEDGE_DELAY =>
+                {
+                    self.time_left -= HEDGE_DELAY;
+                    sleep(HEDGE_DELAY).await;
+                }
+                result => break self.convert_result(result)?,
+            }
+        }
+        let mut bytes = Vec::new();
+        while let Some(chunk) = self.read_chunk().await? {
+            bytes.extend_from_slice(&chunk);
+            if bytes.len() > max_bytes {
+                return self.convert_result(Err(NodeError::TooLong { max_bytes }));
+            }
+        }
+        self.convert_result(borsh::from_slice(&bytes).map_err(NodeError::from_malformed))
+    }
+
+    async fn send_request(&mut self, payload: Payload) -> Result<(), NodeError> {
+        let Self { reader, node, path, time_left, .. } = self;
+        let token = reader.create_token();
+        let request = reader.transport().send_request(*node, path, token.as_ref(), payload);
+        let started_at = Instant::now();
+        let body = reader.wait_while_responsive(*node, *time_left, request).await;
+        *time_left = time_left.saturating_sub(started_at.elapsed());
+        body.map(|body| self.body = Some(body))
+    }
+
+    fn convert_result<T>(&self, result: Result<T, NodeError>) -> Result<T, ReadError> {
+        convert_answer(&self.path, (self.node, result))
     }
 }
 
@@ -86,19 +149,11 @@ impl ChainReader {
         path: &str,
         silence_timeout: Duration,
     ) -> Result<Download, ReadError> {
-        let token = self.create_token();
-        let request = self.transport().send_request(node, path, token.as_ref(), Payload::None);
-        let body = self.wait_while_responsive(node, silence_timeout, request).await;
-        let body = convert_answer(path, (node, body))?;
-        Ok(Download {
-            reader: self.clone(),
-            node,
-            path: path.to_owned(),
-            body,
-            silence_timeout,
-            time_left: silence_timeout,
-            time_per_byte: TIME_PER_BYTE,
-        })
+        let mut download =
+            Download { path: path.to_owned(), ..Download::new(self, node, silence_timeout) };
+        let result = download.send_request(Payload::None).await;
+        download.restore_time(silence_timeout);
+        download.convert_result(result).map(|()| download)
     }
 
     async fn wait_while_responsive<T>(

@@ -29,12 +29,18 @@ const RESULT_RETENTION: Duration =
 /// The state of the latest trade with an identity. Only `Final` has a proof.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum TradeLookup {
-    /// Neither f + 1 validators nor any archive knows the trade. Without archives, those validators
-    /// have searched all blocks.
+    /// Unproven: neither f + 1 validators nor any archive knows the trade. Without archives, those
+    /// validators have searched all blocks. [`ChainReader::find_settled_trade`] proves an absence.
     Unknown,
     /// f + 1 validators report a pending confirmation.
     Pending,
     Final(Box<Receipt>),
+}
+
+impl TradeLookup {
+    pub fn is_proven(&self) -> bool {
+        matches!(self, Self::Final(_))
+    }
 }
 
 /// The verified results that may be past their retention.

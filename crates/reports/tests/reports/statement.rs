@@ -156,18 +156,3 @@ fn trade_id_stays_text_in_csv() {
         assert!(line.contains(",-50.00000,"), "{line}");
     }
 }
-
-#[test]
-fn omitted_or_added_trade_contradicts_the_proven_positions() {
-    let trade = create_trade("t", 0, "2030-10-27T12:00:00Z", 15);
-    let zone = trade.zone;
-    let delivery_start = trade.delivery_start;
-    let proven = [Position { zone, delivery_start, net_quantity_mwh: Amount(100_000) }];
-    let check = |trades: &[Trade], proven: &[Position]| {
-        create_writer(StatementFormat::Json, trades, &mut Vec::new()).check_positions(proven)
-    };
-    let trades = [trade];
-    assert_eq!(check(&trades, &proven), Ok(true));
-    assert!(check(&[], &proven).is_err());
-    assert!(check(&trades, &[]).is_err());
-}

@@ -121,7 +121,7 @@ pub fn check_accounts(
 
     let audited = history.audit.accounts.iter().map(|account| &account.proven_account);
     let polled = history.iter_honest_accounts().map(|(_, account)| account);
-    for AccountResponse { height, account, proof, finality_proof } in polled.chain(audited) {
+    for AccountResponse { height, account, proof, finality_proof, .. } in polled.chain(audited) {
         let name = account.participant;
         let verification = finality_proof.verify_headers().and_then(|header| {
             ProofError::check_field("height", *height, header.height)?;
@@ -148,7 +148,7 @@ fn check_positions(
     settlements: &[(Height, &Trade)],
     violations: &mut Violations,
 ) {
-    let AccountResponse { height, account, proof, finality_proof } = proven_account;
+    let AccountResponse { height, account, proof, finality_proof, .. } = proven_account;
     let name = account.participant;
     let verification = (finality_proof.verify_headers()).and_then(|header| {
         proof.verify_positions(history.chain.genesis_directory(), header, account, positions)

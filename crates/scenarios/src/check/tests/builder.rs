@@ -174,8 +174,13 @@ impl Builder {
             submitter,
             receipt,
         };
-        let account =
-            AccountResponse { height, account, proof, finality_proof: finality_proof.clone() };
+        let account = AccountResponse {
+            directory: None,
+            height,
+            account,
+            proof,
+            finality_proof: finality_proof.clone(),
+        };
         history.transactions.extend(signed.map(|signed| TransactionReceipt {
             format_version: RECEIPT_FORMAT_VERSION,
             transaction: signed.transaction.clone(),

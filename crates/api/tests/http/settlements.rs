@@ -1,0 +1,113 @@
+use hinterland_api_types::*;
+use hinterland_types::testing::parse_name;
+use hinterland_types::*;
+
+use crate::harness::*;
+
+const HEADS_PATH: &str = "/v1/accounts/utility-000/heads";
+const PAGE_PATH: &str =
+    "/v1/accounts/utility-000/settlements?first_day=2030-01-02&last_day=2030-01-03";
+
+/// Follows the pages up to `to_height`, and returns each trade with its block's height and timestamp.
+pub async fn list_settlements(
+    server: &TestServer,
+    member: &str,
+    to_height: Height,
+) -> Vec<(Height, Timestamp, Trade)> {
+    let mut settlements = Vec::new();
+    let (mut from_height, mut from_index) = (Height(1), 0);
+    while from_height <= to_height {
+        let query =
+            format!("from_height={from_height}&from_index={from_index}&to_height={to_height}");
+        let path = format!("{PAGE_PATH}&{query}").replace("utility-000", member);
+        let page: SettlementPage = server.get(&path, member).await.parse();
+        let trade_count: usize = page.blocks.iter().map(|block| block.trades.len()).sum();
+        assert!(trade_count <= MAX_SETTLEMENT_PAGE_TRADES, "a page has {trade_count} trades");
+        for SettlementBlock { height, timestamp_ms, trades } in page.blocks {
+            settlements.extend(trades.into_iter().map(|trade| (height, timestamp_ms, trade)));
+        }
+        (from_height, from_index) = (page.next_height, page.next_index);
+    }
+    settlements
+}
+
+async fn compute_heads(server: &TestServer, to_height: Height) -> Vec<DayHead> {
+    let mut builder = HeadBuilder::default();
+    for (height, timestamp, trade) in list_settlements(server, "utility-000", to_height).await {
+        builder.add_settlement(height, timestamp, &trade);
+    }
+    builder.finish()
+}
+
+#[tokio::test]
+async fn pages_hash_to_the_proven_heads_with_and_without_the_member_index() {
+    let mut server = TestServer::start().await;
+    server.confirm_trade("exchange", "first");
+    server.confirm_trade("utility-001", "pending");
+    // The member buys, sells and is no party, on three days, in blocks that a page divides.
+    let create_trade = |index: u32| {
+        let buyer_index = index as u16 % 3;
+        let mut trade =
+            server.fixture.create_trade(&index.to_string(), buyer_index, (buyer_index + 1) % 3);
+        trade.delivery_start.0 += 96 * (index % 7 / 3);
+        trade
+    };
+    let trades = Vec::from_iter((0..42_000).map(create_trade));
+    for block_trades in trades.chunks(6_000) {
+        let batches = block_trades.chunks(250).map(|t| server.sign_batch("exchange", t.to_vec()));
+        server.finalize_block(&Vec::from_iter(batches));
+    }
+    let block = server.finalize_block(&[]);
+    let HeadsResponse { height, proof, .. } = server.get(HEADS_PATH, "utility-000").await.parse();
+    proof.verify(block.header(), parse_name("utility-000")).unwrap();
+    let counts = Vec::from_iter(proof.heads.iter().map(|head| head.event_count));
+    assert_eq!(counts, [12_001, 12_000, 4_000]);
+    assert_eq!(compute_heads(&server, height).await, proof.heads[..2]);
+
+    let directory = tempfile::tempdir().unwrap();
+    let mut indexer = server.api.open_indexer(directory.path()).unwrap();
+    compute_heads(&server, height).await;
+    while indexer.index_next_block().unwrap() {}
+    assert_eq!(compute_heads(&server, height).await, proof.heads[..2]);
+}
+
+#[tokio::test]
+async fn heads_and_settlements_refuse_other_members_and_malformed_parameters() {
+    let mut server = TestServer::start().await;
+    server.confirm_trade("exchange", "t");
+    let page_path = format!("{PAGE_PATH}&from_height=1&to_height=1");
+    for path in [HEADS_PATH, &page_path] {
+        for subject in ["utility-001", "exchange"] {
+            server.get(path, subject).await.assert_error(403, "forbidden", subject);
+        }
+        server.get(path, "").await.assert_error(401, "unauthenticated", "is required");
+        let answer = server.get(&path.replace("utility-000", "nobody"), "auditor").await;
+        answer.assert_error(404, "unknown_participant", "nobody");
+    }
+    let cases = [
+        ("01-03", "01-01", "first_day 2030-01-02 is after"),
+        ("01-03", "13-01", "2030-13-01"),
+        ("from_height=1", "from_height=0", "from_height 0"),
+        ("from_height=1", "from_height=2", "from_height 2"),
+        ("&to_height=1", "", "to_height"),
+    ];
+    for (old, new, message_part) in cases {
+        let answer = server.get(&page_path.replace(old, new), "utility-000").await;
+        answer.assert_error(400, "invalid_parameter", message_part);
+    }
+    let path = format!("{page_path}&from_index={}", u32::MAX);
+    let page: SettlementPage = server.get(&path, "utility-000").await.parse();
+    assert_eq!((page.blocks.len(), page.next_height), (0, Height(2)));
+}
+
+#[tokio::test]
+async fn absent_block_fails_a_page() {
+    let mut server = TestServer::start().await;
+    let (finalized, finalization) = server.execute_block(&[]);
+    server.api.publish_block(finalized, finalization.tree, finalization.view, None);
+    for _ in 0..20 {
+        server.finalize_block(&[]);
+    }
+    let answer = server.get(&format!("{PAGE_PATH}&from_height=1&to_height=2"), "auditor").await;
+    answer.assert_error(503, "storage_unavailable", "height 1");
+}
