@@ -56,7 +56,10 @@ impl Members {
             Signing::TwoSided | Signing::PerTrade => None,
         };
         let sign_each_confirmation = options.signing == Signing::PerTrade;
-        let options = ClientOptions { sign_each_confirmation, ..options.client.clone() };
+        // A refusal is a measurement, and a retry would add to the offered load.
+        let quota_timeout = Duration::ZERO;
+        let options =
+            ClientOptions { sign_each_confirmation, quota_timeout, ..options.client.clone() };
         let mut members = Self { clients: BTreeMap::new(), readers: BTreeMap::new(), agent };
         let initial = chain.genesis_directory();
         let has_changed =

@@ -13,7 +13,6 @@ mod diagnosis;
 mod environment;
 mod identity;
 mod mismatch_report;
-mod quota_retries;
 mod receipt_bundle;
 mod receipt_files;
 mod session;

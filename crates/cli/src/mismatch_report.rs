@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use hinterland_client::ChainReader;
 use hinterland_types::{Name, OpenItem, TermDifference, Trade};
-use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::{Instant, sleep, timeout};
 
 /// Most files are resolved within this time, and then need no read of the open items.
@@ -30,11 +29,9 @@ impl<'a> MismatchReporter<'a> {
     }
 
     /// Reports the other parties' mismatches with those of `trades` that are pending, until dropped.
-    /// `awaiting` gets the indexes of those that the other party has confirmed, which no single node can hide.
-    pub async fn watch_pending(&mut self, trades: &[&Trade], awaiting: UnboundedSender<Vec<u64>>) {
-        let indexed_trades = trades.iter().copied().zip(0..);
-        let own_trades: HashMap<_, _> =
-            indexed_trades.filter(|t| t.0.has_party(self.name)).collect();
+    pub async fn watch_pending(&mut self, trades: &[&Trade]) {
+        let own_trades: HashSet<_> =
+            trades.iter().copied().filter(|trade| trade.has_party(self.name)).collect();
         if own_trades.is_empty() {
             return std::future::pending().await;
         }
@@ -43,16 +40,11 @@ impl<'a> MismatchReporter<'a> {
             let started_at = Instant::now();
             // `report_unsettled` reads again, and reports a failure.
             let items = timeout(POLL_TIMEOUT, self.reader.list_open_items(self.name)).await;
-            let mut indexes = Vec::new();
             for item in items.ok().and_then(Result::ok).unwrap_or_default() {
-                match own_trades.get(&item.trade) {
-                    Some(_) if item.submitter == self.name => {
-                        self.print_explanation(&item.trade, &item)
-                    }
-                    index => indexes.extend(index),
+                if item.submitter == self.name && own_trades.contains(&item.trade) {
+                    self.print_explanation(&item.trade, &item);
                 }
             }
-            let _ = awaiting.send(indexes);
             sleep(MIN_POLL_PAUSE.max(started_at.elapsed() * POLL_PAUSE_FACTOR)).await;
         }
     }

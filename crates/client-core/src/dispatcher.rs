@@ -32,6 +32,19 @@ use crate::tracker::Tracker;
 
 pub type RequestId = u64;
 
+#[derive(Debug, Clone, Copy)]
+pub struct DispatcherOptions {
+    pub max_batch_size: usize,
+    /// How long a submission waits for quota while no retry succeeds. Zero disables the retries.
+    pub quota_timeout: Duration,
+}
+
+impl Default for DispatcherOptions {
+    fn default() -> Self {
+        Self { max_batch_size: MAX_BATCH_CONFIRMATIONS, quota_timeout: Duration::from_secs(10) }
+    }
+}
+
 #[derive(Debug)]
 pub struct Request {
     pub id: RequestId,
@@ -87,7 +100,7 @@ impl<R> Dispatcher<R> {
         epochs: EpochRegistry,
         signer: Name,
         key: SigningKey,
-        max_batch_size: usize,
+        DispatcherOptions { max_batch_size, quota_timeout }: DispatcherOptions,
         random: &mut impl Rng,
     ) -> Self {
         assert!((1..=MAX_BATCH_CONFIRMATIONS).contains(&max_batch_size));
@@ -96,7 +109,11 @@ impl<R> Dispatcher<R> {
             key,
             session: Session::new(random),
             max_batch_size,
-            tracker: Tracker::new(signer),
+            tracker: Tracker::new(
+                signer,
+                quota_timeout,
+                epochs.get_chain().parameters().block_interval(),
+            ),
             router: Router::new(epochs.clone(), random),
             schedule: Schedule::new(epochs.get_chain(), random),
             has_feed: false,

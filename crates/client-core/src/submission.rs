@@ -31,6 +31,9 @@ pub trait UpdateSink<R> {
     /// Reports that the confirmation has executed and awaits the other party's.
     fn add_pending(&mut self, recipient: &mut R);
 
+    /// Reports that the confirmation got `quota_exceeded`, and waits for a retry.
+    fn add_over_quota(&mut self, recipient: &R);
+
     /// Ends the submission.
     fn add_resolution(&mut self, queued: QueuedTrade<R>, resolution: Resolution);
 }

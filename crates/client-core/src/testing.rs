@@ -26,6 +26,8 @@ impl UpdateSink<u64> for TaggedUpdates {
         self.pending_tags.push(*tag);
     }
 
+    fn add_over_quota(&mut self, _: &u64) {}
+
     fn add_resolution(&mut self, queued: QueuedTrade<u64>, resolution: Resolution) {
         self.resolutions.push((queued.recipient, resolution));
     }

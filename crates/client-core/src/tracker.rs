@@ -1,8 +1,11 @@
 //! The unresolved submissions, and the rules that match a block's results to them.
 
+mod quota;
+
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
@@ -13,6 +16,7 @@ use hinterland_types::{
 };
 use slotmap::SlotMap;
 
+use self::quota::QuotaRetries;
 use crate::refusals::{CheckedRefusals, Refusal, may_hide_pending};
 use crate::resolution::{Resolution, ResultHandle};
 use crate::submission::{EntryKey, QueuedTrade, UpdateSink};
@@ -27,6 +31,8 @@ enum State {
     Executed,
     /// The confirmation was refused, but an earlier one of the same terms may be pending.
     Refused,
+    /// The confirmation got `quota_exceeded`, and waits for a retry.
+    OverQuota,
     Pending,
 }
 
@@ -37,6 +43,12 @@ struct Entry<R> {
     state: State,
     /// Whether the submission was repeated after a `Mismatch` that may have been another process's.
     has_repeated_mismatch: bool,
+    /// Whether a later submission of the identity has other terms or another intent.
+    is_corrected: bool,
+    /// Whether a node's feed has reported the other party's confirmation.
+    has_reported_match: bool,
+    /// Whether such a confirmation is known, and has not caused a retry yet.
+    has_unused_match: bool,
 }
 
 /// A submission that the ledger answered with the location of its original result.
@@ -51,11 +63,18 @@ pub struct RequiredReads<R> {
     pub refusals: Vec<Refusal>,
     /// Each with an answer that its terms also get once their result is no longer retained.
     pub searches: Vec<(QueuedTrade<R>, Resolution)>,
+    /// Whether [`Tracker::apply_open_items`] must be called.
+    pub needs_open_items: bool,
 }
 
 impl<R> Default for RequiredReads<R> {
     fn default() -> Self {
-        Self { duplicates: Vec::new(), refusals: Vec::new(), searches: Vec::new() }
+        Self {
+            duplicates: Vec::new(),
+            refusals: Vec::new(),
+            searches: Vec::new(),
+            needs_open_items: false,
+        }
     }
 }
 
@@ -80,10 +99,11 @@ pub struct Tracker<R> {
     /// Their terms may have had a final result in between, so they wait for the feed.
     checked_refusals: Vec<CheckedRefusals>,
     required_reads: RequiredReads<R>,
+    quota: QuotaRetries,
 }
 
 impl<R> Tracker<R> {
-    pub fn new(signer: Name) -> Self {
+    pub fn new(signer: Name, quota_timeout: Duration, block_interval: Duration) -> Self {
         Self {
             signer,
             entries: SlotMap::default(),
@@ -97,6 +117,7 @@ impl<R> Tracker<R> {
             is_synchronizing: false,
             checked_refusals: Vec::new(),
             required_reads: RequiredReads::default(),
+            quota: QuotaRetries::new(quota_timeout, block_interval),
         }
     }
 
@@ -110,6 +131,9 @@ impl<R> Tracker<R> {
             sequence,
             state: State::Unexecuted,
             has_repeated_mismatch: false,
+            is_corrected: false,
+            has_reported_match: false,
+            has_unused_match: false,
         };
         let key = self.entries.insert(entry);
         self.enqueue_entry(key);
@@ -216,7 +240,9 @@ impl<R> Tracker<R> {
                 entry.state = State::Executed;
             }
         }
+        let entry_count = self.entries.len();
         let superseded = self.apply_final_results(block, updates);
+        let final_count = entry_count - self.entries.len() + superseded.len();
         if follows_foreign_batch {
             self.retry_ambiguous_entries(block.results());
         }
@@ -237,6 +263,7 @@ impl<R> Tracker<R> {
         }
         self.enqueue_deferred();
         self.resolve_checked_refusals(updates);
+        self.poll_quota_retries(final_count, updates);
     }
 
     pub fn set_synchronizing(&mut self, is_synchronizing: bool) {
@@ -359,6 +386,7 @@ impl<R> Tracker<R> {
                     let queued = self.remove_entry(key);
                     self.required_reads.searches.push((queued, Resolution::Conflict(result)));
                 }
+                Outcome::QuotaExceeded => self.wait_for_quota(key, result, updates),
                 _ if may_be_pending => {
                     let intent = entry.queued.intent;
                     self.entries[key].state = State::Refused;
@@ -371,14 +399,18 @@ impl<R> Tracker<R> {
 
     fn enqueue_entry(&mut self, key: EntryKey) {
         let Some(entry) = self.entries.get(key) else { return };
-        let must_wait = self.iter_entries(&entry.queued.trade).any(|(_, other)| {
+        let is_corrected = |(_, other): &(EntryKey, &Entry<R>)| {
             other.sequence < entry.sequence
-                && other.state == State::Unexecuted
                 && (&other.queued.trade, other.queued.intent)
                     != (&entry.queued.trade, entry.queued.intent)
-        });
+        };
+        let corrected = Vec::from_iter(
+            self.iter_entries(&entry.queued.trade).filter(is_corrected).map(|(key, _)| key),
+        );
+        let must_wait = corrected.iter().any(|&key| self.entries[key].state == State::Unexecuted);
         let needs_time = entry.queued.intent == Intent::Replace
             && (!self.has_second_block || self.is_synchronizing);
+        corrected.into_iter().for_each(|key| self.mark_corrected(key));
         if must_wait || needs_time { self.deferred.push(key) } else { self.unsigned.push_back(key) }
     }
 
@@ -386,6 +418,9 @@ impl<R> Tracker<R> {
         let entry = self.entries.remove(key).expect("the key is valid");
         let item = self.keys_by_identity.find_entry(entry.identity_hash, |item| item.1 == key);
         item.expect("every entry is indexed").remove();
+        if entry.state == State::OverQuota {
+            self.quota.remove_waiting(entry.sequence);
+        }
         entry.queued
     }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use hinterland_client_core::dispatcher::Dispatcher;
+use hinterland_client_core::dispatcher::{Dispatcher, DispatcherOptions};
 use hinterland_types::{
     Chain, Directory, Intent, MAX_BATCH_CONFIRMATIONS, Name, SigningKey, Trade,
 };
@@ -39,6 +39,8 @@ struct ClientState {
     inbox: Arc<Inbox>,
     max_queued_bytes: usize,
     is_ready: watch::Receiver<bool>,
+    /// Each message gets its reply once the driver has stopped the quota retries.
+    quota_stop_sender: mpsc::UnboundedSender<oneshot::Sender<()>>,
     driver: AbortHandle,
 }
 
@@ -86,11 +88,20 @@ impl Client {
         }
         let max_batch_size =
             if options.sign_each_confirmation { 1 } else { MAX_BATCH_CONFIRMATIONS };
-        let dispatcher =
-            Dispatcher::new(reader.epochs().clone(), name, key, max_batch_size, &mut rand::rng());
+        let dispatcher_options =
+            DispatcherOptions { max_batch_size, quota_timeout: options.quota_timeout };
+        let dispatcher = Dispatcher::new(
+            reader.epochs().clone(),
+            name,
+            key,
+            dispatcher_options,
+            &mut rand::rng(),
+        );
         let inbox = Arc::<Inbox>::default();
         let (ready_sender, is_ready) = watch::channel(false);
-        let driver = run_driver(dispatcher, name, reader.clone(), inbox.clone(), ready_sender);
+        let (quota_stop_sender, quota_stops) = mpsc::unbounded_channel();
+        let driver =
+            run_driver(dispatcher, name, reader.clone(), inbox.clone(), ready_sender, quota_stops);
         let driver = tokio::spawn(driver).abort_handle();
         let max_queued_bytes = options.max_queued_bytes;
         Ok(Self(Arc::new(ClientState {
@@ -100,6 +111,7 @@ impl Client {
             inbox,
             max_queued_bytes,
             is_ready,
+            quota_stop_sender,
             driver,
         })))
     }
@@ -132,6 +144,14 @@ impl Client {
         while reader.feed_progress().is_approaching(time, reader.read_timeout()) {
             sleep(FEED_POLL_INTERVAL).await;
         }
+    }
+
+    /// Resolves the submissions that wait for quota as `Refused`, and retries no later refusal.
+    pub async fn stop_quota_retries(&self) {
+        let (sender, has_stopped) = oneshot::channel();
+        // Both fail only if the client has stopped.
+        let _ = self.0.quota_stop_sender.send(sender);
+        let _ = has_stopped.await;
     }
 
     /// Checks and queues `trade` without blocking. Dropping the future does not cancel the trade.

@@ -21,6 +21,8 @@ pub struct Updates {
     pub resolutions: Vec<(u64, Resolution)>,
     /// The tags whose confirmations have executed and await the other party's.
     pub pending_tags: Vec<u64>,
+    /// The tags that got `quota_exceeded` and wait for a retry. A tag appears once per refusal.
+    pub over_quota_tags: Vec<u64>,
     /// The client's batches that the block executed, whichever submitter their trades came from.
     pub batches: Vec<BatchTiming>,
 }
@@ -70,8 +72,13 @@ impl Delivery {
         let index = index.unwrap_or_else(|| {
             let verified_at = self.verified_at;
             let batches = self.batches.clone();
-            let updates =
-                Updates { verified_at, resolutions: vec![], pending_tags: vec![], batches };
+            let updates = Updates {
+                verified_at,
+                resolutions: vec![],
+                pending_tags: vec![],
+                over_quota_tags: vec![],
+                batches,
+            };
             self.groups.push((sender.clone(), updates));
             self.groups.len() - 1
         });
@@ -91,6 +98,12 @@ impl UpdateSink<Recipient> for Delivery {
             Recipient::Bulk { sender, tag } => {
                 self.get_group(&sender).resolutions.push((tag, resolution));
             }
+        }
+    }
+
+    fn add_over_quota(&mut self, recipient: &Recipient) {
+        if let Recipient::Bulk { sender, tag } = recipient {
+            self.get_group(sender).over_quota_tags.push(*tag);
         }
     }
 

@@ -11,11 +11,12 @@ use hinterland_client_core::router::Reply;
 use hinterland_types::Intent;
 use hinterland_types::Name;
 use hinterland_types::Token;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
 
 use crate::ChainReader;
+use crate::awaiting::{AwaitingFeed, list_open_trades};
 use crate::delivery::{Delivery, Recipient};
 use crate::feed::Feed;
 use crate::inbox::Inbox;
@@ -34,6 +35,7 @@ pub(crate) async fn run_driver(
     reader: ChainReader,
     inbox: Arc<Inbox>,
     is_ready: watch::Sender<bool>,
+    mut quota_stops: mpsc::UnboundedReceiver<oneshot::Sender<()>>,
 ) {
     let originals = OriginalFetcher::new(reader.clone(), participant, inbox.clone());
     let (block_sender, mut blocks) = mpsc::channel(1);
@@ -50,6 +52,8 @@ pub(crate) async fn run_driver(
     let mut has_replacement = false;
     let mut refusals = Vec::new();
     let mut refusal_check = JoinSet::new();
+    let mut awaiting = AwaitingFeed::new(reader.clone(), participant);
+    let mut open_item_read = JoinSet::new();
     let mut probe_candidates = dispatcher.router.list_producers();
     let mut trades = Vec::new();
     let mut has_block = false;
@@ -68,6 +72,10 @@ pub(crate) async fn run_driver(
         let reads = dispatcher.tracker.take_required_reads();
         originals.spawn_fetches(reads.duplicates, &mut tasks);
         originals.spawn_searches(reads.searches, &mut tasks);
+        if reads.needs_open_items {
+            open_item_read.spawn(list_open_trades(reader.clone(), participant));
+        }
+        awaiting.set_from_height(dispatcher.tracker.find_awaiting_height());
         refusals.extend(reads.refusals);
         if refusal_check.is_empty() && !refusals.is_empty() {
             let refusals = std::mem::take(&mut refusals);
@@ -135,6 +143,18 @@ pub(crate) async fn run_driver(
                 let mut delivery = Delivery::new(Instant::now());
                 dispatcher.tracker.apply_checked_refusals(checked, &mut delivery);
                 delivery.send_updates(&inbox.queued_bytes);
+            }
+            trades = awaiting.wait_for_trades() => dispatcher.tracker.apply_awaiting(&trades),
+            Some(Ok(trades)) = open_item_read.join_next() => {
+                let mut delivery = Delivery::new(Instant::now());
+                dispatcher.tracker.apply_open_items(&trades, &mut delivery);
+                delivery.send_updates(&inbox.queued_bytes);
+            }
+            Some(reply) = quota_stops.recv() => {
+                let mut delivery = Delivery::new(Instant::now());
+                dispatcher.tracker.stop_quota_retries(&mut delivery);
+                delivery.send_updates(&inbox.queued_bytes);
+                let _ = reply.send(());
             }
             Some(_) = synchronization.join_next() => dispatcher.tracker.set_synchronizing(false),
             Some(_) = tasks.join_next() => {}

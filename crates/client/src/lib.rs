@@ -4,6 +4,7 @@
 //! `hinterland-client-core` makes the decisions. `driver` connects it to `transport`, `probe` and `feed`.
 
 mod administration;
+mod awaiting;
 mod client;
 mod delivery;
 mod descriptors;

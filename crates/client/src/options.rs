@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hinterland_client_core::dispatcher::DispatcherOptions;
 use hinterland_types::NodeId;
 
 #[derive(Debug, Clone)]
@@ -19,6 +20,9 @@ pub struct ClientOptions {
     pub max_queued_bytes: usize,
     /// How long a read tries the nodes before it fails.
     pub read_timeout: Duration,
+    /// How long a trade that got `quota_exceeded` waits for a retry while no retry succeeds. With
+    /// zero, the refusal is reported at once.
+    pub quota_timeout: Duration,
 }
 
 impl Default for ClientOptions {
@@ -29,6 +33,7 @@ impl Default for ClientOptions {
             sign_each_confirmation: false,
             max_queued_bytes: 1 << 30,
             read_timeout: Duration::from_secs(10),
+            quota_timeout: DispatcherOptions::default().quota_timeout,
         }
     }
 }

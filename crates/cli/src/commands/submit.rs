@@ -20,7 +20,6 @@ use super::UsageError;
 use crate::diagnosis::report_stalls;
 use crate::identity::{ConnectionArgs, DIRECTORY_TIMEOUT, Identity, IdentityArgs};
 use crate::mismatch_report::MismatchReporter;
-use crate::quota_retries::QuotaRetries;
 use crate::receipt_bundle::BundleWriter;
 use crate::receipt_files::ReceiptVerifier;
 use crate::terminal::{
@@ -71,6 +70,7 @@ pub struct Args {
 #[derive(Clone, Default)]
 struct TradeStatus {
     outcome: Option<Outcome>,
+    has_exceeded_quota: bool,
     is_superseded: bool,
     height: Option<Height>,
     receipt_file: Option<PathBuf>,
@@ -178,7 +178,9 @@ async fn submit_trades(
     mut output: ReceiptOutput<'_>,
     is_interrupted: &AtomicBool,
 ) -> Result<(Vec<TradeStatus>, Option<anyhow::Error>)> {
-    let options = args.connection.create_options(&chain)?;
+    // Rows wait for quota as long as the command waits for results.
+    let options =
+        ClientOptions { quota_timeout: Duration::MAX, ..args.connection.create_options(&chain)? };
     let timeout = args.connection.timeout(&chain);
     let mut statuses = vec![TradeStatus::default(); trades.len()];
     let client = tokio::select! {
@@ -197,31 +199,14 @@ async fn submit_trades(
     let mut deadline = tokio::time::Instant::now() + timeout;
     let mut write_error = None;
     let mut reporter = MismatchReporter::new(client.reader(), name, args.replace);
-    let (awaiting_sender, mut awaiting_tags) = mpsc::unbounded_channel();
-    let mut watch = Box::pin(reporter.watch_pending(trades, awaiting_sender));
-    let mut quota_retries = QuotaRetries::new(client.reader(), name, trades);
-    let resend_rows = |tags: Vec<u64>, statuses: &mut [TradeStatus]| {
-        progress_bar.dec(tags.len() as u64);
-        for tag in tags {
-            // A stopped client fails here, and the next iteration reports the cause.
-            let _ = submitter.submit(trades[tag as usize].clone(), tag);
-            statuses[tag as usize].outcome = None;
-        }
-    };
+    let mut watch = Box::pin(reporter.watch_pending(trades));
     // The open items must not compete for the link with the batches and the original results.
     let mut has_all_answers = false;
     while progress_bar.position() < trades.len() as u64 {
-        has_all_answers = has_all_answers || statuses.iter().all(|status| status.outcome.is_some());
-        let Updates { resolutions, pending_tags, .. } = tokio::select! {
+        has_all_answers = has_all_answers
+            || statuses.iter().all(|status| status.outcome.is_some() || status.has_exceeded_quota);
+        let Updates { resolutions, pending_tags, over_quota_tags, .. } = tokio::select! {
             Some(updates) = receiver.recv() => updates,
-            Some(tags) = quota_retries.wait_for_matches() => {
-                resend_rows(tags, &mut statuses);
-                continue;
-            }
-            Some(tags) = awaiting_tags.recv() => {
-                resend_rows(quota_retries.record_matches(tags), &mut statuses);
-                continue;
-            }
             cause = client.wait_until_stopped() => match receiver.try_recv() {
                 Ok(updates) => updates,
                 Err(_) => {
@@ -240,7 +225,10 @@ async fn submit_trades(
             },
             () = wait_until_interrupted(is_interrupted) => break,
         };
-        let mut has_progress = !resolutions.is_empty();
+        let mut has_progress = !resolutions.is_empty() || !over_quota_tags.is_empty();
+        for tag in over_quota_tags {
+            statuses[tag as usize].has_exceeded_quota = true;
+        }
         for tag in pending_tags {
             let outcome = &mut statuses[tag as usize].outcome;
             has_progress |= outcome.is_none();
@@ -264,13 +252,19 @@ async fn submit_trades(
                 (Some(result.height()), Some(path));
         }
         progress_bar.inc(resolutions.len() as u64);
-        resend_rows(quota_retries.select_retries(&resolutions), &mut statuses);
         if has_progress {
             deadline = tokio::time::Instant::now() + timeout;
         }
     }
     progress_bar.finish_and_clear();
     drop(watch);
+    // A row is reported as `quota_exceeded` only if no retry can still execute it.
+    client.stop_quota_retries().await;
+    while let Ok(Updates { resolutions, .. }) = receiver.try_recv() {
+        for (tag, _) in resolutions.iter().filter(|(_, r)| r.outcome() == Outcome::QuotaExceeded) {
+            statuses[*tag as usize].outcome = Some(Outcome::QuotaExceeded);
+        }
+    }
     let is_open = |s: &TradeStatus| matches!(s.outcome, Some(Outcome::Pending | Outcome::Mismatch));
     let open_trades = trades.iter().zip(&statuses).filter(|(_, status)| is_open(status));
     let replaced = reporter.report_unsettled(open_trades.map(|(&trade, _)| trade).collect()).await;

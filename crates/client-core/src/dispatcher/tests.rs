@@ -4,6 +4,7 @@ mod cost;
 mod epochs;
 mod flushes;
 mod harness;
+mod quota;
 mod resolutions;
 mod retries;
 mod uplink;

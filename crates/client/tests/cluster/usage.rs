@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hinterland_api::{ApiConfig, TlsFiles};
 use hinterland_client::*;
-use hinterland_types::testing::{get_utility_name, parse_name};
+use hinterland_types::testing::{FixtureConfig, get_utility_name, parse_name};
 use hinterland_types::*;
 use tokio::sync::mpsc;
 
@@ -135,4 +135,21 @@ async fn connects_over_tls_only_to_the_configured_roots() {
     let options = ClientOptions { read_timeout: Duration::from_secs(2), ..cluster.options.clone() };
     let error = cluster.create_client_with("exchange", options).reader().get_status().await;
     assert!(error.unwrap_err().reason.contains("certificate"));
+}
+
+#[tokio::test]
+async fn trades_in_opposite_order_settle_although_they_exceed_the_quota() {
+    let parameters = Parameters { block_interval_ms: 50, pending_quota: 2, ..Default::default() };
+    let config = FixtureConfig { genesis_time: Timestamp::now(), parameters, ..Default::default() };
+    let cluster = Cluster::start_chain(&config, |_| ApiConfig::default());
+    let clients = ["utility-000", "utility-001"].map(|name| cluster.create_client(name));
+    let mut submissions = Vec::new();
+    for index in 0..12 {
+        for (client, trade_id) in clients.iter().zip([index, 11 - index]) {
+            submissions.push(client.submit(cluster.create_trade(&trade_id.to_string())).unwrap());
+        }
+    }
+    for submission in submissions {
+        assert_eq!(wait_for(submission).await.unwrap().outcome(), Outcome::Settled);
+    }
 }

@@ -1,7 +1,7 @@
 //! The CPU time per trade, for `journal/client-batching.md`.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hinterland_types::testing::{Fixture, parse_name};
 use hinterland_types::*;
@@ -17,7 +17,7 @@ fn measure_cost_per_trade() {
     let fixture = Fixture::default();
     let signer = parse_name("exchange");
     let mut ledger = create_ledger(&fixture);
-    let mut tracker = Tracker::new(signer);
+    let mut tracker = Tracker::new(signer, Duration::ZERO, Duration::ZERO);
     let session = create_session();
     for slot in 1..=20 {
         let create_trade = |index| fixture.create_trade(&format!("{slot:016}-{index:019}"), 0, 1);

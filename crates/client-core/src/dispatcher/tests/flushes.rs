@@ -103,7 +103,7 @@ fn light_traffic_goes_to_the_near_producers_in_time_for_a_distant_primary() {
 fn a_busy_network_gets_steady_flushes_that_use_distant_producers_while_there_is_time() {
     for (validator_count, block_size, slot_count) in [(4, 30_000, 200), (400, 3_000, 5)] {
         let config = FixtureConfig { validator_count, ..Default::default() };
-        let mut harness = Harness::with_config(config, 1_000);
+        let mut harness = Harness::with_config(config, Default::default());
         harness.set_near_producers(&[1, 5]);
         let slots = 2..2 + slot_count;
         let mut sent = Vec::new();

@@ -10,7 +10,7 @@ use hinterland_types::testing::*;
 use hinterland_types::*;
 
 use crate::clock::Now;
-use crate::dispatcher::Dispatcher;
+use crate::dispatcher::{Dispatcher, DispatcherOptions};
 use crate::probe::Probe;
 use crate::refusals::CheckedRefusals;
 use crate::resolution::Resolution;
@@ -40,6 +40,9 @@ pub struct Harness {
     pub resolutions: BTreeMap<u64, Resolution>,
     pub pending_tags: Vec<u64>,
     pub duplicates: Vec<Duplicate<u64>>,
+    /// The answer to a read of the open items.
+    pub open_trades: Vec<Trade>,
+    pub open_item_read_count: usize,
     pub dispatcher: Dispatcher<u64>,
     pub epochs: EpochRegistry,
     /// The acknowledgement times that the dispatcher sees. The clock does not advance by them.
@@ -55,10 +58,11 @@ impl Harness {
 
     pub fn with_parameters(block_interval_ms: u64, max_batch_size: usize) -> Self {
         let parameters = Parameters { block_interval_ms, ..Parameters::default() };
-        Self::with_config(FixtureConfig { parameters, ..Default::default() }, max_batch_size)
+        let options = DispatcherOptions { max_batch_size, ..Default::default() };
+        Self::with_config(FixtureConfig { parameters, ..Default::default() }, options)
     }
 
-    pub fn with_config(config: FixtureConfig, max_batch_size: usize) -> Self {
+    pub fn with_config(config: FixtureConfig, options: DispatcherOptions) -> Self {
         let block_interval_ms = config.parameters.block_interval_ms;
         let fixture = Fixture::new(&FixtureConfig { producer_count: 7, ..config });
         let epochs = EpochRegistry::new(fixture.chain.clone());
@@ -73,13 +77,9 @@ impl Harness {
             resolutions: BTreeMap::new(),
             pending_tags: Vec::new(),
             duplicates: Vec::new(),
-            dispatcher: Dispatcher::new(
-                epochs.clone(),
-                name,
-                key,
-                max_batch_size,
-                &mut rand::rng(),
-            ),
+            open_trades: Vec::new(),
+            open_item_read_count: 0,
+            dispatcher: Dispatcher::new(epochs.clone(), name, key, options, &mut rand::rng()),
             epochs,
             round_trips: Default::default(),
             ledger: create_ledger(&fixture),
@@ -190,6 +190,10 @@ impl Harness {
         let (tracker, view) = (&mut self.dispatcher.tracker, self.ledger.get_view());
         let reads = tracker.take_required_reads();
         self.duplicates.extend(reads.duplicates);
+        if reads.needs_open_items {
+            self.open_item_read_count += 1;
+            tracker.apply_open_items(&self.open_trades, updates);
+        }
         let (pending, absent) = reads.refusals.into_iter().partition(|refusal| {
             let trade = refusal.result.trade().clone();
             view.find_trade(&trade.to_identity())

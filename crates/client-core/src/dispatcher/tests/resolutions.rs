@@ -1,6 +1,7 @@
 //! Which result resolves which submission.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hinterland_types::Outcome::{
     Conflict, Expired, Mismatch, OutsideWindow, QuotaExceeded, Settled, Suspended, Withdrawn,
@@ -12,6 +13,7 @@ use hinterland_types::{
 };
 
 use super::harness::Harness;
+use crate::dispatcher::DispatcherOptions;
 
 #[test]
 fn a_pending_trade_resolves_when_the_other_party_confirms() {
@@ -80,7 +82,9 @@ fn an_unmatched_trade_expires_at_gate_closure() {
 /// process confirms the terms that the client has submitted as tag 1.
 fn create_quota_race() -> (Harness, Arc<Batch>) {
     let parameters = Parameters { pending_quota: 1, ..Default::default() };
-    let mut harness = Harness::with_config(FixtureConfig { parameters, ..Default::default() }, 10);
+    let options = DispatcherOptions { max_batch_size: 10, quota_timeout: Duration::ZERO };
+    let mut harness =
+        Harness::with_config(FixtureConfig { parameters, ..Default::default() }, options);
     harness.submit_trades(0..1);
     harness.execute_sent_batches(2, &[]);
     harness.submit_trades(1..2);

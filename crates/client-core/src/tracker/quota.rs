@@ -1,0 +1,218 @@
+//! Submits trades again after `quota_exceeded`, when they can execute.
+//!
+//! A refused submission is retried when the other party has confirmed its terms, since a match needs
+//! no quota, or when another submission has a final result. Its refusal is reported once nothing of
+//! this client can release quota, or no retry has succeeded within the timeout.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hinterland_types::{Height, Trade};
+
+use super::{State, Tracker};
+use crate::resolution::{Resolution, ResultHandle};
+use crate::submission::{EntryKey, UpdateSink};
+
+/// This exceeds 1, so that the retries grow until they fill the quota.
+const RETRIES_PER_RELEASE: usize = 2;
+/// The time without progress before the first read of the open items. It doubles with each read.
+const FIRST_CHECK_DELAY: Duration = Duration::from_secs(2);
+
+/// Durations count one block interval per block, so that a stall ends no retry.
+pub(super) struct QuotaRetries {
+    /// Zero disables the retries.
+    timeout: Duration,
+    block_interval: Duration,
+    /// The refused submissions by their sequence number.
+    waiting: BTreeMap<u64, (EntryKey, ResultHandle)>,
+    /// The retries whose outcome is not known yet.
+    retried: Vec<EntryKey>,
+    /// The waiting submissions that a later one has corrected or withdrawn.
+    corrected: Vec<EntryKey>,
+    /// The height of the first refusal since `waiting` and `retried` were last empty.
+    first_refusal_height: Option<Height>,
+    time_without_progress: Duration,
+    /// The `time_without_progress` at the start of the latest read of the open items.
+    checked_at: Duration,
+    is_checking: bool,
+}
+
+impl QuotaRetries {
+    pub fn new(timeout: Duration, block_interval: Duration) -> Self {
+        Self {
+            timeout,
+            block_interval,
+            waiting: BTreeMap::new(),
+            retried: Vec::new(),
+            corrected: Vec::new(),
+            first_refusal_height: None,
+            time_without_progress: Duration::ZERO,
+            checked_at: Duration::ZERO,
+            is_checking: false,
+        }
+    }
+
+    pub fn remove_waiting(&mut self, sequence: u64) {
+        self.waiting.remove(&sequence);
+    }
+
+    fn record_progress(&mut self) {
+        (self.time_without_progress, self.checked_at) = (Duration::ZERO, Duration::ZERO);
+    }
+}
+
+impl<R> Tracker<R> {
+    /// Returns the height from which the driver is to pass the feed's `awaiting` to
+    /// [`Self::apply_awaiting`], if a submission waits for quota.
+    pub fn find_awaiting_height(&self) -> Option<Height> {
+        self.quota.first_refusal_height
+    }
+
+    /// Retries the submissions with the terms of `trades`, which the other parties have confirmed
+    /// according to one node. A node can invent them, so this retries each submission only once.
+    pub fn apply_awaiting(&mut self, trades: &[Trade]) {
+        for key in self.list_keys_with_terms(trades) {
+            let entry = &mut self.entries[key];
+            if !std::mem::replace(&mut entry.has_reported_match, true) {
+                self.retry_match(key);
+            }
+        }
+    }
+
+    /// Answers `RequiredReads::needs_open_items` with the terms of the signer's open items, or with
+    /// none if the read has failed. They show the matches that one node hides from its feed.
+    pub fn apply_open_items(&mut self, trades: &[Trade], updates: &mut impl UpdateSink<R>) {
+        self.quota.is_checking = false;
+        for key in self.list_keys_with_terms(trades) {
+            self.retry_match(key);
+        }
+        if self.quota.checked_at >= self.quota.timeout {
+            self.refuse_waiting(updates);
+        }
+    }
+
+    /// Reports the refusals that wait for quota, and every later one at once.
+    pub fn stop_quota_retries(&mut self, updates: &mut impl UpdateSink<R>) {
+        self.quota.timeout = Duration::ZERO;
+        self.refuse_waiting(updates);
+    }
+
+    /// Handles the `quota_exceeded` of a submission.
+    pub(super) fn wait_for_quota(
+        &mut self,
+        key: EntryKey,
+        result: ResultHandle,
+        updates: &mut impl UpdateSink<R>,
+    ) {
+        let entry = &mut self.entries[key];
+        if self.quota.timeout.is_zero() || entry.is_corrected {
+            return updates.add_resolution(self.remove_entry(key), Resolution::Refused(result));
+        }
+        entry.state = State::OverQuota;
+        updates.add_over_quota(&entry.queued.recipient);
+        self.quota.first_refusal_height.get_or_insert(result.height());
+        self.quota.waiting.insert(entry.sequence, (key, result));
+        if std::mem::take(&mut entry.has_unused_match) {
+            self.retry_entry(key);
+        }
+    }
+
+    /// Ends the retries of a submission, because they could reverse a later correction or withdrawal.
+    pub(super) fn mark_corrected(&mut self, key: EntryKey) {
+        let entry = &mut self.entries[key];
+        entry.is_corrected = true;
+        self.quota.corrected.extend((entry.state == State::OverQuota).then_some(key));
+    }
+
+    /// Runs after each block, which gave `final_count` submissions their final result.
+    pub(super) fn poll_quota_retries(
+        &mut self,
+        final_count: usize,
+        updates: &mut impl UpdateSink<R>,
+    ) {
+        for key in std::mem::take(&mut self.quota.corrected) {
+            self.refuse_if_waiting(key, updates);
+        }
+        self.measure_progress();
+        let is_overdue = self.quota.time_without_progress >= self.quota.timeout;
+        // The last read of the open items decides about all waiting submissions.
+        let retry_count = if is_overdue { 0 } else { RETRIES_PER_RELEASE * final_count };
+        let oldest = Vec::from_iter(self.quota.waiting.values().take(retry_count).map(|w| w.0));
+        oldest.into_iter().rev().for_each(|key| self.retry_entry(key));
+        if self.quota.waiting.len() == self.entries.len() {
+            self.refuse_waiting(updates);
+        }
+        self.request_open_items(is_overdue);
+        if self.quota.waiting.is_empty() && self.quota.retried.is_empty() {
+            self.quota.first_refusal_height = None;
+            self.quota.record_progress();
+        }
+    }
+
+    /// The time stands still while retries are on their way, as on a slow link.
+    fn measure_progress(&mut self) {
+        let (mut has_success, mut has_refusal) = (false, false);
+        self.quota.retried.retain(|&key| {
+            match self.entries.get(key).map(|entry| entry.state) {
+                Some(State::Unexecuted) => return true,
+                Some(State::OverQuota) => has_refusal = true,
+                _ => has_success = true,
+            }
+            false
+        });
+        if has_success {
+            self.quota.record_progress();
+        } else if has_refusal || self.quota.retried.is_empty() {
+            self.quota.time_without_progress += self.quota.block_interval;
+        }
+    }
+
+    /// Before the timeout, the lists must not compete for the link with a backlog of batches.
+    fn request_open_items(&mut self, is_overdue: bool) {
+        let quota = &mut self.quota;
+        let is_due = self.unsigned.is_empty()
+            && quota.time_without_progress >= FIRST_CHECK_DELAY.max(2 * quota.checked_at);
+        if (is_due || is_overdue) && !quota.is_checking && quota.first_refusal_height.is_some() {
+            (quota.is_checking, quota.checked_at) = (true, quota.time_without_progress);
+            self.required_reads.needs_open_items = true;
+        }
+    }
+
+    fn list_keys_with_terms(&self, trades: &[Trade]) -> Vec<EntryKey> {
+        let list_keys =
+            |trade| self.iter_entries(trade).filter(move |(_, entry)| entry.queued.trade == *trade);
+        trades.iter().flat_map(list_keys).map(|(key, _)| key).collect()
+    }
+
+    /// The match can be read before the block that refuses the submission.
+    fn retry_match(&mut self, key: EntryKey) {
+        match self.entries[key].state {
+            State::OverQuota => self.retry_entry(key),
+            _ => self.entries[key].has_unused_match = true,
+        }
+    }
+
+    /// A retry precedes the new submissions, which would otherwise take the released quota.
+    fn retry_entry(&mut self, key: EntryKey) {
+        let entry = &mut self.entries[key];
+        if !entry.is_corrected {
+            entry.state = State::Unexecuted;
+            self.quota.waiting.remove(&entry.sequence);
+            self.quota.retried.push(key);
+            self.unsigned.push_front(key);
+        }
+    }
+
+    fn refuse_if_waiting(&mut self, key: EntryKey, updates: &mut impl UpdateSink<R>) {
+        let waiting = self.entries.get(key).and_then(|e| self.quota.waiting.remove(&e.sequence));
+        if let Some((key, result)) = waiting {
+            updates.add_resolution(self.remove_entry(key), Resolution::Refused(result));
+        }
+    }
+
+    fn refuse_waiting(&mut self, updates: &mut impl UpdateSink<R>) {
+        for (key, result) in std::mem::take(&mut self.quota.waiting).into_values() {
+            updates.add_resolution(self.remove_entry(key), Resolution::Refused(result));
+        }
+    }
+}
