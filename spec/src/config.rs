@@ -34,6 +34,9 @@ pub struct Config {
     /// Models changes of the validator set, in place of recovery, open votes and invalid blocks.
     #[arg(long = "epochs")]
     pub has_epochs: bool,
+    /// How many restore plans may exist. It selects the model of restores, in which each loss rolls back a quorum.
+    #[arg(long, default_value_t = 0, conflicts_with = "has_epochs")]
+    pub max_restores: u8,
     /// A defect to inject, for which the check should find a counterexample.
     #[arg(long, value_enum)]
     pub mutation: Option<Mutation>,
@@ -71,6 +74,18 @@ pub enum Mutation {
     ActivateOnCertificate,
     /// Epochs: a validator that loses its data forgets that its epoch has ended.
     SkipEpochFloor,
+    /// Restores: a rolled-back validator signs statuses before it has recovered.
+    SignStatusAfterRollback,
+    /// Restores: a validator that has signed a plan still signs in the earlier epochs.
+    SignInOldEpoch,
+    /// Restores: a validator signs a plan although it has voted or been rolled back since its report.
+    SignOutdatedPlan,
+    /// Restores: the start block is the certified block of the greatest height, not of the highest view.
+    SelectGreatestHeight,
+    /// Restores: the new epoch is the one after those of the reports, whatever the time.
+    CountReportedEpochs,
+    /// Restores: a certificate does not list the ancestors of its start block that were not final.
+    SkipAncestorIds,
     /// Recovery: a validator votes without collecting statuses.
     SkipRecovery,
     /// Recovery: a validator that restarts with its data votes without collecting statuses again.

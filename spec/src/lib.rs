@@ -1,8 +1,9 @@
-//! An exhaustive model checker for the voting rules, lock recovery after data loss and epochs.
+//! An exhaustive model checker for the voting rules, lock recovery after data loss, epochs and restores.
 //! `README.md` describes the model, what it leaves out and the results.
 
 mod config;
 mod epochs;
+mod restores;
 mod rules;
 mod search;
 mod state;

@@ -5,7 +5,7 @@ use crate::Mutation::{self, *};
 use crate::state::{Block, Certificate, Proposal, Recovery, SafetyRecord, View};
 
 impl Config {
-    fn require(&self, condition: bool, mutation: Mutation) -> bool {
+    pub(crate) fn require(&self, condition: bool, mutation: Mutation) -> bool {
         condition || self.has_mutation(mutation)
     }
 

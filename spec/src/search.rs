@@ -9,6 +9,7 @@ use foldhash::fast::RandomState;
 use rayon::prelude::*;
 
 use crate::epochs::EpochState;
+use crate::restores::RestoreState;
 use crate::state::State;
 use crate::{Config, Violation};
 
@@ -62,7 +63,9 @@ impl fmt::Display for Verdict {
 
 /// Visits every state within the bounds of `config`, or stops at the first violation.
 pub fn check_model(config: &Config) -> Verdict {
-    if config.has_epochs {
+    if config.max_restores > 0 {
+        search_states::<RestoreState>(config)
+    } else if config.has_epochs {
         search_states::<EpochState>(config)
     } else {
         search_states::<State>(config)

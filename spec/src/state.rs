@@ -68,7 +68,7 @@ impl Block {
     }
 
     /// Iterates from this block back to genesis.
-    fn iter_ancestors(self) -> impl Iterator<Item = Self> {
+    pub fn iter_ancestors(self) -> impl Iterator<Item = Self> {
         std::iter::successors(Some(self), |block| block.get_parent())
     }
 }
@@ -155,6 +155,12 @@ pub enum Violation {
     ConflictingBlocks { first: Block, second: Block },
     #[display("the invalid block {block} is final")]
     InvalidBlock { block: Block },
+    #[display("{block} is certified in an epoch that a restore has ended")]
+    CertificateAfterRestore { block: Block },
+    #[display("a validator that is locked on the final block {block} signs a plan without it")]
+    LostBlock { block: Block },
+    #[display("the abandoned block {block} verifies under the latest restore certificate")]
+    AbandonedBlock { block: Block },
 }
 
 #[derive(Debug, Clone, BorshSerialize)]
