@@ -126,3 +126,47 @@ fn restoring_the_validators_of_an_ended_epoch_forks_only_without_the_epoch_floor
     assert_safe(bounds);
     assert_fork_for_each(bounds, &["skip-epoch-floor"]);
 }
+
+const RESTORE_BOUNDS: &str = "--byzantine 1 --max-restores 2 --max-losses 2 --rounds 2";
+/// A dead branch needs five views.
+const BRANCH_BOUNDS: &str = "--byzantine 1 --max-restores 1 --max-losses 1 --rounds 5";
+
+fn find_violation(bounds: &str, mutation: &str) -> Violation {
+    run_checker(&format!("{bounds} --mutation {mutation}")).counterexample.unwrap().violation
+}
+
+#[test]
+fn two_rollbacks_and_two_restores_are_safe() {
+    assert_safe(RESTORE_BOUNDS);
+    assert_safe("--byzantine 1 --max-restores 1 --max-losses 1 --rounds 3");
+    assert_safe("--max-restores 1 --max-losses 2 --rounds 2");
+}
+
+#[test]
+fn quorum_forks_if_it_signs_statuses_after_a_rollback() {
+    assert_fork_for_each(RESTORE_BOUNDS, &["sign-status-after-rollback"]);
+}
+
+#[test]
+fn ended_epoch_continues_if_the_signers_of_a_restore_vote_in_it() {
+    let violation = find_violation(RESTORE_BOUNDS, "sign-in-old-epoch");
+    assert!(matches!(violation, Violation::CertificateAfterRestore { .. }));
+}
+
+#[test]
+fn restore_loses_a_final_block_with_outdated_reports_or_the_greatest_height() {
+    for (bounds, mutation) in
+        [(RESTORE_BOUNDS, "sign-outdated-plan"), (BRANCH_BOUNDS, "select-greatest-height")]
+    {
+        assert!(matches!(find_violation(bounds, mutation), Violation::LostBlock { .. }));
+    }
+}
+
+#[test]
+fn abandoned_block_verifies_if_an_epoch_number_repeats_or_ancestors_are_unlisted() {
+    for (bounds, mutation) in
+        [(RESTORE_BOUNDS, "count-reported-epochs"), (BRANCH_BOUNDS, "skip-ancestor-ids")]
+    {
+        assert!(matches!(find_violation(bounds, mutation), Violation::AbandonedBlock { .. }));
+    }
+}

@@ -6,6 +6,7 @@ use hinterland_dissemination::{self as data};
 use hinterland_types::{Block, EpochProof, NodeId, Role, SubmissionError};
 
 use crate::context::{Context, PeerError};
+use crate::epochs::RestoreMonitor;
 use crate::fallback::Fallback;
 use crate::leader::Leader;
 use crate::producer::{Producer, handle_submission};
@@ -17,6 +18,7 @@ use crate::{Action, Event, Message, epochs};
 pub(crate) struct Components {
     pub replica: Replica,
     pub archives: Archives,
+    pub restores: RestoreMonitor,
     pub fallback: Fallback,
     pub validator: Option<Validator>,
     pub leader: Option<Leader>,
@@ -31,7 +33,8 @@ impl Components {
             Event::PeerDisconnected(peer) => context.data.handle_disconnection(peer),
             Event::BatchesVerified(report) => context.data.handle_verification(&report),
             Event::EpochProofFetched(proof) => {
-                if let Err(error) = epochs::accept_proof(context, &proof) {
+                let result = epochs::accept_proof(context, &proof);
+                if let Err(error) = result.and(self.restores.handle_proof(context.chain, &proof)) {
                     tracing::debug!(%error, "a fetched epoch proof does not verify");
                 }
             }
@@ -95,7 +98,7 @@ impl Components {
         if !epochs::filter_message(context, sender, &message)? {
             return Ok(());
         }
-        let Self { replica, archives, fallback, validator, leader, producer } = self;
+        let Self { replica, archives, restores, fallback, validator, leader, producer } = self;
         let is_from_leader = sender.role.can_lead();
         let validator = validator.as_mut().filter(|_| is_from_leader);
         let signer = sender.as_validator();
@@ -233,7 +236,7 @@ impl Components {
                 archives.handle_status(context, status, signature)?;
             }
             Message::Evidence(evidence) => replica.handle_evidence(context, &evidence)?,
-            Message::EpochProof(proof) => replica.check_epoch_proof(context.chain, &proof)?,
+            Message::EpochProof(proof) => restores.handle_proof(context.chain, &proof)?,
             // `epochs::filter_message` has handled it.
             Message::EpochRequest(_) => {}
         }

@@ -4,14 +4,13 @@
 //! on. It drops the messages of every other epoch. Final blocks and snapshots belong to no epoch,
 //! because their proofs verify under the epoch that they name.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hinterland_dissemination::{DataMessage, Item};
-use hinterland_types::{BlockRef, Chain, Epoch, EpochProof, NodeId, NodeKeys, Timestamp};
+use hinterland_types::{Chain, Epoch, EpochProof, NodeId, NodeKeys, ProofError};
 
+use crate::Message;
 use crate::context::{Context, PeerError};
-use crate::{Event, Message};
 
 /// What a node is in its epoch. Only a `Member` signs, and answers reads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -36,53 +35,36 @@ impl Membership {
     }
 }
 
-/// Ignores the end of an epoch that the operator has abandoned by restoring the whole network. Any other
-/// epoch proof that contradicts a final block shows a fork, and halts the node.
+/// Logs each restore that a node cannot follow because it ends an earlier epoch than the node's own. The
+/// node keeps running, or the keys of that epoch could stop the chain long after they were retired.
 #[derive(Default)]
-pub(crate) struct AbandonedBranch {
-    restored_at: Option<Timestamp>,
-    /// Whether an earlier run has finalized a block after `restored_at`, which this one may lack.
-    has_resumed: bool,
-    last_block: Option<BlockRef>,
-    /// The peers that have sent the proof of `last_block` in their current session.
-    peers: BTreeSet<NodeId>,
+pub(crate) struct RestoreMonitor {
+    logged_epoch: Epoch,
 }
 
-impl AbandonedBranch {
-    pub fn new(restored_at: Option<Timestamp>, has_resumed: bool) -> Self {
-        Self { restored_at, has_resumed, ..Self::default() }
-    }
-
-    /// Returns whether `next` starts before the restore and contradicts `final_block`, and records it if so.
-    pub fn refuse_epoch(&mut self, next: &Chain, final_block: BlockRef) -> bool {
-        let last_block = next.start_block();
-        let is_abandoned = Some(next.get_slot_start(last_block.slot)) < self.restored_at
-            && (self.has_resumed || last_block.slot < final_block.slot);
-        if is_abandoned && self.last_block.replace(last_block).is_none() {
-            tracing::warn!(epoch = %next.epoch(), "a node of an abandoned epoch is running");
+impl RestoreMonitor {
+    pub fn handle_proof(
+        &mut self,
+        chain: &Chain,
+        proof: &Arc<EpochProof>,
+    ) -> Result<(), PeerError> {
+        let is_new = proof.get_next_epoch() > chain.epoch().max(self.logged_epoch);
+        if !is_new || proof.as_restore().is_none() || proof.get_epoch() >= chain.epoch() {
+            return Ok(());
         }
-        is_abandoned
-    }
-
-    /// Returns whether `event` comes from a node of the recorded branch.
-    pub fn refuse_event(&mut self, event: &Event) -> bool {
-        let is_abandoned = |proof: &EpochProof| {
-            self.last_block.is_some()
-                && proof.get_commit_certificate().get_finalized_block() == self.last_block
-        };
-        match event {
-            Event::EpochProofFetched(proof) => is_abandoned(proof),
-            Event::MessageReceived { sender, message } => {
-                if matches!(message, Message::EpochProof(proof) if is_abandoned(proof)) {
-                    self.peers.insert(*sender);
-                }
-                self.peers.contains(sender)
+        match chain.with_epoch(proof) {
+            Err(ProofError::UnimportedRestore { next_epoch, start_height }) => {
+                self.logged_epoch = next_epoch;
+                tracing::error!(
+                    %next_epoch, %start_height,
+                    "a restore certificate abandons this node's epoch; if the operators confirm it, stop \
+                     the node and run `hinterland restore install`"
+                );
+                Ok(())
             }
-            Event::PeerConnected(peer) => {
-                self.peers.remove(peer);
-                false
-            }
-            _ => false,
+            // The restore ends an epoch of another branch, which this node cannot verify.
+            Err(ProofError::Abandoned { .. }) => Ok(()),
+            result => Ok(result.map(drop)?),
         }
     }
 }
@@ -140,8 +122,8 @@ pub(crate) fn filter_message(
         Message::EpochRequest(epoch) if *epoch < chain.epoch() => {
             let next = chain.find_next_epoch(*epoch).expect("the current epoch is later");
             send_start_proof(context, &next, sender);
-            // The latest proof makes the sender ask for the one after `next`.
-            if next.epoch() < chain.epoch() {
+            // The latest proof makes the sender ask for the one after `next`, unless its epoch is abandoned.
+            if next.epoch() < chain.epoch() && chain.find_epoch(*epoch).is_some() {
                 send_start_proof(context, chain, sender);
             }
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hinterland_dissemination::{Statistics, VerificationReport, VerificationTask};
 use hinterland_types::{
     Batch, Block, Chain, Directory, EpochProof, Evidence, FinalityProof, FinalizedBlock, Height,
-    NodeId, NodeKeys, NodeStatus, Nonce, Regions, SafetyRecord, SubmissionError, Timestamp,
+    NodeId, NodeKeys, NodeStatus, Nonce, Regions, Restore, SafetyRecord, SubmissionError,
 };
 
 use crate::{
@@ -34,10 +34,9 @@ pub struct NodeSetup {
     pub snapshot_threshold: Option<u64>,
     /// See [`hinterland_dissemination::Setup::compresses_runs`].
     pub compresses_runs: bool,
-    /// When the operator last restored the whole network, and so abandoned the blocks after its backup.
-    pub restored_at: Option<Timestamp>,
-    /// Whether the node has finalized a block after `restored_at`, so that `chain` has every epoch that the restore kept.
-    pub has_resumed_after_restore: bool,
+    /// Whether the validator's disk is known to be older than a vote that it has sent. It then signs no
+    /// status until its first [`Action::Persist`] is durable, which follows a recovery from other validators.
+    pub is_rolled_back: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -154,6 +153,9 @@ pub enum Action {
         chain: Arc<Chain>,
         height: Height,
     },
+    /// The validators of the node's epoch have signed a restore that abandons a block which the node
+    /// knows to be final. Only its operator may discard that block, so the driver exits. No action follows.
+    ReportRestore(Restore),
     StoreEvidence(Evidence),
     /// Counts a decision that the node has logged.
     CountDecision(Decision),

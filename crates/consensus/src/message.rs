@@ -14,7 +14,7 @@ use hinterland_types::{
 use crate::{EndorsedItem, SnapshotPart, SnapshotRequest, SyncItem, SyncProgress, SyncStatus};
 
 /// Changes whenever nodes of the previous version could not decode a [`Message`] or execute a block.
-pub const PROTOCOL_VERSION: u32 = 8;
+pub const PROTOCOL_VERSION: u32 = 9;
 /// The size at which a [`Message::FinalizedBlocks`] takes no further block.
 pub const SYNC_RESPONSE_BYTES: usize = 4 * 1024 * 1024;
 pub const MAX_CONTROL_MESSAGE_BYTES: usize = 256 * 1024;
@@ -276,6 +276,8 @@ pub struct RecoveryCertificate {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ArchiveStatus {
     pub archive: NodeId,
+    /// An archive that does not know the latest restore may hold other blocks.
+    pub epoch: Epoch,
     pub height: Height,
     pub timestamp: Timestamp,
 }

@@ -10,7 +10,7 @@ use hinterland_types::{
 
 use crate::components::Components;
 use crate::context::Context;
-use crate::epochs::{AbandonedBranch, Membership, may_receive};
+use crate::epochs::{Membership, RestoreMonitor, may_receive};
 use crate::fallback::Fallback;
 use crate::leader::Leader;
 use crate::producer::Producer;
@@ -28,9 +28,8 @@ pub struct Node {
     keys: NodeKeys,
     are_keys_withheld: bool,
     membership: Membership,
-    /// Set by [`Action::ReportFork`].
+    /// Set by [`Action::ReportFork`] and [`Action::ReportRestore`].
     is_halted: bool,
-    abandoned_branch: AbandonedBranch,
     recovery_nonce: Nonce,
     /// What the next validator starts from. A running validator has the current value.
     voting_state: VotingState,
@@ -73,21 +72,22 @@ impl Node {
             are_keys_withheld: false,
             membership: Membership::Joining,
             is_halted: false,
-            abandoned_branch: AbandonedBranch::new(
-                setup.restored_at,
-                setup.has_resumed_after_restore,
-            ),
             regions,
             topology,
             chain,
             id,
             keys,
             recovery_nonce,
-            voting_state: VotingState { record: safety_record, sequence: 0 },
+            voting_state: VotingState {
+                record: safety_record,
+                sequence: 0,
+                is_rolled_back: setup.is_rolled_back,
+            },
             connected_peers: BTreeSet::new(),
             components: Components {
                 replica,
                 archives,
+                restores: RestoreMonitor::default(),
                 fallback,
                 validator: None,
                 leader: None,
@@ -127,7 +127,7 @@ impl Node {
         self.timing = Timing::new(&self.chain);
         self.topology = Arc::new(Topology::new(&self.chain, &self.regions));
         self.data.enter_epoch(self.chain.clone(), self.topology.clone());
-        self.components.replica.enter_epoch(&self.chain, self.recovery_nonce, now);
+        self.components.replica.enter_epoch(&self.chain, self.recovery_nonce, now, actions);
         self.start_roles(now);
         let proof = self.chain.start_proof().expect("a later epoch has a proof").clone();
         let recipients = self.connected_peers.iter().copied().collect();
@@ -135,6 +135,18 @@ impl Node {
         let announcement = Action::Send { recipients, message: Message::EpochProof(proof) };
         let task = Action::Execute(Task::EnterEpoch(self.chain.clone()));
         actions.splice(..0, [announcement, Action::EnterEpoch(self.chain.clone()), task]);
+    }
+
+    /// Returns the last action of a node whose final blocks a certificate or `next_chain` contradicts.
+    fn find_contradiction(&self, next_chain: Option<&Chain>) -> Option<Action> {
+        let replica = &self.components.replica;
+        let restore = next_chain.and_then(|chain| chain.start_proof()?.as_restore());
+        if let Some(restore) = restore.filter(|restore| replica.is_abandoned_by(restore)) {
+            return Some(Action::ReportRestore(restore.clone()));
+        }
+        let height = replica.find_fork_height(next_chain.map(Chain::start_block))?;
+        let chain = next_chain.map_or(self.chain.clone(), |chain| Arc::new(chain.clone()));
+        Some(Action::ReportFork { chain, height })
     }
 
     pub(crate) fn data(&self) -> &Dissemination {
@@ -194,8 +206,6 @@ impl Node {
         self.wake_at = context.output.wake_at;
         context.output.wake_at =
             Some(self.wake_at.map_or(data_deadline, |at| at.min(data_deadline)));
-        let final_block = self.components.replica.certificates().final_block();
-        context.next_chain.take_if(|next| self.abandoned_branch.refuse_epoch(next, final_block));
         if let (Some(_), Some(producer)) = (&context.next_chain, &mut self.components.producer) {
             producer.end_epoch(&context);
         }
@@ -217,7 +227,6 @@ impl Protocol for Node {
         let mut output = Output::default();
         match &event {
             _ if self.is_halted => return output,
-            _ if self.abandoned_branch.refuse_event(&event) => event = Event::Tick,
             Event::PeerConnected(peer) => drop(self.connected_peers.insert(*peer)),
             Event::PeerDisconnected(peer) => drop(self.connected_peers.remove(peer)),
             Event::KeysLoaded(keys) => {
@@ -242,14 +251,9 @@ impl Protocol for Node {
         }
         loop {
             let next_chain = self.dispatch_event(now, event, &mut output);
-            let last_block = next_chain.as_ref().map(Chain::start_block);
-            if let Some(height) = self.components.replica.find_fork_height(last_block) {
+            if let Some(action) = self.find_contradiction(next_chain.as_ref()) {
                 self.is_halted = true;
-                let chain = next_chain.map_or(self.chain.clone(), Arc::new);
-                return Output {
-                    actions: vec![Action::ReportFork { chain, height }],
-                    wake_at: None,
-                };
+                return Output { actions: vec![action], wake_at: None };
             }
             let Some(chain) = next_chain else { break };
             self.enter_epoch(now, chain, &mut output.actions);

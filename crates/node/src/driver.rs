@@ -190,6 +190,11 @@ impl Dispatcher {
             }
             Action::EnterEpoch(chain) => self.epochs.enter_epoch(chain),
             Action::ReportFork { chain, height } => self.epochs.stop_after_fork(chain, height),
+            Action::ReportRestore(restore) => {
+                let (next_epoch, start_height) = (restore.next_epoch, restore.start_block.height);
+                let error = crate::NodeError::UninstalledRestore { next_epoch, start_height };
+                self.epochs.current.inbox.push_failure(error);
+            }
             Action::StoreEvidence(evidence) => {
                 self.metrics.evidence.inc();
                 self.writes.push_write(Write::Evidence(evidence));

@@ -148,14 +148,6 @@ impl EpochFloor {
         !self.has_failed() && access(&self.path.with_file_name("."), AccessFlags::W_OK).is_ok()
     }
 
-    pub fn get_restore_time(&self) -> Option<Timestamp> {
-        self.marker.restored_at
-    }
-
-    pub fn has_resumed(&self) -> bool {
-        self.has_resumed
-    }
-
     /// Returns whether `timestamp` is that of the first final block after a restore.
     pub fn record_final_block(&mut self, timestamp: Timestamp) -> bool {
         self.marker.restored_at.is_some_and(|restored_at| restored_at <= timestamp)

@@ -55,6 +55,11 @@ pub enum NodeError {
     )]
     Fork { height: Height },
     #[error(
+        "a restore of the network to height {start_height}, which starts epoch {next_epoch}, abandons \
+         final blocks of this node; run `hinterland restore install` with the operators' certificate"
+    )]
+    UninstalledRestore { next_epoch: Epoch, start_height: Height },
+    #[error(
         "data_directory is in an epoch {epoch} that a restore has abandoned; move it aside, keep \
          epoch_floor_file, and start again"
     )]

@@ -49,8 +49,7 @@ impl Cluster {
             regions: self.regions.clone(),
             keys,
             compresses_runs: self.config.compresses_runs,
-            restored_at: None,
-            has_resumed_after_restore: false,
+            is_rolled_back: false,
             recovery_nonce: Nonce(self.random.random()),
             finalized,
             directory: executor.get_view().directory().clone(),
@@ -255,6 +254,7 @@ impl Cluster {
             }
             Action::StoreEvidence(_)
             | Action::ReportFork { .. }
+            | Action::ReportRestore(_)
             | Action::CountDecision(_)
             | Action::RecordArchivedHeight { .. } => {}
             Action::AppendDescendant(block) => disk.append_record(Record::Block(block)),

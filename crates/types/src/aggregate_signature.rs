@@ -53,8 +53,8 @@ impl_text_schema!(SignerSet, "[0-9a-f]*");
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum CertificateError {
-    #[error("the certificate belongs to a branch that a restore of the network has abandoned")]
-    AbandonedBranch,
+    #[error("the certificate belongs to a fork of this epoch that has ended in an earlier slot")]
+    EarlierFork,
     #[error("epoch is {epoch}; expected {expected}")]
     WrongEpoch { epoch: Epoch, expected: Epoch },
     #[error("signers is not a bitmap of {validator_count} validators")]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_types::{Block, Evidence, MAX_BLOCK_BYTES, NodeId};
+use hinterland_types::{Block, Chain, Evidence, MAX_BLOCK_BYTES, NodeId};
 
 use super::Replica;
 use super::block_tree::{BlockState, Entry, get_key};
@@ -25,7 +25,7 @@ impl Replica {
         sender: NodeId,
         block: Arc<Block>,
     ) -> Result<(), PeerError> {
-        if !self.tree.is_new(&block) {
+        if !self.tree.is_new(&block) || is_excluded(context.chain, &block) {
             return Ok(());
         }
         let is_needed = self.is_missing(&block);
@@ -88,16 +88,28 @@ impl Replica {
             .chain(self.uncertified_blocks.iter().map(|block| block.id))
             .collect();
         let high_view = self.certificates.high_qc().view();
-        let evicted = self.tree.remove_branches(|Entry { block, voted_view, .. }| {
+        let discards = self.discard_branches(|Entry { block, voted_view, .. }| {
             let is_old = get_slot_distance(context, block) > 2 * context.timing.max_block_age;
             (is_old || excess_producer == Some(block.header().producer))
                 && !required_ids.contains(&block.id())
                 && voted_view.is_none_or(|view| view < high_view)
         });
-        for entry in evicted.iter().filter(|entry| entry.state == BlockState::Executed) {
-            context.emit(Action::Execute(Task::Discard(entry.block.id())));
-        }
+        discards.into_iter().for_each(|action| context.emit(action));
     }
+
+    /// Removes the blocks that satisfy `is_root` with their descendants, and returns the executor's tasks.
+    pub(super) fn discard_branches(&mut self, is_root: impl Fn(&Entry) -> bool) -> Vec<Action> {
+        let removed = self.tree.remove_branches(is_root).into_iter();
+        let executed = removed.filter(|entry| entry.state == BlockState::Executed);
+        executed.map(|entry| Action::Execute(Task::Discard(entry.block.id()))).collect()
+    }
+}
+
+/// Returns whether the end of an epoch excludes `block`. A child of a restore's start block would fail
+/// replay in the new epoch, although its producer is honest.
+pub(super) fn is_excluded(chain: &Chain, block: &Block) -> bool {
+    let epoch = block.header().epoch;
+    epoch < chain.epoch() && chain.check_block(epoch, block.to_ref()).is_err()
 }
 
 /// Returns the time between now and the start of the slot of `block`, which may be in the future.

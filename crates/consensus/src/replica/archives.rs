@@ -29,7 +29,12 @@ impl Archives {
     pub fn announce_height(&self, context: &mut Context, height: Height, final_slot: Slot) {
         let slot_start = context.chain.get_slot_start(final_slot);
         let timestamp = context.now.wall.clamp(slot_start, slot_start + MAX_STATUS_LEAD);
-        let status = ArchiveStatus { archive: context.node, height, timestamp };
+        let status = ArchiveStatus {
+            archive: context.node,
+            epoch: context.chain.epoch(),
+            height,
+            timestamp,
+        };
         let signature = context.chain.sign(&self.network_key, &status);
         context.broadcast(Message::ArchiveStatus(status, signature));
     }
@@ -40,8 +45,9 @@ impl Archives {
         status: ArchiveStatus,
         signature: Signature,
     ) -> Result<(), PeerError> {
-        let (ArchiveStatus { archive, height, timestamp }, now) = (status, context.now.wall);
+        let (ArchiveStatus { archive, epoch, height, timestamp }, now) = (status, context.now.wall);
         if now.duration_since(timestamp).max(timestamp.duration_since(now)) > MAX_STATUS_AGE
+            || epoch < context.chain.get_restore_epoch()
             || self.latest_timestamps.get(&archive).is_some_and(|&latest| timestamp <= latest)
         {
             return Ok(());

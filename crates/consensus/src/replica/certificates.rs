@@ -111,8 +111,8 @@ impl Certificates {
     }
 
     /// Returns whether the block of `qc` would have to descend from the final block, but has an earlier
-    /// slot. A restore of more than f validators leaves two branches, and the later one continues.
-    fn is_of_abandoned_branch(&self, qc: &QuorumCertificate) -> bool {
+    /// slot. A quorum that starts from disk images forks its epoch, and the later branch continues.
+    fn is_of_earlier_fork(&self, qc: &QuorumCertificate) -> bool {
         let is_later_view = self.finalizing_qc.as_ref().is_some_and(|own| qc.view() > own.view());
         let descendant = self.find_new_final_block(qc).or(is_later_view.then(|| qc.block()));
         descendant.is_some_and(|block| block.slot < self.final_block.slot)
@@ -157,8 +157,8 @@ impl Certificates {
             return Ok(known.clone());
         }
         qc.verify(chain)?;
-        if self.is_of_abandoned_branch(qc) {
-            return Err(CertificateError::AbandonedBranch);
+        if self.is_of_earlier_fork(qc) {
+            return Err(CertificateError::EarlierFork);
         }
         Ok(self.insert_verified_qc(qc.clone()))
     }

@@ -66,8 +66,8 @@ impl Replica {
         self.new_final_blocks.push(block);
     }
 
-    /// Stores the held blocks above the finalized one that its `proof` names, before that proof. A
-    /// network that is restored from a backup with the proof cannot resume without them.
+    /// Stores the held blocks above the finalized one that its `proof` names, before that proof.
+    /// A restore from a backup with the proof would otherwise have to abandon them.
     fn store_descendants(&mut self, context: &mut Context, proof: &FinalityProof) {
         self.stored_final_height = self.stored_final_height.max(self.tree.finalized().height);
         for header in proof.headers.iter().rev() {

@@ -26,19 +26,20 @@ pub(crate) use certificates::{Certificates, VerifiedQc};
 pub(crate) use execution::Demand;
 use hinterland_dissemination::BlockKey;
 use hinterland_types::{
-    Block, BlockRef, Chain, Directory, EpochProof, Evidence, FinalityProof, Height, NodeId,
-    NodeState, Nonce, ProducerIndex, VoteData,
+    Block, BlockRef, Chain, Directory, Evidence, FinalityProof, Height, NodeId, NodeState, Nonce,
+    ProducerIndex, Restore, VoteData,
 };
 pub(crate) use proposals::VerifiedProposal;
 pub(crate) use recovery::{check_status_quorum, hash_nonce};
 
+use self::admission::is_excluded;
 use self::catch_up::CatchUp;
 use self::evidence::EvidenceLog;
 use self::penalties::Penalties;
 use self::recovery::{EarlierVotes, Recovery};
 use self::tasks::TaskTracker;
 use crate::context::{Context, PeerError, Ticker};
-use crate::{Instant, NodeSetup, RecoveryCertificate, Time, Timing};
+use crate::{Action, Instant, NodeSetup, RecoveryCertificate, Time, Timing};
 
 /// A node that lags by more blocks than this, and by more than `max_active_lag`, is syncing.
 const MAX_ACTIVE_HEIGHT_LAG: u64 = 2;
@@ -53,12 +54,10 @@ pub(crate) struct Replica {
     proposal: Option<VerifiedProposal>,
     recovery: Recovery,
     earlier_votes: EarlierVotes,
-    /// Whether the node started with a safety record, or has recovered one.
+    /// Whether the node started with a safety record that is not rolled back, or has recovered one.
     has_safety_record: bool,
     /// Whether a final block of the next height and a later slot has another parent than the finalized block.
     has_conflicting_child: bool,
-    /// The height of an epoch's start block that a proof of a later slot contradicts.
-    abandoned_start_height: Option<Height>,
     /// The node answers reads once it has published this height, which covers any height that it has
     /// reported before its start. `None` until its first recovery. A new epoch does not reset it.
     read_height: Option<Height>,
@@ -105,7 +104,7 @@ impl Replica {
             }
         }
         let last_voted_view = record.and_then(|record| record.last_vote).map(|vote| vote.view);
-        for block in &setup.unfinalized_blocks {
+        for block in setup.unfinalized_blocks.iter().filter(|block| !is_excluded(chain, block)) {
             tree.insert_block(block.clone());
             tree.record_vote(block.to_ref(), last_voted_view.unwrap_or_default());
         }
@@ -123,9 +122,8 @@ impl Replica {
                 Some(_) => EarlierVotes::AwaitingRecovery,
                 None => EarlierVotes::Obsolete,
             },
-            has_safety_record: setup.safety_record.is_some(),
+            has_safety_record: setup.safety_record.is_some() && !setup.is_rolled_back,
             has_conflicting_child: false,
-            abandoned_start_height: None,
             missing_blocks: Vec::new(),
             catch_up: CatchUp::new(setup.snapshot_threshold),
             progress_poll: Ticker::default(),
@@ -143,9 +141,16 @@ impl Replica {
         }
     }
 
-    /// Starts from the synthetic certificate of the new epoch, and recovers in it. The blocks and
-    /// the executor's tasks continue.
-    pub fn enter_epoch(&mut self, chain: &Chain, nonce: Nonce, now: Time) {
+    /// Starts from the synthetic certificate of the new epoch, and recovers in it. The executor's
+    /// tasks continue, and so do the blocks that can still become final.
+    pub fn enter_epoch(
+        &mut self,
+        chain: &Chain,
+        nonce: Nonce,
+        now: Time,
+        actions: &mut Vec<Action>,
+    ) {
+        actions.extend(self.discard_branches(|entry| is_excluded(chain, &entry.block)));
         self.certificates = Certificates::new(chain);
         self.proposal = None;
         self.recovery = Recovery::Collecting { nonce, resend: Ticker::default() };
@@ -168,27 +173,12 @@ impl Replica {
         }
         (is_after_end(final_block) || excludes(self.certificates.high_qc().block(), final_block))
             .then_some(final_block.height)
-            .or(self.abandoned_start_height)
     }
 
-    /// Notes if `proof` ends an earlier epoch in a later slot than the stored proof, as after a restore.
-    /// A node that holds the stored proof's block ignores it, so that retired keys cannot stop a running chain.
-    pub fn check_epoch_proof(
-        &mut self,
-        chain: &Chain,
-        proof: &Arc<EpochProof>,
-    ) -> Result<(), PeerError> {
-        let epoch = proof.get_epoch();
-        if let Some(ended) = chain.find_epoch(epoch)
-            && let Some(own) = chain.find_next_epoch(epoch).map(|next| next.start_block())
-            && self.tree.finalized().height < own.height
-            && let Some(other) = proof.get_commit_certificate().get_finalized_block()
-            && other.slot > own.slot
-        {
-            ended.with_epoch(proof)?;
-            self.abandoned_start_height = Some(own.height);
-        }
-        Ok(())
+    /// Returns whether `restore` abandons a block that the node knows to be final.
+    pub fn is_abandoned_by(&self, restore: &Restore) -> bool {
+        let final_blocks = [self.tree.finalized(), self.certificates.final_block()];
+        final_blocks.into_iter().any(|block| restore.abandons_block(block))
     }
 
     pub fn certificates(&self) -> &Certificates {

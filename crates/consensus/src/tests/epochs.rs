@@ -6,12 +6,12 @@ use hinterland_dissemination::Item;
 
 use super::harness::*;
 
-fn create_progress_message(qc: &QuorumCertificate) -> Message {
+pub fn create_progress_message(qc: &QuorumCertificate) -> Message {
     Message::Progress(create_progress(qc.clone()).into())
 }
 
 /// Returns a node that has finalized the blocks of `build_chain(length, 0)`.
-fn start_with_blocks(length: u64) -> TestNode {
+pub fn start_with_blocks(length: u64) -> TestNode {
     let chain = build_chain(length, 0);
     let mut node = TestNode::start_recovered(VALIDATOR);
     node.deliver_message(LEADER, create_progress_message(&chain.last().unwrap().proof.certificate));
@@ -40,7 +40,7 @@ fn node_halts_if_its_epoch_ended_before_or_beside_its_final_block() {
 }
 
 /// Returns a proof that epoch 0 ended on another branch, at `height` and `slot`.
-fn end_epoch_on_other_branch(height: u64, slot: u64) -> Arc<EpochProof> {
+pub fn end_epoch_on_other_branch(height: u64, slot: u64) -> Arc<EpochProof> {
     let change = NodeChange { epoch: Epoch(0), removals: vec![LEADER], updates: vec![] };
     let header = BlockHeader {
         height: Height(height),
@@ -54,46 +54,10 @@ fn end_epoch_on_other_branch(height: u64, slot: u64) -> Arc<EpochProof> {
 
 #[test]
 fn node_halts_if_its_epoch_ended_at_a_greater_height_in_an_earlier_slot() {
-    for restore_slot in [None, Some(Slot(4))] {
-        let message = Message::EpochProof(end_epoch_on_other_branch(5, 5));
-        assert_halts(start_restored(restore_slot), PRODUCER, message, (Epoch(1), Height(2)));
-    }
-}
-
-#[test]
-fn node_ignores_the_end_of_an_epoch_that_a_restore_has_abandoned() {
-    let mut node = start_restored(Some(Slot(6)));
-    let (expected, proof) = (node.get_status(), end_epoch_on_other_branch(5, 5));
-    node.deliver_message(PRODUCER, Message::EpochProof(proof.clone()));
-    node.list_actions(Event::EpochProofFetched(proof));
-    assert_eq!(node.get_status(), expected);
-}
-
-#[test]
-fn node_that_lacks_the_start_of_its_epoch_halts_only_if_another_branch_started_it_later() {
-    let start_node = || {
-        let chain = FIXTURE.chain.with_epoch(&end_epoch_on_other_branch(3, 5)).unwrap();
-        TestNode::start(VALIDATOR, |setup| setup.chain = chain.into())
-    };
-    let mut forged = end_epoch_on_other_branch(3, 6).as_node_change().unwrap().clone();
-    forged.finality_proof.certificate.data.view = create_view(99);
-    let forged = EpochProof::NodeChange(forged);
-    for proof in [end_epoch_on_other_branch(3, 4), end_epoch_on_other_branch(3, 5), forged.into()] {
-        let event =
-            Event::MessageReceived { sender: PRODUCER, message: Message::EpochProof(proof) };
-        let actions = start_node().list_actions(event);
-        assert!(!actions.iter().any(|action| matches!(action, Action::ReportFork { .. })));
-    }
-    let message = Message::EpochProof(end_epoch_on_other_branch(3, 6));
-    assert_halts(start_node(), PRODUCER, message, (Epoch(1), Height(3)));
-}
-
-/// Returns a node that knows a final block of height 2 and slot 10.
-fn start_restored(restore_slot: Option<Slot>) -> TestNode {
-    let restored_at = restore_slot.map(|slot| FIXTURE.chain.get_slot_start(slot));
-    let mut node = TestNode::start(VALIDATOR, |setup| setup.restored_at = restored_at);
+    let mut node = TestNode::start(VALIDATOR, |_| {});
     node.deliver_message(LEADER, finalize_other_block(3, 2, 10));
-    node
+    let message = Message::EpochProof(end_epoch_on_other_branch(5, 5));
+    assert_halts(node, PRODUCER, message, (Epoch(1), Height(2)));
 }
 
 /// Returns a certificate of `round` that finalizes a block of another branch.

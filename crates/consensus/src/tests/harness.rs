@@ -86,9 +86,18 @@ pub fn create_recovery_certificate(
     nonce: Nonce,
     signers: &[u16],
 ) -> RecoveryCertificate {
-    let chain = &FIXTURE.chain;
+    create_epoch_recovery_certificate(&FIXTURE.chain, node, nonce, signers)
+}
+
+/// Like [`create_recovery_certificate`], in the epoch of `chain`.
+pub fn create_epoch_recovery_certificate(
+    chain: &Chain,
+    node: NodeId,
+    nonce: Nonce,
+    signers: &[u16],
+) -> RecoveryCertificate {
     let nonce_root = MerkleTree::new(vec![hash_nonce(node, nonce)]).root();
-    let data = StatusData { epoch: Epoch(0), nonce_root, high_view: View::default() };
+    let data = StatusData { epoch: chain.epoch(), nonce_root, high_view: View::default() };
     let shares: Vec<_> =
         signers.iter().map(|&index| chain.sign_share(get_voting_key(index), &data)).collect();
     let aggregate = AggregateSignature {
@@ -101,7 +110,7 @@ pub fn create_recovery_certificate(
         nonce_index: 0,
         nonce_path: Vec::new(),
         statuses: vec![(View::default(), aggregate)],
-        progress: create_progress(create_genesis_qc()),
+        progress: create_progress(QuorumCertificate::for_genesis(chain)),
     }
 }
 
@@ -113,8 +122,7 @@ pub fn create_setup(fixture: &Fixture, node: NodeId) -> NodeSetup {
         regions: Arc::default(),
         keys: fixture.node_keys[&node].clone(),
         compresses_runs: false,
-        restored_at: None,
-        has_resumed_after_restore: false,
+        is_rolled_back: false,
         recovery_nonce: NONCE,
         finalized: None,
         directory: chain.genesis_directory().clone(),

@@ -7,5 +7,6 @@ mod limits;
 mod rates;
 mod recovery;
 mod repair;
+mod restores;
 mod serving;
 mod timing;

@@ -198,19 +198,3 @@ fn node_stores_the_fetched_blocks_that_a_proof_names_before_that_proof() {
 fn node_stores_no_proof_before_it_has_fetched_the_blocks_that_it_names() {
     assert_stores_descendants_first(&fetch_blocks_with_later_proof(0));
 }
-
-/// An open defect. To resume, the network would have to replace a block that the proof shows to be final.
-#[test]
-#[should_panic(expected = "waits for a block that no backup has")]
-fn stored_finality_proof_of_a_missing_descendant_does_not_stall_a_restored_network() {
-    let chain = build_chain(2, 0);
-    let mut proof = chain[1].proof.clone();
-    proof.headers.push(chain[0].block.header().clone());
-    assert_eq!(proof.verify(&FIXTURE.chain).unwrap().height, Height(1));
-    let mut validator = TestNode::start(VALIDATOR, |setup| setup.finalized = Some(proof));
-    let certificate = create_recovery_certificate(VALIDATOR, NONCE, &[1, 2, 3]);
-    validator.deliver_message(LEADER, Message::RecoveryCertificate(certificate.into()));
-    validator.advance_time_ms(60_000);
-    let height = validator.get_status().find_readable_height();
-    assert_eq!(height, Some(Height(1)), "the node waits for a block that no backup has");
-}

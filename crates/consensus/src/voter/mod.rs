@@ -24,6 +24,8 @@ pub(crate) struct VotingState {
     pub record: Option<SafetyRecord>,
     /// The sequence number of the last `Action::Persist`.
     pub sequence: u64,
+    /// See [`crate::NodeSetup::is_rolled_back`].
+    pub is_rolled_back: bool,
 }
 
 pub(crate) struct Voter {
@@ -36,8 +38,10 @@ pub(crate) struct Voter {
     requested_sequence: u64,
     /// The sequence number of the last completed `Action::Persist`.
     durable_sequence: u64,
-    /// The sequence number from which a safety record is durable.
+    /// The sequence number from which a safety record is durable and not rolled back.
     record_sequence: u64,
+    /// Whether the validator was rolled back at its start.
+    is_rolled_back: bool,
     /// The vote that waits for `requested_sequence`.
     pending_vote: Option<Vote>,
     /// The highest view that the safety rules have decided on since the node started.
@@ -48,7 +52,7 @@ impl Voter {
     /// Returns `None` if the record is from a later epoch: a validator never signs for an earlier
     /// one. A record from an earlier epoch states that it has not voted in this one.
     pub fn new(chain: &Chain, voting_key: VotingKey, state: VotingState) -> Option<Self> {
-        let VotingState { record, sequence } = state;
+        let VotingState { record, sequence, is_rolled_back } = state;
         let record = match record {
             Some(record) if record.get_epoch() > chain.epoch() => return None,
             Some(record) if !record.is_of_epoch(chain.epoch()) => {
@@ -57,7 +61,8 @@ impl Voter {
             record => record,
         };
         Some(Self {
-            record_sequence: sequence + u64::from(record.is_none()),
+            record_sequence: sequence + u64::from(record.is_none() || is_rolled_back),
+            is_rolled_back,
             safety_rules: SafetyRules::new(voting_key, record),
             is_lock_recovered: false,
             unstored_lock: None,
@@ -72,6 +77,7 @@ impl Voter {
         VotingState {
             record: self.safety_rules.record().cloned(),
             sequence: self.requested_sequence,
+            is_rolled_back: self.is_rolled_back && self.requested_sequence < self.record_sequence,
         }
     }
 
@@ -94,7 +100,7 @@ impl Voter {
             self.unstored_lock = self.locked_qc().map(QuorumCertificate::block);
             self.is_lock_recovered = true;
         }
-        // A backup with a lock on blocks that no backup holds would halt a restored network.
+        // A lock on blocks that no disk holds would halt the chain after a power loss.
         let tree = replica.tree();
         if let Some(block) = self.unstored_lock
             && (block.height <= tree.finalized().height || tree.is_executed(block))
@@ -144,7 +150,7 @@ impl Voter {
         self.pending_vote.take_if(|_| self.durable_sequence >= self.requested_sequence)
     }
 
-    /// Returns `None` until a safety record is durable, and if `data` understates the lock.
+    /// Returns `None` until a safety record is durable and not rolled back, and if `data` understates the lock.
     pub fn sign_status(&self, chain: &Chain, data: StatusData) -> Option<SignatureShare> {
         let is_durable = self.durable_sequence >= self.record_sequence;
         is_durable.then(|| self.safety_rules.sign_status(chain, data)).flatten()

@@ -225,18 +225,6 @@ fn staged_link_to_the_key_file_does_not_erase_the_keys() {
 }
 
 #[test]
-fn only_an_explicit_declaration_abandons_epochs() {
-    let network = TestNetwork::new();
-    for (content, expected) in [("", false), ("restored\n", false), ("abandon-epochs\n", true)] {
-        let config = network.create_config(PRODUCER);
-        fs::write(config.get_epoch_floor_path(), content).unwrap();
-        let node = ScriptedNode::start(&network, config);
-        assert_eq!(node.setup.restored_at.is_some(), expected, "{content:?}");
-        node.running.stop_node();
-    }
-}
-
-#[test]
 fn floor_is_lost_if_neither_its_new_nor_its_previous_path_has_it() {
     let network = TestNetwork::new();
     let mut config = network.create_config(VALIDATOR);
@@ -421,6 +409,5 @@ fn node_keeps_an_epoch_that_both_its_floor_and_its_data_had_before_the_restore()
     store_epoch_file(&config.get_epoch_floor_path(), &chain, abandoned_before).unwrap();
     let node = ScriptedNode::start(&network, config);
     assert_eq!(node.setup.chain.epoch(), Epoch(1));
-    assert!(node.setup.has_resumed_after_restore);
     node.running.stop_node();
 }

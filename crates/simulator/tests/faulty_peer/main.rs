@@ -99,7 +99,12 @@ impl Attack {
         let index = PayloadIndex { header, batch_keys, batches: Vec::new() };
         let archive = NodeId::new(Role::Archive, 0);
         let timestamp = self.cluster.chain().get_slot_start(block.header().slot);
-        let status = ArchiveStatus { archive, height: Height(1), timestamp };
+        let status = ArchiveStatus {
+            archive,
+            epoch: hinterland_types::Epoch(0),
+            height: Height(1),
+            timestamp,
+        };
         let key = &self.cluster.fixture().node_keys[&archive].network_key;
         let messages = [
             Message::Complaint,

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::selection::select_restore;
 use crate::{
-    CertificateError, Chain, Epoch, Height, NodeId, ProofError, RestoreReport, RestoreSelection,
-    Signable, Timestamp,
+    CertificateError, Chain, Epoch, Height, NodeId, NodeSet, ProofError, RestoreReport,
+    RestoreSelection, Role, Signable, Timestamp, compute_fault_threshold,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -22,6 +22,11 @@ pub enum RestorePlanError {
         nodes.len(), nodes[0]
     )]
     MissingReports { epoch: Epoch, nodes: Vec<NodeId> },
+    #[error(
+        "{report_count} validators of epoch {epoch} have a report, and {threshold} must sign; a \
+         validator with its keys and an empty data directory can report"
+    )]
+    TooFewValidators { epoch: Epoch, report_count: usize, threshold: usize },
     #[error("the plan has no report")]
     NoReports,
     #[error("next_epoch is {next_epoch}, but {node} has reached epoch {epoch}; create a new plan")]
@@ -86,7 +91,25 @@ impl RestorePlan {
         }
         let selection = select_restore(chain, &self.reports, next_epoch)?;
         self.check_coverage(&selection.chain)?;
+        // The nodes that an abandoned epoch has added may hold the newest data.
+        let latest = self.reports.iter().max_by_key(|report| report.get_known_epoch());
+        let proofs = &latest.expect("a block is selected").epoch_proofs;
+        self.check_coverage(&chain.to_genesis().with_epochs(proofs)?)?;
+        self.check_signers(selection.chain.epoch(), selection.chain.nodes())?;
+        self.check_signers(selection.restore.epoch, &selection.list_next_nodes()?)?;
         Ok(selection)
+    }
+
+    /// A signature cannot be withdrawn, so a plan that no quorum can sign gets none.
+    fn check_signers(&self, epoch: Epoch, nodes: &NodeSet) -> Result<(), RestorePlanError> {
+        let validators = nodes.get_role(Role::Validator);
+        let has_report = |node| self.reports.iter().any(|report| report.node == node);
+        let report_count = validators.iter().filter(|(node, _)| has_report(*node)).count();
+        let threshold = validators.len() - compute_fault_threshold(validators.len());
+        if report_count < threshold {
+            return Err(RestorePlanError::TooFewValidators { epoch, report_count, threshold });
+        }
+        Ok(())
     }
 
     /// A node with a higher certificate must not be left out by accident.

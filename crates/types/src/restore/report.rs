@@ -72,8 +72,11 @@ impl RestoreReport {
 
     /// Returns the greatest epoch number that the node knows or has signed for.
     pub(super) fn get_last_epoch(&self) -> Epoch {
-        let known_epoch = self.epoch_proofs.last().map(|proof| proof.get_next_epoch());
-        self.signing_epoch.max(known_epoch.unwrap_or_default())
+        self.signing_epoch.max(self.get_known_epoch())
+    }
+
+    pub(super) fn get_known_epoch(&self) -> Epoch {
+        self.epoch_proofs.last().map_or(Epoch(0), |proof| proof.get_next_epoch())
     }
 
     pub(super) fn iter_certificates(&self) -> impl Iterator<Item = &QuorumCertificate> {

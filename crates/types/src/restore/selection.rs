@@ -5,7 +5,7 @@ use std::iter::successors;
 
 use crate::{
     BlockHeader, BlockId, BlockRef, Chain, Epoch, MAX_RESTORE_ANCESTORS, NodeChange, NodeId,
-    QuorumCertificate, Restore, RestorePlanError, RestoreReport, View,
+    NodeSet, ProofError, QuorumCertificate, Restore, RestorePlanError, RestoreReport, View,
 };
 
 /// The outcome of a [`crate::RestorePlan`].
@@ -19,6 +19,16 @@ pub struct RestoreSelection {
     pub unproven_change: Option<(BlockHeader, NodeChange)>,
     /// The blocks that a node reports as final, and that the restore abandons.
     pub abandoned_blocks: Vec<(NodeId, BlockRef)>,
+}
+
+impl RestoreSelection {
+    /// Returns the nodes of `restore.epoch`, which are also those after the restore.
+    pub fn list_next_nodes(&self) -> Result<NodeSet, ProofError> {
+        let Some((_, change)) = &self.unproven_change else {
+            return Ok(self.chain.nodes().clone());
+        };
+        Ok(self.chain.apply_node_change(change).map_err(Box::new)?)
+    }
 }
 
 /// A verified report.

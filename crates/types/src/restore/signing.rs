@@ -7,9 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AggregateSignature, CertificateError, Chain, EpochProof, FinalityProof, NodeId, NodeSet,
-    ProofError, QuorumCertificate, Restore, RestoreCertificate, RestorePlan, RestorePlanError,
-    RestoreReport, RestoreSelection, SafetyRecord, Signable, SignatureShare, SignerSet, View,
-    VoteData, VotingKey,
+    QuorumCertificate, Restore, RestoreCertificate, RestorePlan, RestorePlanError, RestoreReport,
+    RestoreSelection, SafetyRecord, Signable, SignatureShare, SignerSet, View, VoteData, VotingKey,
 };
 
 /// One validator's part of a restore. It has the shares of the epochs that list the validator's keys.
@@ -36,7 +35,9 @@ impl RestorePlan {
         voting_keys: &[VotingKey],
         safety_record: Option<&SafetyRecord>,
     ) -> Result<(RestoreSignature, SafetyRecord), RestorePlanError> {
-        let RestoreSelection { restore, chain, unproven_change, .. } = self.evaluate(chain)?;
+        let selection = self.evaluate(chain)?;
+        let next_nodes = selection.list_next_nodes()?;
+        let RestoreSelection { restore, chain, unproven_change, .. } = selection;
         let node = report.node;
         let mut record =
             safety_record.cloned().unwrap_or_else(|| SafetyRecord::for_genesis(&chain));
@@ -50,14 +51,8 @@ impl RestorePlan {
             let (_, member) = nodes.iter().find(|&(id, _)| id == node)?;
             voting_keys.iter().find(|key| member.keys.voting_key == Some(key.public_key()))
         };
-        let (change_key, restore_key) = match &unproven_change {
-            Some((_, change)) => {
-                let next_nodes = chain.apply_node_change(change);
-                let next_nodes = next_nodes.map_err(|error| ProofError::from(Box::new(error)))?;
-                (find_key(chain.nodes()), find_key(&next_nodes))
-            }
-            None => (None, find_key(chain.nodes())),
-        };
+        let change_key = unproven_change.and_then(|_| find_key(chain.nodes()));
+        let restore_key = find_key(&next_nodes);
         if change_key.or(restore_key).is_none() {
             return Err(RestorePlanError::NoVotingKey { node, epoch: restore.epoch });
         }

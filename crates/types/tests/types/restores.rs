@@ -238,6 +238,9 @@ fn plan_needs_every_node_and_exceeds_every_reported_epoch() {
     assert_eq!(create(vec![]), Err(expected));
     let node = reports[0].node;
     assert_eq!(create(vec![lost, node]), Err(RestorePlanError::RepeatedNode { node }));
+    let lost_nodes = vec![lost, node, reports[1].node];
+    let result = RestorePlan::new(&fixture.chain, reports[2..].to_vec(), lost_nodes, now);
+    assert!(matches!(result, Err(RestorePlanError::TooFewValidators { report_count: 2, .. })));
     let plan = create(vec![lost]).unwrap();
     assert!(plan.next_epoch > Epoch(71));
     let result = RestorePlan { next_epoch: Epoch(70), ..plan }.evaluate(&fixture.chain);
