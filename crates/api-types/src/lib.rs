@@ -11,6 +11,7 @@ mod epochs;
 mod error;
 mod feed;
 mod history;
+mod lookup;
 mod search;
 mod settlements;
 
@@ -22,6 +23,7 @@ pub use self::epochs::*;
 pub use self::error::*;
 pub use self::feed::*;
 pub use self::history::*;
+pub use self::lookup::*;
 pub use self::search::*;
 pub use self::settlements::*;
 

@@ -11,6 +11,7 @@ mod error;
 mod extract;
 mod fault;
 mod panics;
+mod permanent_record;
 mod recent_blocks;
 mod routes;
 mod scan;
@@ -35,6 +36,7 @@ use tokio::net::TcpListener;
 pub use crate::blocks::MemberIndexer;
 pub use crate::config::{ApiConfig, Limits, Rate, TlsFiles};
 pub use crate::panics::{ContainedPanic, contain_panic, install_panic_policy};
+pub use crate::permanent_record::IdentityRecorder;
 use crate::state::ServerState;
 pub use crate::tls::TlsError;
 use crate::tls::TlsServer;
@@ -134,6 +136,11 @@ impl Api {
     /// and feeds read whole blocks.
     pub fn open_indexer(&self, directory: &Path) -> Result<MemberIndexer, StorageError> {
         MemberIndexer::open(self.state.clone(), directory)
+    }
+
+    /// Returns what maintains the identity record in `directory`. A server has at most one.
+    pub fn create_recorder(&self, directory: &Path) -> IdentityRecorder {
+        IdentityRecorder::new(self.state.clone(), directory.into())
     }
 
     /// Starts to prepare the proofs of an executed block, so that the feeds need not once it is

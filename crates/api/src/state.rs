@@ -12,13 +12,14 @@ use hinterland_types::{
     Batch, Chain, Directory, EpochRegistry, FinalizedBlock, Height, Name, NodeState, NodeStatus,
     ResultTree, SubmissionError, Timestamp,
 };
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::blocks::{BlockSource, ProvableBlock};
 use crate::budget::{Budgets, Connection};
 use crate::error::{ApiError, ApiResult};
 use crate::fault::Falsify;
+use crate::permanent_record::OpenRecord;
 use crate::recent_blocks::RecentBlocks;
 use crate::{ApiConfig, Limits, NodeHandle};
 
@@ -45,6 +46,7 @@ pub struct ServerState {
     /// Bounds the scans that read a block at a time.
     pub scan_permits: Arc<Semaphore>,
     pub recent_blocks: RecentBlocks,
+    pub identity_record: RwLock<Option<OpenRecord>>,
     /// The only source of reported heights, which therefore never decrease.
     view: watch::Sender<Option<LedgerView>>,
     /// The block that gives the latest chain time: when it was published, and its timestamp.
@@ -69,6 +71,7 @@ impl ServerState {
             budgets: Arc::new(Budgets::new(limits.clone())),
             scan_permits: Arc::new(Semaphore::new(limits.max_scans)),
             recent_blocks: RecentBlocks::default(),
+            identity_record: RwLock::default(),
             view: watch::Sender::new(None),
             clock_reference: Mutex::default(),
             publication_span: Mutex::default(),

@@ -15,6 +15,7 @@ mod identity;
 mod mismatch_report;
 mod receipt_bundle;
 mod receipt_files;
+mod reused_ids;
 mod session;
 mod terminal;
 

@@ -3,9 +3,9 @@
 
 use hinterland_api_types::{
     AccountResponse, AccountsResponse, BlockResponse, Diagnosis, DirectoryResponse, EpochsResponse,
-    HeadsResponse, MAX_EPOCH_PROOFS_PER_RESPONSE, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES,
-    MAX_SETTLEMENT_PAGE_TRADES, SearchResponse, StatusResponse, TimingsResponse, TradeResponse,
-    TransactionResponse,
+    HeadsResponse, LookupResponse, MAX_EPOCH_PROOFS_PER_RESPONSE, MAX_LOOKUP_IDENTITIES,
+    MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES, MAX_SETTLEMENT_PAGE_TRADES, SearchResponse, StatusResponse,
+    TimingsResponse, TradeResponse, TransactionResponse,
 };
 use hinterland_types::{
     BlockHeader, Chain, MAX_OPEN_ITEMS_PER_PAGE, MAX_PARTICIPANT_COUNT, OpenItemsResponse,
@@ -39,6 +39,7 @@ const MAX_DIRECTORY_VALUE_COUNT: usize = 2_000_000;
 const MAX_EPOCH_PROOF_JSON_BYTES: usize = 256 * KIB;
 /// Exceeds an item whose two trades have the longest `trade_id` and names.
 const MAX_ITEM_JSON_BYTES: usize = 4 * 1024;
+const MAX_RECORDED_RESULT_JSON_BYTES: usize = 128;
 pub const MAX_POSITION_JSON_BYTES: usize = 160;
 /// Positions are retained for 7 days, and a trade can end after the delivery horizon.
 const POSITION_DAYS_BEYOND_HORIZON: usize = 8;
@@ -98,6 +99,12 @@ impl JsonResponse for TradeResponse {
 impl JsonResponse for SearchResponse {
     fn get_max_bytes(_: &Chain) -> usize {
         8 * MIB
+    }
+}
+
+impl JsonResponse for LookupResponse {
+    fn get_max_bytes(_: &Chain) -> usize {
+        MAX_LOOKUP_IDENTITIES * MAX_RECORDED_RESULT_JSON_BYTES
     }
 }
 

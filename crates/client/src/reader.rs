@@ -4,6 +4,7 @@ mod accounts;
 mod blocks;
 mod current_height;
 mod download;
+mod earlier_results;
 mod history;
 mod monitoring;
 mod query;

@@ -100,11 +100,15 @@ impl LedgerView {
         Some(positions)
     }
 
+    pub fn find_pending(&self, identity: IdentityDigest) -> Option<Confirmation> {
+        self.state.pending.find_confirmation(identity)
+    }
+
     /// A final result past its retention is reported only if the local index holds it and cannot
     /// have dropped a later result of the identity.
     pub fn find_trade(&self, identity: &TradeIdentity) -> TradeStatus {
         let digest = identity.compute_digest();
-        if let Some(confirmation) = self.state.pending.find_confirmation(digest) {
+        if let Some(confirmation) = self.find_pending(digest) {
             return TradeStatus::Pending(confirmation);
         }
         let entry = self.find_entries(&[digest]).pop().filter(|(_, entry)| {
@@ -122,7 +126,7 @@ impl LedgerView {
     }
 
     /// Looks `identities` up in the index, which may be ahead of this view.
-    pub(crate) fn find_entries(&self, identities: &[IdentityDigest]) -> Vec<(usize, IndexEntry)> {
+    pub fn find_entries(&self, identities: &[IdentityDigest]) -> Vec<(usize, IndexEntry)> {
         let mut entries = self.index.find_entries(identities);
         entries.retain(|(_, entry)| entry.location.height() <= self.block.height);
         entries

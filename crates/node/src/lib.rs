@@ -38,6 +38,7 @@ mod outbound;
 mod phases;
 mod pruning;
 mod readiness;
+mod recording;
 mod reference_relay;
 mod restore;
 mod run;

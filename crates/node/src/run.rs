@@ -34,6 +34,7 @@ use crate::logging::schedule_exit;
 use crate::metrics::Metrics;
 use crate::outbound::{LANE_LIMITS, MessageSender};
 use crate::pruning::Pruner;
+use crate::recording::run_recorder;
 use crate::reference_relay::{ReceivedReferences, ReferenceRelay};
 use crate::restore::{Restored, restore_ledger};
 use crate::runtimes::Runtimes;
@@ -258,6 +259,12 @@ impl<'a> Startup<'a> {
             stop,
         };
         spawn_thread(scope, "member-index", move || indexing.run_indexer())?;
+
+        let (_stop_recording_on_drop, stop) = StopSignal::new();
+        let recorder = api.create_recorder(&config.data_directory.join("identities"));
+        if matches!(config.node.role, Role::Producer | Role::Archive) {
+            spawn_thread(scope, "identity-record", move || run_recorder(&recorder, &stop))?;
+        }
 
         let storage = StorageThread {
             node: config.node,

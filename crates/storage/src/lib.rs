@@ -21,7 +21,9 @@ pub use epochs::{
 };
 pub use error::{StorageError, ignore_corruption};
 pub use files::{commit_file, sync_parent};
-pub use index::{DiskTradeIndex, IndexFailure, create_trade_index, open_trade_index};
+pub use index::{
+    DiskTradeIndex, IdentityRecord, IndexFailure, create_trade_index, open_trade_index,
+};
 pub use log::{
     DEFAULT_SEGMENT_LENGTH, EvidenceSummary, Scrubber, Store, StoreContents, StoreReader,
     StoredInvalidBlock,

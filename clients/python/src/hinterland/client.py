@@ -16,7 +16,7 @@ from hinterland.errors import InvalidTradeError, InvalidValueError, KeyRefusedEr
 from hinterland.failover import SINGLE_ATTEMPT, logger
 from hinterland.open_items import OpenItem, OpenItemChange, poll_changes
 from hinterland.reader import TradeStatus
-from hinterland.results import FeedBlock
+from hinterland.results import FeedBlock, FinalResult
 from hinterland.router import Router
 from hinterland.settlements import SettledTrades, SettlementReader
 from hinterland.signing import Intent, Signer
@@ -158,6 +158,16 @@ class Client:
     def list_accounts(self) -> AccountList:
         """Returns all accounts of one block to an operator or an auditor. It is proven that none is missing."""
         return self._reader.list_accounts(self._prepare_read())
+
+    def find_earlier_results(self, trades: Iterable[Trade]) -> dict[Trade, FinalResult]:
+        """Returns those of `trades` whose identity's latest result has an earlier delivery, each with that result.
+
+        Submit such a trade only to reuse its `trade_id` on purpose. A result is proven, and its absence is the word of
+        two nodes that keep the permanent record, or of one if no other answers.
+        """
+        self._reader.refresh_height(self._create_deadline())
+        ordered_trades = sorted(trades, key=lambda trade: trade.identity)
+        return self._reader.find_earlier_results(ordered_trades, self._read_timeout_s)
 
     def get_account(self, participant: str | None = None, *, with_positions: bool = False) -> Account:
         """Returns the proven account of `participant`, by default the signer."""

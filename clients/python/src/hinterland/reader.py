@@ -7,7 +7,7 @@ import json
 import math
 import re
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache
@@ -28,6 +28,7 @@ from hinterland.accounts import (
 from hinterland.chain import Chain, FinalBlock
 from hinterland.current_height import HeightSynchronizer
 from hinterland.cursor import FeedCursor
+from hinterland.earlier_results import MAX_LOOKUP_TRADES, IdentityLookup
 from hinterland.encoding import Json, require_type
 from hinterland.epochs import EpochFinder
 from hinterland.errors import AccessDeniedError, KeyRefusedError, UnavailableError, VerificationError, require_equal
@@ -88,6 +89,7 @@ class Reader:
         self._validators = Failover(chain, self._epoch_finder.start_search, "validator")
         self._block_sources = Failover(chain, self._epoch_finder.start_search, "archive", "validator")
         self._archives = Failover(chain, self._epoch_finder.start_search, "archive")
+        self._archives_and_producers = Failover(chain, self._epoch_finder.start_search, "archive", "producer")
 
     def check_directory(self, signer_name: str, check: Callable[[Json, dict[str, Json]], T], deadline: float) -> T:
         """Applies `check` to the result of `get_directory`.
@@ -251,21 +253,27 @@ class Reader:
         """Returns the final results at `leaf_indexes`, which must be sorted. It asks each node once."""
 
         def request(node: str) -> list[FinalResult]:
-            body = {"height": height, "leaf_indexes": leaf_indexes}
-            response = self._request_json(
-                node,
-                "/v1/results",
-                limits.get_max_results_bytes(len(leaf_indexes)),
-                body=body,
-                min_height=self.verified_height,
-            )
-            proof = self._verify_results(node, response["proven_results"], parse_trade)
-            results = proof.list_final_results()
-            require_equal("height", proof.header["height"], height)
-            require_equal("leaf_indexes", [result.leaf_index for result in results], leaf_indexes)
-            return results
+            return self._fetch_results(node, height, leaf_indexes, parse_trade)
 
         return self._call_nodes(request, deadline, Hedging(is_repeated=False))
+
+    def find_earlier_results(self, trades: Sequence[Trade], timeout_s: float) -> dict[Trade, FinalResult]:
+        """`timeout_s` applies to each request."""
+
+        def post_lookup(node: str, body: Json) -> Json:
+            options = {"body": body, "min_height": self.verified_height}
+            return self._request_json(node, "/v1/results/lookup", limits.MAX_PROOF_BYTES, **options)
+
+        results: dict[Trade, FinalResult] = {}
+        asks_second_node = True
+        for offset in range(0, len(trades), MAX_LOOKUP_TRADES):
+            lookup = IdentityLookup(trades[offset : offset + MAX_LOOKUP_TRADES], post_lookup, self._fetch_results)
+            has_archives = len(self._archives.list_nodes()) >= MIN_ARCHIVE_COUNT
+            nodes = self._archives if has_archives else self._archives_and_producers
+            node = self._call_nodes(lookup.query_node, time.monotonic() + timeout_s, failover=nodes)
+            asks_second_node = asks_second_node and lookup.query_second_node(node, nodes.list_nodes())
+            results |= lookup.list_earlier_results()
+        return results
 
     def get_feed_page(
         self,
@@ -386,6 +394,18 @@ class Reader:
             if error.code == "syncing":
                 self._fetch_epochs(node)
             raise
+
+    def _fetch_results(
+        self, node: str, height: int, leaf_indexes: list[int], parse_trade: TradeParser = Trade.from_json
+    ) -> list[FinalResult]:
+        body = {"height": height, "leaf_indexes": leaf_indexes}
+        max_bytes = limits.get_max_results_bytes(len(leaf_indexes))
+        response = self._request_json(node, "/v1/results", max_bytes, body=body, min_height=self.verified_height)
+        proof = self._verify_results(node, response["proven_results"], parse_trade)
+        results = proof.list_final_results()
+        require_equal("height", proof.header["height"], height)
+        require_equal("leaf_indexes", [result.leaf_index for result in results], leaf_indexes)
+        return results
 
     def _fetch_page_limit(self, node: str, from_height: int, content: bytearray) -> int:
         """Returns the length that the verified header of the page's last block allows."""

@@ -9,6 +9,7 @@ mod evidence;
 mod export;
 mod feed;
 mod feed_page;
+mod lookup;
 mod monitoring;
 mod open_items;
 mod openapi;
@@ -57,6 +58,7 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
         .routes(routes!(trades::get_trade_by_query))
         .routes(routes!(trades::prove_results))
         .routes(routes!(search::search_results))
+        .routes(routes!(lookup::look_up_results))
         .routes(routes!(batches::submit_batch))
         .routes(routes!(feed::open_feed))
         .routes(routes!(feed_page::get_feed_page))

@@ -12,6 +12,7 @@ mod late_checks;
 mod member_index;
 mod monitoring;
 mod openapi;
+mod permanent_record;
 mod privacy;
 mod reads;
 mod reused_identity;

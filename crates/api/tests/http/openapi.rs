@@ -49,6 +49,9 @@ async fn every_described_operation_answers_as_described() {
                     json!({"buyer": "utility-000", "seller": "utility-001", "trade_id": "t"});
                 json!({"trades": [trade], "from_height": 1, "end_height": 3})
             }
+            "/v1/results/lookup" => {
+                json!({"groups": [{"buyer": "utility-000", "seller": "utility-001", "trade_ids": ["t"]}]})
+            }
             _ => Value::Null,
         };
         if !body.is_null() {

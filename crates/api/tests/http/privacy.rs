@@ -39,6 +39,7 @@ async fn private_routes_need_a_valid_token() {
         ("GET", "/v1/feed"),
         ("POST", "/v1/results"),
         ("POST", "/v1/results/search"),
+        ("POST", "/v1/results/lookup"),
     ];
     for (method, path) in routes {
         let answer = server.send(server.create_request(method, path, ""), Body::empty()).await;
@@ -77,6 +78,9 @@ async fn each_subject_reads_only_its_own_data() {
         let trade = json!({"buyer": "utility-000", "seller": "utility-001", "trade_id": "t"});
         let body = json!({"trades": [trade], "from_height": 1, "end_height": 2});
         let answer = server.post("/v1/results/search", subject, body).await;
+        assert_eq!(answer.status, trade_status, "{subject}");
+        let group = json!({"buyer": "utility-000", "seller": "utility-001", "trade_ids": ["t"]});
+        let answer = server.post("/v1/results/lookup", subject, json!({"groups": [group]})).await;
         assert_eq!(answer.status, trade_status, "{subject}");
     }
     server.get("/v1/feed", "auditor").await.assert_error(403, "forbidden", "auditor");

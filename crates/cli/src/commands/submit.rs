@@ -12,7 +12,7 @@ use hinterland_client::{
 use hinterland_ledger::Cutoffs;
 use hinterland_provisioning::files::create_private_directory;
 use hinterland_trade_import::{ReadOptions, TradeFile, parse_trades, read_trade_bytes};
-use hinterland_types::{Directory, Height, Intent, Outcome, Timestamp, Trade};
+use hinterland_types::{Directory, Height, Intent, Name, Outcome, Timestamp, Trade};
 use rayon::prelude::*;
 use tokio::sync::mpsc;
 
@@ -22,6 +22,7 @@ use crate::identity::{ConnectionArgs, DIRECTORY_TIMEOUT, Identity, IdentityArgs}
 use crate::mismatch_report::MismatchReporter;
 use crate::receipt_bundle::BundleWriter;
 use crate::receipt_files::ReceiptVerifier;
+use crate::reused_ids::find_reused_ids;
 use crate::terminal::{
     create_progress_bar, intercept_termination, open_standard_output, print_json_lines,
     wait_until_interrupted,
@@ -35,8 +36,8 @@ const WRITER_THREAD_COUNT: usize = 4;
 ///
 /// The whole file is checked before anything is sent. A trade settles when both parties have
 /// submitted it, or an agent of both has. Running the command again is safe: terms that have a final
-/// result get that result. Remove a corrected row from an old file first: if it has a later delivery
-/// than its correction, it can in rare cases settle as a new trade once the trade_id is free.
+/// result get that result, and a row whose trade_id has a result with other terms gets conflict,
+/// however old that result is.
 ///
 /// Prints one tab-separated line per trade: trade_id, result, buyer, seller, height and receipt
 /// file. Exits 1 unless all trades settled. While the chain is stalled, it prints the cause.
@@ -58,6 +59,9 @@ pub struct Args {
     /// Replaces the member's pending confirmations whose terms differ from the file's
     #[arg(long)]
     replace: bool,
+    /// Sends rows whose trade_id has had a final result, which settle as new trades once the id is free
+    #[arg(long)]
+    allow_id_reuse: bool,
     #[command(flatten)]
     read_options: ReadOptions,
     /// A CSV file with the columns trade_id, buyer, seller, zone, delivery_start, duration_min,
@@ -125,7 +129,7 @@ pub fn run(args: Args) -> Result<()> {
         });
     }
     let (statuses, write_error) =
-        runtime.block_on(submit_trades(&args, identity, &trades, output, &is_interrupted))?;
+        runtime.block_on(submit_file(&args, identity, &trades, output, &is_interrupted))?;
     if let repeated_count @ 1.. = rows.len() - trades.len() {
         eprintln!("{repeated_count} rows repeat an earlier row, and are not further trades");
     }
@@ -171,22 +175,50 @@ async fn check_file(args: &Args, Identity { chain, name, key }: &Identity) -> Re
 
 /// Returns the status of each of `trades` once all are resolved, or on a timeout or a signal, and
 /// the first error in writing a receipt.
-async fn submit_trades(
+async fn submit_file(
     args: &Args,
     Identity { chain, name, key }: Identity,
     trades: &[&Trade],
-    mut output: ReceiptOutput<'_>,
+    output: ReceiptOutput<'_>,
     is_interrupted: &AtomicBool,
 ) -> Result<(Vec<TradeStatus>, Option<anyhow::Error>)> {
     // Rows wait for quota as long as the command waits for results.
     let options =
         ClientOptions { quota_timeout: Duration::MAX, ..args.connection.create_options(&chain)? };
-    let timeout = args.connection.timeout(&chain);
-    let mut statuses = vec![TradeStatus::default(); trades.len()];
-    let client = tokio::select! {
-        client = Client::connect(chain, name, key, options) => client?,
-        () = wait_until_interrupted(is_interrupted) => return Ok((statuses, None)),
+    let preparation = async {
+        let client = Client::connect(chain, name, key, options).await?;
+        let checked_trades = if args.allow_id_reuse { &[] } else { trades };
+        let reused_trades = find_reused_ids(client.reader(), name, checked_trades).await?;
+        anyhow::Ok((client, reused_trades))
     };
+    let (client, reused_trades) = tokio::select! {
+        result = preparation => result?,
+        () = wait_until_interrupted(is_interrupted) => {
+            return Ok((vec![TradeStatus::default(); trades.len()], None));
+        }
+    };
+    let mut sent_trades = trades.to_vec();
+    sent_trades.retain(|trade| !reused_trades.contains(trade));
+    let (statuses, write_error) =
+        submit_trades(args, &client, name, &sent_trades, output, is_interrupted).await?;
+    let mut statuses = statuses.into_iter();
+    let select_status = |trade| match reused_trades.contains(trade) {
+        true => TradeStatus { outcome: Some(Outcome::Conflict), ..TradeStatus::default() },
+        false => statuses.next().expect("each sent trade has a status"),
+    };
+    Ok((trades.iter().map(select_status).collect(), write_error))
+}
+
+async fn submit_trades(
+    args: &Args,
+    client: &Client,
+    name: Name,
+    trades: &[&Trade],
+    mut output: ReceiptOutput<'_>,
+    is_interrupted: &AtomicBool,
+) -> Result<(Vec<TradeStatus>, Option<anyhow::Error>)> {
+    let timeout = args.connection.timeout(&client.reader().chain());
+    let mut statuses = vec![TradeStatus::default(); trades.len()];
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let intent = if args.replace { Intent::Replace } else { Intent::Confirm };
     let submitter = client.create_bulk_submitter(sender).with_intent(intent);
@@ -343,11 +375,12 @@ fn explain_outcome(outcome: Option<Outcome>, is_replacement: bool) -> &'static s
         // The ledger now refuses these terms with every intent.
         Some(Outcome::Conflict) if is_replacement => {
             ": the trade_id has a final result with other terms, or was withdrawn; see `hinterland trade`. \
-             If the row is a new trade, give it a new trade_id"
+             If the row is a new trade, give it a new trade_id. Only --allow-id-reuse can reuse a free one"
         }
         Some(Outcome::Conflict) => {
             ": the trade_id has a final result with other terms, or was withdrawn; see `hinterland trade`. \
-             If the row is a new trade, give it a new trade_id, or pass --replace from 1 h after that result's gate"
+             If the row is a new trade, give it a new trade_id, or pass --allow-id-reuse from 1 h after that \
+             result's gate, with --replace if the ledger has already refused the row"
         }
         Some(Outcome::Mismatch) => ": the pending confirmation has other terms",
         Some(Outcome::Withdrawn) => {
@@ -360,7 +393,8 @@ fn explain_outcome(outcome: Option<Outcome>, is_replacement: bool) -> &'static s
             ": a party has revoked the signer as its agent, which therefore gets no earlier result either"
         }
         Some(Outcome::Suspended) => {
-            ": the signer, a party or the zone is suspended, or the payer has no credit limit yet"
+            ": the signer, a party or the zone is suspended, the payer has no credit limit yet, or the \
+             trade_id is locked for 10 s after an outage"
         }
         Some(Outcome::OutsideLimits) => {
             ": the price or the quantity exceeds the current limit; see `hinterland directory`"

@@ -381,7 +381,8 @@ fn withdraw_waits_for_a_batch_that_reuses_the_id_of_an_old_result() {
     thread::scope(|scope| {
         scope.spawn(|| workspace.run_command(&format!("withdraw {PROXIED_BUYER} {PARTIES} a"), 0));
         lookups.recv_timeout(Duration::from_secs(60)).unwrap();
-        let output = workspace.run_command(&format!("{SUBMIT} utility-000 new.csv"), 1);
+        let output =
+            workspace.run_command(&format!("{SUBMIT} utility-000 --allow-id-reuse new.csv"), 1);
         assert_eq!(output.list_results(), ["withdrawn"]);
     });
 }

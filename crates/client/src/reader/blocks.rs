@@ -41,23 +41,27 @@ impl ChainReader {
 
     /// Returns exactly the results that `request` names, whose indexes are strictly increasing.
     pub(crate) async fn fetch_results(&self, request: &ResultsRequest) -> Answer<VerifiedResults> {
-        const PATH: &str = "/v1/results";
+        self.query_read_nodes(|node| self.fetch_node_results(node, request)).await
+    }
+
+    pub(super) async fn fetch_node_results(
+        &self,
+        node: NodeId,
+        request: &ResultsRequest,
+    ) -> Result<VerifiedResults, NodeError> {
         let max_bytes = get_max_results_bytes(request.leaf_indexes.len());
-        let json = bytes::Bytes::from(serde_json::to_vec(request).expect("the request is JSON"));
-        let query = async |node| {
-            let token = self.create_token();
-            let payload = Payload::Json(json.clone());
-            let body = self.transport().send_request(node, PATH, token.as_ref(), payload).await?;
-            let proven = borsh::from_slice::<ProvenResults>(&read_body(body, max_bytes).await?);
-            let results = proven.map_err(NodeError::from_malformed)?.verify(&self.chain())?;
-            ProofError::check_field("height", results.header().height, request.height)?;
-            if !results.results().iter().map(|result| &result.leaf_index).eq(&request.leaf_indexes)
-            {
-                return Err(NodeError::from_malformed("the results differ from leaf_indexes"));
-            }
-            Ok(results)
-        };
-        self.query_read_nodes(query).await
+        let payload =
+            Payload::Json(serde_json::to_vec(request).expect("the request is JSON").into());
+        let token = self.create_token();
+        let body =
+            self.transport().send_request(node, "/v1/results", token.as_ref(), payload).await?;
+        let proven = borsh::from_slice::<ProvenResults>(&read_body(body, max_bytes).await?);
+        let results = proven.map_err(NodeError::from_malformed)?.verify(&self.chain())?;
+        ProofError::check_field("height", results.header().height, request.height)?;
+        if !results.results().iter().map(|result| &result.leaf_index).eq(&request.leaf_indexes) {
+            return Err(NodeError::from_malformed("the results differ from leaf_indexes"));
+        }
+        Ok(results)
     }
 
     pub(super) fn verify_block(

@@ -555,14 +555,6 @@ fn terms_beyond_the_horizon_never_settle_after_their_correction() {
     assert_eq!(repeat_terms_beyond_the_horizon(Harness::default()), Conflict);
 }
 
-/// A known defect: such a tombstone depends on a later result, so only the state can hold it.
-#[test]
-#[should_panic(expected = "the refused terms have settled as a new trade")]
-fn terms_beyond_the_horizon_and_the_share_of_tombstones_never_settle_after_their_correction() {
-    let outcome = repeat_terms_beyond_the_horizon(fill_tombstone_share());
-    assert_eq!(outcome, Conflict, "the refused terms have settled as a new trade");
-}
-
 #[test]
 fn temporarily_refused_terms_settle_later_unless_they_were_corrected() {
     let (old, new) = &create_late_and_corrected(&Harness::default());

@@ -18,7 +18,7 @@ impl Outcome {
 }
 
 impl BlockResults {
-    pub(super) fn get_first_result_index(&self) -> u32 {
+    pub fn get_first_result_index(&self) -> u32 {
         get_first_result_index(self.participant_count as usize, self.transaction_outcomes.len())
     }
 

@@ -1,0 +1,54 @@
+"""`find_earlier_results` against honest and faulty producers."""
+
+import dataclasses
+from datetime import timedelta
+
+import pytest
+
+from devnet import create_trade
+from hinterland import UnavailableError
+from hinterland.earlier_results import MAX_LOOKUP_TRADES
+
+
+@pytest.fixture
+def settled_trade(create_client):
+    trade = create_trade()
+    assert create_client("exchange").submit([trade]).get_resolutions()[0].outcome == "settled"
+    return trade
+
+
+def delay_delivery(trade):
+    return dataclasses.replace(trade, delivery_start=trade.delivery_start + timedelta(days=1))
+
+
+def test_only_a_later_delivery_under_a_used_identity_has_an_earlier_result(create_client, settled_trade):
+    reused_trade = delay_delivery(settled_trade)
+    new_trades = [create_trade(seller=f"utility-00{1 + index % 3}") for index in range(2 * MAX_LOOKUP_TRADES)]
+    results = create_client("utility-000").find_earlier_results([*new_trades, settled_trade, reused_trade])
+    assert {trade: (result.trade, result.outcome) for trade, result in results.items()} == {
+        reused_trade: (settled_trade, "settled")
+    }
+
+
+@pytest.mark.parametrize("faulty_node", ["producer-0", "producer-1"])
+@pytest.mark.parametrize("fault", ["hides", "moves", "fails"])
+def test_one_faulty_node_neither_hides_nor_invents_a_result(create_client, proxy, settled_trade, faulty_node, fault):
+    def intercept(node, path, forward):
+        status, body = forward()
+        if node != faulty_node or not path.startswith("/v1/results/lookup"):
+            return status, body
+        if fault == "fails":
+            return 502, {}
+        moved_results = [result | {"index": 1 - result["index"]} for result in body["results"]]
+        return status, body | {"results": moved_results if fault == "moves" else []}
+
+    proxy.intercept = intercept
+    trades = [delay_delivery(settled_trade), delay_delivery(create_trade())]
+    for _ in range(5):
+        assert list(create_client("utility-000", endpoints=proxy.endpoints).find_earlier_results(trades)) == trades[:1]
+
+
+def test_lookup_fails_without_a_node_that_keeps_the_record(create_client, proxy):
+    proxy.intercept = lambda node, path, forward: (502, {}) if node.startswith("producer") else forward()
+    with pytest.raises(UnavailableError):
+        create_client("utility-000", endpoints=proxy.endpoints, read_timeout_s=2).find_earlier_results([create_trade()])

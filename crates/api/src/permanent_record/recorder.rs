@@ -1,0 +1,116 @@
+//! Adds the final blocks of the log to the identity record, in order of height.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hinterland_storage::{IdentityRecord, StorageError, ignore_corruption};
+use hinterland_types::{BlockRef, FinalizedBlock, Height, IndexEntry, ResultLocation, Slot};
+
+use super::OpenRecord;
+use crate::contain_panic;
+use crate::state::ServerState;
+
+/// The record follows the chain in steps of this length, each of which writes a file.
+const STEP_INTERVAL: Duration = Duration::from_secs(60);
+/// A step also ends with the block that reaches one of these limits.
+const MAX_STEP_ENTRIES: usize = 1 << 16;
+const MAX_STEP_BLOCKS: u64 = 1 << 12;
+
+/// Its caller decides how much CPU time it gets.
+pub struct IdentityRecorder {
+    state: Arc<ServerState>,
+    directory: PathBuf,
+}
+
+impl IdentityRecorder {
+    pub(crate) fn new(state: Arc<ServerState>, directory: PathBuf) -> Self {
+        Self { state, directory }
+    }
+
+    /// Returns false if there is nothing to do at present. It deletes a record that is not needed.
+    pub fn run_step(&self) -> Result<bool, StorageError> {
+        let Some(published_height) = self.state.get_published_height() else { return Ok(false) };
+        let is_open = self.state.identity_record.read().is_some();
+        let result = match (self.state.needs_identity_record(), is_open) {
+            (true, true) => self.append_blocks(published_height),
+            (true, false) => self.open_record(published_height),
+            (false, true) => self.remove_record().map(|()| false),
+            (false, false) => Ok(false),
+        };
+        // The record keeps new entries in memory after a failed write, until it is opened again.
+        result.inspect_err(|_| drop(self.take_record()))
+    }
+
+    /// A restore may have abandoned the record's last block, and then the record starts again.
+    fn open_record(&self, published_height: Height) -> Result<bool, StorageError> {
+        let record = IdentityRecord::open(&self.directory, published_height)?;
+        let mut last_slot = Slot(0);
+        if record.get_height() > Height(0) {
+            let last_block = self.read_block(record.get_height())?.map(|last| last.block.to_ref());
+            let is_last =
+                |&block: &BlockRef| contain_panic(|| record.ends_with(block)).unwrap_or(false);
+            match last_block.filter(is_last) {
+                Some(block) => last_slot = block.slot,
+                None => return record.remove_files().map(|()| true),
+            }
+        }
+        *self.state.identity_record.write() = Some(OpenRecord { record, last_slot });
+        Ok(true)
+    }
+
+    fn append_blocks(&self, published_height: Height) -> Result<bool, StorageError> {
+        let guard = self.state.identity_record.read();
+        let OpenRecord { record, last_slot } = guard.as_ref().expect("only this thread closes it");
+        if self.state.get_block_timestamp()
+            < self.state.chain.get_slot_start(*last_slot) + STEP_INTERVAL
+        {
+            return Ok(false);
+        }
+        let (mut entries, mut last_block) = (Vec::new(), None);
+        let heights = (record.get_height().0 + 1..=published_height.0).map(Height);
+        for height in heights.take(MAX_STEP_BLOCKS as usize) {
+            let Some(finalized) = self.read_block(height)? else { break };
+            entries.extend(iter_entries(&finalized));
+            last_block = Some(finalized.block.to_ref());
+            if entries.len() >= MAX_STEP_ENTRIES {
+                break;
+            }
+        }
+        let Some(last_block) = last_block else { return Ok(false) };
+        record.append_blocks(entries, last_block)?;
+        drop(guard);
+        self.state.identity_record.write().as_mut().expect("it is open").last_slot =
+            last_block.slot;
+        Ok(true)
+    }
+
+    /// Returns `None` for a block that is absent, damaged, or possibly of an abandoned branch.
+    fn read_block(&self, height: Height) -> Result<Option<FinalizedBlock>, StorageError> {
+        if self.state.blocks.read_proof(height).is_err() {
+            return Ok(None);
+        }
+        ignore_corruption(self.state.blocks.get_store().read_finalized(height))
+    }
+
+    fn take_record(&self) -> Option<IdentityRecord> {
+        self.state.identity_record.write().take().map(|open| open.record)
+    }
+
+    fn remove_record(&self) -> Result<(), StorageError> {
+        self.take_record().map_or(Ok(()), IdentityRecord::remove_files)
+    }
+}
+
+fn iter_entries(
+    FinalizedBlock { block, results, .. }: &FinalizedBlock,
+) -> impl Iterator<Item = IndexEntry> {
+    let leaves = results.iter_results(block.batches()).zip(results.get_first_result_index()..);
+    leaves.filter(|(result, _)| result.outcome.is_final()).map(|(result, leaf_index)| IndexEntry {
+        identity: result.trade.to_trade().to_identity().compute_digest(),
+        // No lookup compares terms.
+        terms_digest: 0,
+        delivery_start: result.trade.delivery_start,
+        location: ResultLocation { height: block.header().height, leaf_index },
+    })
+}

@@ -1,0 +1,141 @@
+//! Old rows whose `trade_id` is free again.
+
+use hinterland_devnet::Signal;
+use hinterland_types::{QuarterHour, Timestamp};
+
+use crate::failed_fsync::compile_library;
+use crate::harness::{Output, Workspace, wait_for_value};
+
+const HEADER: &str =
+    "trade_id,buyer,seller,zone,delivery_start,duration_min,quantity_mwh,price_per_mwh\n";
+const SUBMIT: &str = "submit --dir net --receipts out --as";
+/// With `exchange` there are 100 participants, each with this share of the tombstones.
+const TOMBSTONE_SHARE: usize = 10_000;
+/// Exceeds the capacity of a memtable, whose expired entries the trade index then drops.
+const FLUSH_TRADE_COUNT: usize = 33_000;
+
+/// A devnet that started 3 h ago. Deliveries are counted in quarter-hours from the present.
+struct OldChain {
+    workspace: Workspace,
+    now: QuarterHour,
+}
+
+impl OldChain {
+    fn start(archive_count: usize) -> Self {
+        let chain =
+            Self { workspace: Workspace::new(), now: QuarterHour::containing(Timestamp::now()) };
+        compile_library(&chain.workspace, "faulty_host");
+        let nodes = format!("--validators 4 --producers 2 --leaders 1 --archives {archive_count}");
+        chain.run_in_past(&format!("devnet up --dir net {nodes} --participants 99"), 0);
+        chain
+    }
+
+    fn run_in_past(&self, arguments: &str, expected_status: i32) -> String {
+        let mut command = self.workspace.create_command(arguments);
+        command.env("LD_PRELOAD", self.workspace.resolve_path("faulty_host.so"));
+        let output = command.env("CLOCK_OFFSET_MS", "-10800000").output().unwrap();
+        assert_eq!(output.status.code(), Some(expected_status), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    fn write_rows<T: ToString>(&self, name: &str, rows: impl IntoIterator<Item = (T, i32)>) {
+        let format_row = |(trade_id, offset): (T, i32)| {
+            let start = QuarterHour(self.now.0.strict_add_signed(offset));
+            format!("{},utility-000,utility-001,zone-0,{start},15,2,50\n", trade_id.to_string())
+        };
+        let rows = String::from_iter(rows.into_iter().map(format_row));
+        self.workspace.write_file(name, &format!("{HEADER}{rows}"));
+    }
+
+    /// Restarts the nodes at the present time, and makes their trade indexes drop the old results.
+    fn free_old_ids(&self) {
+        let workspace = &self.workspace;
+        let nodes =
+            String::from_iter(workspace.list_running_nodes().iter().map(|n| format!(" {n}")));
+        workspace.run_command("devnet down --dir net", 0);
+        workspace.run_command(&format!("devnet start --dir net{nodes}"), 0);
+        // The hold after the outage retains the old results for 20 blocks.
+        let get_height = || workspace.get_status("validator-0")?.find_readable_height();
+        let hold_end = wait_for_value("the restart", get_height).0 + 25;
+        wait_for_value("the end of the hold", || get_height().filter(|height| height.0 > hold_end));
+        self.write_rows("bulk.csv", (0..FLUSH_TRADE_COUNT).map(|index| (index, 96)));
+        workspace.run_command("submit --dir net --as exchange --receipt-file bulk bulk.csv", 0);
+    }
+
+    #[track_caller]
+    fn submit(&self, arguments: &str, expected_status: i32) -> Output {
+        self.workspace.run_command(&format!("{SUBMIT} {arguments}"), expected_status)
+    }
+
+    fn read_buyer_balance(&self) -> serde_json::Value {
+        let output = self.workspace.run_command("account --dir net --as utility-000", 0);
+        serde_json::from_str::<serde_json::Value>(&output.stdout).unwrap()["cash_balance"].clone()
+    }
+}
+
+fn check_corrected_row_that_was_never_sent(archive_count: usize, record_nodes: [&str; 2]) {
+    let chain = OldChain::start(archive_count);
+    chain.write_rows("corrected.csv", [("a", -8)]);
+    chain.write_rows("old.csv", [("a", 96)]);
+    let original = chain.run_in_past(&format!("{SUBMIT} exchange corrected.csv"), 0);
+    chain.free_old_ids();
+
+    let balance = chain.read_buyer_balance();
+    for signer in ["utility-000", "utility-001", "exchange"] {
+        let output = chain.submit(&format!("{signer} old.csv"), 1);
+        assert_eq!(output.list_results(), ["conflict"]);
+        assert!(output.stderr.contains("has the result settled at height"), "{output:?}");
+        assert!(output.stderr.contains("--allow-id-reuse"), "{output:?}");
+    }
+    assert_eq!(chain.read_buyer_balance(), balance);
+    chain.write_rows("mixed.csv", [("b", 96), ("a", 96), ("c", 96), ("a", 96)]);
+    let output = chain.submit("exchange mixed.csv", 1);
+    assert_eq!(output.list_results(), ["settled", "conflict", "settled", "conflict"]);
+    assert_eq!(chain.submit("exchange corrected.csv", 0).stdout, original);
+
+    chain.workspace.signal_node(record_nodes[0], Signal::SIGSTOP);
+    assert_eq!(chain.submit("exchange old.csv", 1).list_results(), ["conflict"]);
+    chain.workspace.signal_node(record_nodes[1], Signal::SIGSTOP);
+    let output = chain.submit("exchange --timeout-s 5 old.csv", 1);
+    assert!(output.stderr.contains("nothing was sent"), "{output:?}");
+    assert!(output.stderr.contains("pass --allow-id-reuse"), "{output:?}");
+    record_nodes.iter().for_each(|node| chain.workspace.signal_node(node, Signal::SIGCONT));
+
+    // A deliberate reuse needs the option once per party, and both trades keep their results.
+    for options in ["--allow-id-reuse", ""] {
+        let output = chain.submit(&format!("utility-000 {options} --timeout-s 8 old.csv"), 1);
+        assert_eq!(output.list_results(), ["pending"]);
+    }
+    assert_eq!(chain.submit("utility-001 old.csv", 1).list_results(), ["conflict"]);
+    let reuse = chain.submit("utility-001 --allow-id-reuse old.csv", 0).stdout;
+    assert_eq!(chain.submit("utility-000 old.csv", 0).stdout, reuse);
+    assert_eq!(chain.submit("exchange corrected.csv", 0).stdout, original);
+}
+
+#[test]
+fn corrected_row_that_was_never_sent_does_not_settle_on_a_chain_without_archives() {
+    check_corrected_row_that_was_never_sent(0, ["producer-0", "producer-1"]);
+}
+
+#[test]
+fn corrected_row_that_was_never_sent_does_not_settle_on_a_chain_with_archives() {
+    check_corrected_row_that_was_never_sent(2, ["archive-0", "archive-1"]);
+}
+
+#[test]
+fn terms_beyond_the_horizon_and_the_share_of_tombstones_never_settle_after_their_correction() {
+    let chain = OldChain::start(0);
+    let last_delivery = 7 * 96 - 2;
+    chain.write_rows("far.csv", (0..TOMBSTONE_SHARE).map(|i| (format!("far-{i}"), last_delivery)));
+    chain.write_rows("old.csv", [("a", last_delivery)]);
+    chain.write_rows("corrected.csv", [("a", -8)]);
+    for (file, row_count) in [("far.csv", TOMBSTONE_SHARE), ("old.csv", 1)] {
+        let stdout = chain.run_in_past(&format!("{SUBMIT} utility-000 {file}"), 1);
+        assert_eq!(stdout.matches("\toutside_window\t").count(), row_count);
+    }
+    chain.run_in_past(&format!("{SUBMIT} exchange corrected.csv"), 0);
+    chain.free_old_ids();
+    assert_eq!(chain.submit("exchange old.csv", 1).list_results(), ["conflict"]);
+    // The ledger has no tombstone, so only the permanent record has refused the row.
+    assert_eq!(chain.submit("exchange --allow-id-reuse old.csv", 0).list_results(), ["settled"]);
+}
