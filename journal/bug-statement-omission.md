@@ -19,4 +19,5 @@ delivery day. Reading the feed whenever the validators cannot confirm the count 
 window of nine, so nearly every statement took that path, at about 2 h with 3,000 trades/s ([extrapolated](read-paths.md)).
 
 **Test.** `statement_has_the_trades_that_its_first_source_omits` fails without the fix.
-`statement_has_the_trades_that_all_archives_omit` is expected to fail.
+
+**Superseded** by [day heads](complete-statements.md), which also close the open case.

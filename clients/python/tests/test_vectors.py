@@ -6,7 +6,8 @@ import json
 import pytest
 
 from devnet import VECTORS_DIRECTORY
-from hinterland import Chain, Signer, Trade, VerificationError, verify_receipt
+from hinterland import Chain, Settlement, Signer, Trade, VerificationError, verify_receipt
+from hinterland.day_heads import compute_head, verify_heads
 from hinterland.signing import pack_trades
 
 GENESIS, SIGNING, RECEIPTS = (
@@ -73,3 +74,20 @@ def test_receipt_without_a_field_is_refused(field_name):
     receipt = {name: value for name, value in RECEIPTS["valid"]["epoch_2"].items() if name != field_name}
     with pytest.raises(VerificationError):
         verify_receipt(Chain(GENESIS), receipt)
+
+
+def test_settlements_hash_to_the_proven_heads():
+    vector = json.loads((VECTORS_DIRECTORY / "settlements.json").read_text())
+    heads = verify_heads(vector["state_root"], vector["proof"], vector["participant"]).heads
+    settlements = [
+        Settlement(Trade.from_json(trade), block["height"], block["timestamp_ms"])
+        for block in vector["blocks"]
+        for trade in block["trades"]
+    ]
+    days = {item.trade.delivery_start.date() for item in settlements}
+    assert len(days) == 9
+    for day in days:
+        assert compute_head(item for item in settlements if item.trade.delivery_start.date() == day) == heads.pop(day)
+    assert not heads
+    with pytest.raises(VerificationError, match="state_root"):
+        verify_heads(vector["state_root"], vector["proof"], "utility-001")

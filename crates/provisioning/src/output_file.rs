@@ -29,7 +29,8 @@ impl OutputTarget {
     fn follow_links(path: &Path) -> Result<Self> {
         let mut path = std::path::absolute(path)?;
         for _ in 0..MAX_LINK_COUNT {
-            let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else {
+            let name = path.file_name().filter(|_| !path.to_string_lossy().ends_with('/'));
+            let (Some(parent), Some(name)) = (path.parent(), name) else {
                 bail!("it is a directory");
             };
             let directory = parent.canonicalize()?;
@@ -142,7 +143,7 @@ mod tests {
 
         symlink("loop", &link).unwrap();
         let _listener = UnixListener::bind(&socket).unwrap();
-        for path in [directory.path(), &link, &socket] {
+        for path in [directory.path(), &directory.path().join("absent/"), &link, &socket] {
             assert!(write_text(path, "text").is_err(), "{path:?}");
         }
         assert!(link.is_symlink() && socket.metadata().unwrap().file_type().is_socket());

@@ -1,6 +1,7 @@
 use hinterland_api_types::*;
 use hinterland_types::testing::parse_name;
 use hinterland_types::*;
+use serde_json::{Value, json};
 
 use crate::harness::*;
 
@@ -110,4 +111,43 @@ async fn absent_block_fails_a_page() {
     }
     let answer = server.get(&format!("{PAGE_PATH}&from_height=1&to_height=2"), "auditor").await;
     answer.assert_error(503, "storage_unavailable", "height 1");
+}
+
+/// The member has more days than one bucket holds, and several trades and days in one block.
+#[tokio::test]
+async fn heads_and_settlements_match_the_published_vectors() {
+    let mut server = TestServer::start().await;
+    let chain = server.fixture.chain.clone();
+    let first_delivery = server.fixture.create_trade("t", 0, 1).delivery_start;
+    for day in 0..9 {
+        let start = QuarterHour(first_delivery.0 + 96 * day);
+        server.min_slot = chain.get_slot_at(QuarterHour(start.0 - 1).start());
+        let create_trade = |suffix, buyer_index, seller_index, offset| {
+            let trade = server.fixture.create_trade(
+                &format!("T-{day}-{suffix}"),
+                buyer_index,
+                seller_index,
+            );
+            Trade { delivery_start: QuarterHour(start.0 + offset), ..trade }
+        };
+        let mut trades = vec![create_trade("a", 0, 1, 0), create_trade("other", 1, 2, 0)];
+        if day == 0 {
+            trades.extend([create_trade("b", 0, 1, 96), create_trade("ü", 2, 0, 95)]);
+        }
+        let batch = server.fixture.sign_batch(parse_name("exchange"), server.min_slot, trades);
+        server.finalize_block(&[batch]);
+    }
+    let heads: HeadsResponse = server.get(HEADS_PATH, "utility-000").await.parse();
+    let mut blocks = Vec::new();
+    for height in 1..=heads.height.0 {
+        let path = format!("{PAGE_PATH}&from_height={height}&to_height={height}");
+        let path = path.replace("2030-01-03", "2030-12-31");
+        blocks.extend(server.get(&path, "utility-000").await.parse::<SettlementPage>().blocks);
+    }
+    let state_root = heads.finality_proof.header().state_root;
+    let actual = json!({
+        "participant": "utility-000", "state_root": state_root, "proof": heads.proof, "blocks": blocks,
+    });
+    let expected = include_str!("../../../../docs/vectors/settlements.json");
+    assert!(actual == serde_json::from_str::<Value>(expected).unwrap(), "the node gives {actual}");
 }

@@ -94,9 +94,14 @@ fn print_account_lines(height: Height, accounts: &[Account], directory: &Directo
 pub fn print_positions(args: AccountArgs) -> Result<()> {
     let session = args.session.open()?;
     let participant = session.select_participant(args.participant)?;
-    let Verified { height, value: positions } =
-        session.runtime.block_on(session.reader.get_positions(participant))?;
-    print_json(&json!({"height": height, "participant": participant, "positions": positions}))
+    let Verified { height, value: (account, positions) } =
+        session.runtime.block_on(session.reader.get_account_with_positions(participant))?;
+    print_json(&json!({
+        "height": height,
+        "participant": participant,
+        "cash_balance": account.cash_balance,
+        "positions": positions,
+    }))
 }
 
 pub fn print_open_items(OpenItemsArgs { account, follow }: OpenItemsArgs) -> Result<()> {

@@ -48,10 +48,19 @@ pub fn run(args: Args) -> Result<()> {
     let day = LocalDay::parse(&args.day, &args.time_zone);
     let day = day.map_err(|error| UsageError(error.to_string()))?;
     let target = args.output.as_deref().map(OutputTarget::resolve).transpose()?;
-    let session = args.session.open()?;
+    let height = args.height.map(Height);
+    let session = match height {
+        // A final block fixes the statement, so it needs no quorum to tell the current height.
+        Some(height) => {
+            let session = args.session.connect()?;
+            session.runtime.block_on(session.reader.get_block(height))?;
+            session.reader.set_min_height(height);
+            session
+        }
+        None => args.session.open()?,
+    };
     let participant = session.select_participant(args.participant)?;
     let deliveries = day.get_possible_starts();
-    let height = args.height.map(Height);
     let query = SettlementQuery { participant, deliveries, height, identity: None };
     let storage = match target.as_ref().and_then(OutputTarget::get_directory) {
         Some(directory) => SpooledTempFile::new_in(MAX_BUFFERED_BYTES, directory),

@@ -70,6 +70,7 @@ fn lookups_and_statement_agree_with_the_submitted_trades() {
     assert_eq!(run_for_json(&workspace, &format!("account {member}"))["cash_balance"], "-15.00000");
     let positions = run_for_json(&workspace, &format!("positions {member}"));
     assert_eq!(positions["positions"][0]["net_quantity_mwh"], "4.00000");
+    assert_eq!(positions["cash_balance"], "-15.00000");
 
     let day = &trade["trade"]["delivery_start"].as_str().unwrap()[..10];
     let statement = format!("statement {member} --day {day} --time-zone UTC");

@@ -7,10 +7,11 @@ use std::thread;
 
 use hinterland_api_types::SettlementPage;
 use hinterland_devnet::Signal;
-use hinterland_types::{Height, encode};
+use hinterland_types::{Height, Role, encode};
 use serde_json::{Value, json};
 
 use crate::harness::{Workspace, wait_for_value};
+use crate::history::{find_files, start_devnet};
 
 const MEMBERS: [&str; 2] = ["utility-000", "auditor --participant utility-000"];
 
@@ -96,6 +97,9 @@ fn check_reads_with_lying_archives(archives: &[&'static str]) {
     workspace.read_buyer_balance("validator-0", &height.parse().unwrap());
     (1..4).for_each(|index| workspace.signal_node(&format!("validator-{index}"), Signal::SIGKILL));
     check_reads(&format!("--time-zone UTC --min-height {height}"));
+    let statement = format!("statement --dir net --as utility-000 --day {day} --time-zone UTC");
+    let output = workspace.run_command(&format!("{statement} --height {height}"), 0);
+    assert!(output.stderr.contains("net cash 60.00000"), "{output:?}");
 }
 
 #[test]
@@ -124,4 +128,35 @@ fn statement_and_lookup_fail_if_every_node_omits_the_trades() {
         assert!(output.stderr.contains("omits 2 settled trades"), "{output:?}");
     }
     assert_eq!(fs::read_to_string(workspace.resolve_path("day.csv")).unwrap(), "earlier");
+}
+
+#[test]
+fn statement_of_a_pruned_day_comes_from_an_archive_and_fails_once_its_blocks_are_gone() {
+    let (workspace, receipt) = start_devnet("--archives 2");
+    workspace.submit_as_agent("new", &[("new", "10")], 0);
+    workspace.wait_for_deletions(3);
+    let day = &receipt["trade"]["delivery_start"].as_str().unwrap()[.."2030-01-31".len()];
+    let member = format!("--dir net --as utility-000 --day {day}");
+    let statement = format!("statement {member} --time-zone UTC");
+    let lookup = format!("trade {member} --buyer utility-000 --seller utility-001 old");
+    assert!(workspace.run_command(&statement, 0).stderr.contains("2 trades in 96"));
+    assert!(workspace.run_command(&lookup, 0).stdout.contains("\"settled\""));
+
+    let devnet = workspace.open_devnet();
+    devnet.stop_nodes().unwrap();
+    let archives = devnet.nodes().iter().filter(|node| node.role == Role::Archive);
+    for directory in archives.map(|node| &node.data_directory) {
+        find_files(directory, "log")[..3].iter().for_each(|path| fs::remove_file(path).unwrap());
+    }
+    for node in devnet.nodes() {
+        // The member index is a copy of the results.
+        fs::remove_dir_all(node.data_directory.join("members")).ok();
+    }
+    let names = Vec::from_iter(devnet.nodes().iter().map(|node| node.name.to_string()));
+    workspace.run_command(&format!("devnet start --dir net {}", names.join(" ")), 0);
+    workspace.submit_as_agent("new", &[("after", "10")], 0);
+    for command in [statement, lookup] {
+        let output = workspace.run_command(&format!("{command} --timeout-s 5"), 1);
+        assert!(output.stdout.is_empty() && output.stderr.contains("/settlements"), "{output:?}");
+    }
 }

@@ -67,6 +67,15 @@ impl ChainReader {
         &self,
         participant: Name,
     ) -> Result<Verified<Vec<Position>>, ReadError> {
+        let Verified { height, value } = self.get_account_with_positions(participant).await?;
+        Ok(Verified { height, value: value.1 })
+    }
+
+    /// Returns an account and its nonzero positions in the same block.
+    pub async fn get_account_with_positions(
+        &self,
+        participant: Name,
+    ) -> Result<Verified<(Account, Vec<Position>)>, ReadError> {
         let min_height = self.select_min_height().await?;
         let path = format!("/v1/accounts/{participant}/positions");
         let query = async |node| {
@@ -82,7 +91,7 @@ impl ChainReader {
                     .map_err(NodeError::from_malformed)?;
             let header = self.verify_account_header(&response, participant, min_height)?;
             response.proof.verify_positions(&directory, header, &response.account, &positions)?;
-            Ok(Verified { height: header.height, value: positions })
+            Ok(Verified { height: header.height, value: (response.account, positions) })
         };
         convert_answer(&path, self.query_read_nodes(query).await)
     }

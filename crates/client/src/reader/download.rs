@@ -233,6 +233,20 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn slow_pages_share_one_timeout() {
+        let (chain, delay) = (Fixture::default().chain, Duration::from_millis(50));
+        let reader = crate::mock_node::connect_to_mock(chain, delay, |_| vec![0]).await;
+        let mut download = Download::new(&reader, NodeId::new(Role::Producer, 0), 10 * delay);
+        for _ in 0..30 {
+            if let Err(error) = download.read_page::<u8>("/".into(), 1).await {
+                return assert!(error.reason.contains("timed out"), "{error}");
+            }
+            download.restore_time(delay / 2);
+        }
+        panic!("the node has held the download for 30 pages");
+    }
+
+    #[tokio::test]
     async fn a_download_that_trickles_times_out() {
         let mut download = start_trickling_download(500).await;
         while let Ok(chunk) = download.read_chunk().await {
