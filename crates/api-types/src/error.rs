@@ -11,7 +11,7 @@ pub struct ErrorResponse {
     /// Names the field and the value. Its wording is not stable.
     pub message: String,
     /// With an unknown block, trade or transaction, or a token whose key is not in the directory,
-    /// the height at which the node answered.
+    /// the height at which the node answered. With `cursor_mismatch`, the height to return to.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub height: Option<Height>,
 }
@@ -46,7 +46,7 @@ pub enum ErrorCode {
     UnknownTrade,
     UnknownTransaction,
     MethodNotAllowed,
-    /// The chain has another block at the height of the feed's cursor.
+    /// The chain has another block at the height of the feed's cursor, or a restore may have replaced it.
     CursorMismatch,
     /// The node has deleted the block. An archive has it.
     Pruned,

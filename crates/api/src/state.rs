@@ -251,7 +251,13 @@ impl ServerState {
             tokio::time::timeout(self.limits.read_timeout, self.wait_for_height(min_height));
         let view = waiting.await.map_err(|_| {
             let height = self.get_status().finalized_height;
-            let message = format_args!("min_height {min_height} exceeds finalized_height {height}");
+            let mut message = format!("min_height {min_height} exceeds finalized_height {height}");
+            if let Some(restore) = self.epochs.get_chain().iter_restores().next_back() {
+                let start_height = restore.start_block.height;
+                message += &format!(
+                    "; replace a height from before the restore of the network with at most {start_height}"
+                );
+            }
             ApiError::new(ErrorCode::HeightNotReached, message)
         })?;
         // One block wakes all waiting requests, which were admitted before they had cost anything.

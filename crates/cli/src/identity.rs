@@ -127,10 +127,11 @@ impl ConnectionArgs {
     }
 }
 
-/// Reads a genesis file and validates it in full.
+/// Reads a genesis file and validates it in full. The chain is in epoch 0, and has its trust file.
 pub fn load_chain(genesis_file: &Path) -> Result<Chain> {
-    Chain::new(read_json(genesis_file)?)
-        .with_context(|| format!("{} is not a valid genesis file", genesis_file.display()))
+    let chain = Chain::new(read_json(genesis_file)?)
+        .with_context(|| format!("{} is not a valid genesis file", genesis_file.display()))?;
+    Ok(hinterland_trust::attach_trust_file(chain, genesis_file))
 }
 
 #[cfg(test)]

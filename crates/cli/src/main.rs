@@ -51,6 +51,7 @@ enum Command {
     OpenItems(commands::lookup::OpenItemsArgs),
     Transaction(commands::transaction::Args),
     Verify(commands::verify::Args),
+    Trust(commands::trust::Args),
     Feed(commands::feed::Args),
     Statement(commands::statement::Args),
     /// Prints verified cash balances, credit limits, suspensions and agents.
@@ -84,6 +85,7 @@ fn main() -> ExitCode {
     let Cli { command } = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     // If this fails, the inherited limit stays, and an operation that exceeds it reports the error.
     hinterland_devnet::raise_open_file_limit().ok();
+    hinterland_client::set_trust_warning_handler(|error| eprintln!("warning: {error}"));
     let result = match command {
         Command::Demo(args) => commands::demo::run(args),
         Command::Devnet(args) => commands::devnet::run(args),
@@ -92,6 +94,7 @@ fn main() -> ExitCode {
         Command::OpenItems(args) => commands::lookup::print_open_items(args),
         Command::Transaction(args) => commands::transaction::run(args),
         Command::Verify(args) => commands::verify::run(args),
+        Command::Trust(args) => commands::trust::run(args),
         Command::Feed(args) => commands::feed::run(args),
         Command::Statement(args) => commands::statement::run(args),
         Command::Account(args) => commands::lookup::print_accounts(args),
@@ -111,6 +114,7 @@ fn main() -> ExitCode {
         Command::Init(args) => commands::init::run(args),
         Command::Run(args) => commands::run::run(args),
     };
+    hinterland_client::flush_trust_files();
     let Err(error) = result else { return ExitCode::SUCCESS };
     eprintln!("error: {error:#}");
     ExitCode::from(if error.is::<commands::UsageError>() { 2 } else { 1 })

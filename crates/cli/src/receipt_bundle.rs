@@ -16,8 +16,10 @@ use hinterland_client::ResultHandle;
 use hinterland_provisioning::files::SECRET_MODE;
 use hinterland_storage::sync_parent;
 use hinterland_types::{
-    ChainId, Epoch, EpochProof, EpochRegistry, ProofError, ProvenResults, VerifiedResults, encode,
+    ChainId, Epoch, EpochProof, ProofError, ProvenResults, VerifiedResults, encode,
 };
+
+use crate::receipt_files::ReceiptVerifier;
 
 const MAGIC: [u8; 19] = *b"hinterland-receipts";
 const FORMAT_VERSION: u32 = 1;
@@ -112,29 +114,40 @@ pub fn is_bundle(path: &Path) -> bool {
 /// a record that it cannot decode.
 pub struct BundleReader<'a> {
     reader: BufReader<File>,
-    epochs: &'a EpochRegistry,
+    verifier: &'a ReceiptVerifier,
     has_record: bool,
     has_failed: bool,
 }
 
 impl<'a> BundleReader<'a> {
-    pub fn open(path: &Path, epochs: &'a EpochRegistry) -> Result<Self> {
+    pub fn open(path: &Path, verifier: &'a ReceiptVerifier) -> Result<Self> {
         let mut reader = BufReader::new(File::open(path)?);
         let (_magic, format_version, chain_id): ([u8; MAGIC.len()], u32, ChainId) =
             BorshDeserialize::deserialize_reader(&mut reader)?;
         ProofError::check_field("format_version", format_version, FORMAT_VERSION)?;
-        ProofError::check_field("chain_id", chain_id, epochs.get_chain().id())?;
-        Ok(Self { reader, epochs, has_record: false, has_failed: false })
+        ProofError::check_field("chain_id", chain_id, verifier.get_chain().id())?;
+        Ok(Self { reader, verifier, has_record: false, has_failed: false })
+    }
+
+    /// Passes the valid epoch proofs to the verifier. An iteration reports the file's errors.
+    pub fn add_epochs(mut self) {
+        while let Ok(record) = self.read_record() {
+            if let Record::Epoch(proof) = record {
+                self.verifier.add_epoch(&proof).ok();
+            }
+        }
     }
 
     fn read_results(&mut self) -> Result<Option<VerifiedResults>> {
         let mut needs_results = !std::mem::replace(&mut self.has_record, true);
         while !self.reader.fill_buf()?.is_empty() {
             match self.read_record().context("a record is damaged or incomplete")? {
-                Record::Epoch(proof) => self.epochs.add_epoch(&proof)?,
+                Record::Epoch(proof) => self.verifier.add_epoch(&proof)?,
                 Record::Results(proven) => {
                     ensure!(proven.summary.is_none(), "a record has a summary");
-                    return Ok(Some(proven.verify(&self.epochs.get_chain())?));
+                    let verified = proven.verify(&self.verifier.get_chain())?;
+                    self.verifier.check_header(verified.header())?;
+                    return Ok(Some(verified));
                 }
             }
             needs_results = true;

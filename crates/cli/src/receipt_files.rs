@@ -9,10 +9,12 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use anyhow::{Context, Result, ensure};
 use hinterland_provisioning::files::SECRET_MODE;
+use hinterland_storage::sync_parent;
+use hinterland_trust::{Contradiction, TrustState, read_trust_state};
 use hinterland_types::{
-    Chain, CompressedSignature, EpochRegistry, Hash, Receipt, Signature, SignatureClaim,
-    SignatureScheme, SignatureShare, SigningKey, Trade, TransactionReceipt, ValidatorIndex,
-    VotingKey, VotingPublicKey, parse_json_file,
+    BlockHeader, Chain, CompressedSignature, EpochProof, EpochRegistry, FinalityProof, Hash,
+    ProofError, Receipt, Signature, SignatureClaim, SignatureScheme, SignatureShare, SigningKey,
+    Trade, TransactionReceipt, ValidatorIndex, VotingKey, VotingPublicKey, parse_json_file,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -52,9 +54,11 @@ fn parse_canonical<T: Serialize + DeserializeOwned>(
     Ok(receipt)
 }
 
-/// Verifies receipt files with [`Receipt::verify`], checking each distinct certificate once.
+/// Verifies receipt files with [`Receipt::verify`], checking each distinct certificate once, and
+/// compares them with the trust file, which it never writes.
 pub struct ReceiptVerifier {
     epochs: EpochRegistry,
+    trust: TrustState,
 }
 
 impl ReceiptVerifier {
@@ -63,12 +67,37 @@ impl ReceiptVerifier {
         let keys: Vec<_> = genesis.validators.iter().map(|node| node.keys.voting_key).collect();
         let scheme = chain.scheme().with_voting_keys(&keys).context("a voting_key is malformed")?;
         let scheme = CachingScheme { scheme, verdicts: Mutex::default() };
-        let chain = Chain::with_scheme(genesis, Box::new(scheme))?;
-        Ok(Self { epochs: EpochRegistry::new(Arc::new(chain)) })
+        let mut cached = Chain::with_scheme(genesis, Box::new(scheme))?;
+        if let Some(path) = chain.trust_file() {
+            cached = cached.with_trust_file(path.into());
+        }
+        let trust = read_trust_state(&Arc::new(cached))?;
+        Ok(Self { epochs: EpochRegistry::new(trust.chain.clone()), trust })
     }
 
-    pub fn epochs(&self) -> &EpochRegistry {
-        &self.epochs
+    /// Returns the chain in the latest epoch of the trust file and of the verified receipts.
+    pub fn get_chain(&self) -> Arc<Chain> {
+        self.epochs.get_chain()
+    }
+
+    pub fn add_epoch(&self, proof: &Arc<EpochProof>) -> Result<()> {
+        let chain = self.get_chain();
+        let next = chain.with_epoch(proof)?;
+        if next.epoch() > chain.epoch() {
+            self.trust.check_chain(&next)?;
+            self.epochs.add_epoch(proof)?;
+        }
+        Ok(())
+    }
+
+    /// Requires a verified `header`.
+    pub fn check_header(&self, header: &BlockHeader) -> Result<()> {
+        Ok(self.trust.check_block(header.into())?)
+    }
+
+    fn check_proofs(&self, epoch_proofs: &[Arc<EpochProof>], proof: &FinalityProof) -> Result<()> {
+        epoch_proofs.iter().try_for_each(|proof| self.add_epoch(proof))?;
+        self.check_header(proof.header())
     }
 
     pub fn verify_file(&self, path: &Path) -> Result<VerifiedReceipt> {
@@ -79,12 +108,12 @@ impl ReceiptVerifier {
         if json.get("transaction").is_some() {
             let receipt: Box<TransactionReceipt> = parse_canonical(&bytes, &json)?;
             receipt.verify(&self.epochs.get_chain())?;
-            receipt.epoch_proofs.iter().try_for_each(|proof| self.epochs.add_epoch(proof))?;
+            self.check_proofs(&receipt.epoch_proofs, &receipt.result.finality_proof)?;
             return Ok(VerifiedReceipt::Transaction(receipt));
         }
         let receipt: Box<Receipt> = parse_canonical(&bytes, &json)?;
         receipt.verify(&self.epochs.get_chain())?;
-        receipt.epoch_proofs.iter().try_for_each(|proof| self.epochs.add_epoch(proof))?;
+        self.check_proofs(&receipt.epoch_proofs, &receipt.finality_proof)?;
         Ok(VerifiedReceipt::Trade(receipt))
     }
 
@@ -137,7 +166,7 @@ impl ReceiptVerifier {
             locked_file.lock()?;
             let mut file = match is_new && locked_file.metadata()?.len() == 0 {
                 true => locked_file,
-                false => match self.verify_file(path) {
+                false => match self.verify_saved_file(path, receipt) {
                     Ok(VerifiedReceipt::Trade(saved))
                         if saved.trade.to_identity() == receipt.trade.to_identity() =>
                     {
@@ -146,7 +175,10 @@ impl ReceiptVerifier {
                     }
                     // A file that cannot be read may be a valid receipt.
                     Err(error) if error.is::<io::Error>() => return Err(error),
-                    _ => {
+                    result => {
+                        if result.is_err_and(|error| is_of_other_branch(&error)) {
+                            keep_abandoned_receipt(path)?;
+                        }
                         fs::set_permissions(path, Permissions::from_mode(SECRET_MODE))?;
                         options.truncate(true).open(path)?
                     }
@@ -157,6 +189,28 @@ impl ReceiptVerifier {
         };
         save().with_context(|| format!("cannot write {}", path.display()))
     }
+
+    /// The restores that precede `new_receipt` may have abandoned the receipt at `path`.
+    fn verify_saved_file(&self, path: &Path, new_receipt: &Receipt) -> Result<VerifiedReceipt> {
+        new_receipt.epoch_proofs.iter().try_for_each(|proof| self.add_epoch(proof))?;
+        self.verify_file(path)
+    }
+}
+
+fn is_of_other_branch(error: &anyhow::Error) -> bool {
+    use ProofError::{Abandoned, UnimportedRestore};
+    error.is::<Contradiction>()
+        || matches!(error.downcast_ref(), Some(Abandoned { .. } | UnimportedRestore { .. }))
+}
+
+/// Copies the receipt at `path` to a name that `verify` skips in a directory. It is the member's
+/// only proof of the result that a restore has removed.
+pub fn keep_abandoned_receipt(path: &Path) -> io::Result<()> {
+    let digest = Hash::of_value("hinterland/receipt-file-name", &fs::read(path)?).to_string();
+    let copy = path.with_added_extension(format!("{}.abandoned", &digest[..NAME_BLOCK_ID_LENGTH]));
+    fs::copy(path, &copy)?;
+    File::open(&copy)?.sync_all()?;
+    sync_parent(&copy)
 }
 
 /// NFS grants an exclusive lock only on a descriptor for writing. A receipt may be read-only.

@@ -157,7 +157,7 @@ pub fn warn_unless_refused(error: ReadError) -> Result<()> {
         ReadErrorKind::Refused(ErrorCode::Unauthenticated) => {
             bail!("the nodes refuse the key, as they do once it is rotated: {error}")
         }
-        ReadErrorKind::Refused(_) => bail!(error),
+        ReadErrorKind::Refused(_) | ReadErrorKind::Contradiction => bail!(error),
         _ => eprintln!("warning: {error}"),
     }
     Ok(())

@@ -128,6 +128,10 @@ impl ChainReader {
         signed: &SignedTransaction,
     ) -> Result<TransactionReceipt, TransactionFailure> {
         let transaction = &signed.transaction;
+        if self.chain().trust_file().is_some() {
+            // After a contradiction, the requests below fail before they are sent.
+            let _ = self.check_latest_block(self.get_status_timeout()).await;
+        }
         if transaction.check_expiry(Timestamp::now()).is_err()
             && let Some(result) = self.find_final_result(transaction).await?
         {

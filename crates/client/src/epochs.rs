@@ -67,7 +67,7 @@ impl ChainReader {
             let EpochsResponse { epoch, epoch_proofs, .. } =
                 self.transport().decode_json(body).await?;
             for proof in epoch_proofs.iter().take(MAX_EPOCH_PROOFS_PER_RESPONSE) {
-                self.epochs().add_epoch(proof)?;
+                self.add_trusted_epoch(proof, &base_url)?;
             }
             let latest_epoch = self.chain().epoch();
             if latest_epoch == first_epoch || latest_epoch >= epoch {

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use hinterland_api_types::{CursorMismatch, ErrorCode, ErrorResponse};
+use hinterland_trust::{Contradiction, TrustError};
 use hinterland_types::{BatchError, GenesisError, Name, NodeId, TradeError};
 
 #[derive(Debug, thiserror::Error)]
@@ -13,6 +14,8 @@ pub enum LoadError {
     Malformed { path: PathBuf, expected: &'static str, source: serde_json::Error },
     #[error("{} is not a valid genesis file: {source}", path.display())]
     InvalidGenesis { path: PathBuf, source: Box<GenesisError> },
+    #[error(transparent)]
+    Trust(#[from] TrustError),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -31,6 +34,8 @@ pub enum ConfigError {
     #[error("tls_roots_pem is invalid: {reason}")]
     InvalidTlsRoots { reason: String },
     #[error(transparent)]
+    Trust(#[from] TrustError),
+    #[error(transparent)]
     Unreachable(#[from] ReadError),
 }
 
@@ -43,7 +48,9 @@ pub enum SubmitError {
     QueueFull { max_queued_bytes: usize },
     #[error("the key of {name} has been rotated; connect again with the new key")]
     KeyRotated { name: Name },
-    #[error("the network was restored without blocks that this client has read; connect again")]
+    #[error(
+        "the chain lacks blocks that this client has verified, as after a restore; connect again, which names any further step"
+    )]
     ChainRestored,
 }
 
@@ -71,6 +78,9 @@ pub enum FeedError {
     /// Proven by a final header, so no retry can succeed.
     #[error(transparent)]
     CursorMismatch(#[from] CursorMismatch),
+    /// The reader refuses the chain, so no retry can succeed.
+    #[error(transparent)]
+    Contradiction(#[from] Contradiction),
     #[error(transparent)]
     Read(#[from] ReadError),
 }
@@ -118,6 +128,8 @@ pub enum ReadErrorKind {
     Refused(ErrorCode),
     /// The last response was malformed, too long, or did not verify.
     InvalidResponse,
+    /// The chain verifiably lacks a trusted block or epoch. Every later read of this reader fails too.
+    Contradiction,
     /// Too few nodes answered. A retry may succeed.
     Unavailable,
 }

@@ -113,6 +113,7 @@ pub(crate) fn get_error_kind(error: &NodeError) -> ReadErrorKind {
         NodeError::Malformed(_) | NodeError::TooLong { .. } | NodeError::Proof(_) => {
             ReadErrorKind::InvalidResponse
         }
+        NodeError::Contradiction(_) => ReadErrorKind::Contradiction,
         _ => ReadErrorKind::Unavailable,
     }
 }

@@ -119,6 +119,7 @@ impl Feed {
         tokio::select! {
             cause = self.follow_nodes() => cause,
             _ = reader.wait_for_restore(|| *cursor.borrow()) => SubmitError::ChainRestored,
+            () = reader.maintain_trust() => SubmitError::ChainRestored,
         }
     }
 
@@ -299,8 +300,9 @@ impl Feed {
         ProofError::check_field("height", header.height, self.next_height)?;
         self.cursor.borrow().check_block(header.parent_id)?;
 
-        self.cursor.send_replace(header.into());
         self.reader.observe_header(header);
+        self.reader.find_contradiction().map_or(Ok(()), Err)?;
+        self.cursor.send_replace(FeedCursor::for_header(&self.reader.chain(), header));
         self.needs_epochs |= ends_epoch;
         // After a refusal the node does not know this, so its next frame makes the feed reopen.
         self.needs_other_results = self.needs_other_results

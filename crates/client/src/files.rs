@@ -1,18 +1,23 @@
 //! Loads the two files that a client needs.
 
 use std::path::Path;
+use std::sync::Arc;
 
+use hinterland_trust::{attach_trust_file, read_trust_state};
 use hinterland_types::{Chain, SigningKey, parse_json_file};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::LoadError;
 
-/// Reads a genesis file and validates it in full.
+/// Reads a genesis file and validates it in full. The chain has its default trust file and the epochs
+/// in that file, so it refuses the receipts that a known restore has abandoned.
 pub fn load_chain(genesis_file: impl AsRef<Path>) -> Result<Chain, LoadError> {
     let path = genesis_file.as_ref();
-    Chain::new(read_json(path, "a genesis file")?)
-        .map_err(|source| LoadError::InvalidGenesis { path: path.into(), source: source.into() })
+    let chain = Chain::new(read_json(path, "a genesis file")?)
+        .map_err(|source| LoadError::InvalidGenesis { path: path.into(), source: source.into() })?;
+    let state = read_trust_state(&Arc::new(attach_trust_file(chain, path)))?;
+    Ok(Arc::unwrap_or_clone(state.chain))
 }
 
 /// Reads the `.secret.json` file of a participant, an auditor or an operator.

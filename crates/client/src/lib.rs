@@ -26,6 +26,7 @@ mod reader;
 mod received_bytes;
 mod refusals;
 mod transport;
+mod trust_store;
 
 pub use client::*;
 pub use delivery::Updates;
@@ -35,9 +36,11 @@ pub use files::*;
 pub use hinterland_api_types as api;
 pub use hinterland_client_core::quorum::MIN_ARCHIVE_COUNT;
 pub use hinterland_client_core::resolution::*;
+pub use hinterland_trust::{Contradiction, TrustError, read_trust_state};
 pub use open_items::{OpenItemChange, OpenItemWatcher};
 pub use options::*;
 pub use reader::*;
+pub use trust_store::{flush_trust_files, set_trust_warning_handler};
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/client.md")]

@@ -13,6 +13,7 @@ mod settlements;
 mod sources;
 mod status_pacer;
 mod trades;
+mod trust;
 
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -33,6 +34,7 @@ pub(crate) use self::search::ResultSearch;
 pub use self::settlements::*;
 pub use self::sources::*;
 pub use self::trades::*;
+use self::trust::ReaderTrust;
 use crate::feed_progress::FeedProgress;
 use crate::transport::Transport;
 use crate::{ClientOptions, ConfigError};
@@ -64,6 +66,7 @@ pub struct ChainReader(Arc<ReaderState>);
 
 struct ReaderState {
     epochs: EpochRegistry,
+    trust: ReaderTrust,
     credentials: Credentials,
     transport: Transport,
     read_timeout: Duration,
@@ -110,11 +113,13 @@ impl ChainReader {
         credentials: Credentials,
         options: &ClientOptions,
     ) -> Result<Self, ConfigError> {
+        let (trust, chain) = ReaderTrust::open(&chain)?;
         let epochs = EpochRegistry::new(chain.clone());
         Ok(Self(Arc::new(ReaderState {
             transport: Transport::new(epochs.clone(), options)?,
             directory: Mutex::new((Height(0), chain.genesis_directory().clone())),
             epochs,
+            trust,
             credentials,
             read_timeout: options.read_timeout,
             verified_height: AtomicU64::new(0),
@@ -204,6 +209,7 @@ impl ChainReader {
 
     /// Records a header whose finality has been verified.
     pub(crate) fn observe_header(&self, header: &BlockHeader) {
+        self.record_trusted_header(header);
         self.raise_verified_height(header.height);
         let slot_time = get_slot_time(&self.chain(), header.slot);
         self.0.latest_block_time_ms.fetch_max(slot_time.as_millis() as u64, Ordering::Relaxed);

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hinterland_api_types::{BINARY_MEDIA_TYPE, CursorMismatch, ErrorCode, ErrorResponse};
 use hinterland_client_core::limits::{JsonResponse, MAX_SMALL_BODY_BYTES};
+use hinterland_trust::Contradiction;
 use hinterland_types::{EpochRegistry, Height, NodeId, ProofError, Role, Token, Trade};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
@@ -45,6 +46,8 @@ pub(crate) enum NodeError {
     Proof(#[from] ProofError),
     #[error(transparent)]
     CursorMismatch(#[from] CursorMismatch),
+    #[error(transparent)]
+    Contradiction(#[from] Contradiction),
     /// With the terms, if the validators must agree on them.
     #[error("the trade is pending")]
     Pending(Option<Box<Trade>>),
@@ -75,11 +78,14 @@ impl NodeError {
         Self::Malformed(error.to_string())
     }
 
-    /// A node that has left, or is entering an epoch, refuses reads, and a receipt grows with each epoch.
+    /// A node that has left, or is entering an epoch, refuses reads, a restore voids heights, and a
+    /// receipt grows with each epoch.
     pub fn may_follow_epoch_change(&self) -> bool {
         match self {
             Self::Proof(ProofError::UnknownEpoch { .. }) | Self::TooLong { .. } => true,
-            Self::Refused(refusal) => refusal.code == ErrorCode::Syncing,
+            Self::Refused(refusal) => {
+                matches!(refusal.code, ErrorCode::Syncing | ErrorCode::CursorMismatch)
+            }
             _ => false,
         }
     }

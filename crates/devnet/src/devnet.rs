@@ -72,6 +72,7 @@ impl Devnet {
         let layout = Layout::new(directory)?;
         let descriptor = Descriptor::load(&layout)?;
         let chain = Chain::from_validated(read_json(&layout.genesis_file())?, descriptor.chain_id)?;
+        let chain = hinterland_trust::attach_trust_file(chain, &layout.genesis_file());
         Ok(Self { layout, placement: Placement::default(), descriptor, chain: Arc::new(chain) })
     }
 

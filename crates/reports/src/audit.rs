@@ -149,10 +149,9 @@ fn read_verified_group(
         && let Some(record) = ExportRecord::read_from(records).transpose()
     {
         byte_count += record.as_ref().map_or(MAX_GROUP_BYTES, |r| r.block.count_payload_bytes());
-        // The records after the last of an epoch verify under the next one.
-        let ends_epoch = record.as_ref().is_ok_and(|r| r.block.header().node_change.is_some());
+        let adds_epochs = record.as_ref().is_ok_and(ExportRecord::adds_epochs);
         group.push(record);
-        if ends_epoch {
+        if adds_epochs {
             break;
         }
     }

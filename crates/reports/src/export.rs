@@ -19,7 +19,10 @@ const MAX_RECORD_BYTES: usize = 2 * MAX_BLOCK_BYTES;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ExportError {
-    #[error("the export lacks the block of the checkpoint, {id} at height {height}")]
+    #[error(
+        "the export lacks the block of the checkpoint, {id} at height {height}. If a restore has \
+         abandoned that block, replay with a new checkpoint directory"
+    )]
     MissingBlock { height: Height, id: BlockId },
     #[error("the file is not an exported chain")]
     WrongMagic,
@@ -55,13 +58,41 @@ pub fn read_export_header(reader: &mut impl Read, chain: &Chain) -> Result<(), E
     Ok(ProofError::check_field("chain_id", chain_id, chain.id())?)
 }
 
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone)]
 pub struct ExportRecord {
     pub block: Arc<Block>,
     pub proof: FinalityProof,
+    /// The certificates of the restores that start from the parent of `block`. They are encoded only
+    /// if there are any.
+    pub restores: Vec<Arc<EpochProof>>,
+}
+
+impl BorshSerialize for ExportRecord {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.block, &self.proof).serialize(writer)?;
+        self.restores.iter().try_for_each(|restore| restore.serialize(writer))
+    }
 }
 
 impl ExportRecord {
+    pub fn new(chain: &Chain, block: Arc<Block>, proof: FinalityProof) -> Self {
+        Self { restores: list_restores(chain, &block), block, proof }
+    }
+
+    fn decode(mut payload: &[u8]) -> io::Result<Self> {
+        let (block, proof) = BorshDeserialize::deserialize(&mut payload)?;
+        let mut restores = Vec::new();
+        while !payload.is_empty() {
+            restores.push(BorshDeserialize::deserialize(&mut payload)?);
+        }
+        Ok(Self { block, proof, restores })
+    }
+
+    /// Returns whether later records need the epochs that [`ExportRecord::verify_signatures`] adds.
+    pub fn adds_epochs(&self) -> bool {
+        self.block.header().node_change.is_some() || !self.restores.is_empty()
+    }
+
     /// The length is followed by its complement, so that corruption does not look like truncation.
     pub fn write_to(&self, writer: &mut impl Write) -> io::Result<()> {
         let payload = encode(self);
@@ -75,7 +106,7 @@ impl ExportRecord {
         let Some(length) = read_record_length(reader)? else { return Ok(None) };
         let mut payload = vec![0; length as usize];
         reader.read_exact(&mut payload)?;
-        borsh::from_slice(&payload).map(Some).map_err(ExportError::Malformed)
+        Self::decode(&payload).map(Some).map_err(ExportError::Malformed)
     }
 
     pub fn check_parent(&self, parent: BlockRef) -> Result<(), ExportError> {
@@ -84,10 +115,21 @@ impl ExportRecord {
         Ok(ProofError::check_field("parent_id", header.parent_id, parent.id)?)
     }
 
-    /// Checks that the block is final and that its producer signed it. If it ends its
-    /// epoch, it adds the next one to `epochs`.
+    /// Checks that the block is final and that its producer signed it. It adds the epochs of
+    /// `restores` to `epochs`, and the next one if the block ends its epoch.
     pub fn verify_signatures(&self, epochs: &EpochRegistry) -> Result<(), ExportError> {
+        self.restores.iter().try_for_each(|restore| epochs.add_epoch(restore))?;
         let chain = &epochs.get_chain();
+        // A verifier that knows the restores must not accept a record that another one refuses.
+        let expected = list_restores(chain, &self.block);
+        let list_epochs = |proofs: &[Arc<EpochProof>]| {
+            format!("{:?}", Vec::from_iter(proofs.iter().map(|proof| proof.get_next_epoch().0)))
+        };
+        ProofError::check_field(
+            "the epochs of restores",
+            list_epochs(&self.restores),
+            list_epochs(&expected),
+        )?;
         let proven_id = self.proof.verify(chain)?.compute_id();
         ProofError::check_field("block_id", self.block.id(), proven_id)?;
         let is_signed = self.block.signed_header().verify(chain);
@@ -97,6 +139,13 @@ impl ExportRecord {
         }
         Ok(())
     }
+}
+
+fn list_restores(chain: &Chain, block: &Block) -> Vec<Arc<EpochProof>> {
+    let mut proofs = chain.list_epoch_proofs(block.header().epoch);
+    let parent_id = block.header().parent_id;
+    proofs.retain(|proof| proof.as_restore().is_some_and(|r| r.start_block.id == parent_id));
+    proofs
 }
 
 /// Returns `None` at the end of the data.

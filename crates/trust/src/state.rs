@@ -60,7 +60,7 @@ pub enum Contradiction {
     UnimportedRestore { start_height: Height },
     #[error(
         "a restore of the network at height {start_height} has abandoned this branch, so its results \
-         above that height are void. Connect again, and submit their trades and transactions again"
+         above that height are void. Submit their trades and transactions again, with a new client"
     )]
     AbandonedBranch { start_height: Height },
     #[error(
@@ -122,6 +122,16 @@ impl TrustState {
             Some(latest) => Err(Contradiction::from_fork(latest.to_ref(), block.to_ref())),
             None => Ok(()),
         }
+    }
+
+    /// Checks `block`, and the epochs of `chain` that lead to it.
+    pub fn check_proven_block(
+        &self,
+        chain: &Chain,
+        block: TrustedBlock,
+    ) -> Result<(), Contradiction> {
+        self.check_chain(chain.find_epoch(block.epoch).as_ref().unwrap_or(chain))?;
+        self.check_block(block)
     }
 
     /// Returns the state with the later epoch and the higher block of the two.

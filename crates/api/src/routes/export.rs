@@ -38,7 +38,7 @@ pub async fn export_chain(
                 output.flush()?;
             }
             let FinalizedBlock { block, proof, .. } = finalized?;
-            ExportRecord { block, proof }.write_to(output)?;
+            ExportRecord::new(&state.epochs.get_chain(), block, proof).write_to(output)?;
         }
         Ok(())
     });

@@ -11,7 +11,7 @@ use axum::extract::State;
 use axum::response::Response;
 use futures_util::TryFutureExt;
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use hinterland_api_types::{ErrorCode, FEED_KEEP_ALIVE_INTERVAL, FeedFrame};
+use hinterland_api_types::{CursorMismatch, ErrorCode, FEED_KEEP_ALIVE_INTERVAL, FeedFrame};
 use hinterland_types::{DirectoryEntry, Height, PublicKey, SessionId, Timestamp};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
@@ -91,21 +91,29 @@ pub async fn open_feed(
     Ok(create_binary_response((super::NO_PROXY_BUFFERING, Body::from_stream(frames))))
 }
 
-/// Returns `from_height`, or the height after `after_cursor` once the chain is known to contain
-/// that cursor's block.
+/// Returns `from_height`, or the height after `after_cursor`, unless the chain lacks the preceding
+/// block or a restore may have replaced it.
 pub async fn resolve_from_height(
     state: &ServerState,
     query: &QueryParameters,
 ) -> ApiResult<Option<Height>> {
-    let Some(cursor) = query.after_cursor else { return Ok(query.from_height) };
-    if query.from_height.is_some() {
-        return Err(create_parameter_error("from_height and after_cursor exclude each other"));
+    let cursor = match (query.from_height, query.after_cursor) {
+        (None, None) => return Ok(None),
+        (Some(height), None) => Height(height.0.saturating_sub(1)).into(),
+        (None, Some(cursor)) => cursor,
+        _ => return Err(create_parameter_error("from_height and after_cursor exclude each other")),
+    };
+    let create_error = |mismatch: CursorMismatch| {
+        let error = ApiError::new(ErrorCode::CursorMismatch, mismatch);
+        mismatch.return_height.into_iter().fold(error, ApiError::with_height)
+    };
+    cursor.check_restores(&state.epochs.get_chain()).map_err(create_error)?;
+    if query.after_cursor.is_some() {
+        state.get_readable_view(cursor.height).await?;
     }
-    state.get_readable_view(cursor.height).await?;
     if cursor.block_id.is_some() {
         let block_id = state.blocks.load_proof(cursor.height).await?.header().compute_id();
-        let result = cursor.check_block(block_id);
-        result.map_err(|error| ApiError::new(ErrorCode::CursorMismatch, error))?;
+        cursor.check_block(block_id).map_err(create_error)?;
     }
     Ok(Some(cursor.height.next()))
 }

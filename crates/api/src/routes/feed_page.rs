@@ -57,9 +57,13 @@ pub async fn get_feed_page(
         if is_binary {
             Ok(borsh::to_writer(output, &page)?)
         } else {
+            let chain = state.epochs.get_chain();
+            let start = FeedCursor::for_block(&chain, Height(first_height.0 - 1), None);
             let cursor = match page.blocks.last() {
-                Some(block) => block.proven_results.finality_proof.header().into(),
-                None => query.after_cursor.unwrap_or(FeedCursor::from(Height(first_height.0 - 1))),
+                Some(last) => {
+                    FeedCursor::for_header(&chain, last.proven_results.finality_proof.header())
+                }
+                None => query.after_cursor.unwrap_or(start),
             };
             let response = FeedPageResponse { page, cursor };
             Ok(serde_json::to_writer(output, &response).map_err(io::Error::from)?)

@@ -65,7 +65,10 @@ async fn feed_continues_only_after_a_cursor_whose_block_the_chain_contains() {
     assert_eq!((empty.page.blocks.len(), empty.cursor), (0, cursor));
     let block = original.confirm_trade("exchange", "next");
     let next: FeedPageResponse = original.get(&paths[0], "utility-000").await.parse();
-    assert_eq!((next.page.blocks.len(), next.cursor), (1, block.header().into()));
+    assert_eq!(
+        (next.page.blocks.len(), next.cursor),
+        (1, FeedCursor::for_header(&original.fixture.chain, block.header()))
+    );
 
     for path in &paths {
         restored.get(path, "utility-000").await.assert_error(503, "height_not_reached", "1");

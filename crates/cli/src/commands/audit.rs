@@ -10,7 +10,7 @@ use hinterland_api_types::FeedCursor;
 use hinterland_reports::{
     AuditSummary, ExportError, ExportRecord, read_export_header, write_export_header,
 };
-use hinterland_types::{BlockRef, Chain, DateTime, EpochRegistry, Height};
+use hinterland_types::{BlockRef, Chain, DateTime, EpochRegistry, Height, ProofError};
 
 use super::replay::{replay_file, replay_from_checkpoint};
 use crate::identity::load_chain;
@@ -86,7 +86,7 @@ fn export_chain(session: &SessionArgs, path: &Path) -> Result<()> {
     let session = session.open()?;
     session.require_auditor()?;
     let chain = &*session.chain;
-    let (file, mut last_block) = open_export(&chain.to_genesis(), path)
+    let (file, mut last_block) = open_export(&session.reader.chain(), path)
         .with_context(|| format!("cannot continue {}", path.display()))?;
     let start_height = last_block.height;
     let mut writer = BufWriter::new(&file);
@@ -95,6 +95,8 @@ fn export_chain(session: &SessionArgs, path: &Path) -> Result<()> {
     let progress_bar = create_progress_bar(min_height.0).with_message("blocks exported");
     let mut min_bytes_per_s = INITIAL_MIN_BYTES_PER_S;
     let result = session.try_nodes(|node| {
+        // Only the reader may register an epoch, because it compares that with the trust file.
+        let epochs = &EpochRegistry::new(session.reader.chain());
         let (mut sampled_at, mut sampled_length) = (Instant::now(), writer.stream_position()?);
         let from_height = last_block.height.next();
         let path = format!("/v1/chain?from_height={from_height}&min_height={min_height}");
@@ -102,7 +104,7 @@ fn export_chain(session: &SessionArgs, path: &Path) -> Result<()> {
         read_export_header(&mut records, chain)?;
         while let Some(record) = ExportRecord::read_from(&mut records)? {
             record.check_parent(last_block)?;
-            record.verify_signatures(session.reader.epochs())?;
+            record.verify_signatures(epochs)?;
             record.write_to(&mut writer)?;
             last_block = record.block.to_ref();
             progress_bar.set_position(last_block.height.0);
@@ -132,7 +134,8 @@ fn export_chain(session: &SessionArgs, path: &Path) -> Result<()> {
     let block_count = last_block.height.0 - start_height.0;
     // Otherwise the first appended block has proven that the chain contains the earlier ones.
     if block_count == 0 {
-        let cursor = FeedCursor { height: last_block.height, block_id: Some(last_block.id) };
+        let cursor =
+            FeedCursor::for_block(&session.reader.chain(), last_block.height, Some(last_block.id));
         session.runtime.block_on(session.reader.verify_cursor(cursor)).with_context(|| {
             format!(
                 "no node has the last block of {}, as after a restore of the network from an \
@@ -151,7 +154,7 @@ fn export_chain(session: &SessionArgs, path: &Path) -> Result<()> {
 /// Opens or creates an export, positioned after its last whole record, and returns that block.
 fn open_export(chain: &Chain, path: &Path) -> Result<(File, BlockRef)> {
     // The network may have abandoned the epochs of the file.
-    let epochs = &EpochRegistry::new(Arc::new(chain.clone()));
+    let epochs = &EpochRegistry::new(Arc::new(chain.to_genesis()));
     let mut file = File::options()
         .read(true)
         .write(true)
@@ -176,7 +179,7 @@ fn open_export(chain: &Chain, path: &Path) -> Result<(File, BlockRef)> {
         // After a power loss, the part that was not synced can read as zeros.
         let may_be_torn = reader.stream_position()? > zero_offset;
         let record = record.and_then(|record| {
-            if may_be_torn || record.block.header().node_change.is_some() {
+            if may_be_torn || record.adds_epochs() {
                 record.verify_signatures(epochs)?;
             }
             Ok(record)
@@ -185,7 +188,17 @@ fn open_export(chain: &Chain, path: &Path) -> Result<(File, BlockRef)> {
             break length;
         }
         let describe = || format!("the record of height {height} at byte {length} is damaged");
-        last_block = record.with_context(describe)?.block.to_ref();
+        let block = record.with_context(describe)?.block;
+        last_block = block.to_ref();
+        if let Err(ProofError::Abandoned { .. }) =
+            chain.check_block(block.header().epoch, last_block)
+        {
+            bail!(
+                "a restore of the network has abandoned its blocks from height {height}. Keep it as \
+                 their record, and continue a copy of its first {length} bytes (`head -c {length}`), \
+                 or export to a new file"
+            );
+        }
     };
     file.set_len(length)?;
     file.seek(SeekFrom::Start(length))?;

@@ -8,7 +8,8 @@ use anyhow::{Result, bail};
 use hinterland_api_types::FeedCursor;
 use hinterland_client::{BlockActivity, FeedError};
 use hinterland_types::{
-    AdminAction, Height, Name, Outcome, ParseError, Trade, TransactionOutcome, impl_serde_as_text,
+    AdminAction, Chain, Height, Name, Outcome, ParseError, Trade, TransactionOutcome,
+    impl_serde_as_text,
 };
 
 use super::UsageError;
@@ -18,7 +19,7 @@ use crate::session::{Session, SessionArgs, warn_unless_refused};
 ///
 /// Each line has a cursor, which is the same on every node. Pass the last one that you processed
 /// to --after, and the feed continues with no gap or duplicate. Exits 1 if the chain does not
-/// contain the block of the cursor, as after a restore of the whole network.
+/// contain the block of the cursor, or if a restore of the whole network may have abandoned it.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -32,7 +33,7 @@ pub struct Args {
 }
 
 /// A position in the feed: `HEIGHT-INDEX:BLOCK_ID`, or `HEIGHT:BLOCK_ID` at the end of a block.
-/// Input may omit `:BLOCK_ID`.
+/// After a restore it ends with `@EPOCH`. Input may omit `:BLOCK_ID`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 struct Cursor {
     block: FeedCursor,
@@ -40,10 +41,12 @@ struct Cursor {
 }
 
 impl Cursor {
-    /// Returns the end of the last block whose events all precede this cursor.
-    fn get_last_complete_block(self) -> FeedCursor {
+    /// Returns the end of the last block whose events all precede this cursor, which is on `chain`.
+    fn get_last_complete_block(self, chain: &Chain) -> FeedCursor {
         match self.event_index {
-            Some(_) => Height(self.block.height.0.saturating_sub(1)).into(),
+            Some(_) => {
+                FeedCursor::for_block(chain, Height(self.block.height.0.saturating_sub(1)), None)
+            }
             None => self.block,
         }
     }
@@ -53,11 +56,16 @@ impl Cursor {
     }
 }
 
+fn split_position(cursor: &str) -> (&str, &str) {
+    cursor.split_at(cursor.find([':', '@']).unwrap_or(cursor.len()))
+}
+
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}", self.block.height)?;
-        self.event_index.map_or(Ok(()), |index| write!(formatter, "-{index}"))?;
-        self.block.block_id.map_or(Ok(()), |block_id| write!(formatter, ":{block_id}"))
+        let block = self.block.to_string();
+        let (height, suffix) = split_position(&block);
+        let index = self.event_index.map_or(String::new(), |index| format!("-{index}"));
+        write!(formatter, "{height}{index}{suffix}")
     }
 }
 
@@ -65,7 +73,7 @@ impl FromStr for Cursor {
     type Err = ParseError;
 
     fn from_str(text: &str) -> Result<Self, ParseError> {
-        let (position, suffix) = text.split_at(text.find(':').unwrap_or(text.len()));
+        let (position, suffix) = split_position(text);
         let parse_cursor = || {
             let (height, event_index) = match position.split_once('-') {
                 Some((height, event_index)) => (height, Some(event_index.parse().ok()?)),
@@ -118,8 +126,10 @@ pub fn run(args: Args) -> Result<()> {
         bail!(UsageError(format!("--as {} is not a participant, so it has no feed", session.name)));
     };
     let start = verify_start(&session, args.after, args.follow)?;
-    let cursor = match start.get_last_complete_block() {
-        cursor if cursor.height < admission_height => admission_height.into(),
+    let cursor = match start.get_last_complete_block(&session.reader.chain()) {
+        cursor if cursor.height < admission_height => {
+            session.reader.create_cursor(admission_height)
+        }
         cursor => cursor,
     };
     // One page is printed while the next is fetched.
@@ -140,7 +150,9 @@ fn verify_start(session: &Session, cursor: Cursor, should_follow: bool) -> Resul
                 "no node has the block of --after {cursor}, as after a restore of the network \
                  from an earlier backup: {error}"
             ),
-            Err(FeedError::CursorMismatch(mismatch)) if mismatch.block_id.is_none() => {
+            Err(FeedError::CursorMismatch(mismatch))
+                if mismatch == cursor.block.create_mismatch() =>
+            {
                 bail!("no node has the block of --after {cursor}: {mismatch}")
             }
             result => return Ok(Cursor { block: result?, ..cursor }),

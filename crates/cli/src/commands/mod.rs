@@ -23,6 +23,7 @@ pub mod status;
 pub mod submit;
 pub mod token;
 pub mod transaction;
+pub mod trust;
 pub mod verify;
 pub mod withdraw;
 

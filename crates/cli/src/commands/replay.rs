@@ -15,7 +15,8 @@ use hinterland_reports::{
 use hinterland_storage::{
     RestoredState, StateDirectory, create_trade_index, load_epochs, store_epochs,
 };
-use hinterland_types::{Chain, FinalityProof};
+use hinterland_trust::{TrustedBlock, read_trust_state};
+use hinterland_types::{BlockRef, Chain, FinalityProof};
 
 use crate::terminal::create_progress_bar;
 
@@ -82,8 +83,19 @@ fn continue_replay(
     ledger: &mut Ledger,
     path: &Path,
     prefix_path: Option<&Path>,
-    visit_block: impl FnMut(&mut Ledger, Finalization, FinalityProof) -> Result<()>,
+    mut visit_block: impl FnMut(&mut Ledger, Finalization, FinalityProof) -> Result<()>,
 ) -> Result<AuditSummary> {
+    let view = ledger.get_view();
+    let trust = read_trust_state(&Arc::new(view.chain().to_genesis()))?;
+    let epoch =
+        view.chain().iter_epochs().rfind(|chain| chain.start_block().height < view.block().height);
+    if let Some(epoch) = epoch.map(|chain| chain.epoch()) {
+        let BlockRef { height, slot, id } = view.block();
+        let result =
+            trust.check_proven_block(view.chain(), TrustedBlock { epoch, height, slot, id });
+        result
+            .context("the checkpoint contradicts the trust file; use a new checkpoint directory")?;
+    }
     let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
     let progress_bar = create_progress_bar(file.metadata()?.len()).with_message("bytes replayed");
     let mut reader = BufReader::new(progress_bar.wrap_read(file));
@@ -94,7 +106,13 @@ fn continue_replay(
         let known_prefix = read_json(prefix_path).unwrap_or(VerifiedPrefix::EMPTY);
         replace_json(prefix_path, &verify_prefix(ledger, &mut reader, known_prefix)?)?;
     }
-    let result = replay_chain(ledger, reader, visit_block);
+    let result = replay_chain(ledger, reader, |ledger, finalization, proof| {
+        let header = proof.header();
+        trust.check_proven_block(finalization.view.chain(), header.into()).with_context(|| {
+            format!("the export's block at height {} contradicts the trust file", header.height)
+        })?;
+        visit_block(ledger, finalization, proof)
+    });
     progress_bar.finish_and_clear();
     result
 }

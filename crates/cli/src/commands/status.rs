@@ -26,7 +26,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The exit status is 1 unless every node is active, lags by at most --max-lag blocks, lacks no
 /// older block and has finalized a block since the latest change of the nodes, every archive has
 /// checked its blocks since its start, and no problem stops the chain. With fewer than two archives,
-/// f + 1 validators, and at least two, or else all nodes must have checked theirs too.
+/// f + 1 validators, and at least two, or else all nodes must have checked theirs too. It
+/// is 1 as well if the chain contradicts the trust file.
 #[derive(clap::Args)]
 pub struct Args {
     /// The genesis file, which lists the endpoints
@@ -116,8 +117,11 @@ pub fn run(args: Args) -> Result<()> {
     let reader = ChainReader::new(chain, Credentials::Anonymous, &options)?;
     let deadline = Instant::now() + Duration::from_secs(args.wait_s.into());
     let runtime = tokio::runtime::Runtime::new()?;
-    let Report { chain, rows, mut problems, failures } =
+    let Report { chain, rows, mut problems, mut failures } =
         runtime.block_on(poll_nodes(&reader, args.max_lag, deadline));
+    if let Some(contradiction) = reader.find_contradiction() {
+        failures.insert(0, contradiction.to_string());
+    }
     if args.json {
         rows.iter().try_for_each(|row| print_line(serde_json::to_string(row)?))?;
     } else {
@@ -138,7 +142,11 @@ async fn poll_nodes(reader: &ChainReader, max_lag: u64, deadline: Instant) -> Re
         let chain = fetch_latest_epoch(reader).await;
         let rows = fetch_rows(reader, &chain).await;
         let mut failures = describe_failures(&chain, &rows, max_lag);
-        let is_last_poll = Instant::now() >= deadline;
+        if failures.is_empty() {
+            // `run` reports a contradiction.
+            let _ = reader.check_latest_block(REQUEST_TIMEOUT).await;
+        }
+        let is_last_poll = Instant::now() >= deadline || reader.find_contradiction().is_some();
         if failures.is_empty() || is_last_poll {
             let nodes =
                 rows.iter().filter(|row| row.status.is_some()).map(|row| row.node).collect();

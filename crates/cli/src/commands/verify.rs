@@ -17,12 +17,16 @@ use crate::terminal::open_standard_output;
 ///
 /// Prints one line per receipt. Exits 1 if a receipt is from another chain, or has an altered,
 /// missing or unknown field. A valid receipt proves the result on its line, which need not be
-/// `settled`.
+/// `settled`. A receipt is invalid too if it contradicts the trust file, or if a restore in that file
+/// or in another of the receipts has abandoned it.
 #[derive(clap::Args)]
 pub struct Args {
     /// The genesis file of the chain
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
+    /// The trust file, which is only read [default: the one that `hinterland trust show` names]
+    #[arg(long, value_name = "FILE")]
+    trust_file: Option<PathBuf>,
     /// Saves each receipt of a file from `submit --receipt-file` as a JSON file in this directory
     #[arg(long, value_name = "OUTPUT_DIRECTORY")]
     extract: Option<PathBuf>,
@@ -32,7 +36,12 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let verifier = ReceiptVerifier::new(Arc::new(load_chain(&args.genesis)?))?;
+    let mut chain = load_chain(&args.genesis)?;
+    if let Some(path) = args.trust_file {
+        ensure!(path.exists(), "--trust-file {} does not exist", path.display());
+        chain = chain.with_trust_file(path);
+    }
+    let verifier = ReceiptVerifier::new(Arc::new(chain))?;
     let mut paths = Vec::new();
     for path in args.receipts {
         if path.is_dir() {
@@ -51,8 +60,21 @@ pub fn run(args: Args) -> Result<()> {
             VerifiedReceipt::Transaction(receipt) => transaction::describe_receipt(&receipt),
         })
     };
-    let results: Vec<_> =
-        paths.par_iter().map(|path| (!is_bundle(path)).then(|| verify_file(path))).collect();
+    // The verdicts must not depend on whether a restore precedes the receipts that it abandons.
+    let are_bundles = Vec::from_par_iter(paths.par_iter().map(|path| is_bundle(path)));
+    let bundles = paths.iter().zip(&are_bundles).filter(|&(_, &is_bundle)| is_bundle);
+    bundles
+        .flat_map(|(path, _)| BundleReader::open(path, &verifier))
+        .for_each(BundleReader::add_epochs);
+    let results = loop {
+        let restore_epoch = verifier.get_chain().get_restore_epoch();
+        let files = paths.par_iter().zip(&are_bundles);
+        let results: Vec<_> =
+            files.map(|(path, is_bundle)| (!is_bundle).then(|| verify_file(path))).collect();
+        if verifier.get_chain().get_restore_epoch() == restore_epoch {
+            break results;
+        }
+    };
 
     let mut report = Report { stdout: open_standard_output(), receipt_count: 0, invalid_count: 0 };
     for (path, result) in paths.iter().zip(results) {
@@ -96,7 +118,7 @@ fn verify_bundle(
     output_directory: Option<&Path>,
     report: &mut Report<impl Write>,
 ) -> Result<()> {
-    let records = match BundleReader::open(path, verifier.epochs()) {
+    let records = match BundleReader::open(path, verifier) {
         Ok(records) => records,
         Err(error) => return Ok(report.add_result(path, Err(error))?),
     };

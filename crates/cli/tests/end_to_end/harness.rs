@@ -73,6 +73,7 @@ impl Workspace {
         command
             .args(arguments.split_whitespace())
             .current_dir(&self.directory)
+            .env("XDG_STATE_HOME", self.resolve_path("state"))
             .stdin(Stdio::null());
         command
     }

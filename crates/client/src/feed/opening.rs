@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hinterland_api_types::ErrorCode;
-use hinterland_types::NodeId;
+use hinterland_types::{Height, NodeId};
 use hyper::body::Incoming;
 use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
@@ -28,7 +28,6 @@ impl Feed {
     /// Asks `preferred`, and one more node after each failure and while none answers. The earlier
     /// requests continue, so a distant client connects too. Returns `None` if the key is rotated.
     pub(super) async fn open_feed(&mut self, mut preferred: Option<NodeId>) -> Option<OpenFeed> {
-        let path = self.format_path();
         let mut discovery = JoinSet::new();
         let mut requests = JoinSet::new();
         let mut next_request_at = Instant::now() + self.get_reconnect_delay();
@@ -54,7 +53,7 @@ impl Feed {
                 () = sleep_until(next_request_at) => {
                     let node = preferred.take().unwrap_or_else(|| self.select_node());
                     self.asked_nodes.insert(node);
-                    let request = request_feed(self.reader.clone(), node, path.clone(), self.needs_epochs);
+                    let request = request_feed(self.reader.clone(), node, self.format_path(), self.needs_epochs);
                     requests.spawn(async move {
                         (node, timeout(REQUEST_TIMEOUT, request).await.unwrap_or(Err(NodeError::Timeout)))
                     });
@@ -65,9 +64,12 @@ impl Feed {
     }
 
     pub(super) fn format_path(&self) -> String {
+        let cursor = self.reader.create_cursor(Height(self.next_height.0.saturating_sub(1)));
         format!(
-            "/v1/feed?from_height={}&session={}&complete={}&matches=true",
-            self.next_height, self.session.id, self.needs_other_results
+            "/v1/feed?{}&session={}&complete={}&matches=true",
+            cursor.format_start_parameter(),
+            self.session.id,
+            self.needs_other_results
         )
     }
 

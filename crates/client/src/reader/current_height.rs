@@ -42,7 +42,7 @@ impl ChainReader {
         loop {
             let result = self.find_current_height(status_timeout).await;
             let time_left = deadline.saturating_duration_since(Instant::now());
-            if result.is_ok() || time_left.is_zero() {
+            if result.is_ok() || time_left.is_zero() || self.find_contradiction().is_some() {
                 return result.map(drop);
             }
             status_timeout = (2 * status_timeout).min(time_left / 2);
@@ -119,7 +119,7 @@ impl ChainReader {
                 && status.certified_height < earlier.height
                 && self.find_current_height(status_timeout).await.is_ok_and(|h| h < earlier.height)
             {
-                return CursorMismatch { cursor: earlier, block_id: None };
+                return earlier.create_mismatch();
             }
         }
     }
@@ -141,10 +141,13 @@ impl ChainReader {
         loop {
             let epoch = self.chain().epoch();
             let started_at = Instant::now();
-            let answer = self.verify_quorum_height(status_timeout).await;
+            let answer = self.query_trusted_chain(self.verify_quorum_height(status_timeout)).await;
             let is_link_fast = answer.1.is_ok() && started_at.elapsed() < status_timeout;
             self.0.is_link_fast.store(is_link_fast, Ordering::Relaxed);
-            if answer.1.is_err() && self.chain().epoch() == epoch {
+            if answer.1.is_err()
+                && self.chain().epoch() == epoch
+                && self.find_contradiction().is_none()
+            {
                 self.refresh_epochs(status_timeout).await;
             }
             if self.chain().epoch() == epoch {

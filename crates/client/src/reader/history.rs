@@ -28,16 +28,23 @@ pub struct BlockActivity {
     pub transactions: Vec<Transaction>,
     /// Other parties' confirmations that await the member's. They have no proof.
     pub awaiting: Vec<Confirmation>,
+    cursor: FeedCursor,
 }
 
 impl BlockActivity {
     /// Returns the cursor at the end of this block.
     pub fn cursor(&self) -> FeedCursor {
-        FeedCursor { height: self.height, block_id: Some(self.block_id) }
+        self.cursor
     }
 }
 
 impl ChainReader {
+    /// Returns a cursor for `height` on the latest branch that this reader knows. A height alone is
+    /// refused above the start of a restore.
+    pub fn create_cursor(&self, height: Height) -> FeedCursor {
+        FeedCursor::for_block(&self.chain(), height, None)
+    }
+
     /// Checks that the chain contains the block of `cursor`, and returns it with its `block_id`.
     pub async fn verify_cursor(&self, cursor: FeedCursor) -> Result<FeedCursor, FeedError> {
         let height = cursor.height;
@@ -46,7 +53,7 @@ impl ChainReader {
         }
         let header = self.read_unless_restored(cursor, self.wait_for_block(height)).await?;
         cursor.check_block(header.compute_id())?;
-        Ok((&header).into())
+        Ok(FeedCursor::for_header(&self.chain(), &header))
     }
 
     /// Returns the blocks at consecutive heights after `cursor`, or none if the node that answers
@@ -57,12 +64,14 @@ impl ChainReader {
         cursor: FeedCursor,
     ) -> Result<Vec<BlockActivity>, FeedError> {
         let from_height = cursor.height.next();
-        let min_height = self.select_min_height().await?;
-        let mut path = format!("/v1/feed/page?from_height={from_height}&min_height={min_height}");
+        let min_height = self.read_unless_restored(cursor, self.select_min_height()).await?;
+        let mut path = format!("/v1/feed/page?min_height={min_height}");
         if matches!(self.credentials(), &Credentials::Key { name, .. } if name != participant) {
             path += &format!("&participant={participant}");
         }
         let query = async |node| {
+            let path =
+                format!("{path}&{}", self.create_cursor(cursor.height).format_start_parameter());
             let token = self.create_token();
             let request =
                 self.transport().send_request(node, &path, token.as_ref(), Payload::AcceptBinary);
@@ -107,10 +116,14 @@ impl ChainReader {
         cursor: FeedCursor,
         read: impl Future<Output = Result<T, ReadError>>,
     ) -> Result<T, FeedError> {
-        tokio::select! {
-            result = read => Ok(result?),
+        cursor.check_restores(&self.chain())?;
+        let result = tokio::select! {
+            result = read => result.map_err(FeedError::from),
             mismatch = self.wait_for_restore(|| cursor) => Err(mismatch.into()),
-        }
+        };
+        self.find_contradiction().map_or(Ok(()), Err)?;
+        cursor.check_restores(&self.chain())?;
+        result
     }
 
     /// Reads beyond [`BASE_PAGE_BYTES`] only as far as the verified header of the last block allows.
@@ -161,9 +174,11 @@ impl ChainReader {
                     (last.header().clone(), last.results().to_vec())
                 }
             };
+            let block_id = header.compute_id();
             verified.push(BlockActivity {
+                cursor: FeedCursor::for_block(&self.chain(), header.height, Some(block_id)),
                 height: header.height,
-                block_id: header.compute_id(),
+                block_id,
                 parent_id: header.parent_id,
                 results,
                 transactions,

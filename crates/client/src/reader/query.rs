@@ -91,9 +91,21 @@ impl ChainReader {
         nodes
     }
 
+    /// Asks the nodes of `roles` until one gives an answer of the trusted chain.
+    pub(crate) async fn query_roles<T, F: Future<Output = Result<T, NodeError>>>(
+        &self,
+        roles: &[Role],
+        first_index: usize,
+        total_timeout: Duration,
+        query: impl Fn(NodeId) -> F,
+    ) -> Answer<T> {
+        self.query_trusted_chain(self.query_latest_epoch(roles, first_index, total_timeout, query))
+            .await
+    }
+
     /// Starts again with the new nodes whenever an answer reveals a later epoch. After a failed
     /// round, all known endpoints are asked for one.
-    pub(crate) async fn query_roles<T, F: Future<Output = Result<T, NodeError>>>(
+    async fn query_latest_epoch<T, F: Future<Output = Result<T, NodeError>>>(
         &self,
         roles: &[Role],
         first_index: usize,

@@ -230,7 +230,7 @@ impl<'a> ResultSearch<'a> {
             match self.read_feed(name, start.max(admission_height.0 + 1)..end).await {
                 Ok(()) => self.lock_progress().feed_height = start,
                 Err(FeedError::Read(_)) => sleep(HEDGE_DELAY).await,
-                Err(FeedError::CursorMismatch(_)) => return None,
+                Err(FeedError::CursorMismatch(_) | FeedError::Contradiction(_)) => return None,
             }
         }
         Some(())
@@ -239,7 +239,9 @@ impl<'a> ResultSearch<'a> {
     async fn read_feed(&self, name: Name, heights: Range<u64>) -> Result<(), FeedError> {
         let mut height = Height(heights.start - 1);
         while height.next().0 < heights.end {
-            for mut block in self.reader.read_feed_page(name, height.into()).await? {
+            for mut block in
+                self.reader.read_feed_page(name, self.reader.create_cursor(height)).await?
+            {
                 height = block.height;
                 block
                     .results

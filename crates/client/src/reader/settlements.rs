@@ -12,7 +12,7 @@ use std::io::{Cursor, Read, Seek, Write};
 use std::ops::Range;
 
 use bytes::Bytes;
-use hinterland_api_types::{FeedCursor, HeadsResponse, SearchRequest, SearchResponse, TradeQuery};
+use hinterland_api_types::{HeadsResponse, SearchRequest, SearchResponse, TradeQuery};
 use hinterland_types::{
     BlockHeader, DeliveryDay, HeadsProof, Height, Name, Outcome, ProvenResult, QuarterHour,
     Receipt, Timestamp, Trade, TradeIdentity,
@@ -147,7 +147,7 @@ impl ChainReader {
         let window = self.chain().get_trading_window(&query.deliveries);
         let start = self.find_height(admission_height.next()..end_height, window.start).await?;
         let end = self.find_height(start..end_height, window.end).await?;
-        let mut cursor = FeedCursor::from(Height(start.0 - 1));
+        let mut cursor = self.create_cursor(Height(start.0 - 1));
         while cursor.height.next() < end {
             let blocks = self.read_feed_page(query.participant, cursor).await?;
             for block in blocks.iter().filter(|block| block.height < end) {

@@ -119,7 +119,7 @@ async fn one_stale_node_under_several_names_is_no_quorum() {
 async fn a_cursor_above_the_height_of_a_quorum_is_a_mismatch() {
     let cluster = Cluster::start();
     let block_id = Some(cluster.fixture.chain.genesis_block().id);
-    let cursor = FeedCursor { height: Height(1_000_000), block_id };
+    let cursor = FeedCursor { height: Height(1_000_000), block_id, ..Default::default() };
     let reader = create_reader(&cluster);
     let result = wait_for(reader.verify_cursor(cursor)).await;
     assert!(matches!(result, Err(FeedError::CursorMismatch(_))), "{result:?}");

@@ -121,13 +121,15 @@ fn former_node_obtains_no_later_block_or_snapshot() {
     }
 }
 
-/// An open defect. A finality proof lacks the headers between its block and the end of its epoch.
+/// The heights and slots of the two branches do not exclude each other.
 #[test]
-#[should_panic(expected = "a block of another branch verifies")]
 fn block_of_another_branch_does_not_verify_below_the_end_of_its_epoch() {
-    let chain = FIXTURE.chain.with_epoch(&end_epoch_on_other_branch(3, 10)).unwrap();
-    assert!(
-        build_chain(1, 1)[0].proof.verify(&chain).is_err(),
-        "a block of another branch verifies"
-    );
+    let other_branch = build_chain(3, 10);
+    let mut restore = FIXTURE.create_restore(other_branch[2].block.to_ref(), Epoch(1_000));
+    restore.ancestor_ids = vec![other_branch[1].block.id(), other_branch[0].block.id()];
+    let chain = FIXTURE.chain.with_epoch(&FIXTURE.certify_restore(restore)).unwrap();
+    let abandoned = &build_chain(1, 0)[0];
+    assert!(!chain.start_block().excludes_block(abandoned.block.to_ref()));
+    assert!(matches!(abandoned.proof.verify(&chain), Err(ProofError::Abandoned { .. })));
+    other_branch[0].proof.verify(&chain).unwrap();
 }

@@ -17,7 +17,7 @@ pub fn build_records(fixture: &Fixture, block_count: u32) -> Vec<ExportRecord> {
         let batch = fixture.sign_batch(parse_name("exchange"), slot, trades);
         let block = ledger.build_block(&template, &[batch], key).unwrap();
         ledger.finalize_block(block.id());
-        ExportRecord { proof: fixture.prove_finality(&block), block }
+        ExportRecord::new(&fixture.chain, block.clone(), fixture.prove_finality(&block))
     };
     (0..block_count).map(build_record).collect()
 }
@@ -81,7 +81,7 @@ fn certified_block_with_a_false_root_fails_replay() {
     let mut records = build_records(&fixture, 3);
     let header = BlockHeader { state_root: Hash::ZERO, ..records[1].block.header().clone() };
     let block = fixture.sign_block(header, records[1].block.batches().to_vec());
-    records[1] = ExportRecord { proof: fixture.prove_finality(&block), block };
+    records[1] = ExportRecord::new(&fixture.chain, block.clone(), fixture.prove_finality(&block));
     let error = replay_bytes(&fixture, &encode_records(&records)).unwrap_err().to_string();
     assert!(error.contains("height 2: it is certified and fails replay"), "{error}");
     assert!(error.contains("state_root"), "{error}");

@@ -42,11 +42,17 @@ impl Restore {
         Height(self.start_block.height.0.saturating_sub(self.ancestor_ids.len() as u64 + 1))
     }
 
+    /// Returns whether the block at `height` of a branch from before the restore remains, as far as
+    /// `height` and `block_id` show.
+    pub fn keeps_position(&self, height: Height, block_id: Option<BlockId>) -> bool {
+        let Some(depth) = self.start_block.height.0.checked_sub(height.0) else { return false };
+        let mut known_ids = [&self.start_block.id].into_iter().chain(&self.ancestor_ids);
+        height == Height(0) || known_ids.nth(depth as usize).is_none_or(|&id| Some(id) == block_id)
+    }
+
     /// Returns whether `block` can be neither `start_block` nor an ancestor of it.
     pub fn abandons_block(&self, block: BlockRef) -> bool {
-        let index = self.start_block.height.0.checked_sub(block.height.0.saturating_add(1));
-        let ancestor_id = index.and_then(|index| self.ancestor_ids.get(index as usize));
-        self.start_block.excludes_block(block) || ancestor_id.is_some_and(|id| *id != block.id)
+        self.start_block.excludes_block(block) || !self.keeps_position(block.height, Some(block.id))
     }
 
     /// Returns the vote that finalizes `start_block` in `epoch`. A lock may be the only trace of

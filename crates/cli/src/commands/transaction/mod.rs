@@ -12,13 +12,14 @@ use hinterland_provisioning::files::{
     SECRET_MODE, create_json, create_private_directory, lock_parent, read_json, replace_json,
 };
 use hinterland_types::{
-    AdminAction, Authority, Chain, DateTime, Nonce, SignedTransaction, Timestamp, Transaction,
-    TransactionError, TransactionOutcome, TransactionReceipt,
+    AdminAction, Authority, Chain, DateTime, Nonce, ProofError, SignedTransaction, Timestamp,
+    Transaction, TransactionError, TransactionOutcome, TransactionReceipt,
 };
 
 use self::action::ActionArgs;
 use super::UsageError;
 use crate::identity::{ChainArgs, ConnectionArgs, Identity, IdentityArgs};
+use crate::receipt_files::keep_abandoned_receipt;
 use crate::terminal::print_line;
 
 const DEFAULT_OPERATOR_LIFETIME: Duration = Duration::from_hours(72);
@@ -218,6 +219,12 @@ async fn submit_transactions(
         if let Some(directory) = output_directory {
             let path = directory.join(format!("{transaction_id}.json"));
             let _lock = lock_parent(&path)?;
+            if let Ok(saved) = read_json::<TransactionReceipt>(&path)
+                && let Err(ProofError::Abandoned { .. }) = saved.verify(&reader.chain())
+            {
+                keep_abandoned_receipt(&path)
+                    .with_context(|| format!("cannot copy {}", path.display()))?;
+            }
             replace_json(&path, &receipt)?;
         }
         print_line(format_args!("{transaction_id}\t{}", describe_receipt(&receipt)))?;
