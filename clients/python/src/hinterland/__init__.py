@@ -6,6 +6,7 @@ from hinterland.client import Client
 from hinterland.day_heads import Settlement
 from hinterland.errors import (
     AccessDeniedError,
+    ContradictionError,
     CursorMismatchError,
     HinterlandError,
     InvalidTradeError,
@@ -29,6 +30,7 @@ __all__ = [
     "Chain",
     "Client",
     "Confirmation",
+    "ContradictionError",
     "CursorMismatchError",
     "FeedBlock",
     "FinalResult",

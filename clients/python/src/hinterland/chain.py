@@ -12,8 +12,10 @@ from typing import Self
 from py_arkworks_bls12381 import GT, G1Point, G2Point
 
 from hinterland import formats
-from hinterland.encoding import Json
-from hinterland.errors import VerificationError, require_equal
+from hinterland.encoding import Json, require_type
+from hinterland.errors import ContradictionError, VerificationError, require_equal
+from hinterland.restores import MAX_ANCESTOR_COUNT, MAX_RESTORE_EPOCH, BlockRef, Restore
+from hinterland.trust_file import find_trust_file, read_trust_file
 
 SIGNATURE_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 _POSSESSION_TAG = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
@@ -82,8 +84,53 @@ class FinalBlock:
     """The finality proof as JSON text."""
 
 
+@dataclass(frozen=True)
+class TrustedBlock:
+    epoch: int
+    ref: BlockRef
+
+    @classmethod
+    def from_header(cls, header: Json) -> Self:
+        return cls(header["epoch"], BlockRef(header["height"], header["slot"], compute_block_id(header)))
+
+
+@dataclass(frozen=True)
+class _EpochStart:
+    epoch: int
+    block: BlockRef
+    restore: Restore | None = None
+
+
+def describe_unimported_restore(start_height: int) -> str:
+    return (
+        f"a restore certificate continues the chain from height {start_height}, and abandons blocks or epochs that "
+        "were verified here. Confirm the restore with the operators, run `hinterland trust import` with their trust "
+        "file, and load the Chain again"
+    )
+
+
+def _create_abandonment_error(restore: Restore) -> VerificationError:
+    return VerificationError(
+        f"a restore of the network has abandoned the block or its epoch, and the chain continues from height "
+        f"{restore.start_block.height} in epoch {restore.next_epoch}; look the trade up, and submit it again if it "
+        "has no result"
+    )
+
+
+def _create_fork_error(trusted: BlockRef, other: BlockRef) -> ContradictionError:
+    return ContradictionError(
+        f"the chain has forked: block {trusted.id} at height {trusted.height} was verified here, and final block "
+        f"{other.id} at height {other.height} excludes it. Nodes may have been started from disk images. Stop "
+        "submitting, keep your receipts and tell the operators. After they have run `hinterland restore`, run "
+        "`hinterland trust import` with their trust file"
+    )
+
+
 class Chain:
-    """The root of trust: a genesis file, and the epoch proofs that have been verified from it."""
+    """The root of trust: a genesis file, the epoch proofs that have been verified from it, and one final block.
+
+    A restore skips epoch numbers, so `node_sets` is in order of epoch and not indexed by it.
+    """
 
     def __init__(self, genesis: Json) -> None:
         try:
@@ -99,18 +146,63 @@ class Chain:
         self.node_sets = [NodeSet(nodes)]
         self.epoch_proof_texts: list[str] = []
         self._genesis_time_ms: int = genesis["genesis_time_ms"]
-        self._epoch_ends: list[FinalBlock] = []
+        self.trust_file: Path | None = None
+        self.trusted_block: TrustedBlock | None = None
+        self._starts = [_EpochStart(0, BlockRef(0, 0, self.id.hex()))]
         self._epoch_lock = Lock()
         # The receipts of a block share their proofs. The key is the JSON text, because `1 == 1.0 == True`.
         self._verify_finality_cached = lru_cache(maxsize=1024)(self._verify_finality_text)
         self._add_epoch_proof_cached = lru_cache(maxsize=1024)(self._add_epoch_proof_text)
 
     @classmethod
-    def load(cls, genesis_file: str | PathLike[str]) -> Self:
+    def load(cls, genesis_file: str | PathLike[str], trust_file: str | PathLike[str] | None = None) -> Self:
+        """Reads a genesis file and its trust file, by default the one that the `hinterland` command uses."""
         try:
-            return cls(json.loads(Path(genesis_file).read_bytes()))
+            chain = cls(json.loads(Path(genesis_file).read_bytes()))
         except (ValueError, RecursionError) as error:
             raise VerificationError(f"{genesis_file}: {error}") from error
+        chain.trust_file = Path(trust_file).absolute() if trust_file else find_trust_file(Path(genesis_file), chain.id)
+        chain.trusted_block = chain.merge_trust_file()
+        return chain
+
+    def merge_trust_file(self) -> TrustedBlock | None:
+        """Adds the epochs of the trust file, and returns its block unless that contradicts this chain."""
+        if self.trust_file is None:
+            return None
+        try:
+            proofs, value = read_trust_file(self.trust_file, self.id)
+            for proof in proofs:
+                self.add_epoch_proof(proof)
+            if value is None:
+                return None
+            block = TrustedBlock(value.pop("epoch"), BlockRef(**value))
+            self._check_block(block)
+        except (ValueError, RecursionError) as error:
+            raise VerificationError(
+                f"the trust file {self.trust_file} is invalid or contradicts this Chain: {error}. Replace it with a "
+                "backup, or delete it and run `hinterland trust import` with the operators' trust file, if any"
+            ) from error
+        return block
+
+    @property
+    def epoch(self) -> int:
+        """The latest proven epoch."""
+        return self._starts[-1].epoch
+
+    def list_restores(self, after_epoch: int = 0) -> list[Restore]:
+        """Returns the restores that have started an epoch above `after_epoch`, oldest first."""
+        return [start.restore for start in self._starts if start.restore and start.epoch > after_epoch]
+
+    def is_abandoned_epoch(self, epoch: int) -> bool:
+        return epoch < self.epoch and all(start.epoch != epoch for start in self._starts)
+
+    def find_epoch_index(self, epoch: int) -> int:
+        """Returns the index of `epoch` in `node_sets`, which is the number of proofs that lead to it."""
+        if epoch > self.epoch:
+            raise VerificationError(f"epoch is {epoch}, and the latest proven epoch is {self.epoch}")
+        if self.is_abandoned_epoch(epoch):
+            raise _create_abandonment_error(self.list_restores(epoch)[0])
+        return [start.epoch for start in self._starts].index(epoch)
 
     def compute_digest(self, domain: str, message: bytes) -> bytes:
         return formats.compute_hash(domain, self.id + message)
@@ -122,69 +214,106 @@ class Chain:
 
     def get_start_height(self) -> int:
         """Returns the height of the block after which the latest known epoch starts."""
-        return int(self._epoch_ends[-1].header["height"]) if self._epoch_ends else 0
+        return self._starts[-1].block.height
 
     def verify_finality(self, proof: Json) -> FinalBlock:
         block = self._verify_finality_cached(json.dumps(proof))
-        self._check_epoch_end(block)
+        header = block.header
+        ref = BlockRef(header["height"], header["slot"], block.id)
+        self._check_block(TrustedBlock(header["epoch"], ref), ends_epoch=bool(header.get("node_change")))
         return block
 
-    def add_epoch_proof(self, proof: Json) -> int:
-        """Verifies `proof`, adds the next node set unless it is known, and returns the epoch that `proof` ends."""
+    def add_epoch_proof(self, proof: Json) -> tuple[int, int]:
+        """Verifies `proof`, adds the next epoch unless it is known, and returns the epochs that it ends and starts."""
         return self._add_epoch_proof_cached(json.dumps(proof))
 
-    def _check_epoch_end(self, block: FinalBlock) -> None:
-        """Refuses a block that contradicts the known last block of its epoch."""
-        epoch = block.header["epoch"]
-        height = block.header["height"]
-        if epoch >= len(self._epoch_ends) or block.id == (end := self._epoch_ends[epoch]).id:
-            return
-        # Each height has a later slot than the one below.
-        slot = block.header["slot"]
-        if not 0 < end.header["height"] - height <= end.header["slot"] - slot or block.header.get("node_change"):
-            raise VerificationError(
-                f"block {block.id} of slot {slot} has height {height}, "
-                f"but epoch {epoch} ended at {end.header['height']} with {end.id} of slot {end.header['slot']}"
-            )
+    def _check_block(self, block: TrustedBlock, *, ends_epoch: bool = False) -> None:
+        """Refuses a block that contradicts a restore, the known last block of its epoch, or the trusted block."""
+        epoch, ref = block.epoch, block.ref
+        for end in self._starts[self.find_epoch_index(epoch) + 1 :][:1]:
+            if (restores := self.list_restores(epoch)) and restores[0].abandons_block(ref):
+                raise _create_abandonment_error(restores[0])
+            if end.block.excludes_block(ref) or (ends_epoch and ref != end.block):
+                raise VerificationError(
+                    f"block {ref.id} of slot {ref.slot} has height {ref.height}, "
+                    f"but epoch {epoch} ended at {end.block.height} with {end.block.id} of slot {end.block.slot}"
+                )
+        if (trusted := self.trusted_block) and trusted.ref.excludes_block(ref) and ref.excludes_block(trusted.ref):
+            raise _create_fork_error(trusted.ref, ref)
+
+    def _verify_quorum(self, epoch: int, domain: str, message: bytes, aggregate: Json) -> None:
+        keys = self.node_sets[self.find_epoch_index(epoch)].get_quorum_keys(bytes.fromhex(aggregate["signers"]))
+        _verify_signature(keys, self.compute_digest(domain, message), SIGNATURE_TAG, aggregate["signature"])
 
     def _verify_finality_text(self, proof_text: str) -> FinalBlock:
         proof = json.loads(proof_text)
         formats.encode_finality_proof(proof)
         data = proof["certificate"]["data"]
-        votes = proof["certificate"]["votes"]
         headers = proof["headers"]
         epoch = data["epoch"]
-        if epoch >= len(self.node_sets):
-            raise VerificationError(f"epoch is {epoch}, and the latest proven epoch is {len(self.node_sets) - 1}")
         require_equal("the set of the headers' epochs", {header["epoch"] for header in headers}, {epoch})
         require_equal("view.term", data["view"]["term"], data["justify_view"]["term"])
         require_equal("view.round", data["view"]["round"], data["justify_view"]["round"] + 1)
         require_equal("the first header's block_id", compute_block_id(headers[0]), data["justify_block"]["id"])
         for child, parent in pairwise(headers):
             require_equal("a parent header's block_id", compute_block_id(parent), child["parent_id"])
-        keys = self.node_sets[epoch].get_quorum_keys(bytes.fromhex(votes["signers"]))
-        digest = self.compute_digest("hinterland/vote", formats.encode_vote_data(data))
-        _verify_signature(keys, digest, SIGNATURE_TAG, votes["signature"])
+        self._verify_quorum(epoch, "hinterland/vote", formats.encode_vote_data(data), proof["certificate"]["votes"])
         return FinalBlock(headers[-1], compute_block_id(headers[-1]), proof_text)
 
-    def _add_epoch_proof_text(self, proof_text: str) -> int:
-        proof = json.loads(proof_text)
+    def _add_epoch_proof_text(self, proof_text: str) -> tuple[int, int]:
+        proof = require_type(json.loads(proof_text), dict)
+        epoch, start = self._verify_restore(proof) if "restore" in proof else self._verify_node_change(proof)
+        with self._epoch_lock:
+            if epoch != self.epoch:
+                self._check_known_start(epoch, start)
+                return epoch, start.epoch
+            if trusted := self.trusted_block:
+                if start.restore and start.restore.abandons_block(trusted.ref):
+                    raise ContradictionError(describe_unimported_restore(start.block.height))
+                if start.block.excludes_block(trusted.ref):
+                    raise _create_fork_error(trusted.ref, start.block)
+            change = proof.get("change") or {"removals": [], "updates": []}
+            nodes = {name: node for name, node in self.node_sets[-1].nodes.items() if name not in change["removals"]}
+            self.node_sets.append(NodeSet(nodes | {update["node"]: update for update in change["updates"]}))
+            self.epoch_proof_texts.append(proof_text)
+            self._starts.append(start)
+        return epoch, start.epoch
+
+    def _check_known_start(self, epoch: int, start: _EpochStart) -> None:
+        """No proof replaces a known epoch, or retired keys could revert a running chain."""
+        known = self._starts[self.find_epoch_index(epoch) + 1]
+        if start == known:
+            return
+        if start.restore and not self.list_restores(start.epoch - 1):
+            raise VerificationError(describe_unimported_restore(start.block.height))
+        if restores := self.list_restores(epoch):
+            raise _create_abandonment_error(restores[0])
+        raise VerificationError(f"epoch {epoch} ended at {known.block}, and another proof ends it at {start.block}")
+
+    def _verify_node_change(self, proof: Json) -> tuple[int, _EpochStart]:
+        """Returns the epoch that `proof` ends, and the start of the next one."""
         formats.encode_epoch_proof(proof)
         change = proof["change"]
-        block = self.verify_finality(proof["finality_proof"])
-        header = block.header
-        epoch: int = header["epoch"]
+        header = self._verify_finality_cached(json.dumps(proof["finality_proof"])).header
         require_equal("the number of headers in an epoch proof", len(proof["finality_proof"]["headers"]), 1)
-        require_equal("change.epoch", change["epoch"], epoch)
+        require_equal("change.epoch", change["epoch"], header["epoch"])
         change_hash = formats.compute_hash("hinterland/node-change", formats.encode_node_change(change))
         require_equal("node_change", header.get("node_change"), change_hash.hex())
-        with self._epoch_lock:
-            self._check_epoch_end(block)
-            if epoch == len(self.epoch_proof_texts):
-                removals = change["removals"]
-                updates = {update["node"]: update for update in change["updates"]}
-                nodes = {name: node for name, node in self.node_sets[-1].nodes.items() if name not in removals}
-                self._epoch_ends.append(block)
-                self.node_sets.append(NodeSet(nodes | updates))
-                self.epoch_proof_texts.append(proof_text)
-        return epoch
+        return header["epoch"], _EpochStart(header["epoch"] + 1, TrustedBlock.from_header(header).ref)
+
+    def _verify_restore(self, proof: Json) -> tuple[int, _EpochStart]:
+        formats.encode_restore_certificate(proof)
+        value = proof["restore"]
+        epoch, restore = value["epoch"], Restore.from_json(value)
+        epoch_start = self._starts[self.find_epoch_index(epoch)].block
+        require_equal("epoch_start_id", value["epoch_start_id"], epoch_start.id)
+        if not epoch < restore.next_epoch <= MAX_RESTORE_EPOCH:
+            raise VerificationError(f"next_epoch is {restore.next_epoch}, expected above {epoch} and below 2^31")
+        if len(value["ancestor_ids"]) > MAX_ANCESTOR_COUNT:
+            raise VerificationError(f"ancestor_ids has more than {MAX_ANCESTOR_COUNT} entries")
+        if restore.abandons_block(epoch_start):
+            raise VerificationError(f"start_block does not descend from the start block of epoch {epoch}")
+        self._verify_quorum(epoch, "hinterland/restore", formats.encode_restore(value), proof["signatures"])
+        commit_vote = formats.encode_vote_data(restore.create_commit_vote(epoch))
+        self._verify_quorum(epoch, "hinterland/vote", commit_vote, proof["commit_votes"])
+        return epoch, _EpochStart(restore.next_epoch, restore.start_block, restore)

@@ -61,6 +61,7 @@ class Client:
 
     def close(self) -> None:
         self._transport.close()
+        self._reader.trust.write_file()
 
     @property
     def verified_height(self) -> int:
@@ -182,12 +183,13 @@ class Client:
 
         With `follow` it waits through stalls and outages.
         Raises `CursorMismatchError` if the chain does not contain the block of `after_cursor` or the last one yielded,
-        or ends before `after_height`.
+        if it ends before `after_height`, or if a restore may have abandoned the block at `after_height`.
         """
         if after_cursor is not None and after_height:
             raise InvalidValueError("after_height and after_cursor exclude each other")
         cursor = FeedCursor(after_height) if after_cursor is None else FeedCursor.parse(after_cursor)
         end_height: int | None = None
+        cursor.check_restores(self._chain)
         if cursor.height and self._has_height:
             # After a restore no node may have reached `verified_height`.
             self._reader.check_cursor_height(cursor, self._create_deadline())
@@ -204,21 +206,25 @@ class Client:
                 logger.warning("the feed is still waiting for height %d: %.1000s", cursor.height + 1, error)
                 time.sleep(_FEED_RETRY_DELAY_S)
                 continue
+            cursor.check_restores(self._chain)
             for proof, awaiting in page:
                 cursor.check_block(proof.header["parent_id"])
-                cursor = FeedCursor(cursor.height + 1, proof.block.id)
+                cursor = FeedCursor.for_block(self._chain, cursor.height + 1, proof.block.id)
                 transactions = proof.summary["transactions"]
                 yield FeedBlock(cursor.height, proof.list_final_results(), transactions, awaiting, str(cursor))
 
     def _start_feed(self, cursor: FeedCursor) -> tuple[FeedCursor, int]:
         """Checks `cursor`, and returns the cursor after which the signer's feed continues and the current height."""
         header, directory = self._reader.check_directory(self._signer.name, self._check_signer, self._prepare_read())
+        cursor.check_restores(self._chain)
         if cursor.height > header["height"]:
             self._reader.check_cursor_height(cursor, self._create_deadline())
         if cursor.block_id or cursor.height > header["height"]:
             cursor.check_block(self._reader.get_block(cursor.height, self._create_deadline()).id)
         admission_height = directory[self._signer.name]["admission_height"]
-        return FeedCursor(admission_height) if cursor.height < admission_height else cursor, header["height"]
+        if cursor.height < admission_height:
+            cursor = FeedCursor.for_block(self._chain, admission_height)
+        return cursor, header["height"]
 
     def _create_deadline(self) -> float:
         return time.monotonic() + self._read_timeout_s if self._read_timeout_s > 0 else SINGLE_ATTEMPT

@@ -40,7 +40,18 @@ class KeyRefusedError(AccessDeniedError, InvalidValueError):
 
 
 class CursorMismatchError(HinterlandError):
-    """The chain does not contain the block of a feed's cursor, or one that a submission has read."""
+    """The chain does not contain the block of a feed's cursor, or one that a submission has read.
+
+    If `return_cursor` is set, undo the blocks after it and continue from it.
+    """
+
+    def __init__(self, message: str, return_cursor: str | None = None) -> None:
+        super().__init__(message)
+        self.return_cursor = return_cursor
+
+
+class ContradictionError(CursorMismatchError):
+    """The chain verifiably lacks a block or an epoch of the trust file. The message says what to do."""
 
 
 def require_equal(field_name: str, actual: object, expected: object) -> None:

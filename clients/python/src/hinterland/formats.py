@@ -157,13 +157,30 @@ encode_vote_data = create_struct_encoder(
     justify_view=_encode_view,
     justify_block=_encode_block_ref,
 )
+_encode_aggregate = create_struct_encoder(signers=encode_bytes, signature=create_array_encoder(48))
 encode_finality_proof = create_struct_encoder(
-    certificate=create_struct_encoder(
-        data=encode_vote_data, votes=create_struct_encoder(signers=encode_bytes, signature=create_array_encoder(48))
-    ),
+    certificate=create_struct_encoder(data=encode_vote_data, votes=_encode_aggregate),
     headers=create_list_encoder(encode_header),
 )
 encode_epoch_proof = create_struct_encoder(change=encode_node_change, finality_proof=encode_finality_proof)
+encode_restore = create_struct_encoder(
+    epoch=encode_u32,
+    epoch_start_id=encode_hash,
+    start_block=_encode_block_ref,
+    ancestor_ids=encode_hashes,
+    next_epoch=encode_u32,
+)
+encode_restore_certificate = create_struct_encoder(
+    restore=encode_restore, signatures=_encode_aggregate, commit_votes=_encode_aggregate
+)
+validate_trust_file = create_struct_encoder(
+    format_version=encode_u32,
+    chain_id=encode_hash,
+    epoch_proofs=create_list_encoder(lambda _: b""),
+    latest_block=create_option_encoder(
+        create_struct_encoder(epoch=encode_u32, height=encode_u64, slot=encode_u64, id=encode_hash)
+    ),
+)
 
 # In order of tag.
 _SETTING_ENCODERS = {

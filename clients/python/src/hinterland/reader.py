@@ -38,6 +38,7 @@ from hinterland.results import Confirmation, FinalResult, ProvenResults, TradePa
 from hinterland.search import MIN_ARCHIVE_COUNT, ResultSearch
 from hinterland.trade import Identity, Trade
 from hinterland.transport import TOKEN_LIFETIME_S, NodeError, Transport
+from hinterland.trust import TrustKeeper
 
 T = TypeVar("T")
 
@@ -84,6 +85,7 @@ class Reader:
         self._lock = Lock()
         self._chain = chain
         self._transport = transport
+        self.trust = TrustKeeper(chain)
         self._epoch_finder = EpochFinder(chain, transport)
         self._failover = Failover(chain, self._epoch_finder.start_search, "validator", "archive", "producer", "leader")
         self._validators = Failover(chain, self._epoch_finder.start_search, "validator")
@@ -120,6 +122,7 @@ class Reader:
         synchronizer = HeightSynchronizer(self._chain, self._transport, verify_height, self._epoch_finder, deadline)
         height = synchronizer.run(is_repeated=is_repeated)
         self._has_unproven_answer = False
+        self.trust.link_latest_block(self._fetch_block)
         return height
 
     def refresh_height(self, deadline: float, *, is_forced: bool = False) -> None:
@@ -132,7 +135,9 @@ class Reader:
     def check_cursor_height(self, cursor: FeedCursor, deadline: float) -> None:
         """Raises `CursorMismatchError` if a quorum shows that the chain ends before `cursor`."""
         with suppress(UnavailableError):
-            cursor.check_height(self.synchronize_height(deadline, is_repeated=False))
+            height = self.synchronize_height(deadline, is_repeated=False)
+            cursor.check_restores(self._chain)
+            cursor.check_height(height)
 
     def get_account(self, participant: str, deadline: float, *, with_positions: bool) -> Account:
         def request_account(node: str) -> Account:
@@ -288,14 +293,16 @@ class Reader:
         short_page_nodes: list[str] = []
 
         def request(node: str) -> list[tuple[ProvenResults, list[Confirmation]]]:
+            cursor = FeedCursor.for_block(self._chain, from_height - 1)
+            start = {"after_cursor": str(cursor)} if cursor.epoch else {"from_height": from_height}
             page = self._request_json(
                 node,
                 "/v1/feed/page",
                 limits.BASE_PAGE_BYTES,
                 extend_limit=lambda content: self._fetch_page_limit(node, from_height, content),
                 participant=participant,
-                from_height=from_height,
                 min_height=from_height,
+                **start,
             )
             blocks = []
             final_id = None
@@ -331,11 +338,14 @@ class Reader:
         failover: Failover | None = None,
     ) -> T:
         failover = failover or self._failover
-        with suppress(TokenExpiryError):
-            return failover.call_until_success(request, deadline, hedging)
-        # This also measures the offset of the local clock.
-        self.synchronize_height(deadline)
-        return failover.call_until_success(request, deadline, hedging)
+        try:
+            result = failover.call_until_success(request, deadline, hedging)
+        except TokenExpiryError:
+            # This also measures the offset of the local clock.
+            self.synchronize_height(deadline)
+            result = failover.call_until_success(request, deadline, hedging)
+        self.trust.link_latest_block(self._fetch_block)
+        return result
 
     def _ask_validators(self, identity: Identity, deadline: float) -> tuple[TradeStatus | None, dict[str, FinalResult]]:
         """Returns a retained result or a pending confirmation, if any, and each validator's older result."""
@@ -391,7 +401,7 @@ class Reader:
         try:
             return self._transport.request_json(node, path, max_bytes, **options)
         except NodeError as error:
-            if error.code == "syncing":
+            if error.code in ("syncing", "cursor_mismatch"):
                 self._fetch_epochs(node)
             raise
 
@@ -415,8 +425,9 @@ class Reader:
             raise VerificationError(f"next_height is {next_height} for from_height {from_height}")
         return limits.get_max_page_bytes(self._fetch_block(node, next_height - 1).header)
 
-    def _fetch_block(self, node: str, height: int) -> FinalBlock:
-        response = self._request_json(node, f"/v1/blocks/{height}", limits.MAX_PROOF_BYTES, min_height=height)
+    def _fetch_block(self, node: str, height: int, min_height: int = 0) -> FinalBlock:
+        path = f"/v1/blocks/{height}"
+        response = self._request_json(node, path, limits.MAX_PROOF_BYTES, min_height=max(height, min_height))
         block = self._verify_block(node, response)
         require_equal("height", block.header["height"], height)
         return block
@@ -487,6 +498,7 @@ class Reader:
     def _record_header(self, node: str, header: Json) -> None:
         if header.get("node_change"):
             self._update_epochs(node, header["epoch"] + 1)
+        self.trust.record_header(header)
         with self._lock:
             self.verified_height = max(self.verified_height, header["height"])
             if header["height"] > self._header_height:
@@ -495,17 +507,16 @@ class Reader:
 
     def _update_epochs(self, node: str, epoch: int) -> None:
         """Fetches and verifies epoch proofs until the node set of `epoch` is known."""
-        while (first_epoch := len(self._chain.epoch_proof_texts)) < epoch:
+        while (first_epoch := self._chain.epoch) < epoch:
             self._fetch_epochs(node)
-            if len(self._chain.epoch_proof_texts) == first_epoch:
+            if self._chain.epoch == first_epoch:
                 raise VerificationError(f"the node has no proof of the end of epoch {first_epoch}")
 
     def _fetch_epochs(self, node: str) -> int:
         """Verifies one response's epoch proofs, and returns the latest epoch that `node` claims to know."""
-        first_epoch = len(self._chain.epoch_proof_texts)
+        first_epoch = self._chain.epoch
         response = self._transport.request_json(node, "/v1/epochs", limits.MAX_EPOCHS_BYTES, first_epoch=first_epoch)
-        for proof in response["epoch_proofs"]:
-            self._chain.add_epoch_proof(proof)
+        self._epoch_finder.add_proofs(self._transport.get_url(node), response["epoch_proofs"])
         return require_type(response["epoch"], int)
 
 

@@ -18,7 +18,7 @@ from hinterland.encoding import (
     encode_u64,
     require_type,
 )
-from hinterland.errors import VerificationError, require_equal
+from hinterland.errors import ContradictionError, VerificationError, require_equal
 from hinterland.merkle import PartialTree, hash_keyed, hash_leaf
 from hinterland.trade import Trade, parse_far_trade
 
@@ -135,8 +135,8 @@ class FinalResult:
             "merkle_path": [sibling.hex() for sibling in proof.tree.get_path(self.leaf_index)],
             "finality_proof": _load_canonical_proof(proof.block.proof_text),
         }
-        if epoch := proof.header["epoch"]:
-            receipt["epoch_proofs"] = [_load_canonical_proof(text) for text in proof.chain.epoch_proof_texts[:epoch]]
+        if proof_count := proof.chain.find_epoch_index(proof.header["epoch"]):
+            receipt["epoch_proofs"] = list(map(_load_canonical_proof, proof.chain.epoch_proof_texts[:proof_count]))
         return receipt
 
 
@@ -193,17 +193,19 @@ def verify_receipt(chain: Chain, receipt: Json) -> FinalResult:
         _validate_receipt(receipt)
         require_equal("format_version", receipt["format_version"], _RECEIPT_VERSION)
         require_equal("chain_id", receipt["chain_id"], chain.id.hex())
-        epoch_proofs = receipt.get("epoch_proofs") or []
-        for epoch, epoch_proof in enumerate(epoch_proofs):
-            require_equal("change.epoch", chain.add_epoch_proof(epoch_proof), epoch)
+        epoch = 0
+        for epoch_proof in receipt.get("epoch_proofs") or []:
+            ended_epoch, next_epoch = chain.add_epoch_proof(epoch_proof)
+            require_equal("the epoch that a proof ends", ended_epoch, epoch)
+            epoch = next_epoch
         result = receipt | {"outcome": receipt["result"]}
         proof = ProvenResults(
             chain,
             {"results": [result], "siblings": receipt["merkle_path"], "finality_proof": receipt["finality_proof"]},
         )
-        require_equal("the number of epoch_proofs", len(epoch_proofs), proof.header["epoch"])
+        require_equal("the epoch that epoch_proofs lead to", epoch, proof.header["epoch"])
         require_equal("height", receipt["height"], proof.header["height"])
         require_equal("block_id", receipt["block_id"], proof.block.id)
-    except ValueError as error:
+    except (ValueError, ContradictionError) as error:
         raise VerificationError(f"invalid receipt: {error}") from error
     return proof.list_final_results()[0]

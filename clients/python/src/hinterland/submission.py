@@ -107,7 +107,7 @@ class Submission:
         self._reader = reader
         self._router = router
         self._header = header
-        self._cursor = FeedCursor(header["height"], compute_block_id(header))
+        self._cursor = FeedCursor.for_block(chain, header["height"], compute_block_id(header))
         # The ledger orders replacements by `expiry_slot`, so one must count from a later block than any earlier one.
         self._min_signing_height: int = header["height"] + (intent is Intent.REPLACE)
         self._trades = trades
@@ -277,7 +277,7 @@ class Submission:
 
     def _apply_block(self, block: ProvenResults) -> None:
         self._cursor.check_block(block.header["parent_id"])
-        self._cursor = FeedCursor(block.header["height"], block.block.id)
+        self._cursor = FeedCursor.for_block(self._chain, block.header["height"], block.block.id)
         self._header = block.header
         executed_ids = set(block.summary["batch_ids"])
         own_ids = {batch.signed.id for batch in self._batches if batch.signed}
