@@ -83,10 +83,11 @@ pub enum ProblemKind {
     CertificateExpired,
     CertificateExpiring,
     MissingKeys,
+    RolledBack,
 }
 
 impl ProblemKind {
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::NotMember,
         Self::Isolated,
         Self::GenesisInFuture,
@@ -104,6 +105,7 @@ impl ProblemKind {
         Self::CertificateExpired,
         Self::CertificateExpiring,
         Self::MissingKeys,
+        Self::RolledBack,
     ];
 }
 

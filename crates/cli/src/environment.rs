@@ -16,8 +16,8 @@ const VARIABLES: [(&str, &str, &[&str]); 6] = [
 
 /// Adds the variables to `command` and its subcommands. A flag in `arguments` takes precedence.
 pub fn add_variables(command: Command, arguments: &[OsString]) -> Command {
-    // Its `--dir` is a host directory.
-    if command.get_name() == "host" {
+    // Their `--dir` is a host directory.
+    if ["host", "restore"].contains(&command.get_name()) {
         return command;
     }
     let is_given = |flag: &&str| {

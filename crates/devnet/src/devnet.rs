@@ -120,7 +120,7 @@ impl Devnet {
     }
 
     /// Returns the names with a member's secret key file and no other role in the genesis file.
-    fn list_possible_operators(&self) -> Result<Vec<Name>> {
+    pub fn list_possible_operators(&self) -> Result<Vec<Name>> {
         let directory = self.chain.genesis_directory();
         let mut names = Vec::new();
         for entry in fs::read_dir(self.key_directory())? {

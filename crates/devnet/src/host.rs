@@ -19,7 +19,7 @@ use crate::process::{
     spawn_node, stop_nodes, wait_for_response, wait_for_responses,
 };
 
-/// How long a node may take to load its data directory. In a restore, the next host must not start earlier.
+/// How long a node may take to load its data directory.
 const LOAD_TIMEOUT: Duration = Duration::from_mins(10);
 /// A node whose API does not respond within this time is paused, and not loading.
 const API_TIMEOUT: Duration = Duration::from_secs(1);
@@ -47,6 +47,10 @@ impl Host {
             configs.insert(node, config);
         }
         Ok(Self { layout, configs })
+    }
+
+    pub fn into_configs(self) -> Vec<NodeConfig> {
+        self.configs.into_values().collect()
     }
 
     pub fn list_nodes(&self) -> Vec<NodeId> {

@@ -32,8 +32,9 @@ enum Refusal {
     #[error("the node there is {0}")]
     OtherNode(NodeId),
     #[error(
-        "neither key_file nor its .next file holds the keys, epoch_floor_file is lost or not writable, \
-         or the validator has no safety record because init was not run"
+        "neither key_file nor its .next file holds the keys, epoch_floor_file is not writable, or the \
+         validator is rolled back or has no safety record; if it is no member, give it new keys, empty \
+         its data_directory and run init"
     )]
     MissingKeys,
 }

@@ -24,8 +24,10 @@ pub struct NodeConfig {
     pub chain_id: ChainId,
     /// The node's [`NodeKeys`] as JSON.
     pub key_file: PathBuf,
-    /// Records the latest epoch outside `data_directory`. By default it is beside `key_file`.
+    /// The watermark, which records the latest epoch and vote outside `data_directory`. By default it is beside `key_file`.
     pub epoch_floor_file: Option<PathBuf>,
+    /// Holds the restore certificates that the operator has installed. By default it is beside `genesis_file`.
+    pub trust_file: Option<PathBuf>,
     pub data_directory: PathBuf,
     pub peer_listen_address: SocketAddr,
     pub api_listen_address: SocketAddr,
@@ -94,6 +96,7 @@ impl NodeConfig {
         let mut paths =
             vec![&mut config.genesis_file, &mut config.key_file, &mut config.data_directory];
         paths.extend(&mut config.epoch_floor_file);
+        paths.extend(&mut config.trust_file);
         if let Some(tls) = &mut config.api_tls {
             paths.extend([&mut tls.certificate_file, &mut tls.key_file]);
         }
@@ -114,12 +117,23 @@ impl NodeConfig {
         read_json(&self.genesis_file)
     }
 
+    /// Returns the chain in epoch 0, and the keys of `key_file`.
+    pub(crate) fn load_chain_and_keys(&self) -> Result<(Chain, NodeKeys), NodeError> {
+        let chain = Chain::from_validated(self.read_genesis()?, self.chain_id)?;
+        let keys = self.validate(&chain)?;
+        Ok((chain, keys))
+    }
+
+    pub fn get_trust_path(&self) -> PathBuf {
+        self.trust_file.clone().unwrap_or_else(|| self.genesis_file.with_file_name("trust.json"))
+    }
+
     pub(crate) fn get_key_files(&self) -> KeyFiles {
         KeyFiles { node: self.node, key_file: self.key_file.clone() }
     }
 
     /// The default includes the start of `chain_id`, because another chain may use the same keys.
-    pub fn get_epoch_floor_path(&self) -> PathBuf {
+    pub fn get_watermark_path(&self) -> PathBuf {
         let extension = format!("{:.16}.epochs", self.chain_id.to_string());
         self.epoch_floor_file
             .clone()

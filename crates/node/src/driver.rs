@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_consensus::{Action, Event, Message, Protocol, Task, Time};
+use hinterland_consensus::{Action, Event, Message, Protocol, Time};
 use hinterland_dissemination::VerificationTask;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
@@ -117,6 +117,9 @@ impl Driver {
         if let Event::Published { directory, .. } = &event {
             self.dispatcher.epochs.adopt_network_delay(directory.settings());
         }
+        if let Event::Persisted { sequence } = event {
+            self.dispatcher.epochs.current.watermark.record_persisted(sequence);
+        }
         let is_vote = matches!(event, Event::MessageReceived { message: Message::Vote(_), .. });
         let output = self.protocol.handle_event(now, event);
         let has_sent = output.actions.iter().any(|action| matches!(action, Action::Send { .. }));
@@ -125,11 +128,9 @@ impl Driver {
         }
         let status = self.protocol.get_status(now);
         let has_gap = self.dispatcher.metrics.missing_blocks.get() > 0;
-        if self.protocol.has_statuses() {
-            self.dispatcher.epochs.confirm_epoch();
-        }
         self.dispatcher.epochs.advance(status.finalized_height, has_gap);
-        self.handle.health.set_lacks_keys(self.dispatcher.epochs.lacks_keys());
+        let signing_state = self.dispatcher.epochs.get_signing_state(self.protocol.has_statuses());
+        self.handle.health.set_signing_state(signing_state);
         self.handle.set_status(status);
         self.dispatcher.metrics.event_seconds.observe(start.elapsed().as_secs_f64());
         if has_sent && is_vote {
@@ -160,9 +161,6 @@ impl Dispatcher {
                 self.block_timer.record_message(&message);
             }
             Action::Execute(task) => {
-                if let Task::Finalize(proof) = &task {
-                    self.epochs.record_final_block(proof.header());
-                }
                 let timing = self.block_timer.record_task(&task);
                 self.push_job(Job::Execute(task, timing));
             }
@@ -170,6 +168,7 @@ impl Dispatcher {
             Action::VerifyBatches(task) => drop(self.verifications.send(task)),
             Action::Import(task) => self.push_job(Job::Import(task)),
             Action::Persist { sequence, blocks, record } => {
+                self.epochs.current.watermark.record_persisting(sequence, &record);
                 self.writes.push_write(Write::Persist { sequence, blocks, record: record.into() });
             }
             Action::StoreBlock(block) => self.writes.push_write(Write::Block(block)),

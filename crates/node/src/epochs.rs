@@ -9,8 +9,7 @@ use hinterland_api::NodeHandle;
 use hinterland_consensus::Event;
 use hinterland_network::{Network, PeerScope, fetch_later_epochs};
 use hinterland_types::{
-    BlockHeader, Chain, EpochRegistry, Height, NodeId, NodeKeys, Parameters, Role, Settings,
-    Timestamp,
+    Chain, EpochRegistry, Height, NodeId, NodeKeys, Parameters, Settings, Timestamp,
 };
 use rand::seq::SliceRandom;
 use tokio::sync::oneshot;
@@ -19,9 +18,10 @@ use tokio::task::JoinSet;
 use crate::epoch_files::EpochWrite;
 use crate::handle::SharedHandle;
 use crate::inbox::Inbox;
+use crate::signing_state::SigningState;
 use crate::storage::{Write, WriteQueue};
 
-/// How often a node that lacks its keys looks for them, and a failed write of the epoch floor is repeated.
+/// How often a node that lacks its keys looks for them, and a failed write of the watermark is repeated.
 const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval between polls, in units of the network delay δ: 100 ms by default.
 const POLL_INTERVAL_FACTOR: u32 = 2;
@@ -37,7 +37,7 @@ pub(crate) struct EpochFollower {
     pub network: Arc<Network>,
     pub writes: WriteQueue,
     pub peer_scope: PeerScope,
-    pub floor_retry_at: Instant,
+    pub watermark_retry_at: Instant,
     /// Set while the node lacks its keys of the epoch.
     pub key_lookup: Option<KeyLookup>,
 }
@@ -57,21 +57,6 @@ impl EpochFollower {
             queries.spawn(fetch_proofs(address, chain.clone(), inbox.clone()));
         }
         self.network.wait_for_pushes().await;
-    }
-
-    /// Requires a complete recovery, which the only validator of an epoch achieves without any other.
-    pub fn confirm_epoch(&self) {
-        let EpochWrite { chain, floor, .. } = &self.current;
-        if chain.count_nodes(Role::Validator) > 1 && floor.confirm_epoch() {
-            self.writes.push_write(Write::Epoch(self.current.clone()));
-        }
-    }
-
-    pub fn record_final_block(&mut self, header: &BlockHeader) {
-        let EpochWrite { chain, floor, .. } = &mut self.current;
-        if floor.record_final_block(chain.get_slot_start(header.slot)) {
-            self.writes.push_write(Write::Epoch(self.current.clone()));
-        }
     }
 
     pub fn enter_epoch(&mut self, chain: Arc<Chain>) {
@@ -100,14 +85,20 @@ impl EpochFollower {
             self.writes.push_write(Write::Epoch(self.current.clone()));
             self.connect_peers(peer_scope);
         }
-        if self.current.floor.has_failed() && self.floor_retry_at <= Instant::now() {
-            self.floor_retry_at = Instant::now() + KEY_CHECK_INTERVAL;
+        if self.current.watermark.has_failed() && self.watermark_retry_at <= Instant::now() {
+            self.watermark_retry_at = Instant::now() + KEY_CHECK_INTERVAL;
             self.writes.push_write(Write::Epoch(self.current.clone()));
         }
     }
 
-    pub fn lacks_keys(&self) -> bool {
-        self.key_lookup.is_some() || self.current.floor.has_failed()
+    pub fn get_signing_state(&self, has_recovered: bool) -> SigningState {
+        let watermark = &self.current.watermark;
+        match self.key_lookup {
+            Some(_) => SigningState::KeysMissing,
+            None if watermark.has_failed() => SigningState::WriteFailed,
+            None if watermark.is_rolled_back() && !has_recovered => SigningState::AwaitingRecovery,
+            None => SigningState::Enabled,
+        }
     }
 
     /// Applies `network_delay_ms` to the timeouts of later connections.

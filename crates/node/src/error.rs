@@ -7,7 +7,10 @@ use std::path::PathBuf;
 use hinterland_api::TlsError;
 use hinterland_consensus::{FaultError, RestoreError};
 use hinterland_storage::StorageError;
-use hinterland_types::{ChainId, Epoch, GenesisError, Height, NodeId};
+use hinterland_trust::TrustError;
+use hinterland_types::{
+    ChainId, Epoch, GenesisError, Height, NodeId, ProofError, RestorePlanError,
+};
 
 /// Each message includes its cause.
 #[derive(Debug, thiserror::Error)]
@@ -48,22 +51,31 @@ pub enum NodeError {
     )]
     AlreadyInitialised { data_directory: PathBuf, entry: PathBuf },
     #[error(
-        "a verified proof contradicts the final block at height {height}, so the chain has forked or \
-         was restored; if the other nodes finalize blocks, move data_directory aside and start again, \
-         but keep it: it may hold the only copy of some blocks, and an archive's that of the pruned ones; \
-         if a restore has abandoned this node's epoch, move epoch_floor_file aside too"
+        "a verified proof contradicts the final block at height {height}, so the chain has forked; if \
+         the other nodes finalize blocks, move data_directory aside and start again, but keep it: it \
+         may hold the only copy of some blocks, and an archive's that of the pruned ones; if they \
+         were restored, run `hinterland restore install` with their certificate instead"
     )]
     Fork { height: Height },
     #[error(
-        "a restore of the network to height {start_height}, which starts epoch {next_epoch}, abandons \
-         final blocks of this node; run `hinterland restore install` with the operators' certificate"
+        "the epoch proofs in {path} are invalid, or contradict those of the node's other files: {cause}"
+    )]
+    EpochProofs { path: PathBuf, cause: ProofError },
+    #[error(
+        "a restore continues the chain from height {start_height} in epoch {next_epoch}, and abandons \
+         blocks that this node has finalized; get its certificate from the operators, run \
+         `hinterland restore install` and start again"
     )]
     UninstalledRestore { next_epoch: Epoch, start_height: Height },
     #[error(
-        "data_directory is in an epoch {epoch} that a restore has abandoned; move it aside, keep \
-         epoch_floor_file, and start again"
+        "data_directory has blocks after epoch {epoch}, but not the proof that ends it; copy the file \
+         `epochs` from the data directory of another node"
     )]
-    AbandonedEpoch { epoch: Epoch },
+    LostEpochProof { epoch: Epoch },
+    #[error(transparent)]
+    RestorePlan(#[from] RestorePlanError),
+    #[error(transparent)]
+    Trust(#[from] TrustError),
     #[error("the archive restarts to apply the blocks below its snapshot at height {height}")]
     RestartRequired { height: Height },
     #[error("cannot listen on {field} {address}: {cause}")]

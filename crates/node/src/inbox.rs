@@ -2,21 +2,19 @@
 
 use std::sync::Arc;
 
-use hinterland_api::NodeHandle;
 use hinterland_consensus::{Event, Message};
 use hinterland_network::{Credit, Handler, Lane};
 use hinterland_types::{EpochProof, NodeId, NodeKeys, NodePublicKeys};
 use tokio::sync::mpsc;
 
 use crate::NodeError;
-use crate::epoch_files::EpochFloor;
 use crate::frame_admission::FrameAdmission;
-use crate::handle::SharedHandle;
 use crate::health::{Heartbeat, PeerEvent};
 use crate::key_rotation::KeyFiles;
 use crate::metrics::Metrics;
 use crate::outbound::get_route;
 use crate::reference_relay::ReceivedReferences;
+use crate::watermark::EpochWatermark;
 
 pub(crate) enum Input {
     /// The credit is returned to the sending peer once the event is handled.
@@ -82,10 +80,7 @@ pub(crate) struct PeerHandler {
     /// The keys with which the node started.
     pub keys: NodeKeys,
     pub key_files: KeyFiles,
-    pub floor: EpochFloor,
-    /// Whether the node is a validator that started without a safety record.
-    pub started_without_record: bool,
-    pub handle: Arc<SharedHandle>,
+    pub watermark: Arc<EpochWatermark>,
 }
 
 impl Handler for PeerHandler {
@@ -133,14 +128,11 @@ impl Handler for PeerHandler {
         self.inbox.push_epoch_proofs(proofs);
     }
 
-    /// A node that cannot write its epoch floor would withhold its keys in the next epoch. A validator
-    /// without a safety record would sign no status there.
+    /// A node that cannot write its watermark would withhold its keys in the next epoch. A
+    /// rolled-back validator would sign no status there.
     fn has_keys(&self, keys: &NodePublicKeys) -> bool {
-        let has_record =
-            !self.started_without_record || self.handle.get_status().state.may_answer_reads();
-        has_record
-            && (self.keys.matches(keys) || self.key_files.has_keys(keys))
-            && self.floor.is_writable()
+        (self.keys.matches(keys) || self.key_files.has_keys(keys))
+            && self.watermark.is_ready_for_epoch()
     }
 
     fn handle_disconnection(&self, peer: NodeId) {

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use hinterland_storage::Store;
 use hinterland_types::{Chain, Role, SafetyRecord};
 
+use crate::watermark::remove_obsolete_watermark;
 use crate::{NodeConfig, NodeError};
 
 /// Validates the genesis file in full and calls [`init_node_with_chain`].
@@ -19,7 +20,7 @@ pub fn init_node(config: &NodeConfig) -> Result<(), NodeError> {
 /// Call it once per set of keys. A validator that has lost its data starts on an empty directory
 /// instead, and recovers its safety record from the other validators.
 pub fn init_node_with_chain(config: &NodeConfig, chain: &Chain) -> Result<(), NodeError> {
-    config.validate(chain)?;
+    let keys = config.validate(chain)?;
     let data_directory = config.data_directory.clone();
     match find_entry(&data_directory) {
         Ok(Some(entry)) => return Err(NodeError::AlreadyInitialised { data_directory, entry }),
@@ -28,6 +29,7 @@ pub fn init_node_with_chain(config: &NodeConfig, chain: &Chain) -> Result<(), No
         }
         _ => {}
     }
+    remove_obsolete_watermark(config, chain, &keys)?;
     let (mut store, _) = Store::open(&data_directory, chain.id(), config.node)?;
     if config.node.role == Role::Validator {
         store.append_safety_record(&SafetyRecord::for_genesis(chain))?;

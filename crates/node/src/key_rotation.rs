@@ -23,10 +23,13 @@ impl KeyFiles {
 
     /// Returns whether `key_file` or the staged file holds the secrets of `expected`.
     pub fn has_keys(&self, expected: &NodePublicKeys) -> bool {
-        let paths = [&self.key_file, &self.get_staged_path()];
-        paths
-            .iter()
-            .any(|path| read_json::<NodeKeys>(path).is_ok_and(|keys| keys.matches(expected)))
+        self.read_all_keys().any(|keys| keys.matches(expected))
+    }
+
+    /// Reads `key_file` and the staged file, as far as they are readable.
+    pub fn read_all_keys(&self) -> impl Iterator<Item = NodeKeys> + use<> {
+        let paths = [self.key_file.clone(), self.get_staged_path()];
+        paths.into_iter().filter_map(|path| read_json(&path).ok())
     }
 
     pub fn are_listed(&self, chain: &Chain, keys: &NodeKeys) -> bool {
@@ -84,7 +87,7 @@ impl KeyFiles {
 }
 
 /// Returns the device and the inode, which are equal for all paths to one file.
-pub(crate) fn get_inode(path: &Path) -> io::Result<(u64, u64)> {
+fn get_inode(path: &Path) -> io::Result<(u64, u64)> {
     fs::metadata(path).map(|file| (file.dev(), file.ino()))
 }
 

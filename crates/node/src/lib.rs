@@ -11,6 +11,7 @@
 //! | `checkpoint` | Writing checkpoints |
 //! | `member-index` | Indexing final results by member |
 //! | `scrub` | On an archive, searching the log for damage |
+//! | `watermark` | On a validator, the periodic writes of the watermark |
 //! | `api` | HTTP |
 //! | `log` | Writing to standard error |
 //!
@@ -32,6 +33,7 @@ mod inbox;
 mod indexing;
 mod init;
 mod key_rotation;
+mod known_epochs;
 mod logging;
 mod metrics;
 mod outbound;
@@ -45,8 +47,11 @@ mod run;
 mod runtimes;
 mod scrubbing;
 mod serving;
+mod signing_state;
+mod stopped_node;
 mod storage;
 mod timing;
+mod watermark;
 
 pub use config::{ApiTlsConfig, HistoryConfig, NodeConfig, parse_toml};
 pub use error::NodeError;
@@ -55,3 +60,4 @@ pub use hinterland_consensus::Fault;
 pub use init::{init_node, init_node_with_chain};
 pub use logging::{schedule_exit, start_logging};
 pub use run::{Listeners, ProtocolFactory, run_node, run_node_until};
+pub use stopped_node::StoppedNode;

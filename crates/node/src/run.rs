@@ -12,7 +12,7 @@ use hinterland_consensus::{
     Fault, FaultError, NodeSetup, PROTOCOL_VERSION, Protocol, Time, create_node,
 };
 use hinterland_network::{Network, NetworkConfig, PeerScope};
-use hinterland_storage::{Scrubber, load_epochs};
+use hinterland_storage::Scrubber;
 use hinterland_types::{Chain, EpochRegistry, NodeKeys, Nonce, Role};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::runtime::Builder;
@@ -22,7 +22,7 @@ use tokio::task::JoinSet;
 
 use crate::checkpoints::{CHECKPOINT_QUEUE_LENGTH, CheckpointThread, DiskSnapshotStore};
 use crate::driver::{Clock, Dispatcher, Driver};
-use crate::epoch_files::{EpochFloor, EpochWrite, abandons_epochs};
+use crate::epoch_files::EpochWrite;
 use crate::epochs::{EpochFollower, KeyLookup, poll_epoch_proofs};
 use crate::execution::{Execution, StopSignal, run_verifications};
 use crate::frame_admission::FrameAdmission;
@@ -30,6 +30,7 @@ use crate::handle::SharedHandle;
 use crate::health::Monitor;
 use crate::inbox::{Inbox, PeerHandler};
 use crate::indexing::IndexThread;
+use crate::known_epochs::load_known_epochs;
 use crate::logging::schedule_exit;
 use crate::metrics::Metrics;
 use crate::outbound::{LANE_LIMITS, MessageSender};
@@ -41,6 +42,7 @@ use crate::runtimes::Runtimes;
 use crate::scrubbing::ScrubThread;
 use crate::serving::{Repairer, SyncServer};
 use crate::storage::{StorageThread, WriteQueue};
+use crate::watermark::EpochWatermark;
 use crate::{NodeConfig, NodeError};
 
 /// Covers the log, the trade index, checkpoints, the runtimes and the spare peer handshakes.
@@ -98,15 +100,11 @@ pub fn run_node_until(
     create_protocol: impl ProtocolFactory,
     shutdown: impl Future<Output = io::Result<()>>,
 ) -> Result<(), NodeError> {
-    let chain = Chain::from_validated(config.read_genesis()?, config.chain_id)?;
-    let keys = config.validate(&chain)?;
+    let (chain, keys) = config.load_chain_and_keys()?;
     let chain = chain
         .with_min_network_delay(config.min_network_delay_ms.unwrap_or(1))
         .map_err(NodeError::WrongMinNetworkDelay)?;
-    // The API cannot return to an earlier epoch, and `restore_ledger` decides which ones are abandoned.
-    let chain =
-        if abandons_epochs(config) { chain } else { load_epochs(&config.data_directory, &chain)? };
-    let chain = Arc::new(chain);
+    let chain = Arc::new(load_known_epochs(config, &chain)?);
     let runtimes =
         Runtimes::new(config.node.role, &chain).map_err(NodeError::during("start a runtime"))?;
     let metrics = Arc::new(Metrics::new());
@@ -157,8 +155,13 @@ impl<'a> Startup<'a> {
         let (monitor, peer_events) = tokio::sync::mpsc::unbounded_channel();
         let admission = FrameAdmission::default();
         let references = ReceivedReferences::default();
-        let floor = EpochFloor::open(self.config, contents.safety_record.is_some(), &inbox)?;
-        floor.store_epoch(&self.chain, &inbox);
+        let record = contents.safety_record.as_ref();
+        let (watermark, periodic_writer) =
+            EpochWatermark::open(self.config, &self.chain, record, inbox.clone())?;
+        let _stop_watermark_on_drop = periodic_writer.create_stop_guard();
+        if self.config.node.role == Role::Validator {
+            spawn_thread(scope, "watermark", move || periodic_writer.run_writes())?;
+        }
         let handler = PeerHandler {
             inbox: inbox.clone(),
             monitor,
@@ -167,10 +170,7 @@ impl<'a> Startup<'a> {
             references: references.clone(),
             keys: self.keys.clone(),
             key_files: self.config.get_key_files(),
-            floor: floor.clone(),
-            started_without_record: self.config.node.role == Role::Validator
-                && contents.safety_record.is_none(),
-            handle: self.handle.clone(),
+            watermark: watermark.clone(),
         };
         let network = self.start_network(peer_listener, handler)?;
         let Self { config, chain, registry, keys, runtimes, metrics, handle, api } = self;
@@ -200,7 +200,7 @@ impl<'a> Startup<'a> {
                 chain: chain.clone(),
                 keys: Arc::new(keys.clone()),
                 data_directory: config.data_directory.clone(),
-                floor,
+                watermark,
                 key_files,
                 inbox: inbox.clone(),
                 fork_height: None,
@@ -209,7 +209,7 @@ impl<'a> Startup<'a> {
             network,
             writes: writes.clone(),
             peer_scope: PeerScope::Empty,
-            floor_retry_at: Instant::now(),
+            watermark_retry_at: Instant::now(),
             key_lookup: Some(KeyLookup::RetryAt(Instant::now())),
         };
         let mut poller = JoinSet::new();
@@ -300,7 +300,7 @@ impl<'a> Startup<'a> {
         let snapshots = DiskSnapshotStore { state, writer: None };
         spawn_thread(scope, "executor", move || execution.run_jobs(job_receiver, snapshots, stop))?;
 
-        // A validator that has an outdated epoch floor too learns of its epoch before it has any peer.
+        // A validator that has an outdated watermark too learns of its epoch before it has any peer.
         if config.node.role == Role::Validator {
             epochs.wait_for_proofs().await;
         }
@@ -310,7 +310,7 @@ impl<'a> Startup<'a> {
             regions: Arc::new(config.regions.clone()),
             keys,
             compresses_runs: true,
-            is_rolled_back: false,
+            is_rolled_back: epochs.current.watermark.is_rolled_back(),
             recovery_nonce: Nonce(rand::random()),
             finalized,
             directory,

@@ -58,6 +58,12 @@ pub fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(path.parent().unwrap_or(&path))?.sync_all()
 }
 
+/// Makes the content and the directory entry of `path` durable.
+pub fn sync_file(path: &Path) -> Result<()> {
+    let result = File::open(path).and_then(|file| file.sync_all());
+    result.and_then(|()| sync_parent(path)).context("sync", path)
+}
+
 /// Syncs `file`, which is open at `source`, and durably renames it to `path` in the same directory.
 /// After a crash, `path` has its previous content or all of the new one.
 pub fn commit_file(file: &File, source: &Path, path: &Path) -> io::Result<()> {

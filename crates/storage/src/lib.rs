@@ -13,12 +13,10 @@ mod parallel;
 mod priority;
 mod state;
 mod table;
+mod watermark;
 
 pub use abandoned::set_aside_abandoned_blocks;
-pub use epochs::{
-    EpochFile, FloorMarker, load_epoch_file, load_epochs, read_epoch_file, read_last_epoch,
-    rebuild_epoch_proof, remove_epoch_file, store_epoch_file, store_epochs,
-};
+pub use epochs::{load_epochs, read_last_epoch, rebuild_epoch_proof, store_epochs};
 pub use error::{StorageError, ignore_corruption};
 pub use files::{commit_file, sync_parent};
 pub use index::{
@@ -31,3 +29,4 @@ pub use log::{
 pub use member_index::{MemberIndex, MemberPart};
 pub use priority::lower_thread_priority;
 pub use state::{CheckpointWriter, RestoredState, SnapshotReader, SnapshotWriter, StateDirectory};
+pub use watermark::{VoteMark, Watermark, WatermarkMarker, WatermarkOrigin};

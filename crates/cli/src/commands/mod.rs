@@ -17,6 +17,7 @@ pub mod init;
 pub mod keygen;
 pub mod lookup;
 mod replay;
+pub mod restore;
 pub mod run;
 pub mod statement;
 pub mod status;

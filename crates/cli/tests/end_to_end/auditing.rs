@@ -1,6 +1,5 @@
 use std::fs;
 
-use hinterland_node::NodeConfig;
 
 use crate::harness::{Workspace, wait_for_value};
 use crate::operation::copy_directory;
@@ -123,10 +122,7 @@ fn export_that_ends_in_an_abandoned_epoch_is_left_unchanged() {
     let bytes = fs::read(workspace.resolve_path("chain.bin")).unwrap();
     workspace.run_command("devnet down --dir net", 0);
     copy_directory(&workspace, "backup", "net/data");
-    for node in &nodes {
-        let floor_path = NodeConfig::load(&node.config_file).unwrap().get_epoch_floor_path();
-        fs::write(floor_path, "abandon-epochs").unwrap();
-    }
+    workspace.restore_network("leader-2");
     workspace.run_command(&start, 0);
     workspace.wait_for_blocks(1);
     workspace.run_command(&format!("{EXPORT} --timeout-s 2"), 1);

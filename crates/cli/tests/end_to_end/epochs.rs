@@ -12,11 +12,11 @@ use crate::harness::{Workspace, wait_for_value};
 
 const VERIFY: &str = "verify --genesis net/genesis.json";
 
-fn change_nodes(workspace: &Workspace, arguments: &str) {
+pub fn change_nodes(workspace: &Workspace, arguments: &str) {
     workspace.run_command(&format!("devnet change --dir net {arguments}"), 0);
 }
 
-fn wait_until_healthy(workspace: &Workspace) -> String {
+pub fn wait_until_healthy(workspace: &Workspace) -> String {
     workspace.run_command("status --genesis net/genesis.json --wait-s 60", 0).stdout
 }
 

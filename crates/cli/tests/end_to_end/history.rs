@@ -278,7 +278,7 @@ fn node_without_its_epoch_proofs_recovers_them_and_keeps_its_checkpoints() {
     };
     let remove_floor = |name| {
         let config = NodeConfig::load(&workspace.get_node(name).config_file).unwrap();
-        fs::remove_file(config.get_epoch_floor_path()).unwrap();
+        fs::remove_file(config.get_watermark_path()).unwrap();
     };
     // Without the log, the proofs come from other nodes.
     assert_recovery(&workspace.restart_node("validator-1", &|directory| {

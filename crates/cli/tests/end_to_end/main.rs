@@ -22,6 +22,7 @@ mod node_startup;
 mod operation;
 mod probes;
 mod receipt_bundle;
+mod restore;
 mod reused_ids;
 mod security;
 mod separate_hosts;

@@ -74,6 +74,7 @@ fn feed_refuses_a_cursor_of_a_block_that_a_restore_has_removed() {
     let restart_with_copy = |source, destination| {
         workspace.run_command("devnet down --dir net", 0);
         copy_directory(&workspace, source, destination);
+        workspace.conceal_rollback(&names.join(" "));
         workspace.run_command(&format!("devnet start --dir net {}", names.join(" ")), 0);
     };
     let run_feed = |cursor: &str, expected_status| {

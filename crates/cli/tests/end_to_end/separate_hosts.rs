@@ -6,7 +6,7 @@ use hinterland_devnet::reserve_addresses;
 
 use crate::harness::Workspace;
 
-const NODES: [&str; 6] =
+pub const NODES: [&str; 6] =
     ["leader-0", "producer-0", "validator-0", "validator-1", "validator-2", "validator-3"];
 
 pub struct NodeProcess(pub Child);
@@ -19,16 +19,20 @@ impl Drop for NodeProcess {
 }
 
 /// Starts the nodes of `create_network`.
-fn start_nodes(workspace: &Workspace) -> [NodeProcess; 6] {
+pub fn start_nodes(workspace: &Workspace) -> [NodeProcess; 6] {
     NODES.map(|name| {
         workspace.run_command(&format!("init --config {name}.toml"), 0);
-        let mut command = workspace.create_command(&format!("run --config {name}.toml"));
-        NodeProcess(command.stderr(Stdio::null()).spawn().unwrap())
+        spawn_node(workspace, name)
     })
 }
 
+pub fn spawn_node(workspace: &Workspace, name: &str) -> NodeProcess {
+    let mut command = workspace.create_command(&format!("run --config {name}.toml"));
+    NodeProcess(command.stderr(Stdio::null()).spawn().unwrap())
+}
+
 /// Runs `keygen` for every member and node, and writes the manifest and the configurations.
-fn create_network(workspace: &Workspace, operators: &str) {
+pub fn create_network(workspace: &Workspace, operators: &str) {
     let mut manifest = format!("zones = ['zone-0']\n{operators}");
     for name in ["utility-000", "utility-001", "exchange"] {
         workspace.run_command(&format!("keygen --role participant --output keys/{name}"), 0);

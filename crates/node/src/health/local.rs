@@ -8,13 +8,15 @@ use std::time::{Duration, Instant};
 use hinterland_types::{Height, Timestamp};
 use nix::sys::statvfs::statvfs;
 
+use crate::signing_state::SigningState;
+
 /// A group of writes that takes longer than this counts as blocked.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct LocalHealth {
     clock_correction_ms: AtomicI64,
-    lacks_keys: AtomicBool,
+    signing_state: Mutex<SigningState>,
     has_scrubbed: AtomicBool,
     is_active: AtomicBool,
     /// The height of the snapshot from which the state of an archive descends, or 0.
@@ -56,13 +58,12 @@ impl LocalHealth {
         self.clock_correction_ms.store(correction_ms, Ordering::Relaxed);
     }
 
-    /// Records whether the node is a member of the epoch that cannot use its keys.
-    pub fn set_lacks_keys(&self, lacks_keys: bool) {
-        self.lacks_keys.store(lacks_keys, Ordering::Relaxed);
+    pub fn set_signing_state(&self, state: SigningState) {
+        *self.signing_state.lock().unwrap_or_else(PoisonError::into_inner) = state;
     }
 
-    pub(super) fn lacks_keys(&self) -> bool {
-        self.lacks_keys.load(Ordering::Relaxed)
+    pub(super) fn get_signing_state(&self) -> SigningState {
+        *self.signing_state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Records that the process has read every stored block.

@@ -21,6 +21,7 @@ use super::problems::Findings;
 use super::survey::Survey;
 use crate::handle::SharedHandle;
 use crate::outbound::MessageSender;
+use crate::signing_state::SigningState;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const TICKS_PER_HEARTBEAT: u32 = 4;
@@ -192,6 +193,8 @@ impl Monitor {
         let lacks_blocks = metrics.missing_blocks.get() > 0;
         let warnings = [
             certificate_warning,
+            (self.handle.health.get_signing_state() == SigningState::AwaitingRecovery)
+                .then_some(ProblemKind::RolledBack),
             disk.is_blocked().then_some(ProblemKind::StorageBlocked),
             disk.is_nearly_full().then_some(ProblemKind::DiskNearlyFull),
             lacks_blocks.then_some(ProblemKind::MissingBlocks),
@@ -275,7 +278,7 @@ impl Monitor {
             status: &status,
             survey,
             knows_validators,
-            lacks_keys: self.handle.health.lacks_keys(),
+            signing_state: self.handle.health.get_signing_state(),
             connected_peer_count: self.sender.metrics.connected_peers.get(),
             time,
             is_before_genesis,

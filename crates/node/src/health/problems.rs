@@ -8,6 +8,7 @@ use hinterland_api_types::{Diagnosis, Problem, ProblemKind, UnavailableNode};
 use hinterland_types::{Chain, NodeId, NodeStatus, Role, Timestamp};
 
 use super::survey::Survey;
+use crate::signing_state::{SigningState, count_confirming_validators, describe_rollback};
 
 /// The number of nodes that a message names in one list. `Problem::nodes` has all.
 const MAX_NAMED_NODES: usize = 12;
@@ -28,7 +29,7 @@ pub(super) struct Findings<'a> {
     pub survey: Survey,
     /// Whether `survey` covers the validators.
     pub knows_validators: bool,
-    pub lacks_keys: bool,
+    pub signing_state: SigningState,
     pub connected_peer_count: u64,
     /// The median of the validators' clocks, or else the system clock.
     pub time: Timestamp,
@@ -70,6 +71,7 @@ impl Findings<'_> {
                 self.knows_validators.then(|| self.count_available(Role::Validator));
             diagnosis.problems = self.list_chain_problems();
         }
+        diagnosis.problems.extend(self.check_rollback());
         diagnosis.problems.extend(self.iter_warnings());
         diagnosis.problems.sort_by_key(|problem| (!problem.is_critical, problem.kind));
         diagnosis
@@ -81,16 +83,34 @@ impl Findings<'_> {
         let epoch = self.chain.epoch();
         let (kind, message) = if self.chain.get_node(name).is_none() {
             (ProblemKind::NotMember, format!("{name} is not a node of epoch {epoch}"))
-        } else if self.lacks_keys {
-            let message =
-                format!("{name} has no usable keys of epoch {epoch}; its log has the cause");
-            (ProblemKind::MissingKeys, message)
+        } else if let Some(cause) = self.signing_state.describe_missing_keys() {
+            (
+                ProblemKind::MissingKeys,
+                format!("{name} has no usable keys of epoch {epoch}: {cause}"),
+            )
         } else if self.connected_peer_count == 0 {
             (ProblemKind::Isolated, format!("{name} is connected to no other node"))
         } else {
             return None;
         };
         Some(create_problem(kind, true, vec![name], message))
+    }
+
+    fn check_rollback(&self) -> Option<Problem> {
+        let nodes = self.list_warned_nodes(ProblemKind::RolledBack);
+        let intact_count = self.chain.count_nodes(Role::Validator).saturating_sub(nodes.len());
+        let needs_restore = intact_count < count_confirming_validators(self.chain);
+        (!nodes.is_empty()).then(|| {
+            let (names, remedy) = (join_names(nodes.iter()), describe_rollback(self.chain));
+            let message = format!("rolled back or emptied: {names}; {remedy}");
+            let is_critical = needs_restore || nodes.contains(&self.status.name);
+            create_problem(ProblemKind::RolledBack, is_critical, nodes, message)
+        })
+    }
+
+    fn list_warned_nodes(&self, kind: ProblemKind) -> Vec<NodeId> {
+        let warnings = self.survey.warnings.iter().filter(|warning| warning.0 == kind);
+        warnings.map(|&(_, node)| node).collect()
     }
 
     /// 2 s by default. A healthy chain has no such gap, but a change of leader may cause one.
@@ -223,8 +243,7 @@ impl Findings<'_> {
 
     fn iter_warnings(&self) -> impl Iterator<Item = Problem> {
         WARNINGS.into_iter().filter_map(|(kind, text)| {
-            let warnings = self.survey.warnings.iter().filter(|warning| warning.0 == kind);
-            let nodes: Vec<_> = warnings.map(|&(_, node)| node).collect();
+            let nodes = self.list_warned_nodes(kind);
             let is_critical =
                 kind == ProblemKind::StorageBlocked && nodes.contains(&self.status.name);
             let message = format!("{text} {}", join_names(nodes.iter()));

@@ -1,15 +1,12 @@
 //! The proofs and keys of a node across changes of the node set.
 
 use std::fs;
-use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hinterland_consensus::{Action, Event, ExecutionReport, Task};
 use hinterland_ledger::BlockTemplate;
-use hinterland_node::NodeConfig;
-use hinterland_storage::{FloorMarker, store_epoch_file, store_epochs};
-use hinterland_types::testing::Fixture;
+use hinterland_storage::{Watermark, store_epochs};
 use hinterland_types::{
     AdminAction, Batch, Block, Epoch, EpochProof, NodeChange, NodeId, NodeKeys, NodeUpdate,
     ProducerIndex, Role, SafetyRecord, Slot,
@@ -78,7 +75,7 @@ fn epoch_of_the_data_directory_outlives_it_after_one_start() {
     assert_starts_in_last_epoch();
     fs::remove_dir_all(&config.data_directory).unwrap();
     assert_starts_in_last_epoch();
-    fs::remove_file(config.get_epoch_floor_path()).unwrap();
+    fs::remove_file(config.get_watermark_path()).unwrap();
     assert_starts_in_last_epoch();
 }
 
@@ -225,164 +222,13 @@ fn staged_link_to_the_key_file_does_not_erase_the_keys() {
 }
 
 #[test]
-fn floor_is_lost_if_neither_its_new_nor_its_previous_path_has_it() {
-    let network = TestNetwork::new();
-    let mut config = network.create_config(VALIDATOR);
-    hinterland_node::init_node(&config).unwrap();
-    ScriptedNode::start(&network, config.clone()).running.stop_node();
-    fs::remove_file(config.get_epoch_floor_path()).unwrap();
-    config.epoch_floor_file = Some(network.get_path("floor"));
-    let node = ScriptedNode::start(&network, config);
-    assert!(expect_event!(node, Event::KeysWithheld(are_withheld) => are_withheld));
-    node.running.stop_node();
-}
-
-/// Returns the configuration of a validator whose floor is in `epoch` 0 or 1, with another
-/// `epoch_floor_file`. Its data directory is in epoch 0.
-fn change_floor_path(network: &TestNetwork, epoch: Epoch) -> NodeConfig {
-    let config = network.create_config(VALIDATOR);
-    hinterland_node::init_node(&config).unwrap();
-    ScriptedNode::start(network, config.clone()).running.stop_node();
-    let chain = network.fixture.change_nodes(vec![LAST_VALIDATOR], vec![]).chain;
-    store_epoch_file(&config.get_epoch_floor_path(), &chain.find_epoch(epoch).unwrap(), None)
-        .unwrap();
-    NodeConfig { epoch_floor_file: Some(network.get_path("floor")), ..config }
-}
-
-#[test]
-fn restored_validator_adopts_the_floor_at_its_previous_path() {
-    let network = TestNetwork::new();
-    let node = ScriptedNode::start(&network, change_floor_path(&network, Epoch(1)));
-    assert_eq!(node.setup.chain.epoch(), Epoch(1));
-    node.running.stop_node();
-}
-
-#[test]
-fn backup_from_before_a_change_of_the_floor_path_shows_a_lost_floor() {
-    let network = TestNetwork::new();
-    let config = change_floor_path(&network, Epoch(0));
-    let marker = FloorMarker::load(&config.data_directory).unwrap().unwrap();
-    ScriptedNode::start(&network, config.clone()).running.stop_node();
-    marker.store(&config.data_directory).unwrap();
-    fs::remove_file(config.get_epoch_floor_path()).unwrap();
-    let node = ScriptedNode::start(&network, config);
-    assert!(expect_event!(node, Event::KeysWithheld(are_withheld) => are_withheld));
-    node.running.stop_node();
-}
-
-/// The files are those of a backup from before the change, with a lost floor and a previous one that
-/// the node could not remove.
-#[test]
-fn floor_at_the_previous_path_does_not_hide_a_lost_floor() {
-    let network = TestNetwork::new();
-    let node = ScriptedNode::start(&network, change_floor_path(&network, Epoch(0)));
-    assert!(are_keys_withheld(&node));
-    node.running.stop_node();
-}
-
-fn are_keys_withheld(node: &ScriptedNode) -> bool {
-    let record = SafetyRecord::for_genesis(&node.setup.chain);
-    node.output_action(Action::Persist { sequence: 1, blocks: Vec::new(), record });
-    node.wait_for_event(|event| match event {
-        Event::KeysWithheld(_) => Some(true),
-        Event::Persisted { .. } => Some(false),
-        _ => None,
-    })
-}
-
-#[test]
-fn another_path_to_the_same_floor_does_not_remove_it() {
-    let network = TestNetwork::new();
-    let config = change_floor_path(&network, Epoch(1));
-    let path = network.create_config(VALIDATOR).get_epoch_floor_path();
-    std::os::unix::fs::symlink(path.parent().unwrap(), network.get_path("link")).unwrap();
-    let epoch_floor_file = Some(network.get_path("link").join(path.file_name().unwrap()));
-    ScriptedNode::start(&network, NodeConfig { epoch_floor_file, ..config.clone() })
-        .running
-        .stop_node();
-    assert!(path.exists());
-    // Like a bind mount, a hard link has another canonical path.
-    fs::hard_link(&path, config.get_epoch_floor_path()).unwrap();
-    ScriptedNode::start(&network, config).running.stop_node();
-    assert!(path.exists());
-}
-
-/// Release `53f6384` stored a safety record of the new epoch before the blocks up to it.
-#[test]
-fn declaration_abandons_exactly_the_epochs_whose_start_block_is_not_stored() {
-    let network = TestNetwork::new();
-    let producer = ScriptedNode::start(&network, network.create_config(PRODUCER));
-    let change = NodeChange { epoch: Epoch(0), removals: vec![LAST_VALIDATOR], updates: vec![] };
-    let block = build_block(&network, &producer, AdminAction::ChangeNodes(change));
-    let finality_proof = network.fixture.prove_finality(&block);
-    let proof = Arc::new(EpochProof::for_block(&block, &finality_proof.certificate).unwrap());
-    let chain = Arc::new(network.fixture.chain.with_epoch(&proof).unwrap());
-    let fixture = Fixture { chain, ..network.fixture.clone() };
-    let chain = fixture.change_nodes(vec![NodeId::new(Role::Producer, 1)], vec![]).chain;
-    producer.output_action(Action::Execute(Task::Finalize(finality_proof)));
-    expect_event!(producer, Event::Published { .. } => ());
-    let record = SafetyRecord::for_genesis(&chain);
-    producer.output_action(Action::EnterEpoch(chain));
-    producer.output_action(Action::Persist { sequence: 1, blocks: Vec::new(), record });
-    expect_event!(producer, Event::Persisted { .. } => ());
-    producer.running.stop_node();
-
-    let config = network.create_config(PRODUCER);
-    for (declaration, expected) in [("restored", 2), ("abandon-epochs", 1), ("", 1)] {
-        fs::write(config.get_epoch_floor_path(), declaration).unwrap();
-        let node = ScriptedNode::start(&network, config.clone());
-        assert_eq!(node.setup.chain.epoch(), Epoch(expected), "{declaration:?}");
-        assert_eq!(node.setup.safety_record.as_ref().unwrap().get_epoch(), Epoch(expected));
-        node.running.stop_node();
-    }
-}
-
-#[test]
-fn node_refuses_a_data_directory_of_an_epoch_that_its_floor_has_abandoned() {
-    let network = TestNetwork::new();
-    let config = network.create_config(PRODUCER);
-    let chain = network.fixture.change_nodes(vec![LAST_VALIDATOR], vec![]).chain;
-    fs::create_dir_all(&config.data_directory).unwrap();
-    store_epochs(&config.data_directory, &chain).unwrap();
-    let store_floor = |floor: &Fixture, slot| {
-        let abandoned_before = Some(chain.get_slot_start(slot));
-        store_epoch_file(&config.get_epoch_floor_path(), &floor.chain, abandoned_before).unwrap();
-    };
-    for floor in [&network.fixture, &network.fixture.change_nodes(vec![VALIDATOR], vec![])] {
-        store_floor(floor, chain.start_block().slot.next());
-        let node = network.start_node(config.clone(), hinterland_consensus::create_node);
-        let error = node.wait_for_failure().to_string();
-        assert!(error.contains("keep epoch_floor_file"), "{error}");
-    }
-    store_floor(&network.fixture, chain.start_block().slot);
-    let node = ScriptedNode::start(&network, config);
-    assert_eq!(node.setup.chain.epoch(), Epoch(1));
-    node.running.stop_node();
-}
-
-/// Not even root can remove an entry of `/proc/self/fd`.
-#[test]
-fn previous_floor_that_cannot_be_removed_does_not_withhold_the_keys() {
-    let network = TestNetwork::new();
-    let config = change_floor_path(&network, Epoch(1));
-    let previous_path = network.create_config(VALIDATOR).get_epoch_floor_path();
-    fs::copy(&previous_path, config.get_epoch_floor_path()).unwrap();
-    let floor = fs::File::open(previous_path).unwrap();
-    let configured_path = Some(format!("/proc/self/fd/{}", floor.as_raw_fd()));
-    FloorMarker { configured_path, restored_at: None }.store(&config.data_directory).unwrap();
-    let node = ScriptedNode::start(&network, config);
-    assert_eq!(node.setup.chain.epoch(), Epoch(1));
-    assert!(!are_keys_withheld(&node));
-    node.running.stop_node();
-}
-
-#[test]
 fn node_of_an_abandoned_epoch_is_not_ready_for_a_change() {
     let network = TestNetwork::new();
     let config = network.create_config(PRODUCER);
     let [own, other] = [LAST_VALIDATOR, VALIDATOR]
         .map(|removed| network.fixture.change_nodes(vec![removed], vec![]));
-    store_epoch_file(&config.get_epoch_floor_path(), &own.chain, None).unwrap();
+    let proofs = own.chain.list_epoch_proofs(own.chain.epoch());
+    Watermark { proofs, last_vote: None }.store(&config.get_watermark_path()).unwrap();
     let mut entry = own.chain.get_node(PRODUCER).unwrap().clone();
     entry.address = config.peer_listen_address.to_string();
     let node = ScriptedNode::start(&network, config);
@@ -395,19 +241,5 @@ fn node_of_an_abandoned_epoch_is_not_ready_for_a_change() {
         let result = runtime.block_on(query);
         assert_eq!(result.is_ok(), expected, "{:?}: {result:?}", fixture.chain);
     }
-    node.running.stop_node();
-}
-
-#[test]
-fn node_keeps_an_epoch_that_both_its_floor_and_its_data_had_before_the_restore() {
-    let network = TestNetwork::new();
-    let config = network.create_config(PRODUCER);
-    let chain = network.fixture.change_nodes(vec![LAST_VALIDATOR], vec![]).chain;
-    fs::create_dir_all(&config.data_directory).unwrap();
-    store_epochs(&config.data_directory, &chain).unwrap();
-    let abandoned_before = Some(chain.get_slot_start(Slot(100)));
-    store_epoch_file(&config.get_epoch_floor_path(), &chain, abandoned_before).unwrap();
-    let node = ScriptedNode::start(&network, config);
-    assert_eq!(node.setup.chain.epoch(), Epoch(1));
     node.running.stop_node();
 }

@@ -6,3 +6,4 @@ mod epochs;
 mod harness;
 mod references;
 mod scripted;
+mod watermark;

@@ -1,0 +1,180 @@
+//! The separate steps of a restore, and what each of them refuses.
+
+use std::fs;
+
+use super::support::*;
+use super::{assert_kept, settle_trade, stop_network};
+use crate::epochs::wait_until_healthy;
+use crate::harness::Workspace;
+use crate::operation::copy_directory;
+use crate::separate_hosts::{self, NODES, create_network, spawn_node};
+
+const GENESIS: &str = "--genesis net/genesis.json";
+const SIGN: &str = "restore sign --dir net --output signatures plan.json";
+
+#[track_caller]
+fn assert_refused(workspace: &Workspace, arguments: &str, expected: &str) {
+    let output = workspace.run_command(arguments, 1);
+    assert!(output.stderr.contains(expected), "{output:?}");
+}
+
+fn create_plan(workspace: &Workspace) {
+    workspace.run_command("restore report --dir net --output reports", 0);
+    workspace.run_command(&format!("restore plan {GENESIS} --output plan.json reports"), 0);
+}
+
+fn format_approval(operator: &str) -> String {
+    format!(
+        "restore approve {GENESIS} --as {operator} --key net/keys/{operator}.secret.json plan.json"
+    )
+}
+
+fn approve_plan(workspace: &Workspace, operators: [&str; 2]) {
+    operators.iter().for_each(|name| drop(workspace.run_command(&format_approval(name), 0)));
+}
+
+fn complete_restore(workspace: &Workspace) {
+    workspace.run_command(SIGN, 0);
+    let assemble =
+        format!("restore assemble {GENESIS} --output certificate.json plan.json signatures");
+    workspace.run_command(&assemble, 0);
+    workspace.run_command("restore install --dir net certificate.json", 0);
+    start_nodes(workspace, &workspace.list_node_names().join(" "));
+    wait_until_healthy(workspace);
+}
+
+#[test]
+fn each_step_refuses_incomplete_or_outdated_input() {
+    let workspace = Workspace::with_devnet("");
+    settle_trade(&workspace, "kept", "10");
+    stop_network(&workspace);
+    copy_directory(&workspace, "net/data", "backup");
+    assert_refused(&workspace, "restore report --dir net --data-root typo --output r", "not exist");
+    create_plan(&workspace);
+    fs::remove_file(workspace.resolve_path("reports/producer-1.json")).unwrap();
+    let plan = format!("restore plan {GENESIS} --output other.json reports");
+    assert_refused(&workspace, &plan, "producer-1");
+    workspace.run_command(&format!("{plan} --lost producer-1"), 0);
+
+    assert_refused(&workspace, SIGN, "0 of the 2 approvals");
+    assert_refused(&workspace, &format_approval("auditor"), "no operator");
+    approve_plan(&workspace, ["operator-0", "operator-0"]);
+    assert_refused(&workspace, SIGN, "1 of the 2 approvals");
+    approve_plan(&workspace, ["operator-1", "operator-2"]);
+    let mut altered = workspace.read_json("other.json");
+    altered["approvals"] = workspace.read_json("plan.json")["approvals"].take();
+    workspace.write_file("other.json", &altered.to_string());
+    assert_refused(&workspace, &SIGN.replace("plan.json", "other.json"), "0 of the 2 approvals");
+
+    restore_backups(&workspace, "validator-0");
+    assert_refused(&workspace, &format!("{SIGN} --node validator-0"), "no current report");
+    workspace.run_command(&format!("{SIGN} --node validator-1 --node validator-2"), 0);
+    let assemble =
+        format!("restore assemble {GENESIS} --output certificate.json plan.json signatures");
+    assert_refused(&workspace, &assemble, "do not certify");
+    assert_refused(
+        &workspace,
+        "restore install --dir net net/trust.json",
+        "no restore certificate",
+    );
+
+    // A new plan replaces the one that two validators have signed. Signing twice does no harm.
+    create_plan(&workspace);
+    approve_plan(&workspace, ["operator-0", "operator-2"]);
+    workspace.run_command(SIGN, 0);
+    complete_restore(&workspace);
+    assert_kept(&workspace, "kept");
+
+    // Signing the same plan after another rollback would run its epoch twice.
+    stop_network(&workspace);
+    copy_directory(&workspace, "backup", "net/data");
+    assert_refused(&workspace, SIGN, "no current report");
+}
+
+#[test]
+fn validators_that_have_signed_do_not_resume_the_old_epoch() {
+    let workspace = start_minimal_devnet();
+    settle_trade(&workspace, "kept", "10");
+    stop_network(&workspace);
+    copy_directory(&workspace, "net/data", "backup");
+    create_plan(&workspace);
+    approve_plan(&workspace, ["operator-0", "operator-1"]);
+    workspace.run_command(SIGN, 0);
+    workspace.write_trades("trades.csv", &[("new", "10")]);
+    for restores_backup in [false, true] {
+        if restores_backup {
+            restore_backups(&workspace, "validator-0");
+        }
+        start_nodes(&workspace, &list_roles(0));
+        workspace.run_command(
+            "submit --dir net --as exchange --timeout-s 4 --receipts out trades.csv",
+            1,
+        );
+        stop_network(&workspace);
+        let log_file = workspace.get_node("validator-0").log_file;
+        let expected = if restores_backup { "is older than" } else { "restore install" };
+        assert!(fs::read_to_string(log_file).unwrap().contains(expected));
+    }
+}
+
+#[test]
+fn operators_are_those_of_the_newest_backup() {
+    let workspace = start_minimal_devnet();
+    back_up_network(&workspace);
+    workspace.run_command("keygen --role operator --output net/keys/alice", 0);
+    for action in
+        ["add-operator alice --public-key net/keys/alice.public.json", "remove-operator operator-0"]
+    {
+        workspace.run_command(&format!("transaction apply --dir net {action}"), 0);
+    }
+    let height = settle_trade(&workspace, "kept", "10");
+    workspace.read_buyer_balance("producer-0", &height);
+    stop_network(&workspace);
+    restore_backups(&workspace, "validator-0 leader-0");
+    create_plan(&workspace);
+    assert_refused(&workspace, &format_approval("operator-0"), "no operator");
+    approve_plan(&workspace, ["alice", "operator-1"]);
+    complete_restore(&workspace);
+    assert_kept(&workspace, "kept");
+
+    // The author of a plan leaves out the directory, so that the operators of genesis would count.
+    stop_network(&workspace);
+    create_plan(&workspace);
+    let mut plan = workspace.read_json("plan.json");
+    plan["directory"].take();
+    workspace.write_file("plan.json", &plan.to_string());
+    approve_plan(&workspace, ["operator-0", "operator-1"]);
+    assert_refused(&workspace, SIGN, "1 of the 2 approvals");
+}
+
+#[test]
+fn separate_nodes_of_a_chain_without_operators_are_restored_without_approvals() {
+    let workspace = Workspace::new();
+    create_network(&workspace, "");
+    let processes = separate_hosts::start_nodes(&workspace);
+    let identity = "--genesis genesis.json --key keys/exchange.secret.json --as exchange";
+    let submit = |price, expected_status| {
+        workspace.write_trades("trades.csv", &[("a", price)]);
+        let arguments = format!("submit {identity} --receipts out-{price} trades.csv");
+        workspace.run_command(&arguments, expected_status)
+    };
+    submit("50", 0);
+    drop(processes);
+    // The whole network moves to new disks.
+    copy_directory(&workspace, "keys", "keys-backup");
+    copy_directory(&workspace, "keys-backup", "keys");
+    let run_on_each_node = |step: &str| {
+        NODES.map(|name| workspace.run_command(&format!("restore {step} --config {name}.toml"), 0))
+    };
+    run_on_each_node("report --output reports");
+    workspace.run_command("restore plan --genesis genesis.json --output plan.json reports", 0);
+    run_on_each_node("sign --output signatures plan.json");
+    let signatures = workspace.list_files("signatures")[1..].join(" ");
+    let assemble = "restore assemble --genesis genesis.json --output certificate.json plan.json";
+    workspace.run_command(&format!("{assemble} {signatures}"), 0);
+    run_on_each_node("install certificate.json");
+    let _processes = NODES.map(|name| spawn_node(&workspace, name));
+    workspace.run_command("status --genesis genesis.json --wait-s 60", 0);
+    assert_eq!(submit("70", 1).list_results(), ["conflict"]);
+    workspace.run_command("verify --genesis genesis.json out-50", 0);
+}

@@ -1,0 +1,147 @@
+//! The steps of a restore of the whole network that read or write the files of one stopped node.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use hinterland_api_types::DirectoryResponse;
+use hinterland_storage::{VoteMark, Watermark, WatermarkMarker, load_epochs};
+use hinterland_types::{
+    Chain, Directory, FinalityProof, Height, NodeKeys, Nonce, RestorePlan, RestoreReport,
+    RestoreSignature,
+};
+
+use crate::known_epochs::load_known_epochs;
+use crate::restore::{OpenedStore, Restored};
+use crate::{NodeConfig, NodeError};
+
+/// Holds the nonce of the latest report. No backup has it, because a start removes it.
+const NONCE_FILE_NAME: &str = "restore-nonce";
+
+fn get_nonce_path(config: &NodeConfig) -> PathBuf {
+    config.data_directory.join(NONCE_FILE_NAME)
+}
+
+/// Invalidates the node's report. The caller holds the lock of the data directory.
+pub(crate) fn remove_report_nonce(config: &NodeConfig) -> Result<(), NodeError> {
+    let path = get_nonce_path(config);
+    match fs::remove_file(&path) {
+        Err(cause) if cause.kind() != ErrorKind::NotFound => Err(NodeError::File { path, cause }),
+        _ => Ok(()),
+    }
+}
+
+/// A node whose ledger is loaded. It holds the lock of the data directory, so the node cannot start.
+pub struct StoppedNode {
+    config: NodeConfig,
+    /// In the latest known epoch, unless that abandons the node's last final block.
+    chain: Chain,
+    restored: Restored,
+    watermark: Watermark,
+}
+
+impl StoppedNode {
+    /// Loads the ledger as a start does, but sets no block aside and asks no other node.
+    pub fn open(config: &NodeConfig) -> Result<Self, NodeError> {
+        let (genesis_chain, keys) = config.load_chain_and_keys()?;
+        let stored_chain = load_epochs(&config.data_directory, &genesis_chain)?;
+        let known_chain = load_known_epochs(config, &genesis_chain)?;
+        let opened = OpenedStore::open(config, &Arc::new(known_chain.clone()))?;
+        let block_epoch = opened.block_epoch;
+        let mut chain =
+            if stored_chain.epoch() >= block_epoch { stored_chain } else { known_chain.clone() };
+        while chain.epoch() < block_epoch {
+            chain = opened
+                .rebuild_next_epoch(&chain)?
+                .ok_or(NodeError::LostEpochProof { epoch: chain.epoch() })?;
+        }
+        let restored = opened.load_ledger(config, Arc::new(chain.clone()), keys, || false)?;
+        let restored = restored.expect("nothing stops the loading");
+        if restored.finalized.as_ref().is_none_or(|proof| proof.verify(&known_chain).is_ok()) {
+            chain = known_chain;
+        }
+        let (watermark, _) = Watermark::load(&config.get_watermark_path())?;
+        Ok(Self { config: config.clone(), chain, restored, watermark })
+    }
+
+    /// Describes the node's data. Only a plan with its latest report can be signed.
+    pub fn create_report(&self) -> Result<RestoreReport, NodeError> {
+        let (path, nonce) = (get_nonce_path(&self.config), Nonce(rand::random()));
+        fs::write(&path, nonce.0).map_err(|cause| NodeError::File { path, cause })?;
+        Ok(self.describe_data(nonce))
+    }
+
+    fn describe_data(&self, nonce: Nonce) -> RestoreReport {
+        let Restored { contents, finalized, .. } = &self.restored;
+        let mut report = RestoreReport::new(
+            &self.chain,
+            self.config.node,
+            nonce,
+            finalized.clone(),
+            &contents.unfinalized_blocks,
+            contents.safety_record.as_ref(),
+        );
+        let watermark_epoch = self.watermark.last_vote.map(|vote| vote.epoch);
+        report.signing_epoch = report.signing_epoch.max(watermark_epoch.unwrap_or_default());
+        report
+    }
+
+    /// Returns the height of the last vote that the watermark records.
+    pub fn find_last_voted_height(&self) -> Option<Height> {
+        self.watermark.last_vote.map(|vote| vote.height)
+    }
+
+    /// Returns the proof of the last final block, or `None` at genesis.
+    pub fn get_finality_proof(&self) -> Option<&FinalityProof> {
+        self.restored.finalized.as_ref()
+    }
+
+    /// Returns the directory after the last final block.
+    pub fn get_directory(&self) -> Arc<Directory> {
+        self.restored.executor.get_view().directory().clone()
+    }
+
+    /// Proves [`Self::get_directory`]. Returns `None` at genesis, and under rules without settings.
+    pub fn prove_directory(&self) -> Option<DirectoryResponse> {
+        let view = self.restored.executor.get_view();
+        let (proof, settings) = view.prove_directory();
+        Some(DirectoryResponse {
+            height: view.block().height,
+            directory: view.directory().state().clone(),
+            proof,
+            settings: Some(settings?),
+            finality_proof: self.restored.finalized.clone()?,
+        })
+    }
+
+    /// Signs `plan` as a validator, whose rollback this ends: it has never voted in the next epoch.
+    /// The caller has checked the operators' approval.
+    pub fn sign_plan(&mut self, plan: &RestorePlan) -> Result<RestoreSignature, NodeError> {
+        // Without the file, the report matches no plan.
+        let bytes = fs::read(get_nonce_path(&self.config)).unwrap_or_default();
+        let nonce = Nonce(bytes.try_into().unwrap_or_else(|_| rand::random()));
+        let all_keys = self.config.get_key_files().read_all_keys();
+        let voting_keys = Vec::from_iter(all_keys.filter_map(|keys: NodeKeys| keys.voting_key));
+        let stored_record = self.restored.contents.safety_record.as_ref();
+        let mut report = self.describe_data(nonce);
+        // An interrupted signing has raised the watermark, and left the safety record as it was.
+        if self.watermark.last_vote.is_some_and(|vote| vote.is_start_of(plan.next_epoch))
+            && let Some(planned) = plan.reports.iter().find(|other| other.node == report.node)
+        {
+            report.signing_epoch = planned.signing_epoch;
+        }
+        let (signature, record) = plan.sign(&self.chain, &report, &voting_keys, stored_record)?;
+        // A repetition leaves the watermark, or it would end the rollback of a copy of the signed files.
+        if stored_record != Some(&record) {
+            let proofs = self.chain.list_epoch_proofs(self.chain.epoch());
+            self.watermark = Watermark { proofs, last_vote: Some(VoteMark::from_record(&record)) };
+            self.watermark.store(&self.config.get_watermark_path())?;
+            WatermarkMarker::store(&self.config.data_directory)?;
+            self.restored.store.append_safety_record(&record)?;
+            self.restored.store.sync()?;
+            self.restored.contents.safety_record = Some(record);
+        }
+        Ok(signature)
+    }
+}

@@ -1,0 +1,239 @@
+//! Which files show that a validator was rolled back, and which do not.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use hinterland_consensus::{Action, Event};
+use hinterland_node::{NodeConfig, init_node};
+use hinterland_storage::{Watermark, WatermarkOrigin, load_epochs, store_epochs};
+use hinterland_types::{
+    Chain, Epoch, NodeId, NodeKeys, Role, Round, SafetyRecord, Term, Timestamp, View, encode,
+};
+
+use crate::harness::{PRODUCER, TIMEOUT, TestNetwork, VALIDATOR};
+use crate::scripted::{ScriptedNode, expect_event};
+
+/// Stores a vote of `round` as the protocol does.
+fn persist_vote(node: &ScriptedNode, chain: &Chain, round: u64) {
+    let mut record = SafetyRecord::for_genesis(chain);
+    let view = View { term: Term(0), round: Round(round) };
+    record.last_vote = Some(record.locked_qc.create_vote_data(view, chain.start_block()));
+    node.output_action(Action::Persist { sequence: round, blocks: Vec::new(), record });
+}
+
+/// Runs the validator for one vote, and returns whether it started as rolled back.
+fn run_and_vote(network: &TestNetwork, config: &NodeConfig, round: u64) -> bool {
+    let node = ScriptedNode::start(network, config.clone());
+    persist_vote(&node, &node.setup.chain, round);
+    expect_event!(node, Event::Persisted { .. } => ());
+    node.running.stop_node();
+    node.setup.is_rolled_back
+}
+
+/// Runs the node without a recovery.
+fn is_rolled_back(network: &TestNetwork, config: &NodeConfig) -> bool {
+    let node = ScriptedNode::start(network, config.clone());
+    node.running.stop_node();
+    node.setup.is_rolled_back
+}
+
+/// Returns a stopped validator that has voted in round 1.
+fn create_validator() -> (TestNetwork, NodeConfig) {
+    let network = TestNetwork::new();
+    let config = network.create_config(VALIDATOR);
+    init_node(&config).unwrap();
+    assert!(!run_and_vote(&network, &config, 1));
+    (network, config)
+}
+
+fn copy_path(source: &Path, destination: &Path) {
+    let mut command = std::process::Command::new("cp");
+    assert!(command.arg("-aT").args([source, destination]).status().unwrap().success());
+}
+
+fn read_voted_round(config: &NodeConfig) -> Option<u64> {
+    let (watermark, _) = Watermark::load(&config.get_watermark_path()).unwrap();
+    watermark.last_vote.map(|vote| vote.view.round.0)
+}
+
+fn wait_for_voted_round(config: &NodeConfig, round: u64) {
+    let deadline = Instant::now() + TIMEOUT;
+    while read_voted_round(config) != Some(round) {
+        assert!(Instant::now() < deadline, "the watermark lacks round {round} after TIMEOUT");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+/// Asserts that the rollback outlasts restarts, and ends with the first stored record.
+fn assert_rolled_back_until_recovery(network: &TestNetwork, config: &NodeConfig) {
+    assert!(is_rolled_back(network, config));
+    assert!(run_and_vote(network, config, 9));
+    assert!(!is_rolled_back(network, config));
+}
+
+#[test]
+fn older_data_directory_is_rolled_back() {
+    let (network, config) = create_validator();
+    let backup = NodeConfig { data_directory: network.get_path("backup"), ..config.clone() };
+    copy_path(&config.data_directory, &backup.data_directory);
+    assert!(!is_rolled_back(&network, &backup), "the copy is current");
+    assert!(!run_and_vote(&network, &config, 2));
+    assert_rolled_back_until_recovery(&network, &backup);
+}
+
+#[test]
+fn copied_lost_or_damaged_watermark_is_rolled_back() {
+    let (network, config) = create_validator();
+    let (path, copy) = (config.get_watermark_path(), network.get_path("copy"));
+    let replace_by_copy = || {
+        // Birth times have the resolution of a clock tick.
+        std::thread::sleep(Duration::from_millis(20));
+        copy_path(&path, &copy);
+        fs::rename(&copy, &path).unwrap();
+    };
+    let remove = || fs::remove_file(&path).unwrap();
+    let write_word = || fs::write(&path, "restored").unwrap();
+    for change_file in [&replace_by_copy as &dyn Fn(), &remove, &write_word] {
+        change_file();
+        assert_rolled_back_until_recovery(&network, &config);
+    }
+}
+
+#[test]
+fn emptied_data_directory_is_rolled_back_even_after_init() {
+    let (network, config) = create_validator();
+    fs::remove_dir_all(&config.data_directory).unwrap();
+    assert!(is_rolled_back(&network, &config));
+    fs::remove_dir_all(&config.data_directory).unwrap();
+    init_node(&config).unwrap();
+    assert_rolled_back_until_recovery(&network, &config);
+}
+
+#[test]
+fn init_with_new_keys_discards_the_votes_of_the_earlier_keys() {
+    let (network, config) = create_validator();
+    fs::remove_dir_all(&config.data_directory).unwrap();
+    network.write_json(&format!("{VALIDATOR}.json"), &NodeKeys::generate(Role::Validator));
+    init_node(&config).unwrap();
+    assert!(!is_rolled_back(&network, &config));
+}
+
+#[test]
+fn only_a_validator_is_rolled_back() {
+    let network = TestNetwork::new();
+    let config = network.create_config(PRODUCER);
+    assert!(!is_rolled_back(&network, &config));
+    fs::remove_file(config.get_watermark_path()).unwrap();
+    assert!(!is_rolled_back(&network, &config));
+}
+
+#[test]
+fn running_validator_writes_its_first_vote_and_later_ones() {
+    let (network, config) = create_validator();
+    let node = ScriptedNode::start(&network, config.clone());
+    for round in [2, 3] {
+        persist_vote(&node, &node.setup.chain, round);
+        wait_for_voted_round(&config, round);
+    }
+    node.running.stop_node();
+}
+
+/// A kill leaves the previous file, which is behind the safety record, and any prefix of the next.
+#[test]
+fn interrupted_replacement_is_no_rollback() {
+    let (network, config) = create_validator();
+    let (path, previous) = (config.get_watermark_path(), network.get_path("previous"));
+    fs::hard_link(&path, &previous).unwrap();
+    run_and_vote(&network, &config, 2);
+    let content = fs::read(&path).unwrap();
+    for (round, length) in (3..).zip([0, content.len() / 2, content.len()]) {
+        fs::remove_file(&path).unwrap();
+        fs::hard_link(&previous, &path).unwrap();
+        fs::write(path.with_added_extension("tmp"), &content[..length]).unwrap();
+        assert!(!run_and_vote(&network, &config, round));
+        assert!(!is_rolled_back(&network, &config));
+        assert_eq!(read_voted_round(&config), Some(round));
+    }
+}
+
+#[test]
+fn failed_write_of_a_vote_withholds_no_keys_and_is_no_rollback() {
+    let network = TestNetwork::new();
+    let config = network.create_config(VALIDATOR);
+    init_node(&config).unwrap();
+    store_epochs(&config.data_directory, &change_nodes(&network)).unwrap();
+    run_and_vote(&network, &config, 1);
+    fs::create_dir(config.get_watermark_path().with_added_extension("tmp")).unwrap();
+    let node = ScriptedNode::start(&network, config.clone());
+    for round in 2..20 {
+        persist_vote(&node, &node.setup.chain, round);
+        node.wait_for_event(|event| {
+            assert!(!matches!(event, Event::KeysWithheld(_)));
+            matches!(event, Event::Persisted { .. }).then_some(())
+        });
+    }
+    node.running.stop_node();
+    assert_eq!(read_voted_round(&config), Some(1));
+    assert!(!is_rolled_back(&network, &config));
+}
+
+#[test]
+fn symbolic_link_stays_and_its_target_is_written() {
+    let network = TestNetwork::new();
+    let config = network.create_config(VALIDATOR);
+    fs::create_dir(network.get_path("volume")).unwrap();
+    symlink("volume/watermark", config.get_watermark_path()).unwrap();
+    init_node(&config).unwrap();
+    for round in [1, 2] {
+        assert!(!run_and_vote(&network, &config, round));
+    }
+    assert!(config.get_watermark_path().is_symlink());
+    let epoch_floor_file = Some(network.get_path("volume/watermark"));
+    assert_eq!(read_voted_round(&NodeConfig { epoch_floor_file, ..config }), Some(2));
+}
+
+#[test]
+fn changed_path_is_a_rollback_unless_the_file_is_moved_there() {
+    let (network, config) = create_validator();
+    let moved = NodeConfig { epoch_floor_file: Some(network.get_path("moved")), ..config.clone() };
+    assert!(is_rolled_back(&network, &moved));
+    fs::rename(config.get_watermark_path(), moved.get_watermark_path()).unwrap();
+    assert!(!is_rolled_back(&network, &moved));
+}
+
+fn change_nodes(network: &TestNetwork) -> Chain {
+    let fixture = network.fixture.change_nodes(vec![NodeId::new(Role::Producer, 1)], vec![]);
+    Chain::clone(&fixture.chain)
+}
+
+/// Writes the epoch floor of release `d178784`, which has the format of the file `epochs`.
+fn write_floor(network: &TestNetwork, config: &NodeConfig, restored_at: Option<Timestamp>) {
+    let directory = network.get_path("floor");
+    fs::create_dir_all(&directory).unwrap();
+    store_epochs(&directory, &change_nodes(network)).unwrap();
+    let mut bytes = fs::read(directory.join("epochs")).unwrap();
+    bytes.truncate(bytes.len() - size_of::<u64>());
+    bytes.extend(restored_at.iter().flat_map(encode));
+    bytes.extend(xxhash_rust::xxh3::xxh3_64(&bytes).to_le_bytes());
+    fs::write(config.get_watermark_path(), bytes).unwrap();
+}
+
+#[test]
+fn floor_of_the_previous_release_is_adopted_once() {
+    for restored_at in [None, Some(Timestamp(7))] {
+        let network = TestNetwork::new();
+        let config = network.create_config(VALIDATOR);
+        init_node(&config).unwrap();
+        fs::write(config.data_directory.join("floor-marker"), "").unwrap();
+        assert!(is_rolled_back(&network, &config), "the floor is lost");
+        write_floor(&network, &config, restored_at);
+        assert!(!is_rolled_back(&network, &config));
+        let stored = load_epochs(&config.data_directory, &network.fixture.chain).unwrap();
+        let (_, origin) = Watermark::load(&config.get_watermark_path()).unwrap();
+        assert_eq!((stored.epoch(), origin), (Epoch(1), WatermarkOrigin::Original));
+        write_floor(&network, &config, restored_at);
+        assert_rolled_back_until_recovery(&network, &config);
+    }
+}
