@@ -39,6 +39,9 @@ pub enum Step {
     /// Replaces the data directories of stopped nodes with their copies.
     RestoreDisks(Nodes),
     EraseDisks(Nodes),
+    /// Deletes the watermarks of the stopped network, which rolls back every validator, and runs
+    /// `hinterland restore run`.
+    RestoreNetwork,
     DamageDisks(Nodes, Damage),
     /// Makes a write fail in the middle of a record, waits until the validators among the nodes,
     /// or f + 1 of them, have exited by themselves, and kills the other nodes.

@@ -1,6 +1,5 @@
 use std::fs;
 
-
 use crate::harness::{Workspace, wait_for_value};
 use crate::operation::copy_directory;
 

@@ -71,6 +71,11 @@ pub fn list_history_scenarios(topology: &Topology) -> Vec<Scenario> {
         ),
         create_scenario("all-restored", 0, &[&stop_all(&[SaveDisks(all()), RestoreDisks(all())])]),
         create_scenario(
+            "all-restored-by-certificate",
+            0,
+            &[&[Run(4)], &save_running, &stop_all(&[RestoreDisks(minority()), RestoreNetwork])],
+        ),
+        create_scenario(
             "pruned-disks-empty",
             2,
             &[

@@ -153,6 +153,7 @@ impl<'a, 'c> Schedule<'a, 'c> {
             Step::EraseDisks(nodes) => {
                 nodes.iter().try_for_each(|&node| cluster.erase_disk(node))?
             }
+            Step::RestoreNetwork => cluster.restore_network()?,
             Step::DamageDisks(nodes, damage) => cluster.damage_disks(nodes, *damage)?,
             Step::FillDisks(nodes) => cluster.fill_disks(nodes)?,
             Step::Partition(blocked) => cluster.set_partition(*blocked),

@@ -6,6 +6,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use hinterland_devnet::DevnetNode;
+use hinterland_node::NodeConfig;
 use hinterland_types::{NodeId, Role};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -39,6 +40,20 @@ impl Cluster<'_> {
     pub fn restore_disk(&self, node: NodeId) -> Result<()> {
         self.erase_disk(node)?;
         Ok(fs::rename(self.get_copy_directory(node), &self.get_node(node).data_directory)?)
+    }
+
+    pub fn restore_network(&self) -> Result<()> {
+        for node in self.devnet.nodes() {
+            fs::remove_file(NodeConfig::load(&node.config_file)?.get_watermark_path())?;
+        }
+        let mut command = Command::new(&self.options.executable);
+        command
+            .args(["restore", "run", "--dir"])
+            .arg(self.devnet.genesis_file().with_file_name(""));
+        let output = command.output()?;
+        let message = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "`restore run` has failed: {message}");
+        Ok(())
     }
 
     pub fn damage_disks(&self, nodes: &[NodeId], damage: Damage) -> Result<()> {
