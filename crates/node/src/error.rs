@@ -60,7 +60,7 @@ pub enum NodeError {
     #[error(
         "the epoch proofs in {path} are invalid, or contradict those of the node's other files: {cause}"
     )]
-    EpochProofs { path: PathBuf, cause: ProofError },
+    EpochProofs { path: PathBuf, cause: Box<ProofError> },
     #[error(
         "a restore continues the chain from height {start_height} in epoch {next_epoch}, and abandons \
          blocks that this node has finalized; get its certificate from the operators, run \
@@ -73,9 +73,9 @@ pub enum NodeError {
     )]
     LostEpochProof { epoch: Epoch },
     #[error(transparent)]
-    RestorePlan(#[from] RestorePlanError),
+    RestorePlan(#[from] Box<RestorePlanError>),
     #[error(transparent)]
-    Trust(#[from] TrustError),
+    Trust(#[from] Box<TrustError>),
     #[error("the archive restarts to apply the blocks below its snapshot at height {height}")]
     RestartRequired { height: Height },
     #[error("cannot listen on {field} {address}: {cause}")]

@@ -17,7 +17,7 @@ pub(crate) fn load_known_epochs(config: &NodeConfig, chain: &Chain) -> Result<Ch
     let chain =
         import_epochs(&chain, &Watermark::load(&watermark_path)?.0.proofs, &watermark_path)?;
     let trust_path = config.get_trust_path();
-    let trusted = TrustFile::new(&trust_path).read(&chain)?.chain;
+    let trusted = TrustFile::new(&trust_path).read(&chain).map_err(Box::new)?.chain;
     // Clients may add later changes of the nodes to the file, of which a node learns from its peers.
     let Some(restore) = trusted.iter_restores().next_back() else { return Ok(chain) };
     import_epochs(&chain, &trusted.list_epoch_proofs(restore.next_epoch), &trust_path)
@@ -28,5 +28,7 @@ fn import_epochs(
     proofs: &[Arc<EpochProof>],
     path: &Path,
 ) -> Result<Chain, NodeError> {
-    chain.import_epochs(proofs).map_err(|cause| NodeError::EpochProofs { path: path.into(), cause })
+    chain
+        .import_epochs(proofs)
+        .map_err(|cause| NodeError::EpochProofs { path: path.into(), cause: cause.into() })
 }

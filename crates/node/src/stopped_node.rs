@@ -131,7 +131,8 @@ impl StoppedNode {
         {
             report.signing_epoch = planned.signing_epoch;
         }
-        let (signature, record) = plan.sign(&self.chain, &report, &voting_keys, stored_record)?;
+        let (signature, record) =
+            plan.sign(&self.chain, &report, &voting_keys, stored_record).map_err(Box::new)?;
         // A repetition leaves the watermark, or it would end the rollback of a copy of the signed files.
         if stored_record != Some(&record) {
             let proofs = self.chain.list_epoch_proofs(self.chain.epoch());

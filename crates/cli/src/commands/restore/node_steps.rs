@@ -39,7 +39,9 @@ pub fn sign_plan(
         let mut node = open_node(config)?;
         plan.check_approvals(&selection, &node)?;
         match node.sign_plan(&plan.plan) {
-            Err(NodeError::RestorePlan(error @ RestorePlanError::NoVotingKey { .. })) => {
+            Err(NodeError::RestorePlan(error))
+                if matches!(*error, RestorePlanError::NoVotingKey { .. }) =>
+            {
                 eprintln!("warning: {error}");
                 Ok(None)
             }
