@@ -2,10 +2,10 @@
 
 use hinterland_types::{
     Account, AccountProof, Amount, Batch, BatchContent, BatchId, BlockHeader, BlockId, ChainId,
-    Directory, DirectoryProof, DirectoryState, Epoch, FinalityProof, Genesis, Hash, Height, Intent,
-    Name, NodeId, NodeStatus, Outcome, Position, ProofError, Receipt, SettingsProof, Signature,
-    SignedHeader, SignedProposal, Slot, Timestamp, Trade, TradeId, TransactionId,
-    TransactionResult, Vote,
+    Directory, DirectoryProof, DirectoryState, EarlierPayment, Epoch, FinalityProof, Genesis, Hash,
+    Height, Intent, Name, NodeId, NodeStatus, Outcome, Position, ProofError, Receipt,
+    SettingsProof, Signature, SignedHeader, SignedProposal, Slot, Timestamp, Trade, TradeId,
+    TransactionId, TransactionResult, Vote,
 };
 use serde::{Deserialize, Serialize};
 
@@ -259,6 +259,10 @@ pub struct TransactionResponse {
     pub height: Height,
     pub transaction_id: TransactionId,
     pub result: TransactionResult,
+    /// The cause of `duplicate_reference`, without a proof. Only a submission that a current operator
+    /// has signed gets it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_payment: Option<EarlierPayment>,
 }
 
 /// The response of `GET /v1/directory`, for any member.

@@ -1,13 +1,15 @@
 //! Administrative transactions, and the directory that they change.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use hinterland_api_types::{DirectoryResponse, ErrorCode, TransactionResponse};
 use hinterland_client_core::limits::MAX_PROOF_BYTES;
+use hinterland_client_core::quorum::{Quorum, QuorumRead};
 use hinterland_types::{
-    BatchError, Chain, Directory, Height, NodeId, ProofError, RECEIPT_FORMAT_VERSION, Role,
-    SignedTransaction, Timestamp, Transaction, TransactionError, TransactionReceipt,
+    BatchError, Chain, Directory, EarlierPayment, Height, NodeId, ProofError,
+    RECEIPT_FORMAT_VERSION, Role, SignedTransaction, Timestamp, Transaction, TransactionError,
+    TransactionReceipt,
 };
 
 use crate::failover::Answer;
@@ -23,6 +25,13 @@ const TRANSACTIONS_PATH: &str = "/v1/transactions";
 const READ_ROLES: [Role; 3] = [Role::Validator, Role::Archive, Role::Producer];
 
 type SubmissionResult = Result<TransactionReceipt, TransactionFailure>;
+
+/// What the nodes do with a payment whose reference only looks like that of an earlier one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum SimilarReference {
+    Refuse,
+    Allow,
+}
 
 impl ChainReader {
     /// Like [`ChainReader::new`], but checks a key against the current directory, so it also
@@ -123,9 +132,21 @@ impl ChainReader {
 
     /// Submits a fully signed transaction, and waits for at most `read_timeout` for its result.
     /// A transaction that has executed gets its original result, so a retry is always safe.
+    ///
+    /// The nodes refuse a payment whose reference looks like that of an earlier payment with the
+    /// same participant, direction and amount.
     pub async fn submit_transaction(
         &self,
         signed: &SignedTransaction,
+    ) -> Result<TransactionReceipt, TransactionFailure> {
+        self.submit_transaction_with(signed, SimilarReference::Refuse).await
+    }
+
+    /// Like [`ChainReader::submit_transaction`], with the choice to record such a payment.
+    pub async fn submit_transaction_with(
+        &self,
+        signed: &SignedTransaction,
+        similar_reference: SimilarReference,
     ) -> Result<TransactionReceipt, TransactionFailure> {
         let transaction = &signed.transaction;
         if self.chain().trust_file().is_some() {
@@ -137,18 +158,20 @@ impl ChainReader {
         {
             return result;
         }
-        let mut result = self.check_transaction(signed).await?;
-        if let Some(Err(_)) = result {
-            // The validators may lack a change that is already final.
+        let mut result = self.check_transaction(signed, similar_reference).await?;
+        let is_new_payment = result.is_none() && transaction.action.as_payment().is_some();
+        if is_new_payment || matches!(result, Some(Err(_))) {
+            // The validators may lack a change, or a similar payment, that is already final.
             self.synchronize_height().await?;
-            result = self.check_transaction(signed).await?;
+            result = self.check_transaction(signed, similar_reference).await?;
         }
         match result {
             Some(Ok(receipt)) => return Ok(receipt),
             Some(refusal) => return self.find_final_result(transaction).await?.unwrap_or(refusal),
             None => {}
         }
-        let submit = async |node| match self.post_transaction(node, signed).await {
+        let submit = async |node| match self.request_receipt(node, signed, similar_reference).await
+        {
             // The producer may lack the block of the result, or the transaction may have expired.
             Err(NodeError::Refused(error))
                 if matches!(
@@ -200,8 +223,9 @@ impl ChainReader {
     async fn check_transaction(
         &self,
         signed: &SignedTransaction,
+        similar_reference: SimilarReference,
     ) -> Result<Option<SubmissionResult>, ReadError> {
-        let check = async |node| match self.post_transaction(node, signed).await {
+        let check = async |node| match self.request_receipt(node, signed, similar_reference).await {
             Err(NodeError::Refused(error)) if error.code == ErrorCode::NotProducer => {
                 // The producers may have changed. Without these proofs, a failed round reveals that.
                 let _ = self.fetch_epochs(node).await;
@@ -218,17 +242,55 @@ impl ChainReader {
         }
     }
 
+    /// Returns the payment because of which `signed` has got `duplicate_reference`. It has no proof,
+    /// so f + 1 validators must agree. They name none unless a current operator has signed.
+    pub async fn find_earlier_payment(
+        &self,
+        signed: &SignedTransaction,
+    ) -> Result<Option<EarlierPayment>, ReadError> {
+        let answers = Mutex::new(QuorumRead::new(Quorum::with_honest_validator(&self.chain())));
+        let query = async |node| {
+            let response = self.post_transaction(node, signed, SimilarReference::Refuse).await?;
+            let payment = response.earlier_payment;
+            let mut answers = answers.lock().expect("no holder of the lock panics");
+            answers.record_answer(node, payment.clone());
+            let error = "fewer than f + 1 validators name the same earlier_payment";
+            answers
+                .is_confirmed(&payment)
+                .then_some(payment)
+                .ok_or(NodeError::from_transport(error))
+        };
+        let first_index = rand::random::<u16>().into();
+        let answer =
+            self.query_roles(&[Role::Validator], first_index, self.read_timeout(), query).await;
+        convert_answer(TRANSACTIONS_PATH, answer)
+    }
+
+    async fn request_receipt(
+        &self,
+        node: NodeId,
+        signed: &SignedTransaction,
+        similar_reference: SimilarReference,
+    ) -> Result<TransactionReceipt, NodeError> {
+        let response = self.post_transaction(node, signed, similar_reference).await?;
+        Ok(self.create_receipt(&signed.transaction, response)?)
+    }
+
     async fn post_transaction(
         &self,
         node: NodeId,
         signed: &SignedTransaction,
-    ) -> Result<TransactionReceipt, NodeError> {
+        similar_reference: SimilarReference,
+    ) -> Result<TransactionResponse, NodeError> {
         let min_height = self.get_verified_height();
-        let path = format!("{TRANSACTIONS_PATH}?min_height={min_height}");
+        let mut path = format!("{TRANSACTIONS_PATH}?min_height={min_height}");
+        if similar_reference == SimilarReference::Allow {
+            path.push_str("&allow_similar_reference=true");
+        }
         let json = Bytes::from(serde_json::to_vec(signed).expect("the request is JSON"));
         let body = self.transport().send_request(node, &path, None, Payload::Json(json)).await?;
-        let response = serde_json::from_slice(&read_body(body, MAX_PROOF_BYTES).await?);
-        Ok(self.create_receipt(&signed.transaction, response.map_err(NodeError::from_malformed)?)?)
+        let bytes = read_body(body, MAX_PROOF_BYTES).await?;
+        serde_json::from_slice(&bytes).map_err(NodeError::from_malformed)
     }
 
     /// Returns `None` if f + 1 validators know no result of `transaction`. Fails for a participant's

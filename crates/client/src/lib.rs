@@ -28,6 +28,7 @@ mod refusals;
 mod transport;
 mod trust_store;
 
+pub use administration::SimilarReference;
 pub use client::*;
 pub use delivery::Updates;
 pub use descriptors::has_reached_descriptor_limit;

@@ -5,13 +5,13 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::{LeafHasher, TrieEntry};
 use hinterland_types::{
-    Chain, DayHead, DeliveryDay, Hash, HeadCoverage, HeadEvent, HeadLink, HeadsProof, Height, Name,
-    Salt, Timestamp, hash_member_heads,
+    Chain, DayHead, DeliveryDay, DirectoryState, Hash, HeadCoverage, HeadEvent, HeadLink,
+    HeadsProof, Height, Name, Salt, Timestamp, hash_member_heads,
 };
 
 use crate::LedgerView;
 use crate::cutoffs::Cutoffs;
-use crate::state::State;
+use crate::state::{State, derive_salt};
 use crate::trie::{Entry, Trie};
 
 /// The heads of one participant.
@@ -20,38 +20,62 @@ pub(crate) struct MemberHeads {
     participant_index: u32,
     participant: Name,
     /// Renewed whenever a head changes.
-    pub salt: Salt,
+    salt: Salt,
     days: Trie<DayHead>,
 }
 
-/// The events of one participant in one block, in order of execution.
-pub(crate) type HeadEvents = Vec<(DeliveryDay, HeadEvent)>;
+/// The events of one block, by participant index.
+pub(crate) struct HeadDrafts(Vec<DayEvents>);
 
-impl MemberHeads {
-    pub fn new(participant_index: usize, participant: Name) -> Self {
-        let participant_index = participant_index as u32;
-        Self { participant_index, participant, salt: Salt::ZERO, days: Trie::EMPTY }
+/// The events of each day in order of execution. A participant has few days in one block.
+type DayEvents = Vec<(DeliveryDay, Vec<HeadEvent>)>;
+
+impl HeadDrafts {
+    pub fn new(participant_count: usize) -> Self {
+        Self(vec![Vec::new(); participant_count])
     }
 
-    /// Adds one link to the chain of each day of `events`.
-    pub fn append_events(
-        &mut self,
-        hasher: &mut LeafHasher,
+    #[inline]
+    pub fn add_event(&mut self, participant_index: usize, day: DeliveryDay, event: HeadEvent) {
+        let days = &mut self.0[participant_index];
+        match days.binary_search_by_key(&day, |&(day, _)| day) {
+            Ok(index) => days[index].1.push(event),
+            Err(index) => days.insert(index, (day, vec![event])),
+        }
+    }
+
+    /// Adds one link per participant and day, and a leaf for each participant that `stored` lacks.
+    pub fn commit(
+        mut self,
+        stored: &Trie<MemberHeads>,
+        directory: &DirectoryState,
+        salt_seed: Hash,
         height: Height,
         timestamp: Timestamp,
-        mut events: HeadEvents,
-    ) {
-        events.sort_by_key(|&(day, _)| day);
-        let mut link_events = Vec::with_capacity(events.len());
-        let extend_head = |day_events: &[(DeliveryDay, HeadEvent)]| {
-            let day = day_events[0].0;
-            link_events.clear();
-            link_events.extend(day_events.iter().map(|&(_, event)| event));
-            let link = HeadLink { height, timestamp, events: &link_events };
-            (day.0.into(), link.extend_head(hasher, day, self.days.find_entry(day.0.into())))
-        };
-        let changes = Vec::from_iter(events.chunk_by(|a, b| a.0 == b.0).map(extend_head));
-        self.days = self.days.update(hasher, &changes, &|_, head| Some(*head));
+    ) -> Trie<MemberHeads> {
+        let hasher = &mut LeafHasher::default();
+        self.0.resize(directory.participants.len(), Vec::new());
+        let mut changes = Vec::new();
+        for (index, day_events) in self.0.iter().enumerate() {
+            if day_events.is_empty() && index < stored.entry_count() {
+                continue;
+            }
+            let days = stored.find_entry(index as u128).map_or(Trie::EMPTY, |old| old.days.clone());
+            let extend_head = |(day, events): &(DeliveryDay, Vec<HeadEvent>)| {
+                let key = day.0.into();
+                let link = HeadLink { height, timestamp, events };
+                (key, link.extend_head(hasher, *day, days.find_entry(key)))
+            };
+            let heads = Vec::from_iter(day_events.iter().map(extend_head));
+            let entry = MemberHeads {
+                participant_index: index as u32,
+                participant: directory.participants[index].name,
+                salt: derive_salt("hinterland/heads-salt", salt_seed, index),
+                days: days.update(hasher, &heads, &|_, head| Some(*head)),
+            };
+            changes.push((entry.get_key(), entry));
+        }
+        stored.update(hasher, &changes, &|_, entry| Some(entry.clone()))
     }
 }
 

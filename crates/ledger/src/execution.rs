@@ -105,7 +105,7 @@ pub(crate) fn execute_block(
     }
     let chain = &find_child_epoch(chain, parent)?;
     let mut transition = Transition::begin(chain, parent, template.slot, rules, batches);
-    let expired = &transition.entries().added;
+    let expired = &transition.entries.added;
     let mut identities = IdentityTable::with_capacity(expired.len() + confirmation_count);
     expired.iter().for_each(|entry| identities.push_item(entry.identity));
     let (history, mut given_outcomes) = match source {
@@ -130,7 +130,7 @@ pub(crate) fn execute_block(
     iter_transactions(batches).for_each(|transaction| transition.execute_transaction(transaction));
     transition.complete_rotations(batches);
 
-    let node_change = transition.node_change;
+    let node_change = transition.governance.node_change;
     let (state, tree, entries) = transition.commit(batches, parallelism);
     let header = BlockHeader {
         epoch: chain.epoch(),

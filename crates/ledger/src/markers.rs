@@ -18,9 +18,7 @@ pub(crate) enum MarkerKind {
 
 impl MarkerKind {
     pub fn get_key(self, location: ResultLocation) -> u128 {
-        (self as u128) << KIND_SHIFT
-            | u128::from(location.height().0) << 32
-            | u128::from(location.leaf_index)
+        (self as u128) << KIND_SHIFT | location.to_key()
     }
 
     fn create_marker(self, location: ResultLocation) -> Record {

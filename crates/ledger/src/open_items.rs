@@ -32,8 +32,7 @@ impl LedgerView {
     }
 
     fn create_open_item(&self, Confirmation { submitter, trade }: Confirmation) -> OpenItem {
-        let mismatch = self.state.mismatches.find_entry(trade.to_identity().compute_digest().0);
-        let refused_trade = mismatch.map(|entry| entry.to_trade(self.directory(), &trade));
+        let refused_trade = self.state.find_refused_trade(&trade);
         OpenItem::new(submitter, trade, refused_trade)
     }
 }

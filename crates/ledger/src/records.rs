@@ -2,13 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::{LeafHasher, LeafKind};
-use hinterland_types::{
-    Hash, PaymentReference, PublicKey, ReferenceMatching, ResultLocation, Timestamp, Transaction,
-    TransactionId,
-};
+use hinterland_types::{Hash, PublicKey, ResultLocation, Timestamp, Transaction, TransactionId};
 
-use crate::payment_reference::{canonicalize_reference, list_common_spellings};
 use crate::trie::Entry;
+use crate::trie_draft::TrieDraft;
 
 const PERMANENT: Timestamp = Timestamp(u64::MAX);
 
@@ -33,46 +30,11 @@ impl Record {
     pub fn create_permanent(key: u128, location: ResultLocation) -> Self {
         Self { key, location, retained_until: PERMANENT }
     }
-
-    /// Returns the records of a payment before version 3: that of the exact reference, and from
-    /// version 2 that of its canonical form.
-    pub fn list_for_payment(
-        reference: &PaymentReference,
-        location: ResultLocation,
-        matching: ReferenceMatching,
-    ) -> impl Iterator<Item = Self> + use<> {
-        let canonical_key =
-            (matching == ReferenceMatching::CanonicalForm).then(|| get_canonical_key(reference));
-        let keys = [get_exact_key(reference.as_str())].into_iter().chain(canonical_key);
-        keys.map(move |key| Self::create_permanent(key, location))
-    }
 }
 
 /// Returns the key of the record that a member no longer has `public_key`.
 pub(crate) fn get_retirement_key(public_key: PublicKey) -> u128 {
     Hash::of_value("hinterland/retired-key", &public_key).truncate()
-}
-
-pub(crate) fn get_exact_key(reference: &str) -> u128 {
-    Hash::of_value("hinterland/payment", &reference).truncate()
-}
-
-fn get_canonical_key(reference: &PaymentReference) -> u128 {
-    let canonical_form = canonicalize_reference(reference.as_str());
-    Hash::of_value("hinterland/canonical-payment", &canonical_form).truncate()
-}
-
-/// Returns the keys of the records that make `reference` a duplicate before version 3.
-pub(crate) fn list_duplicate_keys(
-    reference: &PaymentReference,
-    matching: ReferenceMatching,
-) -> Vec<u128> {
-    if matching == ReferenceMatching::Identical {
-        return vec![get_exact_key(reference.as_str())];
-    }
-    let spellings = list_common_spellings(reference.as_str());
-    let exact_keys = spellings.iter().map(|spelling| get_exact_key(spelling));
-    exact_keys.chain([get_canonical_key(reference)]).collect()
 }
 
 impl Entry for Record {
@@ -90,3 +52,6 @@ impl Entry for Record {
         hasher.hash_leaf(LeafKind::InternalState, &entries)
     }
 }
+
+/// The records with the changes of one block.
+pub(crate) type RecordDraft<'a> = TrieDraft<'a, Record>;

@@ -11,9 +11,9 @@ use hinterland_types::{
     TradeIndexes, TradeRef,
 };
 
+use crate::corrections::get_overflow_key;
 use crate::execution::History;
 use crate::identity_table::IdentityTable;
-use crate::mismatches::get_overflow_key;
 use crate::pending::PendingIndex;
 use crate::state::State;
 

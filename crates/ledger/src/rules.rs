@@ -10,7 +10,7 @@ use crate::transition::Transition;
 #[inline]
 pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outcome {
     let trade = &request.trade;
-    let cutoffs = transition.cutoffs();
+    let cutoffs = &transition.cutoffs;
     let directory = &*transition.parent.directory;
     let [buyer, seller, signer] =
         [request.indexes.buyer, request.indexes.seller, request.submitter]
@@ -23,14 +23,16 @@ pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outc
     }
 
     // 2. A final result stands for as long as it is retained.
-    let earlier = transition.entries().find_entry(request.identity_index);
-    if let Some(earlier) = earlier.filter(|entry| entry.delivery_start >= cutoffs.oldest_result) {
+    let earlier = transition.entries.find_entry(request.identity_index);
+    let earlier = earlier.filter(|entry| entry.delivery_start >= cutoffs.oldest_result);
+    if let Some(earlier) = earlier {
         let own_digests = [request.trade_digest.truncate(), request.get_withdrawal_digest()];
-        return if own_digests.contains(&earlier.terms_digest) {
-            Outcome::Duplicate(earlier.location)
-        } else {
-            Outcome::Conflict
-        };
+        if own_digests.contains(&earlier.terms_digest) {
+            return Outcome::Duplicate(earlier.location);
+        }
+        if earlier.delivery_start >= transition.oldest_superseding {
+            return Outcome::Conflict;
+        }
     }
 
     // 3. The gate is open, and delivery is within the horizon.
@@ -40,7 +42,7 @@ pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outc
 
     // 4. A party withdraws its own confirmation, even during a suspension.
     let intent = request.batch.intent();
-    let pending = transition.pending().find_confirmation(request.identity_index);
+    let pending = transition.pending.find_confirmation(request.identity_index);
     if intent == Intent::Withdraw {
         return match pending.filter(|pending| pending.submitter == request.submitter) {
             Some(own) if own.trade_digest == request.trade_digest => Outcome::Withdrawn,
@@ -57,7 +59,9 @@ pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outc
     }
 
     // 6. No participant and no zone is suspended, and the terms are within the current limits.
-    if buyer.is_suspended
+    // A result that only a hold retains suspends its identity, because its gate may still reopen.
+    if earlier.is_some()
+        || buyer.is_suspended
         || seller.is_suspended
         || signer.is_suspended
         || directory.is_zone_suspended(request.indexes.zone)
@@ -96,7 +100,7 @@ pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outc
 fn check_credit(transition: &Transition, request: &Request) -> Outcome {
     let Amount(amount) = request.trade.compute_amount();
     let payer = if amount < 0 { request.indexes.seller } else { request.indexes.buyer };
-    if amount.abs() <= transition.get_available_credit(payer).0 {
+    if amount.abs() <= transition.accounts.get_available_credit(payer).0 {
         Outcome::Settled
     } else if transition.is_credit_limit_unset(payer) {
         // The trade may be within the limit that the operators are about to set.

@@ -2,14 +2,15 @@
 
 use foldhash::{HashMap, HashSet};
 use hinterland_types::{
-    Authority, Batch, BlockHeader, BlockResults, Chain, MAX_BLOCK_BYTES, ProducerIndex, Slot,
-    Transaction,
+    AdminAction, Authority, Batch, BatchError, BlockHeader, BlockResults, Chain, MAX_BLOCK_BYTES,
+    ProducerIndex, ReferenceMatching, Rules, RulesVersion, Slot, Transaction,
+    check_payment_reference,
 };
 
-use crate::InvalidBlock;
 use crate::records::get_transaction_key;
 use crate::state::{BatchEntry, State};
 use crate::trie::Entry;
+use crate::{InvalidBlock, LedgerView};
 
 const MAX_OPERATOR_TRANSACTIONS_PER_BLOCK: usize = 100;
 const MAX_TRANSACTIONS_PER_PARTICIPANT_AND_BLOCK: usize = 1;
@@ -101,6 +102,37 @@ impl<'a> PayloadValidator<'a> {
         }
         admitted_keys.push(key);
         Ok(())
+    }
+}
+
+impl State {
+    /// Checks that a child under `rules` may hold a transaction with `action`.
+    pub fn check_action(
+        &self,
+        chain: &Chain,
+        rules: Rules,
+        action: &AdminAction,
+    ) -> Result<(), InvalidBlock> {
+        let is_supported = match action {
+            AdminAction::DeclareLostBlocks(_) => rules.has_lost_blocks,
+            _ => rules.has_settings || !action.changes_settings(),
+        };
+        if !is_supported {
+            return Err(InvalidBlock::UnsupportedAction { rules_version: rules.version });
+        }
+        if let Some((_, reference)) = action.as_payment()
+            && rules.reference_matching == ReferenceMatching::NormalizedAscii
+        {
+            check_payment_reference(reference).map_err(BatchError::from)?;
+        }
+        self.check_references(chain, rules, action)
+    }
+}
+
+impl LedgerView {
+    /// Checks that the next block may hold a transaction with `action`.
+    pub fn check_action(&self, action: &AdminAction) -> Result<(), InvalidBlock> {
+        self.state.check_action(&self.chain, RulesVersion::LATEST.get_rules(), action)
     }
 }
 

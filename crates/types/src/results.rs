@@ -41,6 +41,11 @@ impl ResultLocation {
     pub fn height(self) -> Height {
         self.height
     }
+
+    /// Returns an integer of at most 96 bits that has the order of the locations.
+    pub fn to_key(self) -> u128 {
+        u128::from(self.height().0) << u32::BITS | u128::from(self.leaf_index)
+    }
 }
 
 impl BorshSerialize for ResultLocation {
@@ -87,7 +92,8 @@ pub enum Outcome {
     OutsideWindow,
     /// A party has revoked the signer's authority as its agent.
     Unauthorised,
-    /// The signer, a party or the zone is suspended.
+    /// The signer, a party or the zone is suspended, the payer has no credit limit yet, or the hold
+    /// after an outage still retains the identity's previous result.
     Suspended,
     /// The signer has withdrawn its pending confirmation, so the trade never settles.
     Withdrawn,
@@ -104,8 +110,7 @@ impl Outcome {
         self.is_for_both_parties() | (self == Self::Withdrawn)
     }
 
-    /// Returns whether both parties receive the result. `Withdrawn` goes to its submitter alone,
-    /// because a client of release 0.1.0 cannot read a feed that contains it.
+    /// Returns whether both parties receive the result. `Withdrawn` goes to its submitter alone.
     #[inline]
     pub fn is_for_both_parties(self) -> bool {
         matches!(self, Self::Settled | Self::CreditRejected | Self::Expired)

@@ -53,6 +53,7 @@ impl RulesVersion {
             retires_keys: from_v3,
             defers_admissions: from_v3,
             holds_every_missed_gate: from_v3,
+            hold_supersedes_nothing: from_v4,
             has_day_heads: from_v4,
             has_lost_blocks: from_v4,
             min_quota_pool_units: match self {
@@ -63,7 +64,8 @@ impl RulesVersion {
             reference_matching: match self {
                 Self::V1 => ReferenceMatching::Identical,
                 Self::V2 => ReferenceMatching::CanonicalForm,
-                Self::V3 | Self::V4 => ReferenceMatching::LookAlike,
+                Self::V3 => ReferenceMatching::LookAlike,
+                Self::V4 => ReferenceMatching::NormalizedAscii,
             },
         }
     }
@@ -75,7 +77,7 @@ pub struct Rules {
     pub version: RulesVersion,
     /// A batch may replace or withdraw. Otherwise `confirm` acts as `replace`.
     pub has_intents: bool,
-    /// Transactions change the settings, and `state_root` covers them, the version, the mismatches
+    /// Transactions change the settings, and `state_root` covers them, the version, the corrections
     /// and the hold.
     pub has_settings: bool,
     /// The state keeps the terms that the other party's pending confirmation contradicts.
@@ -97,6 +99,9 @@ pub struct Rules {
     pub defers_admissions: bool,
     /// Every gap during which a gate closes is an outage, and outages renew a hold without limit.
     pub holds_every_missed_gate: bool,
+    /// A result or a confirmation that is past its retention, and that only a hold has kept, does
+    /// not supersede the terms that it delays.
+    pub hold_supersedes_nothing: bool,
     /// The state has a hash chain per participant and delivery day.
     pub has_day_heads: bool,
     /// The operators can declare blocks lost.
@@ -115,4 +120,6 @@ pub enum ReferenceMatching {
     CanonicalForm,
     /// Each character resembles that of the other reference.
     LookAlike,
+    /// References are printable ASCII, and equal apart from letter case and spaces.
+    NormalizedAscii,
 }

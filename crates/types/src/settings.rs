@@ -94,8 +94,7 @@ impl Settings {
     }
 }
 
-/// The two children of `private_digest`, from rules version 2. A client of release 0.1.0 treats that
-/// digest as opaque, so it verifies the directory whatever the settings are.
+/// The two children of `private_digest`, from rules version 2.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]

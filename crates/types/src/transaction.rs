@@ -12,8 +12,9 @@ use crate::genesis_validation::{
 };
 use crate::{
     Amount, Chain, ChainId, DateTime, Directory, GateExtension, GenesisError, Hash, Height,
-    LostBlocks, MAX_CREDIT_LIMIT, MAX_OPERATOR_COUNT, Name, NodeChange, Nonce, Price, PublicKey,
-    Quantity, Signable, Signature, SignatureClaim, SigningKey, Timestamp, TradeId,
+    LostBlocks, MAX_CREDIT_LIMIT, MAX_OPERATOR_COUNT, Name, NodeChange, Nonce, PaymentDirection,
+    PaymentReference, Price, PublicKey, Quantity, Signable, Signature, SignatureClaim, SigningKey,
+    Timestamp,
 };
 
 /// How far `expires_at` of a participant's transaction may be after the block that executes it.
@@ -34,20 +35,6 @@ define_byte_string!(
 
 impl Signable for TransactionId {
     const DOMAIN: &'static str = "hinterland/transaction";
-}
-
-/// Identifies a payment outside the ledger. It has the syntax of a trade id.
-pub type PaymentReference = TradeId;
-
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
-)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[serde(rename_all = "snake_case")]
-pub enum PaymentDirection {
-    /// The participant has paid the clearing house, so its cash balance rises.
-    FromParticipant,
-    ToParticipant,
 }
 
 /// A change to the ledger. The index of a variant is its tag in the binary encoding.
@@ -335,6 +322,13 @@ pub enum TransactionError {
     TooManyReferences { count: usize },
     #[error("first_height {first_height} must be from 1 to last_height {last_height}")]
     InvalidHeightRange { first_height: Height, last_height: Height },
+    #[error(
+        "reference has the character U+{:04X}; a payment reference has only printable ASCII characters",
+        u32::from(*character)
+    )]
+    NonAsciiReference { character: char },
+    #[error("reference has only spaces")]
+    BlankReference,
     #[error(transparent)]
     InvalidSetting(Box<GenesisError>),
     #[error("the batch of a transaction has trades, a nonce, a signature or another signer")]
@@ -442,7 +436,7 @@ pub enum TransactionOutcome {
     /// The limit on participants, auditors, operators, zones or ranges of lost blocks, or on one
     /// participant's agents is reached.
     LimitReached,
-    /// A payment with the reference has been recorded.
+    /// A payment with the reference, apart from letter case and spaces, has been recorded.
     DuplicateReference,
     /// The payment would take the participant beyond its credit limit.
     CreditExceeded,

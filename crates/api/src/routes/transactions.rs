@@ -7,29 +7,44 @@ use axum::extract::State;
 use hinterland_api_types::{ClearingResponse, DirectoryResponse, ErrorCode, TransactionResponse};
 use hinterland_ledger::{InvalidBlock, LedgerView};
 use hinterland_types::{
-    AdminAction, Batch, BatchError, Height, MAX_BATCH_LIFETIME, MAX_EXAMINED_SIGNATURES,
-    NodeChangeError, ResultLocation, Role, SignedTransaction, Slot, Timestamp, Transaction,
-    TransactionError, TransactionId,
+    AdminAction, Authority, Batch, BatchError, Height, MAX_BATCH_LIFETIME, MAX_EXAMINED_SIGNATURES,
+    Name, NodeChangeError, PublicKey, ResultLocation, Role, SignedTransaction, Slot, Timestamp,
+    Transaction, TransactionError, TransactionId, TransactionOutcome,
 };
 
 use super::SharedState;
 use crate::budget::admit_transaction;
 use crate::error::{ApiError, ApiResult};
-use crate::extract::{Caller, PathParameters, QueryParameters, RequestBody};
+use crate::extract::{Caller, PathParameters, QueryParameters, RequestBody, TypedQuery};
 use crate::state::ServerState;
 
 /// Submissions within one such period get the same batch, which a producer holds once.
 const EXPIRY_GRANULARITY_MS: u64 = 10_000;
 
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct TransactionQuery {
+    /// Whether to accept a payment whose reference looks like that of an earlier, equal payment.
+    #[serde(default)]
+    #[param(required = false)]
+    allow_similar_reference: bool,
+    /// Every route has this parameter.
+    #[serde(default)]
+    #[param(ignore)]
+    min_height: Height,
+}
+
 /// Answers with the result of the transaction, whether it executes now or has executed before.
 #[utoipa::path(
     post, path = "/v1/transactions",
+    params(TransactionQuery),
     request_body = SignedTransaction,
     responses((status = 200, body = TransactionResponse)),
 )]
 pub async fn submit_transaction(
     State(state): SharedState,
-    query: QueryParameters,
+    TypedQuery(query): TypedQuery<TransactionQuery>,
     body: RequestBody,
 ) -> ApiResult<Json<TransactionResponse>> {
     let mut signed: SignedTransaction = body.parse_json()?;
@@ -39,11 +54,14 @@ pub async fn submit_transaction(
     if find_location(&view, transaction)?.is_none() {
         check_member_signature(&signed, &view)?;
         signed.remove_foreign_signatures(&state.chain, view.directory());
-        let batch = Batch::from_transaction(signed, get_expiry_slot(&state));
+        let batch = Batch::from_transaction(signed.clone(), get_expiry_slot(&state));
         let batch = batch.map_err(BatchError::from)?;
         batch.verify(&state.chain, view.directory())?;
         admit_transaction(transaction).await?;
         check_action(&state, &view, &transaction.action).await?;
+        if !query.allow_similar_reference {
+            check_similar_payment(&view, &transaction.action)?;
+        }
         match state.submit_batch(Arc::new(batch)).await {
             // An earlier submission may be in a block that has yet to become final.
             Err(error)
@@ -68,7 +86,28 @@ pub async fn submit_transaction(
         );
         ApiError::new(ErrorCode::WaitTimeout, message)
     })??;
-    prove_result(&state, transaction_id, location, view.block().height).await
+    let mut response = prove_result(&state, transaction_id, location, view.block().height).await?;
+    if response.result.outcome == TransactionOutcome::DuplicateReference
+        && let Some((_, reference)) = transaction.action.as_payment()
+        && has_valid_signature(&signed, &view, |signer| {
+            view.directory().find_signing_key(Authority::Operators, signer)
+        })
+    {
+        response.earlier_payment = view.find_duplicated_payment(reference);
+    }
+    Ok(response)
+}
+
+fn has_valid_signature(
+    signed: &SignedTransaction,
+    view: &LedgerView,
+    find_key: impl Fn(Name) -> Option<PublicKey>,
+) -> bool {
+    let transaction_id = signed.transaction.compute_id();
+    signed.signatures.iter().take(MAX_EXAMINED_SIGNATURES).any(|entry| {
+        let key = find_key(entry.signer);
+        key.is_some_and(|key| view.chain().verify(key, &transaction_id, entry.signature))
+    })
 }
 
 /// Refuses a transaction that no member has signed. The other errors describe the directory, which
@@ -80,11 +119,8 @@ fn check_member_signature(signed: &SignedTransaction, view: &LedgerView) -> Resu
         return Err(TransactionError::WrongChain { actual, expected }.into());
     }
     let signer = signatures.first().ok_or(TransactionError::Unsigned)?.signer;
-    let transaction_id = transaction.compute_id();
-    let is_signed = signatures.iter().take(MAX_EXAMINED_SIGNATURES).any(|entry| {
-        let key = view.directory().find_member_key(entry.signer);
-        key.is_some_and(|key| view.chain().verify(key, &transaction_id, entry.signature))
-    });
+    let is_signed =
+        has_valid_signature(signed, view, |name| view.directory().find_member_key(name));
     is_signed.then_some(()).ok_or(BatchError::InvalidSignature { signer })
 }
 
@@ -107,7 +143,7 @@ async fn check_action(
     view: &LedgerView,
     action: &AdminAction,
 ) -> ApiResult<()> {
-    view.check_references(action).map_err(|error| match error {
+    view.check_action(action).map_err(|error| match error {
         InvalidBlock::UnrevealedReference { .. } => {
             let message = format_args!("{error}, which any running node with that block does");
             ApiError::new(ErrorCode::StorageUnavailable, message)
@@ -131,6 +167,18 @@ async fn check_action(
         readiness.map_err(|cause| ApiError::new(ErrorCode::Stalled, cause))?;
     }
     Ok(())
+}
+
+/// Refuses a payment that is probably an earlier one with a mistyped reference.
+fn check_similar_payment(view: &LedgerView, action: &AdminAction) -> ApiResult<()> {
+    let Some((terms, reference)) = action.as_payment() else { return Ok(()) };
+    let Some(earlier) = view.find_similar_payment(terms, reference) else { return Ok(()) };
+    let message = format_args!(
+        "reference {:?} looks like that of {earlier}. If these are two payments, submit it with \
+         --allow-similar-reference, or with the query parameter allow_similar_reference=true",
+        reference.as_str()
+    );
+    Err(ApiError::new(ErrorCode::InvalidTransaction, message))
 }
 
 fn get_expiry_slot(ServerState { chain, node, .. }: &ServerState) -> Slot {
@@ -172,7 +220,7 @@ async fn prove_result(
         let message = format_args!("the stored block lacks transaction {transaction_id}");
         ApiError::new(ErrorCode::StorageUnavailable, message)
     })?;
-    Ok(Json(TransactionResponse { height, transaction_id, result }))
+    Ok(Json(TransactionResponse { height, transaction_id, result, earlier_payment: None }))
 }
 
 /// Returns the participants and the changed settings, with a proof.

@@ -182,20 +182,69 @@ async fn the_signature_of_a_removed_operator_does_not_void_those_of_the_others()
 }
 
 #[tokio::test]
-async fn any_equivalent_of_a_reference_from_rules_version_1_is_refused() {
+async fn reference_must_be_ascii_and_a_look_alike_needs_the_parameter() {
     let mut server = TestServer::start().await;
-    let create_payment = |reference: &str| RecordPayment {
+    server.apply_action(create_referenced_payment("BANK-10"));
+    let [non_ascii, similar] = ["B\u{410}NK-10", "BANK-1O"].map(|reference| {
+        let action = create_referenced_payment(reference);
+        to_value(server.fixture.sign_transaction(action, Slot(0))).unwrap()
+    });
+    let path = format!("{PATH}?allow_similar_reference=true");
+    server.post(&path, "", non_ascii).await.assert_error(400, "invalid_transaction", "U+0410");
+    let answer = server.post(PATH, "", similar.clone()).await;
+    answer.assert_error(400, "invalid_transaction", "with reference \"BANK-10\"");
+    assert!(server.accepted_batches.is_empty());
+    let answer = server.post(&path, "", similar);
+    let batch = server.accepted_batches.recv().await.unwrap();
+    server.finalize_block(&[batch]);
+    let outcome = answer.await.parse::<TransactionResponse>().result.outcome;
+    assert_eq!(outcome, TransactionOutcome::Applied);
+}
+
+#[tokio::test]
+async fn only_the_signature_of_an_operator_reveals_the_earlier_payment() {
+    let mut server = TestServer::start().await;
+    server.apply_action(create_referenced_payment("Bank 1"));
+    let mut signed = server.fixture.sign_transaction(create_referenced_payment("BANK1"), Slot(0));
+    let answer = server.post(PATH, "", to_value(&signed).unwrap());
+    let batch = server.accepted_batches.recv().await.unwrap();
+    server.finalize_block(&[batch]);
+    let payment = answer.await.parse::<TransactionResponse>().earlier_payment.unwrap();
+    assert_eq!((payment.height, &payment.reference[..]), (Height(1), "Bank 1"));
+
+    let participant = get_utility_name(0);
+    signed.signatures[0].signature = signed.signatures[1].signature;
+    signed.signatures.truncate(1);
+    signed.add_signature(
+        &server.fixture.chain,
+        participant,
+        &server.fixture.member_keys[&participant],
+    );
+    let answer = server.post(PATH, "", to_value(&signed).unwrap()).await;
+    let response = answer.parse::<TransactionResponse>();
+    assert_eq!(response.result.outcome, TransactionOutcome::DuplicateReference);
+    assert_eq!(response.earlier_payment, None);
+}
+
+fn create_referenced_payment(reference: &str) -> AdminAction {
+    RecordPayment {
         participant: get_utility_name(0),
         direction: PaymentDirection::FromParticipant,
         amount: Amount(1),
         reference: reference.parse().unwrap(),
-    };
+    }
+}
+
+#[tokio::test]
+async fn any_equivalent_of_a_reference_from_rules_version_1_is_refused() {
+    let mut server = TestServer::start().await;
     server.ledger.set_build_version(RulesVersion::V1);
-    server.apply_action(create_payment("b\u{410}nK \u{2013} 2"));
+    server.apply_action(create_referenced_payment("b\u{410}nK \u{2013} 2"));
     server.ledger.set_build_version(RulesVersion::LATEST);
     server.finalize_block(&[]);
     let [duplicate, distinct] = ["BANK-2", "BANK-3"].map(|reference| {
-        to_value(server.fixture.sign_transaction(create_payment(reference), Slot(0))).unwrap()
+        to_value(server.fixture.sign_transaction(create_referenced_payment(reference), Slot(0)))
+            .unwrap()
     });
     for payment in [&duplicate, &distinct] {
         server.post(PATH, "", payment.clone()).await.assert_error(

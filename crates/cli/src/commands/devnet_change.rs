@@ -6,7 +6,7 @@ use hinterland_devnet::Devnet;
 use hinterland_types::{AdminAction, NodeChange, NodeId};
 
 use super::status::fetch_latest_epoch;
-use super::transaction::apply_on_devnet;
+use super::transaction::{PaymentOptions, apply_on_devnet};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -41,5 +41,5 @@ pub fn run(Args { dir, additions, removals, rekeyings }: Args) -> Result<()> {
         ChainReader::new(chain.clone(), Credentials::Anonymous, &ClientOptions::default())?;
     tokio::runtime::Runtime::new()?.block_on(fetch_latest_epoch(&reader));
     let change = NodeChange { epoch: reader.chain().epoch(), removals, updates };
-    apply_on_devnet(&devnet, AdminAction::ChangeNodes(change))
+    apply_on_devnet(&devnet, AdminAction::ChangeNodes(change), PaymentOptions::default())
 }

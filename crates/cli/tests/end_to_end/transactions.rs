@@ -68,6 +68,38 @@ impl Workspace {
 }
 
 #[test]
+fn look_alike_reference_stops_only_an_equal_payment_and_a_duplicate_names_the_earlier_one() {
+    let workspace = Workspace::with_devnet("");
+    let apply_payment = |arguments: &str, exit_status| {
+        let command = format!("transaction apply --dir net payment-from {arguments}");
+        workspace.run_command(&command, exit_status).stderr
+    };
+    let names_earlier = |stderr: &str| {
+        stderr.contains("100.00000 from utility-000 at height") && stderr.contains("\"BK71\"")
+    };
+    apply_payment("utility-000 100 --reference BK71", 0);
+    let stderr = apply_payment("utility-000 100 --reference BK7l", 1);
+    assert!(names_earlier(&stderr) && stderr.contains("--allow-similar-reference"), "{stderr}");
+    apply_payment("utility-001 2500 --reference BK7I", 0);
+    let stderr = apply_payment("utility-001 7 --reference bk71 --allow-similar-reference", 1);
+    assert!(names_earlier(&stderr) && stderr.contains("duplicate_reference"), "{stderr}");
+    for reference in ["BK\u{202e}17", "BK71\u{1ad0}"] {
+        let stderr = apply_payment(&format!("utility-000 100 --reference {reference}"), 2);
+        assert!(stderr.contains("printable ASCII"), "{stderr}");
+    }
+
+    let action = "payment-from utility-000 100 --reference BK7l";
+    workspace.run_command(&format!("transaction propose {GENESIS} --output a.json {action}"), 0);
+    [0, 1].into_iter().for_each(|index| workspace.sign_as_operator(index, "a.json"));
+    let submission = format!("transaction submit {GENESIS} --receipts out a.json");
+    assert!(names_earlier(&workspace.run_command(&submission, 1).stderr));
+    let applied = workspace.run_command(&format!("{submission} --allow-similar-reference"), 0);
+    workspace.wait_for_result(&applied.stdout);
+    assert_eq!(workspace.run_command(&submission, 0).stdout, applied.stdout);
+    assert_eq!(workspace.read_account("utility-000"), "active 200.00000 1000000000.00000");
+}
+
+#[test]
 fn operators_sign_separate_copies_and_a_payment_is_recorded_once() {
     let workspace = Workspace::with_devnet("");
     let propose = |file| {

@@ -81,10 +81,14 @@ fn chain_and_files_of_release_0_1_0_continue_to_work() {
     let submission = "transaction submit --dir net --receipts new-receipts payment.json";
     assert!(workspace.run_command(submission, 0).stdout.contains("applied at height 34"));
     let payment = "transaction apply --dir net payment-from utility-000 100 --reference";
-    for reference in ["BANK-1", "B\u{410}nk-l"] {
+    for reference in ["BANK-1", "bank-1"] {
         let output = workspace.run_command(&format!("{payment} {reference}"), 1);
         assert!(output.stdout.contains("duplicate_reference at height"), "{output:?}");
+        assert!(output.stderr.contains("at height 34 with reference \"BANK-1\""), "{output:?}");
     }
+    let output = workspace.run_command(&format!("{payment} Bank-l"), 1);
+    assert!(output.stderr.contains("--allow-similar-reference"), "{output:?}");
+    workspace.run_command(&format!("{payment} B\u{410}nk-1"), 2);
 
     let old_events = parse_lines(&read_text(&workspace, "feed.jsonl"));
     let cursor = old_events[1]["cursor"].as_str().unwrap();

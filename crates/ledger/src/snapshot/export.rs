@@ -15,10 +15,12 @@ const PENDING_BYTES_PER_CHUNK: usize = 1024 * 1024;
 const RECORDS_PER_CHUNK: usize = 40_000;
 /// The record of a transaction or a payment is encoded in 36 bytes.
 const TRANSACTION_RECORDS_PER_CHUNK: usize = 25_000;
-/// A mismatch is encoded in 43 bytes.
-const MISMATCHES_PER_CHUNK: usize = 25_000;
+/// A correction record is encoded in 43 bytes.
+const CORRECTIONS_PER_CHUNK: usize = 25_000;
 /// A head is encoded in 60 bytes. A participant's heads stay in one chunk, which holds 190 years.
 const HEADS_PER_CHUNK: usize = 20_000;
+/// A payment is encoded in at most 200 bytes.
+const PAYMENTS_PER_CHUNK: usize = 10_000;
 
 type ChunkWriter<'a, E> = dyn FnMut(Vec<u8>) -> Result<(), E> + 'a;
 
@@ -47,11 +49,12 @@ impl LedgerView {
             records: export_trie(&self.state.records, TRANSACTION_RECORDS_PER_CHUNK, write_chunk)?,
             accumulators: self.state.accumulators.list_entries(),
             rules_version: self.state.rules.version,
-            mismatches: export_trie(&self.state.mismatches, MISMATCHES_PER_CHUNK, write_chunk)?,
+            corrections: export_trie(&self.state.corrections, CORRECTIONS_PER_CHUNK, write_chunk)?,
             setting_overrides: self.state.directory.overrides().to_vec(),
             expiry_hold: self.state.expiry_hold,
             head_coverage: self.state.head_coverage,
             member_heads: export_trie(&self.state.member_heads, HEADS_PER_CHUNK, write_chunk)?,
+            payments: export_trie(&self.state.payments, PAYMENTS_PER_CHUNK, write_chunk)?,
             lost_blocks: self.state.lost_blocks.to_vec(),
         }))
     }

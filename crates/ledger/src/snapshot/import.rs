@@ -21,8 +21,9 @@ enum Destination {
     Pending,
     Batches,
     Records,
-    Mismatches,
+    Corrections,
     MemberHeads,
+    Payments,
 }
 
 /// Imports the state, and then each hash chain from its head backwards, beginning with the chain
@@ -93,8 +94,9 @@ impl SnapshotImporter {
             batches: expect_chunks(Destination::Batches, &manifest.batches)?,
             accumulators: state.accumulators.root(),
             records: expect_chunks(Destination::Records, &manifest.records)?,
-            mismatches: expect_chunks(Destination::Mismatches, &manifest.mismatches)?,
+            corrections: expect_chunks(Destination::Corrections, &manifest.corrections)?,
             member_heads: expect_chunks(Destination::MemberHeads, &manifest.member_heads)?,
+            payments: expect_chunks(Destination::Payments, &manifest.payments)?,
         };
         let internal_digest = state.compute_internal_digest(&roots);
         let actual = compute_state_root(&MerkleTree::new(leaves).root(), &internal_digest);
@@ -169,9 +171,10 @@ impl SnapshotImporter {
             Destination::Pending => prepend_chunk(hasher, &mut self.pending, root, bytes),
             Destination::Batches => prepend_chunk(hasher, &mut self.state.batches, root, bytes),
             Destination::Records => prepend_chunk(hasher, &mut self.state.records, root, bytes),
-            Destination::Mismatches => {
-                prepend_chunk(hasher, &mut self.state.mismatches, root, bytes)
+            Destination::Corrections => {
+                prepend_chunk(hasher, &mut self.state.corrections, root, bytes)
             }
+            Destination::Payments => prepend_chunk(hasher, &mut self.state.payments, root, bytes),
             Destination::MemberHeads => {
                 prepend_chunk(hasher, &mut self.state.member_heads, root, bytes)
             }

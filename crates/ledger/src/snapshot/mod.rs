@@ -43,7 +43,7 @@ pub enum SnapshotError {
 }
 
 /// The chunks of the state are the positions of each account, `pending`, `batches`, `records`,
-/// `mismatches` and `member_heads`.
+/// `corrections`, `member_heads` and `payments`.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Manifest {
     format_version: u32,
@@ -55,11 +55,12 @@ struct Manifest {
     records: ChunkRoots,
     accumulators: Vec<Accumulator>,
     rules_version: RulesVersion,
-    mismatches: ChunkRoots,
+    corrections: ChunkRoots,
     setting_overrides: Vec<Setting>,
     expiry_hold: Option<ExpiryHold>,
     head_coverage: Option<HeadCoverage>,
     member_heads: ChunkRoots,
+    payments: ChunkRoots,
     lost_blocks: Vec<LostBlocks>,
 }
 
@@ -72,8 +73,12 @@ impl Manifest {
             Vec::<Setting>::new(),
             None::<ExpiryHold>,
         ));
-        let format_5_fields =
-            encode(&(None::<HeadCoverage>, ChunkRoots::default(), Vec::<LostBlocks>::new()));
+        let format_5_fields = encode(&(
+            None::<HeadCoverage>,
+            ChunkRoots::default(),
+            ChunkRoots::default(),
+            Vec::<LostBlocks>::new(),
+        ));
         let format_version = u32::deserialize(&mut &*bytes).ok()?;
         let appended_fields = [format_4_fields, format_5_fields];
         let format_index = format_version.checked_sub(OLDEST_FORMAT_VERSION)? as usize;
@@ -86,13 +91,14 @@ impl Manifest {
         let rules = self.rules_version.get_rules();
         let has_settings = !self.setting_overrides.is_empty()
             || self.expiry_hold.is_some()
-            || !self.mismatches.0.is_empty();
+            || !self.corrections.0.is_empty();
         self.accounts.len() == self.directory.participants.len()
             && !self.accounts.is_empty()
             && (rules.has_settings || !has_settings)
             && rules.has_day_heads == self.head_coverage.is_some()
             && rules.has_day_heads != self.member_heads.0.is_empty()
-            && (rules.has_lost_blocks || self.lost_blocks.is_empty())
+            && (rules.has_lost_blocks
+                || (self.lost_blocks.is_empty() && self.payments.0.is_empty()))
     }
 }
 

@@ -8,13 +8,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::{LeafHasher, LeafKind, compute_state_root, hash_leaf};
 use hinterland_types::{
     Amount, Chain, Directory, Epoch, Hash, HeadCoverage, Height, LostBlocks, RECENT_SIZE_COUNT,
-    Rules, RulesVersion, Slot,
+    Rules, RulesVersion, Salt, Slot,
 };
 
 pub(crate) use self::trie_entries::{AccountEntry, Accumulator, BatchEntry};
+use crate::corrections::CorrectionEntry;
 use crate::day_heads::MemberHeads;
 use crate::expiry_hold::ExpiryHold;
-use crate::mismatches::MismatchEntry;
+use crate::payments::PaymentEntry;
 use crate::pending::PendingSet;
 use crate::records::Record;
 use crate::trie::Trie;
@@ -31,7 +32,7 @@ pub(crate) struct State {
     pub accounts: Trie<AccountEntry>,
     pub pending: PendingSet,
     /// Empty under rules version 1.
-    pub mismatches: Trie<MismatchEntry>,
+    pub corrections: Trie<CorrectionEntry>,
     pub batches: Trie<BatchEntry>,
     pub accumulators: Trie<Accumulator>,
     pub records: Trie<Record>,
@@ -41,6 +42,8 @@ pub(crate) struct State {
     pub member_heads: Trie<MemberHeads>,
     /// Disjoint and ordered by height.
     pub lost_blocks: Arc<[LostBlocks]>,
+    /// Those from rules version 4.
+    pub payments: Trie<PaymentEntry>,
 }
 
 /// The roots of the tries other than that of the accounts.
@@ -49,8 +52,9 @@ pub(crate) struct TrieRoots {
     pub batches: Hash,
     pub accumulators: Hash,
     pub records: Hash,
-    pub mismatches: Hash,
+    pub corrections: Hash,
     pub member_heads: Hash,
+    pub payments: Hash,
 }
 
 /// The part of the state that has a fixed size.
@@ -87,13 +91,14 @@ impl State {
             directory: chain.genesis_directory().clone(),
             accounts: Trie::from_sorted(&mut LeafHasher::default(), accounts.collect()),
             pending: PendingSet::new(Trie::EMPTY),
-            mismatches: Trie::EMPTY,
+            corrections: Trie::EMPTY,
             batches: Trie::EMPTY,
             accumulators: Trie::EMPTY,
             records: Trie::EMPTY,
             head_coverage: None,
             member_heads: Trie::EMPTY,
             lost_blocks: Arc::default(),
+            payments: Trie::EMPTY,
         }
     }
 
@@ -107,8 +112,9 @@ impl State {
             batches: self.batches.root(),
             accumulators: self.accumulators.root(),
             records: self.records.root(),
-            mismatches: self.mismatches.root(),
+            corrections: self.corrections.root(),
             member_heads: self.member_heads.root(),
+            payments: self.payments.root(),
         }
     }
 
@@ -119,11 +125,11 @@ impl State {
         if !self.rules.has_settings {
             return hash_leaf(LeafKind::InternalState, &content);
         }
-        let content = (content, self.rules.version, roots.mismatches, self.expiry_hold);
+        let content = (content, self.rules.version, roots.corrections, self.expiry_hold);
         if !self.rules.has_lost_blocks {
             return hash_leaf(LeafKind::InternalState, &content);
         }
-        hash_leaf(LeafKind::InternalState, &(content, &*self.lost_blocks))
+        hash_leaf(LeafKind::InternalState, &(content, roots.payments, &*self.lost_blocks))
     }
 
     /// Returns the digest of all state other than the accounts, the directory and the settings.
@@ -152,4 +158,9 @@ impl State {
     pub fn compute_root(&self) -> Hash {
         compute_state_root(&self.accounts.root(), &self.compute_internal_digest(&self.get_roots()))
     }
+}
+
+/// Returns the salt of a leaf of the participant that the block with `salt_seed` changes.
+pub(crate) fn derive_salt(domain: &str, salt_seed: Hash, participant_index: usize) -> Salt {
+    Salt(Hash::of_value(domain, &(salt_seed, participant_index as u32)).truncate().to_le_bytes())
 }

@@ -1,9 +1,9 @@
-//! Keeps an old file or a delayed batch from undoing a correction, from rules version 3.
+//! Keeps an old file or a delayed batch from undoing a correction.
 
 use hinterland_types::{Hash, IndexEntry, Intent, Outcome, QuarterHour};
 
 use super::Transition;
-use crate::mismatches::{Tombstone, get_overflow_key};
+use crate::corrections::{ReplaceRefusal, Tombstone, get_overflow_key};
 use crate::pending::PendingRecord;
 use crate::request::Request;
 
@@ -13,22 +13,27 @@ const MAX_TOMBSTONE_COUNT: i64 = 1_000_000;
 /// quarter-hours. It covers a wrong month, and keeps a wrong year from using up a share for that long.
 const TOMBSTONE_HORIZON_MARGIN: u32 = 31 * 96;
 
+/// Returns the tombstone of terms that were pending.
+fn create_provisional_tombstone(delivery_start: QuarterHour) -> Tombstone {
+    Tombstone { delivery_start, is_active: false, replace_refusal: ReplaceRefusal::Always }
+}
+
 impl Transition<'_> {
     /// Returns whether a replacement that expires later, and so was signed later, has executed.
     pub fn is_overtaken(&self, request: &Request) -> bool {
         request.batch.expiry_slot()
-            < self.mismatches.get_history(request.identity).replacement_expiry
+            < self.corrections.get_history(request.identity).replacement_expiry
     }
 
     /// Returns whether an earlier result of the identity has superseded the terms of `request`. Terms
     /// that were only refused may be the next trade under the identity, which `Replace` declares.
     #[inline]
     pub fn is_superseded(&self, request: &Request) -> bool {
-        let tombstone = self.mismatches.find_tombstone(request.identity, request.trade_digest);
+        let tombstone = self.corrections.find_tombstone(request.identity, request.trade_digest);
         request.has_indexed_tombstone
             || tombstone.is_some_and(|found| {
                 found.is_active
-                    && (found.refuses_replace || request.batch.intent() != Intent::Replace)
+                    && (found.refuses_replace() || request.batch.intent() != Intent::Replace)
             })
     }
 
@@ -39,9 +44,9 @@ impl Transition<'_> {
             return;
         }
         self.record_replaced_terms(request);
-        let mut history = self.mismatches.get_history(request.identity);
+        let mut history = self.corrections.get_history(request.identity);
         history.replacement_expiry = history.replacement_expiry.max(request.batch.expiry_slot());
-        self.mismatches.set_history(request.identity, request.submitter, history);
+        self.corrections.set_history(request.identity, request.submitter, history);
     }
 
     /// Precedes the removal of a pending confirmation that `request` may replace or override.
@@ -51,13 +56,8 @@ impl Transition<'_> {
             && pending.trade_digest != request.trade_digest
         {
             let trade_digest = *pending.trade_digest;
-            let tombstone = Tombstone {
-                submitter: pending.submitter,
-                delivery_start: pending.delivery_start,
-                refuses_replace: true,
-                is_active: false,
-            };
-            self.record_tombstone(request, &trade_digest, tombstone);
+            let tombstone = create_provisional_tombstone(pending.delivery_start);
+            self.record_tombstone(request, &trade_digest, pending.submitter, tombstone);
         }
     }
 
@@ -66,14 +66,28 @@ impl Transition<'_> {
         if !self.rules.has_tombstones {
             return;
         }
-        let tombstone = Tombstone {
-            submitter: record.submitter(),
-            delivery_start: record.delivery_start,
-            refuses_replace: true,
-            is_active: false,
-        };
+        let PendingRecord { identity, ref trade_digest, delivery_start, .. } = *record;
+        let tombstone = create_provisional_tombstone(delivery_start);
         let limit = self.get_tombstone_limit();
-        self.mismatches.add_tombstone(record.identity, &record.trade_digest, tombstone, limit);
+        self.corrections.add_tombstone(
+            identity,
+            trade_digest,
+            record.submitter(),
+            tombstone,
+            limit,
+        );
+    }
+
+    /// Keeps the terms of a party that the other party's pending confirmation contradicts.
+    #[cold]
+    pub(super) fn record_mismatch(&mut self, request: &Request) {
+        let pending = self.pending.find_confirmation(request.identity_index);
+        if self.rules.records_mismatches
+            && !request.is_from_agent()
+            && pending.is_some_and(|pending| pending.submitter != request.submitter)
+        {
+            self.corrections.set_refused_terms(request);
+        }
     }
 
     /// Records the terms of `request`, whose `outcome` is neither final nor `Pending`.
@@ -81,46 +95,61 @@ impl Transition<'_> {
     pub(super) fn record_refused_terms(&mut self, request: &Request, outcome: Outcome) {
         let delivery_start = request.trade.delivery_start;
         let last_delivery = self.cutoffs.last_open.0.saturating_add(TOMBSTONE_HORIZON_MARGIN);
-        if request.batch.intent() != Intent::Withdraw
-            && !matches!(outcome, Outcome::Duplicate(_) | Outcome::Unauthorised)
+        let replace_refusal = match request.batch.intent() {
+            Intent::Confirm => ReplaceRefusal::Never,
+            Intent::Replace => ReplaceRefusal::Always,
+            Intent::Withdraw => return,
+        };
+        if !matches!(outcome, Outcome::Duplicate(_) | Outcome::Unauthorised)
             && (self.cutoffs.oldest_result..=QuarterHour(last_delivery)).contains(&delivery_start)
+            && !self.has_overdue_confirmation(request)
         {
-            let submitter = request.submitter;
-            let tombstone = Tombstone {
-                submitter,
-                delivery_start,
-                refuses_replace: request.batch.intent() == Intent::Replace,
-                is_active: outcome == Outcome::Conflict,
-            };
-            self.record_tombstone(request, request.trade_digest, tombstone);
+            let is_active = outcome == Outcome::Conflict;
+            let tombstone = Tombstone { delivery_start, is_active, replace_refusal };
+            self.record_tombstone(request, request.trade_digest, request.submitter, tombstone);
         }
+    }
+
+    /// Returns whether the identity would be free if its pending confirmation had expired on time.
+    /// The late expiry would activate a tombstone of what may be the identity's next trade.
+    fn has_overdue_confirmation(&self, request: &Request) -> bool {
+        self.pending.find_confirmation(request.identity_index).is_some_and(|pending| {
+            let history = self.corrections.get_history(request.identity);
+            pending.delivery_start.max(history.latest_delivery) < self.oldest_superseding
+        })
     }
 
     /// Beyond the submitter's share, an active tombstone goes to the trade index. In place of a
     /// provisional one, a pending identity's result is retained by the tombstone's delivery, which
     /// refuses all terms.
     #[cold]
-    fn record_tombstone(&mut self, request: &Request, trade_digest: &Hash, tombstone: Tombstone) {
+    fn record_tombstone(
+        &mut self,
+        request: &Request,
+        trade_digest: &Hash,
+        submitter: usize,
+        tombstone: Tombstone,
+    ) {
         let identity = request.identity;
         let limit = self.get_tombstone_limit();
         if !self.rules.has_tombstones
-            || self.mismatches.add_tombstone(identity, trade_digest, tombstone, limit)
+            || self.corrections.add_tombstone(identity, trade_digest, submitter, tombstone, limit)
         {
             return;
         }
-        let Tombstone { submitter, delivery_start, refuses_replace, is_active } = tombstone;
+        let Tombstone { delivery_start, is_active, .. } = tombstone;
         if is_active {
-            self.mismatches.add_overflow_marker(submitter, delivery_start);
+            self.corrections.add_overflow_marker(submitter, delivery_start);
             self.entries.add_tombstone(IndexEntry {
-                identity: get_overflow_key(trade_digest, refuses_replace),
+                identity: get_overflow_key(trade_digest, tombstone.refuses_replace()),
                 terms_digest: 0,
                 delivery_start,
-                location: self.next_location,
+                location: self.results.next_location,
             });
         } else if let Some(pending) = self.pending.find_confirmation(request.identity_index) {
-            let mut history = self.mismatches.get_history(identity);
+            let mut history = self.corrections.get_history(identity);
             history.latest_delivery = history.latest_delivery.max(delivery_start);
-            self.mismatches.set_history(identity, pending.submitter, history);
+            self.corrections.set_history(identity, pending.submitter, history);
         }
     }
 

@@ -14,7 +14,7 @@ impl Transition<'_> {
     /// participant whose key the transactions of `batches` have rotated. The identities stay free. It
     /// follows all execution.
     pub fn complete_rotations(&mut self, batches: &[Arc<Batch>]) {
-        let transactions = iter_transactions(batches).zip(&self.transaction_outcomes);
+        let transactions = iter_transactions(batches).zip(&self.results.transaction_outcomes);
         let rotated = transactions.filter_map(|(transaction, outcome)| {
             match (&transaction.action, outcome) {
                 (AdminAction::RotateKey { participant, .. }, TransactionOutcome::Applied) => {
@@ -27,17 +27,17 @@ impl Transition<'_> {
         if rotated.is_empty() || !self.rules.rotation_cancels_pending {
             return;
         }
-        let mut is_rotated = vec![false; self.accounts.len()];
+        let mut is_rotated = vec![false; self.governance.directory.participants.len()];
         for index in rotated {
             is_rotated[index] = true;
-            self.edit_account(index).pending_count = 0;
-            let entry = &mut self.directory.to_mut().participants[index];
+            self.accounts.edit_account(index).pending_count = 0;
+            let entry = &mut self.governance.directory.to_mut().participants[index];
             entry.revoked_agents.append(&mut entry.agents);
         }
-        self.mismatches.remove_submitters(|index| is_rotated[index]);
-        let height = self.next_location.height;
+        self.corrections.remove_submitters(|index| is_rotated[index]);
+        let height = self.results.next_location.height;
         let cancelled = self.pending.remove_submitters(height, |index| is_rotated[index]);
-        cancelled.iter().for_each(|record| self.mismatches.remove_entry(record.identity));
+        cancelled.iter().for_each(|record| self.corrections.remove_identity(record.identity));
         for record in cancelled.iter().take(MAX_CANCELLED_TOMBSTONE_COUNT) {
             self.record_cancelled_terms(record);
         }

@@ -82,15 +82,18 @@ impl Model {
         location: ResultLocation,
     ) -> Outcome {
         let identity = trade.to_identity();
+        let mut is_suspended = false;
         if let Some((earlier, location)) = self.results.get(&identity)
             && self.expiry_clock.time < get_gate_closure(earlier) + HOUR_MS
         {
             let withdrawer = self.withdrawers.get(location);
-            return if earlier == trade && withdrawer.is_none_or(|&name| name == submitter) {
-                Outcome::Duplicate(*location)
-            } else {
-                Outcome::Conflict
-            };
+            if earlier == trade && withdrawer.is_none_or(|&name| name == submitter) {
+                return Outcome::Duplicate(*location);
+            }
+            if now < get_gate_closure(earlier) + HOUR_MS {
+                return Outcome::Conflict;
+            }
+            is_suspended = true;
         }
         if now >= get_gate_closure(trade) || trade.delivery_start.start().0 > now + 24 * HOUR_MS {
             return Outcome::OutsideWindow;
@@ -115,6 +118,9 @@ impl Model {
             && pending.is_none_or(|pending| pending.trade != *trade)
         {
             return Outcome::Conflict;
+        }
+        if is_suspended {
+            return Outcome::Suspended;
         }
         let is_held = pending.is_some_and(|pending| now >= get_gate_closure(&pending.trade));
         let is_overtaken = self.corrections.get(&identity).is_some_and(|&c| expiry_slot < c);
@@ -202,9 +208,12 @@ impl Model {
                 let expiry = self.corrections.entry(trade.to_identity()).or_insert(Slot(0));
                 *expiry = batch.expiry_slot().max(*expiry);
             }
+            let pending = self.pending.get(&trade.to_identity());
+            let is_overdue = pending.is_some_and(|p| now >= get_gate_closure(&p.trade) + HOUR_MS);
             match outcome {
-                _ if batch.intent() == Intent::Withdraw => {}
+                _ if batch.intent() == Intent::Withdraw || is_overdue => {}
                 Outcome::Pending
+                | Outcome::Suspended
                 | Outcome::Mismatch
                 | Outcome::OutsideWindow
                 | Outcome::QuotaExceeded => {
@@ -403,10 +412,11 @@ pub fn run_traffic(
 
 #[test]
 fn ledger_agrees_with_the_model() {
-    for has_operators in [true, false] {
+    // Only a hold suspends an identity.
+    for (has_operators, result_count) in [(true, 11), (false, 10)] {
         let names: HashSet<_> =
             (0..12).flat_map(|seed| run_traffic(seed, 250, has_operators).2).collect();
-        assert_eq!(names.len(), 10, "the traffic produces every result: {names:?}");
+        assert_eq!(names.len(), result_count, "the traffic produces every result: {names:?}");
     }
 }
 

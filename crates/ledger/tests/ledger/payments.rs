@@ -1,268 +1,128 @@
-//! Equivalent payment references.
+//! Exact payment references, and the earlier payments that a new one repeats or resembles.
 
-use std::sync::Arc;
-
-use hinterland_ledger::{InvalidBlock, canonicalize_reference};
-use hinterland_types::PaymentDirection::FromParticipant;
+use hinterland_ledger::{Finalization, InvalidBlock};
+use hinterland_types::PaymentDirection::{FromParticipant, ToParticipant};
 use hinterland_types::TransactionOutcome::*;
+use hinterland_types::testing::get_utility_name;
 use hinterland_types::*;
 
 use crate::administration::create_payment;
 use crate::harness::Harness;
+use crate::legacy_payments::{submit_payments, wrap_unsigned_reference};
+use crate::snapshots::{export_snapshot, import_snapshot};
 
-fn submit_payments(
-    harness: &mut Harness,
-    slot: u64,
-    references: &[&str],
-) -> Vec<TransactionOutcome> {
-    let create_action = |reference: &&str| create_payment(0, FromParticipant, 1, reference);
-    harness.submit_actions(slot, &Vec::from_iter(references.iter().map(create_action)))
+/// Those of `submit_payments`.
+fn create_terms() -> PaymentTerms {
+    PaymentTerms { participant: get_utility_name(0), direction: FromParticipant, amount: Amount(1) }
+}
+
+fn find_similar_reference(
+    harness: &Harness,
+    terms: PaymentTerms,
+    reference: &str,
+) -> Option<String> {
+    Some(harness.get_view().find_similar_payment(terms, &reference.parse().unwrap())?.reference)
 }
 
 #[test]
-fn an_equivalent_reference_is_a_duplicate_in_the_same_block_and_in_a_later_one() {
-    let references = [
-        "BANK-2",
-        "BANK-2 ",
-        "  BANK - 2",
-        "bank-2",
-        "Bank-2\u{a0}",
-        "\u{feff}BA\u{200b}NK\u{ad}-2\u{3164}",
-        "BANK\u{2013}2",
-        "BANK\u{2014}2",
-        "BANK\u{2212}2",
-        "ＢＡＮＫ－２",
-        "\u{412}\u{410}N\u{41a}-2",
-        "b\u{430}nk-2",
-        "BÄNK-2",
-    ];
+fn only_letter_case_and_spaces_do_not_distinguish_references() {
     let mut harness = Harness::default();
+    let references = ["Bank 7-1", "BANK7-1", " b a n k 7 - 1 "];
     let outcomes = submit_payments(&mut harness, 1, &references);
-    assert_eq!(outcomes, [vec![Applied], vec![DuplicateReference; 12]].concat());
-    assert_eq!(submit_payments(&mut harness, 2, &references), [DuplicateReference; 13]);
-    assert_eq!(harness.get_balance(0), 1);
-    let distinct = ["BANK-3", "BANK-22", "BANK2", "BANK-2/A", "1-23", "12-3"];
-    assert_eq!(submit_payments(&mut harness, 3, &distinct), [Applied; 6]);
-}
-
-/// `state_root` depends on these forms.
-#[test]
-fn the_canonical_form_is_stable() {
-    for (reference, expected) in [
-        ("Bank-2 ", "BANK-2"),
-        ("0O o1 Il", "OOOLLL"),
-        ("Straße/7", "STRASSE/7"),
-        ("ABCDEFGHJKMNPQRSTUVWXYZ23456789", "ABCDEFGHJKMNPQRSTUVWXYZ23456789"),
-    ] {
-        assert_eq!(canonicalize_reference(reference), expected);
-    }
+    assert_eq!(outcomes, [Applied, DuplicateReference, DuplicateReference]);
+    assert_eq!(submit_payments(&mut harness, 2, &references), [DuplicateReference; 3]);
+    let distinct = ["BANK7-I", "BANK7-l", "BANK71", "BANK7-10", "BANK7-1O"];
+    assert_eq!(submit_payments(&mut harness, 3, &distinct), [Applied; 5]);
+    assert_eq!(harness.get_balance(0), 6);
+    assert_eq!(harness.get_view().clearing_balance(), Amount(-6));
 }
 
 #[test]
-fn version_1_keeps_its_outcomes_and_its_references_count_afterwards() {
+fn duplicate_of_any_terms_names_the_earlier_payment_after_a_snapshot_too() {
     let mut harness = Harness::default();
-    harness.producer.set_build_version(RulesVersion::V1);
-    let outcomes = submit_payments(&mut harness, 1, &["BANK-2", "BANK-2 ", "bank-3 ", "Ünusual"]);
-    assert_eq!(outcomes, [Applied; 4]);
-    assert_eq!(submit_payments(&mut harness, 2, &["BANK-2"]), [DuplicateReference]);
-    harness.producer.set_build_version(RulesVersion::V2);
-    let outcomes = submit_payments(&mut harness, 3, &[" bank-2", "BANK-3", "Ünusual", "BANK-4"]);
-    assert_eq!(outcomes, [DuplicateReference, DuplicateReference, DuplicateReference, Applied]);
-    harness.producer.set_build_version(RulesVersion::LATEST);
-    let view = harness.append_block(4, &[]).view;
-    assert_eq!(Vec::from_iter(view.iter_unrevealed_heights()), [1, 1, 1, 1, 3].map(Height));
-    for (reference, slot) in ["BANK-2", "BANK-2 ", "bank-3 ", "Ünusual", "BANK-4"].iter().zip(5..)
-    {
-        harness.append_block(slot, &[wrap_unsigned_reference(&harness, slot, reference)]);
-    }
-    let outcomes = submit_payments(&mut harness, 10, &[" bank-2", "BANK-3", "Ünusual", "BANK-5"]);
-    assert_eq!(outcomes, [DuplicateReference, DuplicateReference, DuplicateReference, Applied]);
+    submit_payments(&mut harness, 1, &["Bank 7", "Bank 8"]);
+    let other = [create_payment(1, ToParticipant, 9, "BANK7")];
+    assert_eq!(harness.submit_actions(2, &other), [DuplicateReference]);
+    let Finalization { view, block, .. } = harness.append_block(3, &[]);
+    let snapshot = export_snapshot(&harness, (&view, block.header()), Height(0));
+    let view = import_snapshot(&harness, block.header(), &snapshot).unwrap().get_view();
+    let reference = "Bank 7".to_owned();
+    let expected = EarlierPayment { height: Height(1), reference, terms: Some(create_terms()) };
+    assert_eq!(view.find_duplicated_payment(&"BANK7".parse().unwrap()), Some(expected));
+    assert_eq!(view.find_duplicated_payment(&"BANK9".parse().unwrap()), None);
 }
 
 #[test]
-fn a_lower_case_look_alike_is_a_duplicate_from_version_3() {
-    let pairs = [
-        ["inv-1", "in\u{3bd}-1"],
-        ["eur-2", "e\u{3c5}r-2"],
-        ["ref-3", "\u{433}ef-3"],
-        ["pa\u{3b3}-4", "PAY-4"],
-        ["grid-5", "\u{261}rid-5"],
-        ["Bern-6", "Bem-6"],
-        ["PMT-INV-7", "pmt-in\u{3bd}-7"],
-        ["Bern-8", "Bem\u{2014}8"],
-        ["inv-9", "in\u{3bd}\u{2014}9"],
-        ["ΑΘΗΝΑ-Bern", "αθηνα-Bem"],
-        ["МОСКВА-inv", "москва-in\u{3bd}"],
-    ];
-    for (version, expected) in
-        [(RulesVersion::V2, Applied), (RulesVersion::LATEST, DuplicateReference)]
-    {
+fn refused_payment_does_not_use_up_its_reference() {
+    let mut harness = Harness::new(Parameters::default(), Amount(0));
+    let payments = [ToParticipant, FromParticipant].map(|way| create_payment(0, way, 1, "P"));
+    assert_eq!(harness.submit_actions(1, &payments), [CreditExceeded, Applied]);
+}
+
+#[test]
+fn no_block_holds_a_reference_that_is_not_printable_ascii() {
+    let mut harness = Harness::default();
+    for (reference, expected) in [
+        ("INV-20\u{202e}10", TransactionError::NonAsciiReference { character: '\u{202e}' }),
+        ("INV-2010\u{1ad0}", TransactionError::NonAsciiReference { character: '\u{1ad0}' }),
+        ("Müller", TransactionError::NonAsciiReference { character: 'ü' }),
+        ("  ", TransactionError::BlankReference),
+    ] {
+        let batches = harness.wrap_actions(1, &[create_payment(0, FromParticipant, 1, reference)]);
+        assert_eq!(harness.build_block(harness.get_view().block(), 1, &batches).batches(), []);
+        let action = &batches[0].transaction().unwrap().action;
+        assert_eq!(harness.get_view().check_action(action), Err(BatchError::from(expected).into()));
+    }
+    harness.append_block(1, &[]);
+    let batches = harness.wrap_actions(2, &[create_payment(0, FromParticipant, 1, "é")]);
+    assert!(matches!(harness.reject_last_batch(2, &batches), InvalidBlock::Batch(_)));
+}
+
+#[test]
+fn look_alike_is_similar_only_with_the_same_participant_direction_and_amount() {
+    let mut harness = Harness::default();
+    submit_payments(&mut harness, 1, &["Bern-2010", "Bern-2011"]);
+    let terms = create_terms();
+    for reference in ["BERN-2O1O", "bem-20l0", "Bern - 20I0"] {
+        assert_eq!(find_similar_reference(&harness, terms, reference).unwrap(), "Bern-2010");
+    }
+    for reference in ["Bern-2012", "Bern2010", "BERN-2010"] {
+        assert_eq!(find_similar_reference(&harness, terms, reference), None, "{reference}");
+    }
+    for terms in [
+        PaymentTerms { participant: get_utility_name(1), ..terms },
+        PaymentTerms { direction: ToParticipant, ..terms },
+        PaymentTerms { amount: Amount(2), ..terms },
+    ] {
+        assert_eq!(find_similar_reference(&harness, terms, "BERN-2O1O"), None, "{terms:?}");
+    }
+}
+
+#[test]
+fn references_of_every_earlier_version_stay_duplicates() {
+    let earlier = ["Bank 71", "B\u{410}NK\u{2013}2", "Müller\u{a0}3"];
+    for version in [RulesVersion::V1, RulesVersion::V2, RulesVersion::V3] {
         let mut harness = Harness::default();
         harness.producer.set_build_version(version);
-        let outcomes = submit_payments(&mut harness, 1, pairs.as_flattened());
-        assert_eq!(outcomes, [Applied, expected].repeat(pairs.len()));
-    }
-}
-
-#[test]
-fn no_block_has_a_payment_while_a_reference_of_version_1_is_unknown() {
-    let mut harness = Harness::default();
-    harness.producer.set_build_version(RulesVersion::V1);
-    submit_payments(&mut harness, 1, &["Bank-7"]);
-    harness.producer.set_build_version(RulesVersion::LATEST);
-    for slot in [2, 3] {
-        assert_eq!(submit_payments(&mut harness, slot, &["BANK-7"]), []);
-    }
-    let payment = harness.wrap_actions(4, &[create_payment(0, FromParticipant, 1, "BANK-7")]);
-    let expected = InvalidBlock::UnrevealedReference { height: Height(1) };
-    assert_eq!(harness.reject_last_batch(4, &payment), expected);
-    let guess = [wrap_unsigned_reference(&harness, 4, "bank-7")];
-    assert_eq!(harness.reject_last_batch(4, &guess), InvalidBlock::NoUnrevealedReference);
-
-    harness.append_block(4, &[wrap_unsigned_reference(&harness, 4, "Bank-7")]);
-    assert_eq!(
-        submit_payments(&mut harness, 5, &["BANK-7", "BANK-8"]),
-        [DuplicateReference, Applied]
-    );
-    let repetition = [wrap_unsigned_reference(&harness, 6, "Bank-7")];
-    assert_eq!(harness.reject_last_batch(6, &repetition), InvalidBlock::NoUnrevealedReference);
-}
-
-#[test]
-fn a_look_alike_of_a_reference_of_version_2_waits_until_that_is_revealed() {
-    let mut harness = Harness::default();
-    harness.producer.set_build_version(RulesVersion::V2);
-    submit_payments(&mut harness, 1, &["in\u{3bd}-1"]);
-    harness.producer.set_build_version(RulesVersion::LATEST);
-    assert_eq!(submit_payments(&mut harness, 2, &["inv-1"]), []);
-    harness.append_block(3, &[wrap_unsigned_reference(&harness, 3, "in\u{3bd}-1")]);
-    assert_eq!(submit_payments(&mut harness, 4, &["inv-1"]), [DuplicateReference]);
-    assert_eq!(harness.get_view().iter_unrevealed_heights().next(), None);
-}
-
-#[test]
-fn no_other_action_executes_without_signatures() {
-    let mut harness = Harness::default();
-    let batch = wrap_unsigned_action(&harness, 1, create_payment(0, FromParticipant, 1, "P-1"));
-    let expected = BatchError::from(TransactionError::TooFewSignatures { count: 0, threshold: 2 });
-    assert_eq!(harness.reject_last_batch(1, &[batch]), expected.into());
-}
-
-fn wrap_unsigned_reference(harness: &Harness, slot: u64, reference: &str) -> Arc<Batch> {
-    let references = vec![reference.parse().unwrap()];
-    wrap_unsigned_action(harness, slot, AdminAction::RevealReferences { references })
-}
-
-fn wrap_unsigned_action(harness: &Harness, slot: u64, action: AdminAction) -> Arc<Batch> {
-    let signed = harness.fixture.sign_transaction(action, Slot(slot));
-    let unsigned = SignedTransaction::new(signed.transaction);
-    Arc::new(Batch::wrap_transaction(&unsigned, signed.signatures[0].signer, Slot(slot)))
-}
-
-/// One nu must equal `N` and the other `V`.
-#[test]
-fn a_reference_with_one_letter_as_a_case_variant_and_as_a_look_alike_is_a_duplicate() {
-    for [first, second] in
-        [["ΑΘΗΝΑ-inv", "αθηνα-in\u{3bd}"], ["ΑΘΗΝΑ", "αθηvα"], ["ГОРОД-ref", "город-\u{433}ef"]]
-    {
-        for references in [[first, second], [second, first]] {
-            let outcomes = submit_payments(&mut Harness::default(), 1, &references);
-            assert_eq!(outcomes, [Applied, DuplicateReference], "{references:?}");
+        assert_eq!(submit_payments(&mut harness, 1, &earlier), [Applied; 3]);
+        harness.producer.set_build_version(RulesVersion::LATEST);
+        if version < RulesVersion::V3 {
+            for (slot, reference) in (2..).step_by(2).zip(earlier) {
+                assert_eq!(submit_payments(&mut harness, slot, &["BANK71"]), []);
+                let batch = wrap_unsigned_reference(&harness, slot + 1, reference);
+                harness.append_block(slot + 1, &[batch]);
+            }
         }
+        let repeated = ["Bank 71", "BANK71", "bank-2", "Muller 3"];
+        assert_eq!(submit_payments(&mut harness, 10, &repeated), [DuplicateReference; 4]);
+        let expected =
+            EarlierPayment { height: Height(1), reference: "Bank71".into(), terms: None };
+        let view = harness.get_view();
+        assert_eq!(view.find_duplicated_payment(&"BANK71".parse().unwrap()), Some(expected));
+
+        // The state does not know the terms of the earlier payment.
+        let terms = PaymentTerms { amount: Amount(5), ..create_terms() };
+        assert_eq!(find_similar_reference(&harness, terms, "BANK7I").unwrap(), "Bank71");
+        assert_eq!(submit_payments(&mut harness, 11, &["BANK7I"]), [Applied]);
     }
-}
-
-#[test]
-fn references_with_any_number_of_ambiguous_letters_stay_distinct() {
-    let mut harness = Harness::default();
-    let references = [
-        "Πληρωμή τιμολογίου Ιανουαρίου N-10",
-        "Πληρωμή τιμολογίου Ιανουαρίου V-10",
-        "Оплата электроэнергии по договору поставки за декабрь, без НДС, счёт 10",
-        "Оплата электроэнергии по договору поставки за декабрь, без НДС, счёт 16",
-        "ΕΚΚΑΘΑΡΙΣΗ ΣΥΝΑΛΛΑΓΩΝ ΜΗΝΟΣ ΙΟΥΝΙΟΥ",
-        &"\u{3bd}".repeat(10),
-        &"\u{3bd}".repeat(11),
-        &"\u{3bd}".repeat(100),
-    ];
-    assert_eq!(submit_payments(&mut harness, 1, &references), [Applied; 8]);
-    let references = ["NVNVVNNVNV", &"nv".repeat(50), "Εκκαθάριση συναλλαγών μηvός Ιουνίoυ"];
-    assert_eq!(submit_payments(&mut harness, 2, &references), [DuplicateReference; 3]);
-    assert_eq!(harness.get_balance(0), 8);
-}
-
-#[test]
-fn references_that_differ_in_one_letter_of_an_alphabet_are_distinct() {
-    let mut harness = Harness::default();
-    let series = [
-        ("ΤΠΥ", "ΑΒΓΔΕΖΗΘΙΚΛΜΝΞΟΠΡΣΤΥΦΧΨΩ"),
-        ("τπυ", "αβγδεζηθικλμνξοπρστυφχψω"),
-        ("Счет", "46АБВГДЕЖЗИКЛМНОПРСТУФХЦЧШЩЪЫЬЭЮЯ"),
-        ("счет", "абвгдежзиклмнопрстуфхцчшщъыьэюя"),
-    ];
-    for (slot, (prefix, letters)) in (1..).zip(series) {
-        let references = Vec::from_iter(letters.chars().map(|c| format!("{prefix} {c}-{slot}")));
-        let references = Vec::from_iter(references.iter().map(String::as_str));
-        let outcomes = submit_payments(&mut harness, slot, &references);
-        assert_eq!(outcomes, vec![Applied; references.len()], "{letters}");
-    }
-}
-
-#[test]
-fn a_letter_is_a_duplicate_of_two_characters_that_start_with_another_letter() {
-    for second in ["ВЬIПЛАТА 17", "Вьiплата 17", "ВЬ1ПЛАТА 17"] {
-        for references in [["ВЫПЛАТА 17", second], [second, "ВЫПЛАТА 17"]] {
-            let outcomes = submit_payments(&mut Harness::default(), 1, &references);
-            assert_eq!(outcomes, [Applied, DuplicateReference], "{references:?}");
-        }
-    }
-}
-
-#[test]
-fn a_look_alike_of_the_lower_case_counts_only_if_the_case_has_changed() {
-    for (first, second, expected) in [
-        ("ДОГОВОР 12Б", "ДОГОВОР 126", Applied),
-        ("ДОГОВОР 12Б", "договор 126", DuplicateReference),
-        ("договор 12б", "договор 126", DuplicateReference),
-        ("M-1", "RN-1", Applied),
-        ("M-1", "rn-1", DuplicateReference),
-    ] {
-        for references in [[first, second], [second, first]] {
-            let outcomes = submit_payments(&mut Harness::default(), 1, &references);
-            assert_eq!(outcomes, [Applied, expected], "{references:?}");
-        }
-    }
-}
-
-#[test]
-fn a_mix_of_the_forms_of_a_revealed_reference_is_a_duplicate() {
-    let mut harness = Harness::default();
-    let reference = "\u{3bd}".repeat(11);
-    harness.producer.set_build_version(RulesVersion::V2);
-    assert_eq!(submit_payments(&mut harness, 1, &[&reference]), [Applied]);
-    harness.producer.set_build_version(RulesVersion::LATEST);
-    harness.append_block(2, &[]);
-    harness.append_block(3, &[wrap_unsigned_reference(&harness, 3, &reference)]);
-    let outcomes = submit_payments(&mut harness, 4, &["VVVVVVVVVVV", "NVNVNVNVNVN"]);
-    assert_eq!(outcomes, [DuplicateReference; 2], "the payment is credited twice");
-}
-
-/// The records bound the time of the block's replay.
-#[test]
-fn a_revealed_reference_adds_at_most_one_record_per_character() {
-    let mut harness = Harness::default();
-    let references =
-        Vec::from_iter((0..100).map(|index| format!("{index}{}", "\u{3bd}".repeat(10))));
-    harness.producer.set_build_version(RulesVersion::V2);
-    submit_payments(&mut harness, 1, &Vec::from_iter(references.iter().map(String::as_str)));
-    harness.producer.set_build_version(RulesVersion::LATEST);
-    harness.append_block(2, &[]);
-    let references = references.iter().map(|reference| reference.parse().unwrap()).collect();
-    let batch = wrap_unsigned_action(&harness, 3, AdminAction::RevealReferences { references });
-    let memory = allocation_counter::measure(|| {
-        let block = harness.build_block(harness.get_view().block(), 3, &[batch]);
-        harness.producer.finalize_block(block.id());
-    });
-    assert_eq!(harness.get_view().iter_unrevealed_heights().next(), None);
-    assert!(memory.bytes_current < 100 * 13 * 200, "{} bytes", memory.bytes_current);
 }

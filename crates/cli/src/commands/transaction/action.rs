@@ -6,7 +6,7 @@ use anyhow::Result;
 use hinterland_provisioning::key_files::read_member_public_key;
 use hinterland_types::{
     AdminAction, Amount, BlockId, DateTime, GateExtension, Height, LostBlocks, Name,
-    PaymentDirection, PaymentReference, Price, Quantity, QuarterHour,
+    PaymentDirection, PaymentReference, Price, Quantity, QuarterHour, check_payment_reference,
 };
 
 use super::node_change::NodeChangeArgs;
@@ -105,7 +105,7 @@ pub struct ReaderArgs {
 pub struct PaymentArgs {
     participant: Name,
     amount: Amount,
-    /// The bank's reference. The ledger records each reference once
+    /// The bank's reference, in printable ASCII. The ledger records each reference once
     #[arg(long, value_name = "TEXT")]
     reference: PaymentReference,
 }
@@ -180,7 +180,9 @@ impl ActionArgs {
                 AdminAction::RevokeAgent { participant, agent }
             }
         };
-        action.check_values().map_err(|error| UsageError(error.to_string()))?;
+        let reference = action.as_payment().map(|(_, reference)| reference);
+        let check = action.check_values().and(reference.map_or(Ok(()), check_payment_reference));
+        check.map_err(|error| UsageError(error.to_string()))?;
         Ok(action)
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use hinterland_client::{ChainReader, ClientOptions, Credentials};
+use hinterland_client::{ChainReader, ClientOptions, Credentials, SimilarReference};
 use hinterland_devnet::Devnet;
 use hinterland_provisioning::files::{
     SECRET_MODE, create_json, create_private_directory, lock_parent, read_json, replace_json,
@@ -69,6 +69,8 @@ enum Command {
         /// The directory that gets one JSON receipt per transaction
         #[arg(long, value_name = "OUTPUT_DIRECTORY")]
         receipts: PathBuf,
+        #[command(flatten)]
+        payments: PaymentOptions,
         #[arg(value_name = "FILE", required = true)]
         files: Vec<PathBuf>,
     },
@@ -77,9 +79,28 @@ enum Command {
         /// The devnet directory
         #[arg(long, value_name = "DIR")]
         dir: PathBuf,
+        #[command(flatten)]
+        payments: PaymentOptions,
         #[command(subcommand)]
         action: ActionArgs,
     },
+}
+
+#[derive(Clone, Copy, Default, clap::Args)]
+pub struct PaymentOptions {
+    /// Records a payment even if its reference looks like that of an earlier, equal payment
+    #[arg(long, global = true)]
+    allow_similar_reference: bool,
+}
+
+impl PaymentOptions {
+    fn get_similar_reference(self) -> SimilarReference {
+        if self.allow_similar_reference {
+            SimilarReference::Allow
+        } else {
+            SimilarReference::Refuse
+        }
+    }
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -97,15 +118,15 @@ pub fn run(args: Args) -> Result<()> {
                 sign(path).with_context(|| format!("cannot sign {}", path.display()))
             })
         }
-        Command::Submit { chain, connection, receipts, files } => {
+        Command::Submit { chain, connection, receipts, payments, files } => {
             let chain = chain.load()?;
             let transactions = merge_files(&files)?;
             create_private_directory(&receipts)?;
             let options = connection.create_options(&chain)?;
-            submit_transactions(chain, &options, &transactions, Some(&receipts))
+            submit_transactions(chain, &options, &transactions, payments, Some(&receipts))
         }
-        Command::Apply { dir, action } => {
-            apply_on_devnet(&Devnet::open(&dir)?, action.into_action()?)
+        Command::Apply { dir, payments, action } => {
+            apply_on_devnet(&Devnet::open(&dir)?, action.into_action()?, payments)
         }
     }
 }
@@ -191,12 +212,16 @@ fn merge_files(paths: &[PathBuf]) -> Result<Vec<SignedTransaction>> {
     Ok(merged)
 }
 
-pub fn apply_on_devnet(devnet: &Devnet, action: AdminAction) -> Result<()> {
+pub fn apply_on_devnet(
+    devnet: &Devnet,
+    action: AdminAction,
+    payments: PaymentOptions,
+) -> Result<()> {
     let chain = devnet.chain();
     let mut signed = create_transaction(chain, action, None)?;
     devnet.sign_transaction(&mut signed)?;
     let options = ConnectionArgs::default().create_options(devnet.chain())?;
-    submit_transactions(Arc::clone(chain), &options, &[signed], None)
+    submit_transactions(Arc::clone(chain), &options, &[signed], payments, None)
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -204,6 +229,7 @@ async fn submit_transactions(
     chain: Arc<Chain>,
     options: &ClientOptions,
     transactions: &[SignedTransaction],
+    payments: PaymentOptions,
     output_directory: Option<&Path>,
 ) -> Result<()> {
     let reader = ChainReader::new(chain, Credentials::Anonymous, options)?;
@@ -214,7 +240,8 @@ async fn submit_transactions(
             result
                 .with_context(|| format!("this run did not send transaction {transaction_id}"))?;
         }
-        let receipt = reader.submit_transaction(signed).await;
+        let receipt =
+            reader.submit_transaction_with(signed, payments.get_similar_reference()).await;
         let receipt = receipt.with_context(|| format!("transaction {transaction_id}"))?;
         if let Some(directory) = output_directory {
             let path = directory.join(format!("{transaction_id}.json"));
@@ -237,6 +264,14 @@ async fn submit_transactions(
                 chain.apply_node_change(change).and_then(|_| chain.check_retired_keys(change))
         {
             bail!("transaction {transaction_id} changed nothing: {error}");
+        }
+        if outcome == TransactionOutcome::DuplicateReference {
+            let cause = match reader.find_earlier_payment(signed).await {
+                Ok(Some(payment)) => format!("its reference is taken by {payment}"),
+                Ok(None) => "only a current operator's signature shows the earlier payment".into(),
+                Err(error) => format!("the earlier payment is unknown: {error}"),
+            };
+            bail!("transaction {transaction_id} changed nothing: {outcome}; {cause}");
         }
         ensure!(
             outcome == TransactionOutcome::Applied,

@@ -5,7 +5,7 @@ use hinterland_types::{
     Auditor, MAX_AUDITOR_COUNT, MAX_OPERATOR_COUNT, MAX_ZONE_COUNT, Name, PublicKey, Settings,
 };
 
-use crate::administration::{ActionResult, require};
+use super::{ActionResult, require};
 use crate::transition::Transition;
 
 #[derive(Clone, Copy)]
@@ -33,7 +33,7 @@ impl ReaderRole {
 impl Transition<'_> {
     /// Includes the changes of the block's earlier transactions.
     pub fn get_settings(&self) -> Settings {
-        Settings::new(self.chain.genesis(), &self.setting_overrides)
+        Settings::new(self.chain.genesis(), &self.governance.setting_overrides)
     }
 
     /// Applies `edit`, unless it leaves a threshold that the operators cannot reach.
@@ -45,7 +45,7 @@ impl Transition<'_> {
         edit(&mut settings)?;
         let is_reachable = settings.operator_threshold as usize <= settings.operators.len();
         require(is_reachable, Outcome::TooFewOperators)?;
-        self.setting_overrides = settings.list_overrides(self.chain.genesis()).into();
+        self.governance.setting_overrides = settings.list_overrides(self.chain.genesis()).into();
         Ok(())
     }
 

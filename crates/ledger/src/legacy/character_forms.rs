@@ -3,8 +3,6 @@
 //! `state_root` depends on these forms, so they use only Unicode tables of pinned versions,
 //! and not those of the standard library.
 
-pub(crate) mod prefix_tree;
-
 use std::ops::RangeInclusive;
 
 use unicode_general_category::{GeneralCategory, get_general_category};
@@ -27,14 +25,14 @@ pub fn canonicalize_reference(reference: &str) -> String {
 }
 
 /// A text that a character can stand for.
-pub(crate) struct CharacterForm {
+pub(super) struct CharacterForm {
     pub text: String,
     /// Whether only the character's lower case has this form, as `6` for the Cyrillic capital be.
     pub needs_case_change: bool,
 }
 
 /// How one character of a reference compares with those of another.
-pub(crate) struct CharacterForms {
+pub(super) struct CharacterForms {
     /// `N` and `V` for a nu. One form for both would equate those two letters.
     pub forms: Vec<CharacterForm>,
     category: GeneralCategory,
@@ -85,7 +83,7 @@ fn compute_form(text: &str) -> String {
     canonicalize_reference(&canonicalize_reference(text))
 }
 
-fn compute_skeleton(text: &str) -> String {
+pub(super) fn compute_skeleton(text: &str) -> String {
     unicode_security::skeleton(text).collect()
 }
 
@@ -98,30 +96,17 @@ fn simplify_character(character: char) -> Option<char> {
     }
 }
 
-fn convert_to_uppercase(text: &str) -> String {
+pub(super) fn convert_to_uppercase(text: &str) -> String {
     let convert =
         |character| decode_mapping(character, unicode_case_mapping::to_uppercase(character));
     text.chars().flat_map(convert).collect()
 }
 
 /// `mapping` is padded with zeros, and has only zeros if `character` maps to itself.
-fn decode_mapping<const N: usize>(
+pub(super) fn decode_mapping<const N: usize>(
     character: char,
     mapping: [u32; N],
 ) -> impl Iterator<Item = char> {
     let mapped = mapping.into_iter().filter(|&code| code != 0).filter_map(char::from_u32);
     mapped.chain((mapping[0] == 0).then_some(character))
-}
-
-/// Rules version 1 kept only the hash of the exact text, so its records are found by looking up the
-/// common spellings of `reference`.
-pub(crate) fn list_common_spellings(reference: &str) -> Vec<String> {
-    let words: Vec<_> = reference.split([' ', '\u{a0}']).filter(|word| !word.is_empty()).collect();
-    let mut spellings = vec![reference.to_owned()];
-    for text in [words.join(" "), words.concat()] {
-        for text in [text.to_ascii_uppercase(), text.to_ascii_lowercase(), text] {
-            spellings.extend([format!("{text} "), format!(" {text}"), text]);
-        }
-    }
-    spellings
 }

@@ -1,4 +1,4 @@
-//! The payment references from rules version 3, as a prefix tree with one record per edge.
+//! The payment references of rules version 3, as a prefix tree with one record per edge.
 //!
 //! Resemblance is not transitive, so no hash of a reference finds all that resemble it. The search
 //! compares a new reference with the stored characters instead.
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use hinterland_types::Hash;
 use unicode_normalization::UnicodeNormalization;
 
-use super::{CharacterForm, CharacterForms};
+use super::character_forms::{CharacterForm, CharacterForms};
 
 /// The low bits of an edge's key hold its character, and the others identify the node that it leaves.
 const CHARACTER_MASK: u128 = (1 << 21) - 1;
@@ -46,13 +46,14 @@ impl FormCache {
         characters.scan(ROOT_KEY, follow_edge).collect()
     }
 
-    /// Returns whether a stored reference resembles `reference`. `list_keys` returns the stored keys
-    /// within a range.
-    pub fn has_resembling_reference(
+    /// Returns the visible characters of each stored reference that resembles `reference`, by the key
+    /// of its last edge. `list_keys` returns the stored keys within a range.
+    pub fn list_resembling_references(
         &mut self,
         reference: &str,
         list_keys: impl Fn(RangeInclusive<u128>) -> Vec<u128>,
-    ) -> bool {
+    ) -> BTreeMap<u128, String> {
+        let mut matches = BTreeMap::new();
         let characters = self.list_visible_characters(reference);
         let mut visited = BTreeSet::new();
         let mut unvisited = vec![Alignment { stored_key: ROOT_KEY, ..Alignment::default() }];
@@ -77,12 +78,13 @@ impl FormCache {
                 };
                 if character == TERMINATOR {
                     if new.is_none() && alignment.is_match() {
-                        return true;
+                        matches.insert(key, alignment.stored_text.clone());
                     }
                     continue;
                 }
                 let stored = self.get_forms(character);
                 let mut alignment = alignment.clone();
+                alignment.stored_text.push(character);
                 if let Some(new) = new.as_ref().filter(|_| alignment.new_rest.is_empty()) {
                     alignment.is_other_letter = stored.is_other_letter(new);
                     alignment.has_case_change |= stored.has_other_case(new);
@@ -91,7 +93,7 @@ impl FormCache {
                     .extend(stored.forms.iter().filter_map(|f| alignment.append_stored(key, f)));
             }
         }
-        false
+        matches
     }
 }
 
@@ -100,6 +102,7 @@ impl FormCache {
 struct Alignment {
     /// The last edge of the stored prefix.
     stored_key: u128,
+    stored_text: String,
     /// The number of characters of the new prefix.
     new_count: usize,
     /// What each prefix's form has beyond the other's. At least one is empty.
@@ -146,13 +149,15 @@ impl Alignment {
 
 #[cfg(test)]
 mod tests {
-    use super::super::{compute_skeleton, convert_to_uppercase, decode_mapping};
+    use super::super::character_forms::{compute_skeleton, convert_to_uppercase, decode_mapping};
     use super::*;
 
     fn is_duplicate(stored: &str, new: &str) -> bool {
         let mut cache = FormCache::default();
         let keys = BTreeSet::from_iter(cache.list_edge_keys(stored));
-        cache.has_resembling_reference(new, |range| keys.range(range).copied().collect())
+        !cache
+            .list_resembling_references(new, |range| keys.range(range).copied().collect())
+            .is_empty()
     }
 
     #[test]

@@ -4,12 +4,11 @@
 //! follow. A `RevealReferences` transaction supplies the texts. No new payment executes until
 //! each of them is revealed.
 
-use hinterland_types::{
-    AdminAction, Chain, Height, PaymentReference, ResultLocation, Rules, RulesVersion,
-};
+use hinterland_types::{AdminAction, Chain, Height, PaymentReference, ResultLocation, Rules};
 
+use super::references::get_exact_key;
 use crate::markers::MarkerKind;
-use crate::records::{Record, get_exact_key};
+use crate::records::Record;
 use crate::state::State;
 use crate::transition::Transition;
 use crate::{InvalidBlock, LedgerView};
@@ -20,20 +19,14 @@ impl State {
         self.records.find_entry(MarkerKind::UnrevealedPayment.get_key(location))
     }
 
-    /// Checks that `rules` and the unrevealed references allow `action` in a child.
-    pub fn check_action(
+    /// Checks that the unrevealed references allow `action` in a child under `rules`.
+    pub fn check_references(
         &self,
         chain: &Chain,
         rules: Rules,
         action: &AdminAction,
     ) -> Result<(), InvalidBlock> {
         match action {
-            AdminAction::DeclareLostBlocks(_) if !rules.has_lost_blocks => {
-                Err(InvalidBlock::UnsupportedAction { rules_version: rules.version })
-            }
-            _ if action.changes_settings() && !rules.has_settings => {
-                Err(InvalidBlock::UnsupportedAction { rules_version: rules.version })
-            }
             AdminAction::RecordPayment { .. } => {
                 let kind = MarkerKind::UnrevealedPayment;
                 let new_markers = self.list_new_markers(chain, rules);
@@ -61,10 +54,10 @@ impl Transition<'_> {
     /// Ignores a reference that is not that of an unrevealed payment.
     pub fn reveal_reference(&mut self, reference: &PaymentReference) {
         if let Some(marker) = self.parent.find_payment_marker(reference)
-            && !self.removed_marker_keys.contains(&marker.key)
+            && self.records.find_entry(marker.key).is_some()
         {
-            self.removed_marker_keys.push(marker.key);
-            self.record_reference(reference, marker.location);
+            self.records.remove_entry(marker.key);
+            self.record_legacy_reference(reference, marker.location);
         }
     }
 }
@@ -77,10 +70,5 @@ impl LedgerView {
 
     pub fn is_reference_unrevealed(&self, reference: &PaymentReference) -> bool {
         self.state.find_payment_marker(reference).is_some()
-    }
-
-    /// Checks that the unrevealed references allow `action` in the next block.
-    pub fn check_references(&self, action: &AdminAction) -> Result<(), InvalidBlock> {
-        self.state.check_action(&self.chain, RulesVersion::LATEST.get_rules(), action)
     }
 }

@@ -2,8 +2,8 @@
 
 use hinterland_types::{LostBlocks, MAX_LOST_RANGE_COUNT, TransactionOutcome as Outcome};
 
+use super::{ActionResult, require};
 use crate::LedgerView;
-use crate::administration::{ActionResult, require};
 use crate::transition::Transition;
 
 impl Transition<'_> {
@@ -11,11 +11,11 @@ impl Transition<'_> {
     pub fn declare_lost_blocks(&mut self, declared: LostBlocks) -> ActionResult {
         let parent_height = self.parent.fixed_state.height;
         require(declared.last_height <= parent_height, Outcome::InvalidHeightRange)?;
-        let kept = self.lost_blocks.iter().filter(|range| !range.overlaps(&declared));
+        let kept = self.governance.lost_blocks.iter().filter(|range| !range.overlaps(&declared));
         let mut ranges = Vec::from_iter(kept.copied().chain([declared]));
         require(ranges.len() <= MAX_LOST_RANGE_COUNT, Outcome::LimitReached)?;
         ranges.sort_unstable_by_key(|range| range.first_height);
-        self.lost_blocks = ranges.into();
+        self.governance.lost_blocks = ranges.into();
         Ok(())
     }
 }

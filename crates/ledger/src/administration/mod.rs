@@ -1,0 +1,127 @@
+//! The rules of administrative transactions. They execute after the confirmations of their block,
+//! so a change affects confirmations and signatures from the next block. Only a gate extension also
+//! covers its own block.
+
+mod governance;
+mod lost_blocks;
+mod members;
+mod payments;
+
+use hinterland_types::TransactionOutcome as Outcome;
+use hinterland_types::{AdminAction, GateExtension, PaymentTerms, Transaction};
+
+use self::governance::ReaderRole;
+use self::members::move_name;
+use crate::cutoffs::is_in_retention;
+use crate::markers::create_credit_limit_marker;
+use crate::records::Record;
+use crate::transition::Transition;
+
+/// An error is the outcome of an action that has changed nothing.
+pub(crate) type ActionResult<T = ()> = Result<T, Outcome>;
+
+pub(crate) fn require(condition: bool, refusal: Outcome) -> ActionResult {
+    if condition { Ok(()) } else { Err(refusal) }
+}
+
+impl Transition<'_> {
+    /// Decides and applies the block's next transaction, which has been verified.
+    pub fn execute_transaction(&mut self, transaction: &Transaction) {
+        let outcome = self.execute_action(&transaction.action).err().unwrap_or(Outcome::Applied);
+        self.records
+            .insert_entry(Record::for_transaction(transaction, self.get_transaction_location()));
+        self.results.transaction_outcomes.push(outcome);
+    }
+
+    fn execute_action(&mut self, action: &AdminAction) -> ActionResult {
+        match *action {
+            AdminAction::AdmitParticipant { participant, public_key, credit_limit } => {
+                self.admit_participant(participant, public_key, credit_limit)?;
+            }
+            AdminAction::SuspendParticipant { participant } => {
+                self.edit_participant(participant)?.is_suspended = true;
+            }
+            AdminAction::ReinstateParticipant { participant } => {
+                self.edit_participant(participant)?.is_suspended = false;
+            }
+            AdminAction::SetCreditLimit { participant, credit_limit } => {
+                let index = self.find_participant_index(participant)?;
+                self.accounts.edit_account(index).credit_limit = credit_limit;
+                self.records.remove_entry(create_credit_limit_marker(index).key);
+            }
+            AdminAction::RotateKey { participant, public_key } => {
+                self.find_participant_index(participant)?;
+                self.require_unused_key(participant, public_key)?;
+                let entry = self.edit_participant(participant)?;
+                let old_key = std::mem::replace(&mut entry.public_key, public_key);
+                self.retire_key(old_key);
+            }
+            AdminAction::ExtendGate(extension) => self.extend_gate(extension)?,
+            AdminAction::RecordPayment { participant, direction, amount, ref reference } => {
+                self.record_payment(PaymentTerms { participant, direction, amount }, reference)?;
+            }
+            AdminAction::ChangeNodes(ref change) => {
+                let is_valid = self.governance.node_change.is_none()
+                    && self.chain.apply_node_change(change).is_ok()
+                    && (!self.rules.retires_keys || self.chain.check_retired_keys(change).is_ok());
+                require(is_valid, Outcome::InvalidNodeChange)?;
+                self.governance.node_change = Some(change.compute_digest());
+            }
+            AdminAction::AddOperator { operator, public_key } => {
+                self.add_reader(ReaderRole::Operator, operator, public_key)?;
+            }
+            AdminAction::RemoveOperator { operator } => {
+                self.remove_reader(ReaderRole::Operator, operator)?;
+            }
+            AdminAction::SetOperatorThreshold { operator_threshold } => {
+                self.set_settings(|settings| settings.operator_threshold = operator_threshold)?;
+            }
+            AdminAction::AddZone { zone } => self.add_zone(zone)?,
+            AdminAction::SuspendZone { zone } => self.set_zone_suspension(zone, true)?,
+            AdminAction::ReinstateZone { zone } => self.set_zone_suspension(zone, false)?,
+            AdminAction::SetPriceLimit { price_limit } => self.set_settings(|settings| {
+                settings.price_limit = price_limit;
+                settings.peak_price_limit = settings.peak_price_limit.max(price_limit);
+            })?,
+            AdminAction::SetQuantityLimit { quantity_limit } => self.set_settings(|settings| {
+                settings.quantity_limit = quantity_limit;
+                settings.peak_quantity_limit = settings.peak_quantity_limit.max(quantity_limit);
+            })?,
+            AdminAction::SetPendingQuota { pending_quota } => {
+                self.set_settings(|settings| settings.pending_quota = pending_quota)?;
+            }
+            AdminAction::SetNetworkDelay { network_delay_ms } => {
+                self.set_settings(|settings| settings.network_delay_ms = network_delay_ms)?;
+            }
+            AdminAction::RevealReferences { ref references } => {
+                references.iter().for_each(|reference| self.reveal_reference(reference));
+            }
+            AdminAction::DeclareLostBlocks(declared) => self.declare_lost_blocks(declared)?,
+            AdminAction::AddAuditor { auditor, public_key } => {
+                self.add_reader(ReaderRole::Auditor, auditor, public_key)?;
+            }
+            AdminAction::RemoveAuditor { auditor } => {
+                self.remove_reader(ReaderRole::Auditor, auditor)?;
+            }
+            AdminAction::AuthoriseAgent { participant, agent } => {
+                self.authorise_agent(participant, agent)?;
+            }
+            AdminAction::RevokeAgent { participant, agent } => {
+                let entry = self.edit_participant(participant)?;
+                require(entry.has_ever_authorised(agent), Outcome::UnknownAgent)?;
+                move_name(agent, &mut entry.agents, &mut entry.revoked_agents);
+            }
+        }
+        Ok(())
+    }
+
+    fn extend_gate(&mut self, extension: GateExtension) -> ActionResult {
+        let timestamp = self.chain.get_slot_start(self.slot);
+        require(self.cutoffs.allows_extension(&extension, timestamp), Outcome::TooLate)?;
+        let timestamp = self.chain.get_slot_start(self.expiry_hold.map_or(self.slot, |h| h.slot));
+        let extensions = &mut self.governance.directory.to_mut().gate_extensions;
+        extensions.retain(|earlier| is_in_retention(earlier, timestamp));
+        extensions.push(extension);
+        Ok(())
+    }
+}

@@ -1,0 +1,112 @@
+//! What the state remembers of mismatches, replacements and refusals, in one trie.
+//!
+//! All keys of an identity differ only in their low bits, so that a final result searches one path.
+
+mod record;
+mod tombstones;
+
+use hinterland_types::{IdentityDigest, QuarterHour, Slot, Trade};
+
+pub(crate) use self::record::{CorrectionEntry, CorrectionHistory, ReplaceRefusal, Tombstone};
+use self::record::{CorrectionRecord, RefusedTerms};
+pub(crate) use self::tombstones::get_overflow_key;
+use crate::request::Request;
+use crate::state::State;
+use crate::trie::Trie;
+use crate::trie_draft::TrieDraft;
+
+fn get_history_key(identity: IdentityDigest) -> u128 {
+    identity.0 ^ 1
+}
+
+impl State {
+    /// Returns the other party's latest refused trade, given the `pending` one with its identity.
+    pub fn find_refused_trade(&self, pending: &Trade) -> Option<Trade> {
+        let entry = self.corrections.find_entry(pending.to_identity().compute_digest().0)?;
+        let CorrectionRecord::RefusedTerms(terms) = entry.record else { return None };
+        let RefusedTerms { delivery_start, duration_min, quantity_mwh, price_per_mwh, .. } = terms;
+        let zone = self.directory.zones()[usize::from(terms.zone_index)];
+        Some(Trade {
+            zone,
+            delivery_start,
+            duration_min,
+            quantity_mwh,
+            price_per_mwh,
+            ..pending.clone()
+        })
+    }
+}
+
+/// The correction records with the changes of one block. Each `submitter` is a participant index.
+pub(crate) struct CorrectionDraft<'a>(TrieDraft<'a, CorrectionEntry>);
+
+impl<'a> CorrectionDraft<'a> {
+    pub fn new(parent: &'a Trie<CorrectionEntry>) -> Self {
+        Self(TrieDraft::new(parent))
+    }
+
+    #[inline]
+    fn find_record(&self, key: u128) -> Option<CorrectionRecord> {
+        self.0.find_entry(key).map(|entry| entry.record)
+    }
+
+    fn set_record(&mut self, key: u128, submitter: usize, record: CorrectionRecord) {
+        self.0.insert_entry(CorrectionEntry { key, submitter: submitter as u32, record });
+    }
+
+    pub fn set_refused_terms(&mut self, request: &Request) {
+        let terms = RefusedTerms {
+            zone_index: request.indexes.zone as u16,
+            delivery_start: request.trade.delivery_start,
+            duration_min: request.trade.duration_min,
+            quantity_mwh: request.trade.quantity_mwh,
+            price_per_mwh: request.trade.price_per_mwh,
+        };
+        self.set_record(
+            request.identity.0,
+            request.submitter,
+            CorrectionRecord::RefusedTerms(terms),
+        );
+    }
+
+    #[inline]
+    pub fn get_history(&self, identity: IdentityDigest) -> CorrectionHistory {
+        match self.find_record(get_history_key(identity)) {
+            Some(CorrectionRecord::History(history)) => history,
+            _ => CorrectionHistory { latest_delivery: QuarterHour(0), replacement_expiry: Slot(0) },
+        }
+    }
+
+    /// `submitter` has signed the pending confirmation.
+    pub fn set_history(
+        &mut self,
+        identity: IdentityDigest,
+        submitter: usize,
+        history: CorrectionHistory,
+    ) {
+        self.set_record(get_history_key(identity), submitter, CorrectionRecord::History(history));
+    }
+
+    /// Removes the refused terms and the history, which end with the pending confirmation.
+    #[inline]
+    pub fn remove_identity(&mut self, identity: IdentityDigest) {
+        self.0.remove_entry(identity.0);
+        self.0.remove_entry(get_history_key(identity));
+    }
+
+    /// Removes the refused terms and the histories whose submitter satisfies `is_removed`.
+    pub fn remove_submitters(&mut self, is_removed: impl Fn(usize) -> bool) {
+        let entries = self.0.iter_range(0..=u128::MAX).filter(|entry| {
+            matches!(entry.record, CorrectionRecord::RefusedTerms(_) | CorrectionRecord::History(_))
+                && is_removed(entry.submitter as usize)
+        });
+        for key in Vec::from_iter(entries.map(|entry| entry.key)) {
+            self.0.remove_entry(key);
+        }
+    }
+
+    /// Expired tombstones stay, because each block removes only a limited number.
+    pub fn commit(&self) -> Trie<CorrectionEntry> {
+        self.0.commit(0)
+    }
+}

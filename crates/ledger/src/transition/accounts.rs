@@ -1,0 +1,135 @@
+//! The accounts during one block. All cash moves through [`AccountDrafts::post`].
+
+use hinterland_types::merkle::LeafHasher;
+use hinterland_types::{Amount, DirectoryState, Hash, PositionChange, QuarterHour};
+
+use crate::state::{AccountEntry, State, derive_salt};
+use crate::trie::{Entry, Trie};
+
+/// The number of position changes that most accounts do not exceed in a small block.
+const INITIAL_CHANGE_CAPACITY: usize = 16;
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum CashAccount {
+    /// By participant index.
+    Participant(usize),
+    Clearing,
+}
+
+/// Lowers the balance of `debit` by `amount`, and raises that of `credit`, so the sum of all balances
+/// stays zero. A negative `amount` moves the other way.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Posting {
+    pub debit: CashAccount,
+    pub credit: CashAccount,
+    pub amount: Amount,
+}
+
+/// An account that the block has changed.
+#[derive(Clone, Default)]
+pub(crate) struct AccountDraft {
+    cash_balance: Amount,
+    pub credit_limit: Amount,
+    pub pending_count: u64,
+    /// The greatest `pending_count` since the end of the parent block.
+    pub peak_pending_count: u64,
+    pub position_changes: Vec<PositionChange>,
+}
+
+pub(crate) struct AccountDrafts<'a> {
+    parent: &'a State,
+    /// Indexed by participant.
+    drafts: Vec<Option<AccountDraft>>,
+    clearing_balance: Amount,
+}
+
+impl<'a> AccountDrafts<'a> {
+    pub fn new(parent: &'a State) -> Self {
+        let drafts = vec![None; parent.directory.participants().len()];
+        Self { parent, drafts, clearing_balance: parent.fixed_state.clearing_balance }
+    }
+
+    pub fn clearing_balance(&self) -> Amount {
+        self.clearing_balance
+    }
+
+    pub fn get_pending_count(&self, participant_index: usize) -> u64 {
+        match &self.drafts[participant_index] {
+            Some(draft) => draft.pending_count,
+            None => self.parent.get_account(participant_index).pending_count,
+        }
+    }
+
+    /// Returns the greatest amount that the participant may pay.
+    pub fn get_available_credit(&self, participant_index: usize) -> Amount {
+        if let Some(draft) = &self.drafts[participant_index] {
+            return Amount(draft.cash_balance.0 + draft.credit_limit.0);
+        }
+        let account = &self.parent.get_account(participant_index).account;
+        Amount(account.cash_balance.0 + account.credit_limit.0)
+    }
+
+    /// The caller has checked any credit limit.
+    #[inline]
+    pub fn post(&mut self, Posting { debit, credit, amount }: Posting) {
+        self.edit_balance(debit).0 -= amount.0;
+        self.edit_balance(credit).0 += amount.0;
+    }
+
+    #[inline]
+    fn edit_balance(&mut self, account: CashAccount) -> &mut Amount {
+        match account {
+            CashAccount::Participant(index) => &mut self.edit_account(index).cash_balance,
+            CashAccount::Clearing => &mut self.clearing_balance,
+        }
+    }
+
+    /// Adds the account of the participant that has just been appended to the directory.
+    pub fn open_account(&mut self, credit_limit: Amount) {
+        self.drafts.push(Some(AccountDraft { credit_limit, ..AccountDraft::default() }));
+    }
+
+    #[inline]
+    pub fn edit_account(&mut self, participant_index: usize) -> &mut AccountDraft {
+        self.drafts[participant_index].get_or_insert_with(|| {
+            let AccountEntry { account, pending_count, .. } =
+                self.parent.get_account(participant_index);
+            AccountDraft {
+                cash_balance: account.cash_balance,
+                credit_limit: account.credit_limit,
+                pending_count: *pending_count,
+                peak_pending_count: *pending_count,
+                position_changes: Vec::with_capacity(INITIAL_CHANGE_CAPACITY),
+            }
+        })
+    }
+
+    /// Returns the accounts after the block, without the positions before `oldest_position`.
+    pub fn commit(
+        mut self,
+        directory: &DirectoryState,
+        salt_seed: Hash,
+        oldest_position: QuarterHour,
+    ) -> Trie<AccountEntry> {
+        let hasher = &mut LeafHasher::default();
+        let stored = &self.parent.accounts;
+        let cutoff = oldest_position.0.into();
+        for entry in stored.list_expired(cutoff, usize::MAX) {
+            self.edit_account(entry.participant_index as usize);
+        }
+        let mut changes = Vec::new();
+        for (index, draft) in self.drafts.into_iter().enumerate() {
+            let Some(draft) = draft else { continue };
+            let name = directory.participants[index].name;
+            let entry = stored.find_entry(index as u128).cloned();
+            let mut entry = entry.unwrap_or_else(|| AccountEntry::new(index, name, Amount(0)));
+            entry.salt = derive_salt("hinterland/account-salt", salt_seed, index);
+            entry.account.cash_balance = draft.cash_balance;
+            entry.account.credit_limit = draft.credit_limit;
+            entry.pending_count = draft.pending_count;
+            entry.positions.update(hasher, draft.position_changes, cutoff);
+            changes.push((entry.get_key(), entry));
+        }
+        stored.update(hasher, &changes, &|_, entry| Some(entry.clone()))
+    }
+}
