@@ -92,14 +92,14 @@ def test_statement_passes_a_paused_archive(archived_devnet):
     assert '"known"' in output.stdout
 
 
-def test_statement_passes_an_archive_that_sends_only_keep_alive_frames(archived_devnet, tmp_path):
+def test_statement_passes_an_archive_whose_page_never_ends(archived_devnet, tmp_path):
     genesis = archived_devnet.read_json("genesis.json")
     genesis_file = tmp_path / "genesis.json"
     with serve_endlessly(b"HTTP/1.1 200 OK\r\n\r\n", b"\1\0\0\0\0" * 1000) as url:
         genesis["archives"][0]["api_url"] = url
         genesis_file.write_text(json.dumps(genesis))
         output = run_statement(archived_devnet, genesis_file)
-    assert "archive-0: the statement has more frames than blocks" in output.stderr
+    assert "archive-0: the response exceeds" in output.stderr
     assert '"known"' in output.stdout
 
 
