@@ -11,7 +11,7 @@ use hinterland_api_types::{
     BINARY_MEDIA_TYPE, ErrorCode, HeadsResponse, MAX_SETTLEMENT_PAGE_TRADES, SettlementBlock,
     SettlementPage,
 };
-use hinterland_types::{DeliveryDay, Height, Name, Outcome, ResultRef};
+use hinterland_types::{DeliveryDay, Height, LostBlocks, Name, Outcome, ResultRef};
 
 use super::accounts::find_participant_index;
 use super::{JSON_MEDIA_TYPE, SharedState};
@@ -103,6 +103,7 @@ pub async fn list_settlements(
     let min_height = query.min_height.unwrap_or_default().max(to_height);
     let view = caller.get_readable_view(&state, min_height).await?;
     let reader = MemberReader::new(find_participant_index(view.directory(), participant)?);
+    let lost_blocks = view.lost_blocks().to_vec();
     let mut page = SettlementPage {
         height: view.block().height,
         next_height: from_height,
@@ -117,7 +118,8 @@ pub async fn list_settlements(
     let is_binary = has_binary_media_type(&headers, header::ACCEPT);
     let media_type = if is_binary { BINARY_MEDIA_TYPE } else { JSON_MEDIA_TYPE };
     let response = stream_scan(state, &caller, media_type, move |state, output| {
-        fill_page(state, reader, to_height, is_selected, output.get_ref(), &mut page)?;
+        let sender = output.get_ref();
+        fill_page(state, reader, to_height, &lost_blocks, is_selected, sender, &mut page)?;
         let page = state.apply_fault(page);
         if is_binary {
             Ok(borsh::to_writer(output, &page)?)
@@ -128,11 +130,13 @@ pub async fn list_settlements(
     response.await
 }
 
-/// Advances `page` towards `to_height`, and adds the selected trades in between.
+/// Advances `page` towards `to_height`, and adds the selected trades in between. It passes over an
+/// absent block of `lost_blocks`, because the client's heads show whether it had one of the trades.
 fn fill_page(
     state: &ServerState,
     mut reader: MemberReader,
     to_height: Height,
+    lost_blocks: &[LostBlocks],
     is_selected: impl Fn(ResultRef) -> bool,
     sender: &ChunkSender,
     page: &mut SettlementPage,
@@ -148,13 +152,19 @@ fn fill_page(
         } else {
             let indexes = page.next_index as usize..page.next_index as usize + capacity;
             let (mut trades, mut trade_count) = (Vec::new(), 0);
-            reader.visit_results(&state.blocks, height, |result| {
+            let visit = reader.visit_results(&state.blocks, height, |result| {
                 if is_selected(result) {
                     trades.extend(indexes.contains(&trade_count).then(|| result.trade.to_trade()));
                     trade_count += 1;
                 }
                 Ok(())
-            })?;
+            });
+            if !lost_blocks
+                .iter()
+                .any(|lost| (lost.first_height..=lost.last_height).contains(&height))
+            {
+                visit?;
+            }
             capacity -= trades.len();
             if !trades.is_empty() {
                 let slot = state.blocks.read_proof(height)?.header().slot;

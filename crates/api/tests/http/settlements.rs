@@ -1,3 +1,5 @@
+use std::sync::Arc;
+
 use hinterland_api_types::*;
 use hinterland_types::testing::parse_name;
 use hinterland_types::*;
@@ -102,15 +104,28 @@ async fn heads_and_settlements_refuse_other_members_and_malformed_parameters() {
 }
 
 #[tokio::test]
-async fn absent_block_fails_a_page() {
+async fn absent_block_fails_a_page_until_it_is_declared_lost() {
     let mut server = TestServer::start().await;
-    let (finalized, finalization) = server.execute_block(&[]);
+    let first_block = server.confirm_trade("exchange", "before");
+    let trade = server.fixture.create_trade("lost", 1, 2);
+    let (finalized, finalization) =
+        server.execute_block(&[server.sign_batch("exchange", vec![trade])]);
     server.api.publish_block(finalized, finalization.tree, finalization.view, None);
+    server.confirm_trade("exchange", "after");
+    // The unread blocks leave the cache.
     for _ in 0..20 {
         server.finalize_block(&[]);
     }
-    let answer = server.get(&format!("{PAGE_PATH}&from_height=1&to_height=2"), "auditor").await;
-    answer.assert_error(503, "storage_unavailable", "height 1");
+    let answer = server.get(&format!("{PAGE_PATH}&from_height=2&to_height=3"), "auditor").await;
+    answer.assert_error(503, "storage_unavailable", "height 2");
+
+    let (first_height, last_height) = (Height(2), Height(2));
+    let lost = LostBlocks { first_height, last_height, previous_block_id: first_block.id() };
+    let signed = server.fixture.sign_transaction(AdminAction::DeclareLostBlocks(lost), Slot(1));
+    server.finalize_block(&[Arc::new(Batch::from_transaction(signed, EXPIRY_SLOT).unwrap())]);
+    let heads: HeadsResponse = server.get(HEADS_PATH, "utility-000").await.parse();
+    assert_eq!(compute_heads(&server, heads.height).await, heads.proof.heads);
+    assert_eq!(list_settlements(&server, "utility-002", heads.height).await, []);
 }
 
 /// The member has more days than one bucket holds, and several trades and days in one block.

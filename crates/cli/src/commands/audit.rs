@@ -162,6 +162,10 @@ fn open_export(chain: &Chain, path: &Path) -> Result<(File, BlockRef)> {
         .truncate(false)
         .mode(0o600)
         .open(path)?;
+    ensure!(
+        file.metadata()?.is_file(),
+        "an export needs a regular file, which a later run continues"
+    );
     file.try_lock().context("another export is writing to it")?;
     let zero_offset = find_trailing_zeros(&file)?;
     complete_header(&file, zero_offset, chain)?;

@@ -13,7 +13,7 @@ use super::UsageError;
 use crate::session::SessionArgs;
 use crate::terminal::open_standard_output;
 
-/// Unverified trades wait in memory up to this size, which holds about three million, and then in
+/// Unverified trades wait in memory up to this size, which holds about 2.5 million, and then in
 /// a temporary file.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 

@@ -155,8 +155,17 @@ fn statement_of_a_pruned_day_comes_from_an_archive_and_fails_once_its_blocks_are
     let names = Vec::from_iter(devnet.nodes().iter().map(|node| node.name.to_string()));
     workspace.run_command(&format!("devnet start --dir net {}", names.join(" ")), 0);
     workspace.submit_as_agent("new", &[("after", "10")], 0);
-    for command in [statement, lookup] {
-        let output = workspace.run_command(&format!("{command} --timeout-s 5"), 1);
-        assert!(output.stdout.is_empty() && output.stderr.contains("/settlements"), "{output:?}");
-    }
+    let assert_failures = |expected: &str| {
+        for command in [&statement, &lookup] {
+            let output = workspace.run_command(&format!("{command} --timeout-s 5"), 1);
+            assert!(output.stdout.is_empty() && output.stderr.contains(expected), "{output:?}");
+        }
+    };
+    assert_failures("/settlements");
+
+    let last_height = workspace.get_status("producer-0").unwrap().finalized_height;
+    let genesis_id = devnet.chain().genesis_block().id;
+    let action = format!("declare-lost-blocks 1 {last_height} {genesis_id}");
+    workspace.run_command(&format!("transaction apply --dir net {action}"), 0);
+    assert_failures("their blocks are lost");
 }

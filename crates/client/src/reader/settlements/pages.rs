@@ -81,7 +81,10 @@ impl PageDownload<'_> {
             download.restore_time(TIME_PER_BLOCK.mul_f64(block_count as f64));
             cursor = (next_height, next_index);
         }
-        check(remaining_count == 0, &format!("it omits {remaining_count} settled trades"))?;
+        let omission = format!(
+            "it omits {remaining_count} settled trades, so the node is faulty or their blocks are lost"
+        );
+        check(remaining_count == 0, &omission)?;
         Ok(check(builder.finish() == heads, "its trades do not hash to the proven heads")?)
     }
 }
