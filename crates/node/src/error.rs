@@ -72,6 +72,11 @@ pub enum NodeError {
          `epochs` from the data directory of another node"
     )]
     LostEpochProof { epoch: Epoch },
+    #[error(
+        "data_directory belongs to user {owner}, who could not write the files that root creates \
+         there; run the command as that user"
+    )]
+    ForeignDataDirectory { owner: u32 },
     #[error(transparent)]
     RestorePlan(#[from] Box<RestorePlanError>),
     #[error(transparent)]

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use hinterland_types::{
     Chain, Directory, FinalityProof, Height, NodeKeys, Nonce, RestorePlan, RestoreReport,
     RestoreSignature,
 };
+use nix::unistd::Uid;
 
 use crate::known_epochs::load_known_epochs;
 use crate::restore::{OpenedStore, Restored};
@@ -44,6 +46,10 @@ pub struct StoppedNode {
 impl StoppedNode {
     /// Loads the ledger as a start does, but sets no block aside and asks no other node.
     pub fn open(config: &NodeConfig) -> Result<Self, NodeError> {
+        let owner = fs::metadata(&config.data_directory).map_or(0, |metadata| metadata.uid());
+        if Uid::effective().is_root() && owner != 0 {
+            return Err(NodeError::ForeignDataDirectory { owner });
+        }
         let (genesis_chain, keys) = config.load_chain_and_keys()?;
         let stored_chain = load_epochs(&config.data_directory, &genesis_chain)?;
         let known_chain = load_known_epochs(config, &genesis_chain)?;

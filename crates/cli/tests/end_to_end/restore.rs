@@ -74,7 +74,7 @@ fn rolled_back_quorum_waits_and_says_what_to_do() {
         assert!(log.contains(cause) && log.contains("hinterland restore"), "{log}");
     }
     let output = workspace.run_command("restore run --dir net", 1);
-    assert!(output.stderr.contains("must be stopped"), "{output:?}");
+    assert!(output.stderr.contains("cannot load the stopped node"), "{output:?}");
     stop_network(&workspace);
     workspace.restore_network("");
     start_nodes(&workspace, &names);

@@ -12,7 +12,7 @@ use super::plan_file::{FORMAT_VERSION, PlanFile, ReportFile};
 
 fn open_node(config: &NodeConfig) -> Result<StoppedNode> {
     StoppedNode::open(config)
-        .with_context(|| format!("cannot load {}, which must be stopped", config.node))
+        .with_context(|| format!("cannot load the stopped node {}", config.node))
 }
 
 pub fn create_reports(configs: &[NodeConfig]) -> Result<Vec<ReportFile>> {

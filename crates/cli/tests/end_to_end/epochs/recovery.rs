@@ -59,7 +59,7 @@ fn nodes_without_data_and_floor_learn_their_epoch_from_nodes_that_they_do_not_kn
 }
 
 /// Returns a stopped network that has grown and settled trade `a`, and whose first nodes have their data of
-/// epoch 0 and no floors. `keys-backup` has the floors of epoch 0.
+/// epoch 0 and no watermarks. `keys-backup` has the watermarks of epoch 0.
 fn restore_quorum_of_first_epoch() -> Workspace {
     let workspace = start_minimal_devnet();
     back_up_network(&workspace);
