@@ -37,6 +37,8 @@ chain that also has a full day before it transfers twice as many.
 | 12,629 | 0.13 to 0.20 s | 0.06 to 0.09 s | 26 and 22 MB |
 | 393,328 | 1.49 to 1.69 s | 1.68 to 1.80 s | 53 and 94 MB |
 
+A statement of 3.2 million trades, which needs the temporary file, took 13 to 14 s, and its net cash equalled the proven balance.
+
 I expected the large statement to become faster, and it is about 9% slower. The earlier command verified blocks on all cores while it downloaded. This one
 downloads, hashes and formats in turn on one thread, with a flat profile. Requesting the next page early would be the first thing to try.
 

@@ -2,8 +2,8 @@ use std::collections::HashSet;
 use std::io::Write;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
-use hinterland_client::{ReadError, SettlementQuery};
+use anyhow::{Result, anyhow};
+use hinterland_client::{ReadError, SettlementError, SettlementQuery};
 use hinterland_provisioning::output_file::OutputTarget;
 use hinterland_reports::{LocalDay, StatementFormat, StatementScope, StatementWriter};
 use hinterland_types::{Height, Name};
@@ -73,7 +73,15 @@ pub fn run(args: Args) -> Result<()> {
         }
     };
     let request = session.reader.read_settled_trades(&query, storage, print_warning);
-    let trades = session.runtime.block_on(request).context("no statement was written")?;
+    let trades = session.runtime.block_on(request).map_err(|error| {
+        let context = match error {
+            SettlementError::Storage(_) => {
+                "a large statement needs space beside the file of --output, or else in TMPDIR"
+            }
+            _ => "no statement was written",
+        };
+        anyhow!(error).context(context)
+    })?;
 
     let scope = StatementScope { participant, day, header: trades.header().clone() };
     let write_statement = |output: &mut dyn Write| {
