@@ -25,6 +25,7 @@ use crate::{ClusterConfig, Coverage, FinalBlock, HostId, MAX_FINALITY_GAP, Rando
 
 /// How long a healed cluster may take to settle every trade and bring every node up to date.
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub enum Scheduled {
     Input { host: usize, incarnation: u32, input: Input },
@@ -147,7 +148,6 @@ impl Cluster {
     /// Stops the load, then requires that every trade settles and that every running honest node
     /// stores and serves a block that is finalized afterwards, with all its ancestors.
     pub fn run_until_converged(&mut self) -> Result<(), Violation> {
-        const POLL_INTERVAL: Duration = Duration::from_millis(100);
         self.stop_load();
         let deadline = self.now() + CONVERGENCE_TIMEOUT;
         let mut target_height = None;
@@ -171,6 +171,18 @@ impl Cluster {
                 Err(_) => self.run_for(POLL_INTERVAL)?,
             }
         }
+    }
+
+    /// Requires that every running honest node stores and serves the blocks up to `height`.
+    pub fn run_until_stored(&mut self, height: Height) -> Result<(), Violation> {
+        let deadline = self.now() + CONVERGENCE_TIMEOUT;
+        while let Err(violation) = self.check_heights(height) {
+            if self.now() >= deadline && !self.is_delayed_by_replay(&violation) {
+                return Err(violation);
+            }
+            self.run_for(POLL_INTERVAL)?;
+        }
+        Ok(())
     }
 
     /// A replay cannot be interrupted, so a node has `MAX_FINALITY_GAP` to catch up after one that

@@ -9,11 +9,13 @@ use std::sync::Arc;
 use hinterland_consensus::{HistoryStore, Publication};
 use hinterland_ledger::{ChunkId, Ledger};
 use hinterland_types::{
-    Block, BlockRef, Chain, EpochProof, FinalityProof, FinalizedBlock, Height, SafetyRecord,
+    Block, BlockHeader, BlockRef, Chain, EpochProof, FinalityProof, FinalizedBlock, Height,
+    SafetyRecord,
 };
 
 use crate::snapshots::{Checkpoint, Journal};
 
+#[derive(Clone)]
 pub enum Record {
     Checkpoint(Arc<Checkpoint>),
     Block(Arc<Block>),
@@ -36,6 +38,45 @@ pub struct Disk {
 }
 
 impl Disk {
+    /// Returns a disk on which `records` are durable.
+    pub fn from_records(records: Vec<Record>) -> Self {
+        let mut disk = Self { records, ..Self::default() };
+        disk.sync_records(disk.records.len());
+        disk
+    }
+
+    pub fn copy_synced_records(&self) -> Vec<Record> {
+        self.records[..self.synced_count].to_vec()
+    }
+
+    /// Appends `record`, and makes every record durable.
+    pub fn store_record(&mut self, record: Record) {
+        self.append_record(record);
+        self.sync_records(self.records.len());
+    }
+
+    /// Stores the epochs of `chain` in place of the others, and removes what they abandon.
+    pub fn replace_epochs(&mut self, chain: &Chain) {
+        let is_kept =
+            |header: &BlockHeader| chain.check_block(header.epoch, header.to_ref()).is_ok();
+        let kept = mem::take(&mut self.records).into_iter().filter(|record| match record {
+            Record::Epoch(_) => false,
+            Record::Checkpoint(checkpoint) => is_kept(checkpoint.proof.header()),
+            Record::Finalized(finalized) => is_kept(finalized.block.header()),
+            Record::Block(_) | Record::Safety(_) => true,
+        });
+        let proofs = chain.list_epoch_proofs(chain.epoch()).into_iter().map(Record::Epoch);
+        *self = Self::from_records(proofs.chain(kept).collect());
+    }
+
+    /// Lists the blocks above `height` at whose heights no block is final.
+    pub fn list_unfinalized_blocks(&self, height: Height) -> Vec<Arc<Block>> {
+        let blocks = self.blocks.values().filter(|block| {
+            block.header().height > height && !self.finalized.contains_key(&block.header().height)
+        });
+        blocks.cloned().collect()
+    }
+
     pub fn record_count(&self) -> usize {
         self.records.len()
     }
@@ -71,8 +112,7 @@ impl Disk {
     pub fn truncate_records(&mut self, record_count: usize) {
         let mut records = mem::take(&mut self.records);
         records.truncate(record_count);
-        *self = Self { records, ..Self::default() };
-        self.sync_records(self.records.len());
+        *self = Self::from_records(records);
     }
 
     /// Makes the synced final block at `height` unreadable.

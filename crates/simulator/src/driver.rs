@@ -28,10 +28,9 @@ const MAX_IMMEDIATE_TICK_COUNT: u32 = 100;
 impl Cluster {
     /// Starts a process from whatever the disk of the host holds.
     pub(crate) fn start_process(&mut self, index: usize) {
-        let chain = self.fixture.chain.with_epochs(&self.hosts[index].disk.epoch_proofs);
-        let chain = chain.expect("a stored epoch proof verifies");
-        let chain = chain.with_min_network_delay(self.min_network_delay_ms);
+        let chain = self.load_chain(index).with_min_network_delay(self.min_network_delay_ms);
         let chain = Arc::new(chain.expect("min_network_delay_ms is in range"));
+        self.observe_epoch(index, &chain);
         let keys = self.get_keys(&chain, self.hosts[index].id.node);
         let now = self.now();
         let host = &mut self.hosts[index];
@@ -39,22 +38,18 @@ impl Cluster {
         let RestoredExecutor { executor, finalized, checkpoint_writer: journal, .. } =
             restored.expect("a stored final block applies").expect("nothing cancels the restore");
         let published_height = executor.get_view().block().height;
-        let blocks = host.disk.blocks.values().filter(|block| {
-            let height = block.header().height;
-            height > published_height && !host.disk.finalized.contains_key(&height)
-        });
         let setup = NodeSetup {
             chain: chain.clone(),
             node: host.id.node,
             regions: self.regions.clone(),
             keys,
             compresses_runs: self.config.compresses_runs,
-            is_rolled_back: false,
+            is_rolled_back: host.is_rolled_back,
             recovery_nonce: Nonce(self.random.random()),
             finalized,
             directory: executor.get_view().directory().clone(),
             safety_record: host.disk.safety_record.clone(),
-            unfinalized_blocks: blocks.cloned().collect(),
+            unfinalized_blocks: host.disk.list_unfinalized_blocks(published_height),
             snapshot_threshold: self
                 .config
                 .snapshot_threshold
@@ -105,7 +100,7 @@ impl Cluster {
             }
             Input::Finalized(publication, checkpoint) => {
                 let event = publication.create_event();
-                self.checker.check_final_block(host.id.node, &publication.finalized)?;
+                self.checker.check_final_block(host, &publication.finalized)?;
                 if let Some(checkpoint) = checkpoint {
                     host.disk.append_record(Record::Checkpoint(checkpoint));
                 }
@@ -114,9 +109,10 @@ impl Cluster {
                 None
             }
             Input::Synced { record_count, event } => {
-                if host.disk.safety_record.is_none() {
+                if host.disk.safety_record.is_none() || host.is_rolled_back {
                     host.has_record_since = now;
                 }
+                host.is_rolled_back &= !matches!(event, Some(Event::Persisted { .. }));
                 host.disk.sync_records(record_count);
                 if let Some(Event::Published { height, .. }) = event {
                     process.published_height = height;
@@ -125,11 +121,21 @@ impl Cluster {
                     {
                         host.caught_up_at = now;
                     }
-                    if host.is_honest {
+                    let header =
+                        host.disk.finalized.get(&height).map(|stored| stored.block.header());
+                    if host.is_honest
+                        && !header.is_some_and(|h| self.checker.is_abandoned_unknowingly(host, h))
+                    {
                         self.publish_height(height)?;
                     }
                 }
                 event
+            }
+            Input::InstallRestore => {
+                let id = host.id;
+                self.install_restore(id);
+                self.restore_process(id);
+                None
             }
             Input::Scrub => {
                 let time = host.read_clock(now);
@@ -182,8 +188,8 @@ impl Cluster {
             }
         }
         if is_honest {
-            self.checker
-                .check_status(&process.protocol.get_status(time), process.published_height)?;
+            let (status, height) = (process.protocol.get_status(time), process.published_height);
+            self.checker.check_status(&self.hosts[index], &status, height)?;
         }
         self.arm_timer(index);
         for action in output.actions {
@@ -249,6 +255,9 @@ impl Cluster {
                 self.sync_disk(index, None);
             }
             Action::EnterEpoch(chain) => self.enter_epoch(index, &chain),
+            Action::ReportFork { .. } | Action::ReportRestore(_) if host.lacks_restore => {
+                self.schedule_installation(index)
+            }
             Action::CountDecision(decision) if host.is_honest => {
                 *self.decision_counts.entry(decision).or_default() += 1;
             }

@@ -93,6 +93,7 @@ impl Cluster {
 
     pub(crate) fn enter_epoch(&mut self, index: usize, chain: &Arc<Chain>) {
         self.hosts[index].get_process().chain = chain.clone();
+        self.observe_epoch(index, chain);
         let node = self.hosts[index].id.node;
         let proof = chain.start_proof().expect("an epoch ended");
         self.hosts[index].disk.append_record(Record::Epoch(proof.clone()));

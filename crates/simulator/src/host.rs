@@ -49,6 +49,8 @@ pub enum Input {
         record_count: usize,
         event: Option<Event>,
     },
+    /// The operator gives the node the certificate of the latest restore, and restarts it.
+    InstallRestore,
     /// The periodic search for corrupt blocks.
     Scrub,
 }
@@ -90,8 +92,12 @@ pub struct Host {
     pub undisturbed_since: Duration,
     /// When the node first held the latest final block after `undisturbed_since`, if this is later.
     pub caught_up_at: Duration,
-    /// When the disk last went from no safety record to one.
+    /// When the disk last went from no safety record, or a rolled-back one, to a current one.
     pub has_record_since: Duration,
+    /// Whether a validator's watermark shows that its disk is from a backup.
+    pub is_rolled_back: bool,
+    /// Whether the node's epochs lack the latest restore.
+    pub lacks_restore: bool,
 }
 
 /// The largest clock error with which a node counts as available.
@@ -110,6 +116,8 @@ impl Host {
             undisturbed_since: Duration::ZERO,
             caught_up_at: Duration::ZERO,
             has_record_since: Duration::ZERO,
+            is_rolled_back: false,
+            lacks_restore: false,
         }
     }
 
@@ -127,11 +135,15 @@ impl Host {
         self.process.as_ref().is_some_and(|process| process.backlog.is_none())
     }
 
-    /// Returns since when the node has been honest and responsive, with a correct clock.
+    /// Returns since when the node has been honest and responsive, with a correct clock and the latest restore.
     pub fn get_available_since(&self) -> Option<Duration> {
         let is_slow = matches!(self.fault, Some(Fault::Slow(delay)) if delay > MAX_BLOCK_TIME);
-        (self.is_honest && !is_slow && self.has_correct_clock() && self.is_responsive())
-            .then_some(self.undisturbed_since)
+        (self.is_honest
+            && !self.lacks_restore
+            && !is_slow
+            && self.has_correct_clock()
+            && self.is_responsive())
+        .then_some(self.undisturbed_since)
     }
 
     pub fn get_process(&mut self) -> &mut Process {

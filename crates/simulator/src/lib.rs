@@ -16,6 +16,7 @@ mod host;
 mod link;
 mod network;
 mod queue;
+mod restores;
 mod schedule;
 mod scheme;
 mod snapshots;
@@ -29,6 +30,7 @@ pub use coverage::Coverage;
 pub use host::HostId;
 pub use link::LinkStatistics;
 pub use network::{Envelope, Partition};
+pub use restores::Backup;
 pub use schedule::{ScheduleOptions, ScheduleReport, run_schedule};
 pub use scheme::get_verification_count;
 

@@ -25,6 +25,9 @@ struct Arguments {
     /// The number of validators. By default each seed selects 4 to 10.
     #[arg(long, value_parser = clap::value_parser!(u16).range(4..=1_000))]
     validators: Option<u16>,
+    /// Restores the network in every seed without a market or a single target.
+    #[arg(long)]
+    restores: bool,
     /// The number of threads. By default, one per core.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -79,11 +82,15 @@ fn print_coverage(totals: &[Totals]) {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, validators, threads, trace } = Arguments::parse();
+    let Arguments { seed, count, validators, restores, threads, trace } = Arguments::parse();
     if trace {
         tracing_subscriber::fmt().with_env_filter("debug").without_time().with_ansi(false).init();
     }
-    let options = ScheduleOptions { validator_count: validators, prints_trace: trace };
+    let options = ScheduleOptions {
+        validator_count: validators,
+        prefers_restores: restores,
+        prints_trace: trace,
+    };
     let thread_count = threads.or(thread::available_parallelism().ok()).map_or(1, usize::from);
     let started_at = Instant::now();
     let next_index = AtomicU64::new(0);

@@ -1,5 +1,8 @@
 //! Random schedules: a cluster, a phase of random disruptions, and a healed phase.
 
+mod restores;
+
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
@@ -10,8 +13,8 @@ use rand::{RngExt, SeedableRng};
 
 use crate::host::MAX_CLOCK_ERROR_MS;
 use crate::{
-    Bandwidth, Cluster, ClusterConfig, Coverage, HostId, LinkQuality, Load, Market, Partition,
-    Random, Violation,
+    Backup, Bandwidth, Cluster, ClusterConfig, Coverage, HostId, LinkQuality, Load, Market,
+    Partition, Random, Violation,
 };
 
 /// One seed in this many has a [`Market`], seven producers and distant regions.
@@ -24,6 +27,8 @@ const SHORT_BLOCK_INTERVALS_MS: [u16; 3] = [60, 100, 250];
 const CPU_LIMITED_SEED_PERIOD: u64 = 13;
 /// Half of the seeds of this period compress their streams. The others fill the links sooner.
 const COMPRESSION_SEED_PERIOD: u64 = 17;
+/// The seeds without a market that have one of these remainders modulo 19 restore the whole network.
+const RESTORE_SEED_REMAINDERS: [u64; 4] = [1, 2, 4, 6];
 /// A market stops after this many trades, which bounds the cost of a schedule and of its healed phase.
 const MAX_MARKET_TRADE_COUNT: usize = 20_000;
 
@@ -31,6 +36,8 @@ const MAX_MARKET_TRADE_COUNT: usize = 20_000;
 pub struct ScheduleOptions {
     /// With `None`, the seed selects 4 to 10 validators.
     pub validator_count: Option<u16>,
+    /// Whether every seed that can restore the network does, and not only some.
+    pub prefers_restores: bool,
     pub prints_trace: bool,
 }
 
@@ -43,7 +50,7 @@ pub struct ScheduleReport {
     pub coverage: Coverage,
 }
 
-/// Runs the schedule that `seed` and `options.validator_count` determine.
+/// Runs the schedule that `seed` and `options` determine.
 pub fn run_schedule(seed: u64, options: ScheduleOptions) -> ScheduleReport {
     let mut random = Random::seed_from_u64(seed);
     random.set_stream(1);
@@ -51,7 +58,8 @@ pub fn run_schedule(seed: u64, options: ScheduleOptions) -> ScheduleReport {
     if options.prints_trace {
         println!("{config:?}\n{plan:?}");
     }
-    let mut schedule = Schedule { cluster: Cluster::new(config), plan, random };
+    let mut schedule =
+        Schedule { cluster: Cluster::new(config), plan, random, backups: BTreeMap::new() };
     let result =
         catch_unwind(AssertUnwindSafe(|| schedule.run_phases())).unwrap_or_else(|payload| {
             let message = payload.downcast_ref::<String>().map(String::as_str);
@@ -83,6 +91,7 @@ enum Disruption {
     LimitBandwidth,
     LosePackets,
     SubmitBurst,
+    RestoreNetwork,
 }
 
 #[derive(Debug)]
@@ -210,6 +219,10 @@ fn create_plan(random: &mut Random, seed: u64, options: ScheduleOptions) -> (Clu
     if is_loaded && single_target.is_none() {
         disruptions.extend([LimitBandwidth, LimitBandwidth, LosePackets, SubmitBurst]);
     }
+    let has_restores = options.prefers_restores || RESTORE_SEED_REMAINDERS.contains(&(seed % 19));
+    if has_restores && !is_loaded && single_target.is_none() {
+        disruptions.extend(vec![RestoreNetwork; disruptions.len().div_ceil(4)]);
+    }
     let step_count = random.random_range(0..=24);
     let unreliable_validators = budget.to_vec();
     (
@@ -229,6 +242,7 @@ struct Schedule {
     cluster: Cluster,
     plan: Plan,
     random: Random,
+    backups: BTreeMap<HostId, Vec<Backup>>,
 }
 
 impl Schedule {
@@ -247,7 +261,7 @@ impl Schedule {
             if self.random.random_ratio(2, 5) {
                 self.undo_disruption(&hosts);
             } else {
-                self.apply_disruption(&hosts);
+                self.apply_disruption(&hosts)?;
             }
             // Short intervals put several disruptions into one round of the protocol.
             // The longest ones let a stall reach its lengthened attempts.
@@ -255,6 +269,9 @@ impl Schedule {
             let max_interval_ms =
                 if is_long { 20_000 } else { self.choose_item(&[20, 200, 1_000, 2_000]) };
             self.cluster.run_for_ms(self.random.random_range(0..max_interval_ms))?;
+            if self.plan.disruptions.contains(&Disruption::RestoreNetwork) {
+                self.take_backups();
+            }
             if self.cluster.client_statistics().trade_count > MAX_MARKET_TRADE_COUNT {
                 self.cluster.stop_markets();
             }
@@ -293,13 +310,14 @@ impl Schedule {
         }
     }
 
-    fn apply_disruption(&mut self, hosts: &[HostId]) {
+    fn apply_disruption(&mut self, hosts: &[HostId]) -> Result<(), Violation> {
         let disruption = *self.plan.disruptions.choose(&mut self.random).expect("one is enabled");
         match disruption {
             Disruption::CutAllPower => hosts.iter().for_each(|&host| self.cluster.cut_power(host)),
             Disruption::Partition => self.add_partition(hosts),
             Disruption::DegradeLinks => self.degrade_links(),
             Disruption::ChangeNodes => self.submit_random_change(),
+            Disruption::RestoreNetwork => self.restore_network(hosts)?,
             Disruption::LimitBandwidth => self.limit_bandwidth(hosts),
             Disruption::LosePackets => {
                 let packet_loss_probability = self.choose_item(&[0.001, 0.005, 0.05]);
@@ -322,6 +340,7 @@ impl Schedule {
                 }
             }
         }
+        Ok(())
     }
 
     fn disrupt_host(&mut self, disruption: Disruption, host: HostId) {

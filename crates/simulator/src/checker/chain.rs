@@ -6,15 +6,20 @@ use std::sync::Arc;
 use hinterland_types::{Amount, Block, FinalizedBlock, Name, NodeId, Outcome, Role, encode};
 
 use super::{Checker, Violation};
+use crate::host::Host;
 
 impl Checker {
-    /// Checks a block that `node` has finalized or repaired. Faulty nodes are checked too: a fault
+    /// Checks a block that `host` has finalized or repaired. Faulty nodes are checked too: a fault
     /// alters only their messages, and one that restarts without it continues from its own blocks.
     pub fn check_final_block(
         &mut self,
-        node: NodeId,
+        host: &Host,
         finalized: &FinalizedBlock,
     ) -> Result<(), Violation> {
+        if self.is_abandoned_unknowingly(host, finalized.block.header()) {
+            return Ok(());
+        }
+        let node = host.id.node;
         let height = finalized.block.header().height;
         let actual = finalized.block.id();
         let to_violation = |reason| Violation::InvalidFinalBlock { node, height, reason };
@@ -57,7 +62,10 @@ impl Checker {
         Ok(FinalizedBlock { results, ..finalized.clone() })
     }
 
-    fn append_reference_block(&mut self, reference: FinalizedBlock) -> Result<(), Violation> {
+    pub(super) fn append_reference_block(
+        &mut self,
+        reference: FinalizedBlock,
+    ) -> Result<(), Violation> {
         let results = reference.results.iter_results(reference.block.batches());
         let settled = results.filter(|result| result.outcome == Outcome::Settled);
         let trade_ids: Vec<_> = settled.map(|result| result.trade.to_trade_id()).collect();

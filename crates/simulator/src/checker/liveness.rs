@@ -49,7 +49,16 @@ impl Checker {
         let final_epoch = self.final_blocks.last().map_or(epoch, |b| b.block.header().epoch);
         let [previous, current] =
             [final_epoch, epoch].map(|e| self.find_live_since(e, hosts, timely_since));
-        let starts = [previous.into_iter().chain(find_all_responsive_since(hosts)).min(), current];
+        let mut state_since = previous.into_iter().chain(find_all_responsive_since(hosts)).min();
+        // Until a restored chain has a new block, it depends on a node that has the start block.
+        let restore = self.chain.iter_restores().next_back();
+        if restore
+            .is_some_and(|restore| self.final_blocks.len() as u64 <= restore.start_block.height.0)
+        {
+            let sources = hosts.iter().filter(|host| self.restore_sources.contains(&host.id));
+            state_since = sources.filter_map(Host::get_available_since).min();
+        }
+        let starts = [state_since, current];
         let since = starts.into_iter().map(|at| at.unwrap_or(now)).fold(finalized_at, Ord::max);
         // Another quorum may become available before a `since` that is in the future.
         self.next_gap_check = since.min(now) + MAX_FINALITY_GAP;
@@ -74,7 +83,7 @@ impl Checker {
         let validator_starts = iter_role(hosts, Role::Validator)
             .filter_map(|host| Some(host.get_available_since()?.max(self.find_overrun_end(host))));
         let with_record = iter_role(hosts, Role::Validator)
-            .filter(|host| host.disk.safety_record.is_some())
+            .filter(|host| host.disk.safety_record.is_some() && !host.is_rolled_back)
             .filter_map(|host| Some(host.get_available_since()?.max(host.has_record_since)));
         let starts = [
             timely_since?,

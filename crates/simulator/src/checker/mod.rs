@@ -2,6 +2,7 @@
 
 mod chain;
 mod liveness;
+mod restores;
 mod violation;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,15 +15,15 @@ use hinterland_consensus::{
 };
 use hinterland_ledger::{Ledger, MemoryIndex};
 use hinterland_types::{
-    Block, BlockId, Chain, Epoch, Evidence, FinalizedBlock, Height, NodeId, NodeStatus, Slot, Term,
-    TradeId, View, VoteData,
+    Block, BlockId, Chain, Epoch, Evidence, FinalizedBlock, Height, NodeId, NodeStatus, ProofError,
+    Slot, Term, TradeId, View, VoteData,
 };
 
 pub(crate) use liveness::MAX_BLOCK_TIME;
 pub use liveness::{MAX_FINALITY_GAP, MAX_REPLAY_TIME};
 pub use violation::Violation;
 
-use crate::host::Host;
+use crate::host::{Host, HostId};
 
 /// A block that an honest node has published.
 #[derive(Debug, Clone)]
@@ -61,6 +62,10 @@ pub struct Checker {
     reference_ledger: Ledger,
     /// The blocks that any node has finalized, with the trades that each settles.
     reference_blocks: Vec<(FinalizedBlock, Vec<TradeId>)>,
+    /// The blocks that were in `reference_blocks` before any restore.
+    earlier_blocks: HashMap<BlockId, FinalizedBlock>,
+    /// The hosts that could rebuild the start block of the latest restore.
+    restore_sources: Vec<HostId>,
     settled_trades: HashSet<TradeId>,
     /// The finality gap cannot be too long before this time.
     next_gap_check: Duration,
@@ -95,6 +100,8 @@ impl Checker {
             certified_blocks: HashSet::default(),
             epoch_ends: HashSet::default(),
             reference_blocks: Vec::new(),
+            earlier_blocks: HashMap::default(),
+            restore_sources: Vec::new(),
             settled_trades: HashSet::default(),
             next_gap_check: Duration::ZERO,
             final_blocks: Vec::new(),
@@ -147,6 +154,7 @@ impl Checker {
 
     pub fn check_status(
         &mut self,
+        host: &Host,
         status: &NodeStatus,
         durable_height: Height,
     ) -> Result<(), Violation> {
@@ -156,6 +164,7 @@ impl Checker {
             return Err(Violation::HeightNotDurable { node, height, durable_height });
         }
         if status.state.may_answer_reads() {
+            self.check_readable_block(host, height)?;
             let previous = std::mem::replace(&mut self.get_history(node).reported_height, height);
             if height < previous {
                 return Err(Violation::HeightDecreased { node, height, previous });
@@ -167,7 +176,9 @@ impl Checker {
     pub fn check_action(&mut self, host: &Host, action: &Action) -> Result<(), Violation> {
         match action {
             Action::Send { message: Message::Vote(vote), .. } => self.check_vote(host, vote.data),
-            Action::Execute(Task::Finalize(proof)) => {
+            Action::Execute(Task::Finalize(proof))
+                if !self.is_abandoned_unknowingly(host, proof.header()) =>
+            {
                 let node = host.id.node;
                 let height = proof.header().height;
                 // The process may stop before its executor reports the block.
@@ -184,6 +195,9 @@ impl Checker {
             }
             Action::EnterEpoch(chain) => {
                 let result = self.chain.with_epochs(&chain.list_epoch_proofs(chain.epoch()));
+                if host.lacks_restore && matches!(result, Err(ProofError::Abandoned { .. })) {
+                    return Ok(());
+                }
                 let node = host.id.node;
                 self.chain =
                     result.map_err(|error| Violation::FalseEpochProof { node, error })?.into();
@@ -198,12 +212,14 @@ impl Checker {
             &Action::ReportFork { height, .. } => {
                 Err(Violation::ForkReported { node: host.id.node, height })
             }
+            Action::ReportRestore(restore) if !host.lacks_restore => Err(Violation::ForkReported {
+                node: host.id.node,
+                height: restore.start_block.height,
+            }),
             Action::StoreEvidence(evidence) => self.check_evidence(host.id.node, evidence),
             Action::RepairBlocks { blocks, directory } => {
                 let stored = select_verified_blocks(&self.chain, directory, blocks.clone());
-                stored
-                    .iter()
-                    .try_for_each(|finalized| self.check_final_block(host.id.node, finalized))
+                stored.iter().try_for_each(|finalized| self.check_final_block(host, finalized))
             }
             _ => Ok(()),
         }
@@ -212,8 +228,11 @@ impl Checker {
     fn check_vote(&mut self, host: &Host, vote: VoteData) -> Result<(), Violation> {
         let node = host.id.node;
         let VoteData { epoch, view, justify_view, block, .. } = vote;
-        if host.disk.epoch_proofs.len() != epoch.0 as usize {
+        if host.disk.epoch_proofs.last().map_or(Epoch(0), |proof| proof.get_next_epoch()) != epoch {
             return Err(Violation::VoteOutsideEpoch { node, epoch });
+        }
+        if epoch < self.chain.get_restore_epoch() {
+            return Err(Violation::VoteAfterRestore { node, epoch });
         }
         if let Some(stored) = host.disk.blocks.get(&block)
             && self.epoch_ends.contains(&(stored.header().parent_id, epoch))

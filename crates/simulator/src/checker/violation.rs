@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use hinterland_types::{
-    Amount, BlockId, Epoch, Height, Name, NodeId, NodeStatus, ProofError, Slot, TradeId, View,
+    Amount, BlockId, Epoch, Height, Name, NodeId, NodeStatus, ProofError, RestorePlanError, Slot,
+    TradeId, View,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -16,6 +17,18 @@ pub enum Violation {
     VoteOutsideEpoch { node: NodeId, epoch: Epoch },
     #[error("P2: {node} has voted in epoch {epoch} for a child of a block that ends it")]
     VoteAfterEpochEnd { node: NodeId, epoch: Epoch },
+    #[error("P2: {node} has voted in epoch {epoch} after a restore has ended it")]
+    VoteAfterRestore { node: NodeId, epoch: Epoch },
+    #[error("the restore fails: {0}")]
+    RestoreFailed(RestorePlanError),
+    #[error(
+        "P1: a restore to height {start_height} omits the block at height {height} that {node} reports"
+    )]
+    ReportedBlockLost { node: NodeId, height: Height, start_height: Height },
+    #[error("no report has the start block of a restore, at height {height}")]
+    StartBlockMissing { height: Height },
+    #[error("P4: {node} answers reads from an abandoned block at height {height}")]
+    AbandonedBlockRead { node: NodeId, height: Height },
     #[error("P1: trade_id {trade_id} settles again at height {height}")]
     SettledTwice { trade_id: TradeId, height: Height },
     #[error("P1: {participant} has cash_balance {actual:?}; expected {expected}")]

@@ -4,15 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_types::testing::{get_utility_name, parse_name};
-use hinterland_types::{Batch, ProducerIndex, Role};
+use hinterland_types::{Batch, ProducerIndex, Role, TradeId};
 use rand::RngExt;
 
-use super::ClientEvent;
+use super::{ClientEvent, parse_trade_index};
 use crate::config::LOAD_PARTICIPANT_COUNT;
 use crate::{Cluster, Load};
 
 /// Short, so that batches expire during a schedule.
 const BATCH_LIFETIME_MS: u64 = 10_000;
+const RESUBMITTED_BATCH_SIZE: usize = 100;
 const RESEND_TIMEOUT: Duration = Duration::from_millis(1_200);
 pub(super) const REFUSAL_BACKOFF: Duration = Duration::from_millis(300);
 
@@ -49,6 +50,23 @@ impl Cluster {
             }
         }
         self.schedule_client(interval, ClientEvent::CreateTrades);
+    }
+
+    /// Lets the agent confirm every unsettled trade again, after a restore has abandoned `trade_ids`.
+    pub(crate) fn resubmit_trades(&mut self, trade_ids: &[TradeId]) {
+        for index in trade_ids.iter().filter_map(parse_trade_index) {
+            self.clients.trades[index].settled_at = None;
+        }
+        let trades = &self.clients.trades;
+        let latencies =
+            trades.iter().filter_map(|trade| Some(trade.settled_at? - trade.created_at));
+        self.clients.statistics.latencies = latencies.collect();
+        let unsettled = (0..trades.len()).filter(|&index| trades[index].settled_at.is_none());
+        for trade_indexes in Vec::from_iter(unsettled).chunks(RESUBMITTED_BATCH_SIZE) {
+            let batch = self.sign_trades(parse_name("exchange"), trade_indexes, BATCH_LIFETIME_MS);
+            let (trade_indexes, producer) = (trade_indexes.to_vec(), ProducerIndex(0));
+            self.send_submission(Submission { batch, trade_indexes, producer });
+        }
     }
 
     /// Sends an unsettled batch to the next producer, unchanged or under a new batch id.
