@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use hinterland_consensus::restore_executor;
 use hinterland_types::testing::FIXTURE_GENESIS_TIME;
-use hinterland_types::{Chain, NodeId, Nonce, RestorePlan, RestorePlanError, RestoreReport, Role};
+use hinterland_types::{
+    Chain, NodeId, Nonce, RestorePlan, RestorePlanError, RestoreReport, Role, SafetyRecord,
+};
 use rand::RngExt;
 
 use crate::disk::{Disk, Record};
@@ -24,6 +26,12 @@ impl Cluster {
         Backup(self.hosts[self.find_host(host.into())].disk.copy_synced_records())
     }
 
+    /// Returns whether a validator has stored a lock on a block that no node has published.
+    pub fn has_unpublished_lock(&self) -> bool {
+        let mut records = self.hosts.iter().filter_map(|host| host.disk.safety_record.as_ref());
+        records.any(|record| record.locked_qc.block().height > self.get_final_height())
+    }
+
     /// Kills the process and replaces its disk. A validator detects that it is rolled back.
     pub fn restore_disk(&mut self, host: impl Into<HostId>, backup: &Backup) {
         let id = host.into();
@@ -38,12 +46,22 @@ impl Cluster {
     pub fn certify_restore(&mut self, lost_nodes: &[NodeId]) -> Result<Chain, Violation> {
         let hosts = Vec::from_iter(self.hosts.iter().map(|host| host.id));
         hosts.iter().for_each(|&host| self.kill_process(host));
+        // The clock selects the epoch, and no operator restores a network within seconds.
+        let epoch_time = Duration::from_secs(u64::from(self.checker.chain.epoch().0) + 2);
+        self.run_for(epoch_time.saturating_sub(self.now()))?;
         let is_reporting = |id: HostId| !id.is_twin && !lost_nodes.contains(&id.node);
         let indexes = Vec::from_iter((0..hosts.len()).filter(|&index| is_reporting(hosts[index])));
         let chain = self.sign_plan(&indexes, lost_nodes).map_err(Violation::RestoreFailed)?;
         let sources = Vec::from_iter(indexes.iter().map(|&index| &self.hosts[index]));
         let abandoned_trades = self.checker.record_restore(&chain, &sources)?;
-        self.hosts.iter_mut().for_each(|host| host.lacks_restore = true);
+        for host in &mut self.hosts {
+            host.lacks_restore = true;
+            // The operators initialize a spare validator again, or it would join as a rolled-back one.
+            if host.id.node.role == Role::Validator && chain.get_node(host.id.node).is_none() {
+                host.disk.store_record(Record::Safety(SafetyRecord::for_genesis(&chain).into()));
+                host.is_rolled_back = false;
+            }
+        }
         self.resubmit_trades(&abandoned_trades);
         Ok(chain)
     }

@@ -263,15 +263,15 @@ impl Schedule {
             } else {
                 self.apply_disruption(&hosts)?;
             }
+            if self.plan.disruptions.contains(&Disruption::RestoreNetwork) {
+                self.take_backups()?;
+            }
             // Short intervals put several disruptions into one round of the protocol.
             // The longest ones let a stall reach its lengthened attempts.
             let is_long = self.plan.market.is_none() && self.random.random_ratio(1, 50);
             let max_interval_ms =
                 if is_long { 20_000 } else { self.choose_item(&[20, 200, 1_000, 2_000]) };
             self.cluster.run_for_ms(self.random.random_range(0..max_interval_ms))?;
-            if self.plan.disruptions.contains(&Disruption::RestoreNetwork) {
-                self.take_backups();
-            }
             if self.cluster.client_statistics().trade_count > MAX_MARKET_TRADE_COUNT {
                 self.cluster.stop_markets();
             }

@@ -1,16 +1,21 @@
 //! The backups and restores of a random schedule.
 
+use std::time::Duration;
+
 use hinterland_consensus::HistoryStore;
 use hinterland_types::{Height, NodeId, Role};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::Schedule;
-use crate::{Backup, HostId, Violation};
+use crate::{Backup, Cluster, HostId, Violation};
 
 impl Schedule {
-    /// The backups of one restore then have different ages.
-    pub(super) fn take_backups(&mut self) {
+    /// Backs up some hosts, so that the backups of one restore have different ages.
+    pub(super) fn take_backups(&mut self) -> Result<(), Violation> {
+        if self.random.random() {
+            self.cluster.run_until(Duration::from_secs(1), Cluster::has_unpublished_lock)?;
+        }
         let probability = self.choose_item(&[0.2, 0.6, 1.0]);
         for index in 0..self.cluster.hosts.len() {
             if self.random.random_bool(probability) && self.has_all_blocks(index) {
@@ -18,6 +23,7 @@ impl Schedule {
                 self.backups.entry(id).or_default().push(self.cluster.back_up_disk(id));
             }
         }
+        Ok(())
     }
 
     /// Every node must end with every block, so one that could hold the only state has no gap.

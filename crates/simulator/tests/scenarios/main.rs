@@ -20,6 +20,7 @@ mod regions;
 mod regressions;
 mod relays;
 mod replay_lag;
+mod restores;
 mod snapshots;
 mod stalls;
 mod starvation;

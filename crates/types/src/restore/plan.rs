@@ -1,6 +1,7 @@
 //! The reports that a restore is based on.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,9 @@ use crate::{
     CertificateError, Chain, Epoch, Height, NodeId, NodeSet, ProofError, RestoreReport,
     RestoreSelection, Role, Signable, Timestamp, compute_fault_threshold,
 };
+
+/// How far the clock that selects `next_epoch` may be behind the time of the start block.
+const MAX_CLOCK_LAG: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum RestorePlanError {
@@ -27,6 +31,10 @@ pub enum RestorePlanError {
          validator with its keys and an empty data directory can report"
     )]
     TooFewValidators { epoch: Epoch, report_count: usize, threshold: usize },
+    #[error(
+        "the clock is {lag:?} behind the start block, so it cannot select an unused epoch; correct it"
+    )]
+    ClockBehind { lag: Duration },
     #[error("the plan has no report")]
     NoReports,
     #[error("next_epoch is {next_epoch}, but {node} has reached epoch {epoch}; create a new plan")]
@@ -77,7 +85,10 @@ impl RestorePlan {
         // An unproven change uses the number after the last epoch.
         let next_epoch = last_epoch.0.saturating_add(2).max(age.try_into().unwrap_or(u32::MAX));
         let plan = Self { next_epoch: Epoch(next_epoch), lost_nodes, reports };
-        plan.evaluate(chain)?;
+        let block_time = chain.get_slot_start(plan.evaluate(chain)?.restore.start_block.slot);
+        if now + MAX_CLOCK_LAG < block_time {
+            return Err(RestorePlanError::ClockBehind { lag: block_time.duration_since(now) });
+        }
         Ok(plan)
     }
 

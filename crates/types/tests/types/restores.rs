@@ -217,6 +217,9 @@ fn plan_selects_the_highest_view_that_a_node_can_rebuild() {
     forged_qc.data.view.term = Term(9);
     reports[3].locked_qc = Some(forged_qc);
 
+    let genesis_time = fixture.chain.genesis().genesis_time_ms;
+    let result = RestorePlan::new(&fixture.chain, reports.clone(), Vec::new(), genesis_time);
+    assert!(matches!(result, Err(RestorePlanError::ClockBehind { .. })));
     let plan = create_plan(&fixture, &reports);
     let selection = plan.evaluate(&fixture.chain).unwrap();
     let expected = fixture.create_restore(third.to_ref(), NEXT_EPOCH);
