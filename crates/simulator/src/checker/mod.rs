@@ -209,6 +209,12 @@ impl Checker {
                 self.complaint_terms.insert(self.regular_term);
                 Ok(())
             }
+            // A restore that finalizes a change of the nodes reaches such a node as that change's proof.
+            Action::ReportFork { chain, .. }
+                if host.lacks_restore && self.is_finalized_by_restore(chain) =>
+            {
+                Ok(())
+            }
             &Action::ReportFork { height, .. } => {
                 Err(Violation::ForkReported { node: host.id.node, height })
             }

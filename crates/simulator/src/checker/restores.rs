@@ -42,6 +42,13 @@ impl Checker {
         host.lacks_restore && is_abandoned(&self.chain, header)
     }
 
+    /// Returns whether the commit vote of a restore has started the epoch of `chain`.
+    pub(super) fn is_finalized_by_restore(&self, chain: &Chain) -> bool {
+        let Some(proof) = chain.start_proof() else { return false };
+        let vote = proof.get_commit_certificate().data;
+        self.chain.iter_restores().any(|restore| restore.create_commit_vote(vote.epoch) == vote)
+    }
+
     /// Continues from the restore that starts the epoch of `chain`, whose plan has the reports of
     /// `sources`. Returns the trades that it abandons.
     pub fn record_restore(

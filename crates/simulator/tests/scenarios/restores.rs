@@ -45,6 +45,18 @@ fn rolled_back_quorum_waits_for_a_certificate_but_a_power_loss_does_not() -> Tes
 }
 
 #[test]
+fn signers_that_start_without_the_certificate_do_not_resume_their_epoch() -> TestResult {
+    let mut cluster = start_cluster(ClusterConfig::default())?;
+    let height = cluster.certify_restore(&[validator(3)])?.start_block().height;
+    cluster.heal_cluster();
+    cluster.run_for(10 * SECOND)?;
+    assert!(cluster.get_final_height() <= height);
+    cluster.install_restore(validator(3));
+    cluster.heal_cluster();
+    cluster.run_until_converged()
+}
+
+#[test]
 fn newest_backup_survives_whichever_node_has_it_and_whenever_that_starts() -> TestResult {
     for (holder, rotation) in [(leader(0), 1), (producer(1), 0), (validator(2), 4)] {
         let mut cluster = start_cluster(ClusterConfig::default())?;
@@ -82,13 +94,14 @@ fn second_restore_from_one_backup_abandons_the_first() -> TestResult {
         chains.push(cluster.certify_restore(&lost_nodes)?);
         start_in_order(&mut cluster, &nodes)?;
     }
+    cluster.run_until_converged()?;
     assert_eq!(chains[0].start_block(), chains[1].start_block());
     assert_eq!(last_blocks[1].header().epoch, chains[0].epoch());
     for block in last_blocks {
         let result = chains[1].check_block(block.header().epoch, block.to_ref());
         assert!(matches!(result, Err(ProofError::Abandoned { .. })), "{result:?}");
     }
-    cluster.run_until_converged()
+    Ok(())
 }
 
 #[test]
@@ -138,4 +151,18 @@ fn restore_keeps_a_certified_change_of_the_nodes_and_abandons_a_later_one() -> T
         cluster.run_until_converged()?;
     }
     Ok(())
+}
+
+#[test]
+fn node_that_was_lost_follows_no_restore_below_its_final_block() -> TestResult {
+    let mut cluster = start_cluster(ClusterConfig::default())?;
+    let (nodes, lost_nodes) = (list_hosts(&cluster), [producer(1), validator(3)]);
+    let mut backups = back_up_network(&cluster, &nodes);
+    backups.retain(|(node, _)| !lost_nodes.contains(node));
+    cluster.run_for(5 * SECOND)?;
+    restore_disks(&mut cluster, &backups);
+    cluster.certify_restore(&lost_nodes)?;
+    cluster.install_restore(nodes[0]);
+    cluster.heal_cluster();
+    cluster.run_until_converged()
 }
