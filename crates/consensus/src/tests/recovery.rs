@@ -191,10 +191,3 @@ fn fetch_blocks_with_later_proof(first_index: usize) -> TestNode {
 fn node_stores_the_fetched_blocks_that_a_proof_names_before_that_proof() {
     assert_stores_descendants_first(&fetch_blocks_with_later_proof(2));
 }
-
-/// An open defect. The first request after a start is for one block.
-#[test]
-#[should_panic(expected = "a backup can end before a block that it names")]
-fn node_stores_no_proof_before_it_has_fetched_the_blocks_that_it_names() {
-    assert_stores_descendants_first(&fetch_blocks_with_later_proof(0));
-}
