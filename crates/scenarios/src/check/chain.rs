@@ -60,6 +60,11 @@ pub fn check_chain(history: &History, violations: &mut Violations) -> FinalChain
     let mut parent = history.chain.genesis_block();
     let mut epoch = Epoch(0);
     for (&height, (id, header)) in &final_chain.blocks {
+        for restore in history.chain.iter_restores() {
+            if (restore.epoch, restore.start_block) == (epoch, parent) {
+                epoch = restore.next_epoch;
+            }
+        }
         if (height, header.parent_id) != (parent.height.next(), parent.id)
             || header.slot <= parent.slot
             || header.epoch != epoch
