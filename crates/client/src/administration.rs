@@ -152,6 +152,7 @@ impl ChainReader {
         if self.chain().trust_file().is_some() {
             // After a contradiction, the requests below fail before they are sent.
             let _ = self.check_latest_block(self.get_status_timeout()).await;
+            self.raise_verified_height(self.get_trusted_height());
         }
         if transaction.check_expiry(Timestamp::now()).is_err()
             && let Some(result) = self.find_final_result(transaction).await?

@@ -63,6 +63,8 @@ pub(crate) struct Feed {
     /// The producers, starting at one that depends on the participant, then the other nodes.
     nodes: Vec<NodeId>,
     next_height: Height,
+    /// That of the trusted block at the start. No earlier block is sent.
+    trusted_height: Height,
     /// The last block that was sent.
     cursor: watch::Sender<FeedCursor>,
     /// The earliest timestamp that the block at `next_height` can have.
@@ -95,6 +97,7 @@ impl Feed {
     ) -> Self {
         Self {
             nodes: list_feed_nodes(&reader, participant),
+            trusted_height: reader.get_trusted_height(),
             reader,
             participant,
             session,
@@ -315,6 +318,10 @@ impl Feed {
         self.lag_tolerance = MIN_LAG_TOLERANCE.max(self.lag_tolerance * 3 / 4);
         self.asked_nodes.clear();
         self.failure_count = 0;
+        // The first block lets the client send, and a rolled-back chain shows only in a new block.
+        if header.height < self.trusted_height {
+            return Ok(());
+        }
         let block = FeedBlock { results: Arc::new(results), verified_at: Instant::now() };
         // The receiver is dropped only together with this task.
         let _ = self.sender.send(block).await;

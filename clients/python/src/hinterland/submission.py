@@ -110,6 +110,9 @@ class Submission:
         self._cursor = FeedCursor.for_block(chain, header["height"], compute_block_id(header))
         # The ledger orders replacements by `expiry_slot`, so one must count from a later block than any earlier one.
         self._min_signing_height: int = header["height"] + (intent is Intent.REPLACE)
+        if chain.trusted_block:
+            # A rolled-back chain shows only in a new block.
+            self._min_signing_height = max(self._min_signing_height, chain.trusted_block.ref.height)
         self._trades = trades
         self._unresolved = {trade.identity: trade for trade in trades}
         self._resolutions: dict[Identity, Resolution] = {}

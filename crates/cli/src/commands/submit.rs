@@ -242,7 +242,8 @@ async fn submit_trades(
             cause = client.wait_until_stopped() => match receiver.try_recv() {
                 Ok(updates) => updates,
                 Err(_) => {
-                    eprintln!("error: {cause}");
+                    let contradiction = client.reader().find_contradiction();
+                    eprintln!("error: {}", contradiction.map_or(cause.to_string(), |c| c.to_string()));
                     // A rotation cancels the pending confirmations, and a restore may lose them.
                     for status in &mut statuses {
                         status.outcome.take_if(|outcome| *outcome == Outcome::Pending);

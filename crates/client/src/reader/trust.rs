@@ -7,7 +7,7 @@ use std::time::Duration;
 use hinterland_api_types::ErrorCode;
 use hinterland_client_core::quorum::Quorum;
 use hinterland_trust::{Contradiction, TrustError, TrustState, TrustedBlock};
-use hinterland_types::{BlockHeader, Chain, EpochProof, NodeId, ProofError, Role};
+use hinterland_types::{BlockHeader, Chain, EpochProof, Height, NodeId, ProofError, Role};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
@@ -81,6 +81,10 @@ impl ChainReader {
         let first_index = self.get_preferred_index();
         drop(self.query_roles(&[Role::Validator], first_index, max_duration, query).await);
         self.find_contradiction().map_or(Ok(()), Err)
+    }
+
+    pub(crate) fn get_trusted_height(&self) -> Height {
+        self.0.trust.store.get_block().map_or(Height(0), |block| block.height)
     }
 
     /// Keeps the trusted block current for a caller that makes no reads, until the chain is refused.

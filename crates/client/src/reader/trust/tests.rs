@@ -1,7 +1,7 @@
 use hinterland_api_types::{EpochsResponse, ErrorResponse};
 use hinterland_trust::TrustFile;
 use hinterland_types::testing::{Fixture, FixtureConfig};
-use hinterland_types::{BlockId, Epoch, Hash, Height, ProducerIndex, Slot};
+use hinterland_types::{BlockId, Epoch, Hash, ProducerIndex, Slot};
 use tempfile::TempDir;
 
 use super::*;
