@@ -9,6 +9,11 @@ import pytest
 from devnet import start_devnet
 
 
+@pytest.fixture(autouse=True)
+def isolate_trust_files(monkeypatch, tmp_path):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+
+
 @pytest.fixture(scope="session")
 def devnet():
     with start_devnet("--participants", 8, "--block-interval-ms", 200) as running_devnet:

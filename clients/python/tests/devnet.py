@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -73,6 +74,36 @@ class Devnet:
 
     def change_nodes(self, *arguments: str) -> None:
         run_command("devnet", "change", "--dir", self.directory, *arguments)
+
+    def back_up(self, *, should_restart: bool = True) -> None:
+        self._stop_and_copy("data", "backup")
+        if should_restart:
+            self._start_nodes()
+
+    def restore_backup(self) -> Path:
+        """Restores the network from the backup, and returns the certificate."""
+        self._stop_and_copy("backup", "data")
+        epoch = json.loads(run_command("restore", "run", "--dir", self.directory))["next_epoch"]
+        self._start_nodes()
+        return self.directory / f"restore-{epoch}.json"
+
+    def start_from_images(self) -> None:
+        """Starts from the backup with no sign of a rollback, and without the devnet's trust file."""
+        self._stop_and_copy("backup", "data")
+        for pattern in ("data/*/watermark-marker", "keys/*.epochs", "trust.json"):
+            for path in self.directory.glob(pattern):
+                path.unlink()
+        self._start_nodes()
+
+    def _stop_and_copy(self, source: str, destination: str) -> None:
+        run_command("devnet", "down", "--dir", self.directory)
+        shutil.rmtree(self.directory / destination, ignore_errors=True)
+        shutil.copytree(self.directory / source, self.directory / destination)
+
+    def _start_nodes(self) -> None:
+        names = [node["name"] for node in self.read_json("devnet.json")["nodes"]]
+        run_command("devnet", "start", "--observe-s=0", "--dir", self.directory, *names)
+        run_command("status", "--genesis", self.directory / "genesis.json", "--wait-s", 60)
 
 
 @contextmanager

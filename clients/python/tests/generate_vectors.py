@@ -12,6 +12,7 @@ from py_arkworks_bls12381 import G1Point, Scalar
 from devnet import VECTORS_DIRECTORY, Devnet, create_trade, start_devnet
 from hinterland import Chain, Trade, formats
 from hinterland.chain import SIGNATURE_TAG
+from hinterland.restores import Restore
 from hinterland.signing import pack_trades
 
 SIGNER_NAME = "exchange"
@@ -56,12 +57,15 @@ def derive_secret_key(seed: bytes) -> Scalar:
     return Scalar.from_be_bytes_mod_order(HKDF(SHA256(), 48, salt, info=bytes([0, 48])).derive(seed + bytes(1)))
 
 
-def sign_certificate(chain: Chain, data: dict, secret_keys: list[Scalar]) -> dict:
-    """Returns a certificate of `data` with a correct signature by the first `len(secret_keys)` validators."""
-    digest = chain.compute_digest("hinterland/vote", formats.encode_vote_data(data))
+def sign_message(chain: Chain, domain: str, message: bytes, secret_keys: list[Scalar]) -> dict:
+    """Returns a correct signature by the first `len(secret_keys)` validators."""
+    digest = chain.compute_digest(domain, message)
     signature = G1Point.hash_to_curve(digest, SIGNATURE_TAG) * sum(secret_keys, Scalar(0))
-    signers = bytes([(1 << len(secret_keys)) - 1])
-    return {"data": data, "votes": {"signers": signers.hex(), "signature": signature.to_compressed_bytes().hex()}}
+    return {"signers": bytes([(1 << len(secret_keys)) - 1]).hex(), "signature": signature.to_compressed_bytes().hex()}
+
+
+def sign_certificate(chain: Chain, data: dict, secret_keys: list[Scalar]) -> dict:
+    return {"data": data, "votes": sign_message(chain, "hinterland/vote", formats.encode_vote_data(data), secret_keys)}
 
 
 def list_alterations(chain: Chain, valid: dict, secret_keys: list[Scalar]) -> list[dict]:
@@ -127,14 +131,69 @@ def list_alterations(chain: Chain, valid: dict, secret_keys: list[Scalar]) -> li
     ]
 
 
+def list_restore_alterations(chain: Chain, certificate: dict, secret_keys: list[Scalar]) -> list[dict]:
+    restore = certificate["restore"]
+
+    def sign_restore(signer_count: int = len(secret_keys), **fields: object) -> dict:
+        value = restore | fields
+        message = formats.encode_restore(value)
+        vote = Restore.from_json(value).create_commit_vote(value["epoch"])
+        return {
+            "restore": value,
+            "signatures": sign_message(chain, "hinterland/restore", message, secret_keys[:signer_count]),
+            "commit_votes": sign_certificate(chain, vote, secret_keys)["votes"],
+        }
+
+    # Only the violated rule may make a result of `sign_restore` invalid.
+    chain.add_epoch_proof(sign_restore())
+    zero_hash = "00" * 32
+    alterations = [
+        ("no certificate", [], []),
+        ("repeated certificate", [], [certificate] * 2),
+        ("other start_block", [0, "restore", "start_block", "id"], zero_hash),
+        ("other ancestor_ids", [0, "restore", "ancestor_ids"], [zero_hash]),
+        ("unknown field", [0, "restore", "note"], "text"),
+        ("commit_votes as signatures", [0, "signatures"], certificate["commit_votes"]),
+        ("signatures as commit_votes", [0, "commit_votes"], certificate["signatures"]),
+        ("signed by less than a quorum", [0], sign_restore(2)),
+        ("signed for another epoch_start_id", [0], sign_restore(epoch_start_id=zero_hash)),
+        ("signed for another next_epoch", [0], sign_restore(next_epoch=restore["next_epoch"] + 1)),
+    ]
+    return [
+        {"description": description, "base": "restored", "path": ["epoch_proofs", *path], "value": value}
+        for description, path, value in alterations
+    ]
+
+
+def create_restore_vectors() -> dict:
+    with start_devnet("--participants", 3) as devnet:
+        kept = fetch_receipt(devnet, create_trade(trade_id="T-1"))
+        devnet.back_up()
+        abandoned = fetch_receipt(devnet, create_trade(trade_id="T-2"))
+        devnet.restore_backup()
+        restored = fetch_receipt(devnet, create_trade(trade_id="T-2"))
+        genesis = devnet.read_json("genesis.json")
+        return {
+            "genesis": genesis,
+            "trust_file": devnet.read_json("trust.json"),
+            "valid": {"kept": kept, "restored": restored},
+            "abandoned": abandoned,
+            "invalid": list_restore_alterations(Chain(genesis), restored["epoch_proofs"][0], read_secret_keys(devnet)),
+        }
+
+
+def read_secret_keys(devnet: Devnet) -> list[Scalar]:
+    key_files = [devnet.read_json(f"keys/validator-{index}.secret.json") for index in range(4)]
+    return [derive_secret_key(bytes.fromhex(key_file["voting_key"])) for key_file in key_files]
+
+
 def generate_vectors() -> None:
     settled = create_trade(trade_id="T-1")
     negative_price = create_trade(trade_id="T-2-ü", zone="zone-1", duration_min=60, price_per_mwh=Decimal("-0.01"))
     over_limit = create_trade(trade_id="T-3", buyer="utility-002", quantity_mwh=Decimal(1_000_000))
     with start_devnet("--participants", 3, "--credit-limit", 1000) as devnet:
         chain = devnet.load_chain()
-        key_files = [devnet.read_json(f"keys/validator-{index}.secret.json") for index in range(4)]
-        secret_keys = [derive_secret_key(bytes.fromhex(key_file["voting_key"])) for key_file in key_files]
+        secret_keys = read_secret_keys(devnet)
         valid = {"settled": fetch_receipt(devnet, settled), "credit_rejected": fetch_receipt(devnet, over_limit)}
         # Only the violated rule may make a certificate of `sign_certificate` invalid.
         proof = valid["settled"]["finality_proof"]
@@ -149,6 +208,7 @@ def generate_vectors() -> None:
             "signing": create_signing_vectors(devnet, [settled, negative_price, over_limit]),
             "receipts": {"valid": valid, "invalid": list_alterations(chain, valid, secret_keys)},
         }
+    files["restore"] = create_restore_vectors()
     VECTORS_DIRECTORY.mkdir(exist_ok=True)
     for name, content in files.items():
         (VECTORS_DIRECTORY / f"{name}.json").write_text(json.dumps(content, indent=1) + "\n")

@@ -1,38 +1,32 @@
 """Feed cursors across a restore of the whole network."""
 
-import shutil
 from unittest.mock import patch
 
 import pytest
 
-from devnet import create_trade, run_command, start_devnet
-from hinterland import CursorMismatchError
+from devnet import create_trade, start_devnet
+from hinterland import Chain, Client, CursorMismatchError
 from hinterland.reader import Reader
-
-
-def restart_with_copy(devnet, source, destination):
-    run_command("devnet", "down", "--dir", devnet.directory)
-    shutil.rmtree(devnet.directory / destination, ignore_errors=True)
-    shutil.copytree(devnet.directory / source, devnet.directory / destination)
-    names = [node["name"] for node in devnet.read_json("devnet.json")["nodes"]]
-    run_command("devnet", "start", "--observe-s=0", "--dir", devnet.directory, *names)
 
 
 def list_trades(blocks):
     return [result.trade for block in blocks for result in block.results]
 
 
-def test_cursor_of_a_block_that_a_restore_has_removed_is_refused():
+@pytest.mark.parametrize("is_certified", [True, False])
+def test_cursor_of_a_block_that_a_restore_has_removed_is_refused(is_certified, tmp_path):
     kept, lost, new = (create_trade() for _ in range(3))
     with start_devnet("--block-interval-ms", 200) as devnet:
-        with devnet.create_client("exchange") as client:
+        chain = Chain.load(devnet.directory / "genesis.json", tmp_path / "trust.json")
+        with Client(chain, devnet.load_signer("exchange")) as client:
             client.submit([kept])
             kept_block = list(client.read_feed())[-1]
-            restart_with_copy(devnet, "data", "backup")
+            next(block for block in client.read_feed(follow=True) if block.height > kept_block.height + 5)
+            devnet.back_up()
             client.submit([lost])
             open_feed = client.read_feed(after_cursor=kept_block.cursor, follow=True)
             lost_block = next(block for block in open_feed if block.results)
-            restart_with_copy(devnet, "backup", "data")
+            (devnet.restore_backup if is_certified else devnet.start_from_images)()
             with devnet.create_client("exchange") as new_client:
                 new_client.submit([new])
                 assert list_trades(new_client.read_feed(after_cursor=kept_block.cursor)) == [new]
@@ -41,7 +35,8 @@ def test_cursor_of_a_block_that_a_restore_has_removed_is_refused():
                     list(new_client.read_feed(after_cursor=lost_block.cursor))
             with pytest.raises(CursorMismatchError):
                 next(block for block in open_feed if block.height > lost_block.height + 50)
-        with devnet.create_client("exchange") as client, pytest.raises(CursorMismatchError, match="it ends at height"):
+        reason = "before a restore" if is_certified else "it ends at height"
+        with devnet.create_client("exchange") as client, pytest.raises(CursorMismatchError, match=reason):
             list(client.read_feed(1_000_000))
 
 
@@ -67,20 +62,24 @@ def test_submission_stops_if_the_chain_lacks_its_last_block(create_client, heigh
     assert submission.get_resolutions()[0].outcome == "unknown"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a height alone does not identify its block")
 def test_height_alone_shows_a_restore_after_the_chain_has_regrown():
     with start_devnet("--block-interval-ms", 200) as devnet:
-        restart_with_copy(devnet, "data", "backup")
+        devnet.back_up()
         with devnet.create_client("exchange") as client:
             height = client.submit([create_trade()]).get_resolutions()[0].result.height
-        restart_with_copy(devnet, "backup", "data")
+        devnet.restore_backup()
+        # This member learns of the restore from the nodes.
+        (devnet.directory / "trust.json").unlink()
         with devnet.create_client("exchange") as client:
-            next(block for block in client.read_feed(follow=True) if block.height > height)
-            with pytest.raises(CursorMismatchError):
+            client.submit([trade := create_trade()])
+            last_block = next(block for block in client.read_feed(follow=True) if block.height > height)
+            with pytest.raises(CursorMismatchError) as error:
                 list(client.read_feed(height))
+            assert list_trades(client.read_feed(after_cursor=error.value.return_cursor)) == [trade]
+            assert next(client.read_feed(after_cursor=last_block.cursor, follow=True)).height == last_block.height + 1
 
 
-@pytest.mark.parametrize("cursor", ["", "12-0", "12:ab", "0:" + "0" * 64])
+@pytest.mark.parametrize("cursor", ["", "12-0", "12:ab", "0:" + "0" * 64, "12@"])
 def test_malformed_cursor_is_refused(create_client, cursor):
     with pytest.raises(ValueError, match="expected HEIGHT:BLOCK_ID"):
         next(create_client("exchange").read_feed(after_cursor=cursor))

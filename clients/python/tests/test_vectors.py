@@ -13,7 +13,16 @@ from hinterland.signing import pack_trades
 GENESIS, SIGNING, RECEIPTS = (
     json.loads((VECTORS_DIRECTORY / f"{name}.json").read_text()) for name in ("genesis", "signing", "receipts")
 )
+RESTORE = json.loads((VECTORS_DIRECTORY / "restore.json").read_text())
 SIGNER = Signer(SIGNING["signer"], bytes.fromhex(SIGNING["signing_key"]))
+
+
+def alter_receipt(vectors, vector):
+    parent = receipt = copy.deepcopy(vectors["valid"][vector["base"]])
+    for key in vector["path"][:-1]:
+        parent = parent[key]
+    parent[vector["path"][-1]] = vector["value"]
+    return receipt
 
 
 def test_chain_id_matches():
@@ -61,12 +70,29 @@ def test_altered_receipt_is_refused(vector, knows_epochs):
     chain = Chain(GENESIS)
     if knows_epochs:
         verify_receipt(chain, RECEIPTS["valid"]["epoch_2"])
-    parent = receipt = copy.deepcopy(RECEIPTS["valid"][vector["base"]])
-    for key in vector["path"][:-1]:
-        parent = parent[key]
-    parent[vector["path"][-1]] = vector["value"]
     with pytest.raises(VerificationError):
-        verify_receipt(chain, receipt)
+        verify_receipt(chain, alter_receipt(RECEIPTS, vector))
+
+
+def test_trust_file_refuses_only_the_abandoned_receipt(tmp_path):
+    for name in ("genesis", "trust_file"):
+        (tmp_path / name).write_text(json.dumps(RESTORE[name]))
+    chain = Chain.load(tmp_path / "genesis", tmp_path / "trust_file")
+    for receipt in RESTORE["valid"].values():
+        assert verify_receipt(chain, receipt).create_receipt() == receipt
+    verify_receipt(Chain(RESTORE["genesis"]), RESTORE["abandoned"])
+    with pytest.raises(VerificationError, match="has abandoned the block"):
+        verify_receipt(chain, RESTORE["abandoned"])
+
+
+@pytest.mark.parametrize("knows_restore", [False, True])
+@pytest.mark.parametrize("vector", RESTORE["invalid"], ids=lambda vector: vector["description"])
+def test_altered_restore_is_refused(vector, knows_restore):
+    chain = Chain(RESTORE["genesis"])
+    if knows_restore:
+        verify_receipt(chain, RESTORE["valid"]["restored"])
+    with pytest.raises(VerificationError):
+        verify_receipt(chain, alter_receipt(RESTORE, vector))
 
 
 @pytest.mark.parametrize("field_name", RECEIPTS["valid"]["epoch_2"])

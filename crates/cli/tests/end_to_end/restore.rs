@@ -1,6 +1,7 @@
 //! Rollbacks of the whole network, and the restore that ends them.
 
 mod hosts;
+mod members;
 pub mod support;
 
 use std::fs;

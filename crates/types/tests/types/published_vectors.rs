@@ -1,11 +1,14 @@
 //! The vectors in `docs/vectors`, which the Python client generates and also checks.
 
-use hinterland_types::{Batch, Chain, Hash, Receipt, SigningKey, Timestamp, Token, encode};
+use hinterland_types::{
+    Batch, Chain, Hash, ProofError, Receipt, SigningKey, Timestamp, Token, encode,
+};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 const GENESIS: &str = include_str!("../../../../docs/vectors/genesis.json");
 const SIGNING: &str = include_str!("../../../../docs/vectors/signing.json");
+const RESTORE: &str = include_str!("../../../../docs/vectors/restore.json");
 const RECEIPTS: &str = include_str!("../../../../docs/vectors/receipts.json");
 
 fn load_chain() -> Chain {
@@ -40,9 +43,28 @@ fn chain_id_batch_and_token_match_the_published_vectors() {
 #[test]
 fn published_receipts_verify_and_their_alterations_fail() {
     let vectors: Value = serde_json::from_str(RECEIPTS).unwrap();
-    let chain_with_epochs = load_chain();
+    assert_vectors(&load_chain(), &vectors);
+}
+
+#[test]
+fn published_restore_abandons_one_receipt_and_its_alterations_fail() {
+    let vectors: Value = serde_json::from_str(RESTORE).unwrap();
+    let chain = Chain::new(parse_value(&vectors["genesis"])).unwrap();
+    let proofs: Vec<_> = parse_value(&vectors["trust_file"]["epoch_proofs"]);
+    let restored = chain.with_epochs(&proofs).unwrap();
+    assert_vectors(&chain, &vectors);
+    assert_vectors(&restored, &vectors);
+    let abandoned: Receipt = parse_value(&vectors["abandoned"]);
+    abandoned.verify(&chain).unwrap();
+    assert!(matches!(abandoned.verify(&restored), Err(ProofError::Abandoned { .. })));
+}
+
+fn assert_vectors(chain: &Chain, vectors: &Value) {
+    let mut chain_with_epochs = chain.clone();
     for receipt in vectors["valid"].as_object().unwrap().values() {
-        verify_receipt(&chain_with_epochs, receipt.clone()).unwrap();
+        verify_receipt(chain, receipt.clone()).unwrap();
+        let proofs = parse_value::<Receipt>(receipt).epoch_proofs;
+        chain_with_epochs = chain_with_epochs.with_epochs(&proofs).unwrap();
     }
     for vector in vectors["invalid"].as_array().unwrap() {
         let mut receipt = vectors["valid"][vector["base"].as_str().unwrap()].clone();
@@ -53,7 +75,7 @@ fn published_receipts_verify_and_their_alterations_fail() {
             }
         });
         *field = vector["value"].clone();
-        for chain in [&load_chain(), &chain_with_epochs] {
+        for chain in [chain, &chain_with_epochs] {
             assert!(verify_receipt(chain, receipt.clone()).is_err(), "{}", vector["description"]);
         }
     }
