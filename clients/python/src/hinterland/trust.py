@@ -2,6 +2,7 @@
 
 import json
 import math
+import os
 import random
 import time
 from collections.abc import Callable
@@ -30,17 +31,25 @@ class TrustKeeper:
         # Whether this client has seen the nodes serve the trusted block or a descendant.
         self._is_linked = False
         self._next_link_at = -math.inf
-        self._lock = Lock()
-        self._write_lock = Lock()
-        self._timer: Timer | None = None
+        self._process_id = 0
+        self._reset_after_fork()
         self._has_warned = False
         if chain.trust_file:
             # The first write reports a failure.
             with suppress(OSError):
                 chain.trust_file.parent.mkdir(0o700, parents=True, exist_ok=True)
 
+    def _reset_after_fork(self) -> None:
+        """A forked child has neither the timer's thread nor the threads that hold the locks."""
+        if self._process_id != os.getpid():
+            self._process_id = os.getpid()
+            self._lock = Lock()
+            self._write_lock = Lock()
+            self._timer: Timer | None = None
+
     def record_header(self, header: Json) -> None:
         """Trusts a final block that follows the trusted one without a gap in which the nodes can have restarted."""
+        self._reset_after_fork()
         if self._latest_block and header["height"] <= self._latest_block.ref.height:
             return
         block = TrustedBlock.from_header(header)
@@ -65,7 +74,8 @@ class TrustKeeper:
             return
         node_set = self._chain.node_sets[-1]
         validators = node_set.list_names("validator")
-        nodes = random.sample(validators, len(validators)) + node_set.list_names("archive")
+        others = node_set.list_names("archive") + node_set.list_names("producer")
+        nodes = random.sample(validators, len(validators)) + others
         required_count = min(_MAX_WITNESS_COUNT, node_set.get_fault_tolerance() + 1)
         has_block: list[bool] = []
         for answer in query_nodes(
@@ -90,6 +100,7 @@ class TrustKeeper:
 
     def write_file(self) -> None:
         """Merges the epochs and the trusted block into the file, if the block has changed."""
+        self._reset_after_fork()
         with self._write_lock:
             with self._lock:
                 timer, self._timer = self._timer, None

@@ -67,4 +67,8 @@ def lock_trust_file(path: Path) -> Iterator[None]:
                 if time.monotonic() >= deadline:
                     raise
                 time.sleep(_LOCK_RETRY_DELAY_S)
-        yield
+        try:
+            yield
+        finally:
+            # A forked child shares the descriptor, so closing it may not release the lock.
+            fcntl.flock(lock, fcntl.LOCK_UN)

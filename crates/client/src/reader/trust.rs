@@ -214,7 +214,10 @@ impl ChainReader {
     /// Returns whether enough nodes with the height of `latest` have answered for that of `trusted`.
     async fn query_witnesses(&self, trusted: TrustedBlock, latest: TrustedBlock) -> bool {
         let chain = self.chain();
-        let nodes = self.list_nodes(&[Role::Validator, Role::Archive], self.get_preferred_index());
+        let nodes = self.list_nodes(
+            &[Role::Validator, Role::Archive, Role::Producer],
+            self.get_preferred_index(),
+        );
         let required_count = MAX_WITNESS_COUNT.min(chain.fault_threshold() + 1).min(nodes.len());
         let path = &format!("/v1/blocks/{}?min_height={}", trusted.height, latest.height);
         // Whether each node that has answered has a block at that height.

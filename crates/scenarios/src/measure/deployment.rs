@@ -95,6 +95,7 @@ impl<'a> Deployment<'a> {
     pub fn create_client_command(&self, subcommand: &str) -> Command {
         let mut command = Command::new(self.executable);
         command.args([subcommand, "--genesis"]).arg(self.get_file("genesis.json"));
+        command.env("XDG_STATE_HOME", self.get_file("state"));
         command.arg("--tls-roots").arg(self.get_file("tls-root.pem"));
         command
     }

@@ -87,7 +87,8 @@ fn abandoned_receipts_fail_and_their_trades_settle_again_after_an_import() {
     submit_trade(&workspace, "--receipts lost", ("lost", "20"), 0);
     submit_trade(&workspace, "--receipt-file lost.receipts", ("lost", "20"), 0);
     let action = "set-credit-limit utility-002 5";
-    workspace.run_command(&format!("transaction propose --dir net --output limit.json {action}"), 0);
+    workspace
+        .run_command(&format!("transaction propose --dir net --output limit.json {action}"), 0);
     for operator in ["operator-0", "operator-1"] {
         run_as(&workspace, operator, "transaction sign limit.json", 0);
     }
