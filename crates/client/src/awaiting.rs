@@ -33,7 +33,7 @@ impl AwaitingFeed {
         match (from_height, self.task.is_empty()) {
             (Some(height), true) => {
                 let (reader, sender) = (self.reader.clone(), self.sender.clone());
-                let cursor = Height(height.0 - 1).into();
+                let cursor = reader.create_cursor(Height(height.0 - 1));
                 self.task.spawn(follow_awaiting(reader, self.participant, cursor, sender));
             }
             (None, false) => self.task = JoinSet::new(),
