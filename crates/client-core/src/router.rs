@@ -66,6 +66,8 @@ pub struct Target {
     pub time_left: Duration,
     /// Whether the traffic needs the bandwidth of all producers.
     pub is_busy: bool,
+    /// Whether the traffic may be too much for the primary's stream, if it crosses sites.
+    pub exceeds_one_stream: bool,
 }
 
 pub struct Router {
@@ -187,6 +189,8 @@ impl Router {
             if preferred.len() <= near.len() {
                 preferred = [list_in_time(0), near].concat();
             }
+        } else if target.exceeds_one_stream {
+            preferred = near.into_iter().filter(|&producer| is_in_time(producer, 0)).collect();
         }
         if preferred.is_empty() {
             preferred = self.list_fastest(&candidates);

@@ -28,6 +28,8 @@ const BUSY_WAITS: Range<Duration> = Duration::from_millis(50)..Duration::from_mi
 const BUSY_SLACK_FRACTIONS: Range<f64> = 0.5..0.7;
 /// The network is busy while a block's confirmations times the validators exceed this.
 const BUSY_COPY_COUNT: usize = 1_000_000;
+/// About as many confirmations per slot fill one connection between sites that loses 0.1% of its packets.
+const MAX_SINGLE_STREAM_BLOCK_SIZE: u32 = 5_000;
 /// Fewer validators do not make a validator's own link faster.
 const MIN_VALIDATOR_COUNT: usize = 100;
 /// The least time between flushes of a queue that holds a small batch. Faster traffic makes larger ones.
@@ -65,7 +67,8 @@ impl Schedule {
     pub fn get_target(&self, now: Now, router: &Router) -> Target {
         let slot = self.slot.max(now.get_next_slot(&self.chain));
         let time_left = get_slot_time(&self.chain, slot).saturating_sub(now.estimate);
-        Target { slot, time_left, is_busy: self.is_busy(router) }
+        let exceeds_one_stream = self.expected_block_size > MAX_SINGLE_STREAM_BLOCK_SIZE;
+        Target { slot, time_left, is_busy: self.is_busy(router), exceeds_one_stream }
     }
 
     fn is_busy(&self, router: &Router) -> bool {
