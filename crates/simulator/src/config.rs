@@ -90,8 +90,11 @@ pub struct ClusterConfig {
     pub overrunning_validators: Vec<NodeId>,
     /// As on a real node. Off by default, because scenarios fill links with padding that compresses.
     pub compresses_runs: bool,
-    /// Whether clients put sequence numbers in their nonces. Those of release 0.1.0 do not.
+    /// Whether clients put sequence numbers in their nonces, which the API leaves optional.
     pub numbers_batches: bool,
+    /// Whether the clients of a market run the product's client core, and not the model. Setting
+    /// `SIMULATOR_CLIENT_CORE` enables it by default.
+    pub uses_client_core: bool,
     pub link: LinkQuality,
     /// The rate at which each host sends, until [`crate::Cluster::set_bandwidth`]. `None` is unlimited.
     pub uplink_bytes_per_s: Option<u32>,
@@ -124,6 +127,7 @@ impl Default for ClusterConfig {
             overrunning_validators: Vec::new(),
             compresses_runs: false,
             numbers_batches: true,
+            uses_client_core: std::env::var_os("SIMULATOR_CLIENT_CORE").is_some(),
             link: LinkQuality::with_delay_ms(1, 5),
             uplink_bytes_per_s: None,
             load: Load { interval: Duration::from_millis(200), trade_count: 2 },

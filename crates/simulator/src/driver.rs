@@ -101,6 +101,8 @@ impl Cluster {
             Input::Finalized(publication, checkpoint) => {
                 let event = publication.create_event();
                 self.checker.check_final_block(host, &publication.finalized)?;
+                self.record_feed_block(&publication);
+                let host = &mut self.hosts[index];
                 if let Some(checkpoint) = checkpoint {
                     host.disk.append_record(Record::Checkpoint(checkpoint));
                 }
@@ -156,6 +158,7 @@ impl Cluster {
                 self.checker.publish_block(now, &self.hosts, self.network.timely_since)?;
             let published = self.checker.final_blocks.last().expect("a block has been published");
             self.clients.record_final_block(now, &published.block, &settled);
+            self.publish_feed_block();
         }
         Ok(())
     }

@@ -92,7 +92,10 @@ impl Cluster {
             let agent = [self.get_agent_index()];
             let parties = [buyer, seller];
             for &signer in if market.uses_agent { &agent[..] } else { &parties } {
-                self.append_to_backlog(signer, trade_index);
+                match self.config.uses_client_core {
+                    true => self.submit_trade(signer, trade_index),
+                    false => self.append_to_backlog(signer, trade_index),
+                }
             }
         }
     }

@@ -1,6 +1,7 @@
 //! The trades that clients create, and what becomes of them. `load` submits a [`Load`] without regard
-//! to distance or congestion, and `participants` models the product's clients in a [`Market`].
+//! to distance or congestion, and the clients of a [`Market`] are those of `participants` or of `core`.
 
+mod core;
 mod load;
 mod market;
 mod participants;
@@ -19,6 +20,7 @@ use hinterland_types::{
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
+use self::core::{CoreClients, CoreEvent};
 pub use self::market::Market;
 use self::market::MarketState;
 pub use self::participants::ClientProfile;
@@ -36,6 +38,9 @@ pub struct ClientStatistics {
     pub stall_refusal_count: usize,
     /// The batches of a [`Market`] that were sent again after a failed connection or a timeout.
     pub resend_count: usize,
+    /// The trades that were passed to a client core, and those that it has reported as settled.
+    pub submission_count: usize,
+    pub settled_submission_count: usize,
     /// For each settled trade, the time from its creation until its block was first published.
     pub latencies: Vec<Duration>,
 }
@@ -90,6 +95,7 @@ pub enum ClientEvent {
     Flush { participant: u16 },
     Answer { request_id: u64, result: Result<(), SubmissionError> },
     Timeout { request_id: u64 },
+    Core(CoreEvent),
 }
 
 pub struct Clients {
@@ -106,6 +112,7 @@ pub struct Clients {
     requests: foldhash::HashMap<u64, Request>,
     /// The participants' batches that no final block has executed.
     unexecuted_batches: HashSet<BatchId>,
+    core: CoreClients,
 }
 
 impl Clients {
@@ -121,6 +128,7 @@ impl Clients {
             participants: BTreeMap::new(),
             requests: Default::default(),
             unexecuted_batches: HashSet::default(),
+            core: CoreClients::default(),
         }
     }
 
@@ -192,6 +200,7 @@ impl Cluster {
             ClientEvent::Flush { participant } => self.handle_flush_timer(participant),
             ClientEvent::Answer { request_id, result } => self.receive_answer(request_id, result),
             ClientEvent::Timeout { request_id } => self.handle_request_timeout(request_id),
+            ClientEvent::Core(event) => self.handle_core_event(event),
         }
     }
 
@@ -204,6 +213,9 @@ impl Cluster {
                 *statistics.overload_counts.entry(signer).or_default() += 1;
             }
             Err(_) => {}
+        }
+        if self.forward_answer(request_id, &result) {
+            return;
         }
         if let Some(&Request { is_remote, .. }) = self.clients.requests.get(&request_id) {
             let delay = self.sample_distance(is_remote);

@@ -1,5 +1,5 @@
-//! A model of the product's client, one per signer. It flushes steadily to a near producer, spreads a
-//! backlog over all producers, backs off after a refusal, and resends what stays unexecuted.
+//! A model of a client that a member writes from the API's description, one per signer. It flushes
+//! steadily to a near producer, spreads a backlog over all producers, backs off after a refusal, and resends what stays unexecuted.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -35,6 +35,7 @@ pub struct ClientProfile {
     pub region: Option<u16>,
     /// The only producers that the client knows. By default it knows all.
     pub producers: Option<Vec<ProducerIndex>>,
+    /// The client core ignores this and `max_request_count`.
     pub max_batch_size: usize,
     /// The limit on unanswered requests.
     pub max_request_count: usize,
@@ -198,8 +199,18 @@ impl Cluster {
         })
     }
 
-    fn is_remote_producer(&self, participant: u16, producer: ProducerIndex) -> bool {
-        let region = self.clients.participants[&participant].profile.region;
+    fn find_profile(&self, participant: u16) -> Option<&ClientProfile> {
+        self.clients.participants.get(&participant).map(|client| &client.profile)
+    }
+
+    pub(super) fn knows_producer(&self, participant: u16, producer: ProducerIndex) -> bool {
+        let producers =
+            self.find_profile(participant).and_then(|profile| profile.producers.as_ref());
+        producers.is_none_or(|producers| producers.contains(&producer))
+    }
+
+    pub(super) fn is_remote_producer(&self, participant: u16, producer: ProducerIndex) -> bool {
+        let region = self.find_profile(participant).and_then(|profile| profile.region);
         region.unwrap_or(participant % self.config.region_count)
             != self.config.get_region(producer.into())
     }

@@ -99,8 +99,18 @@ fn repeated_chunk_makes_the_second_relay_send_one_copy_to_the_primary() -> TestR
 /// between regions carries 5.5.
 #[test]
 fn small_groups_receive_streams_that_exceed_one_connection() -> TestResult {
+    run_streams_that_exceed_one_connection(false)
+}
+
+#[test]
+fn client_core_spreads_a_load_that_exceeds_one_connection_over_the_near_producers() -> TestResult {
+    run_streams_that_exceed_one_connection(true)
+}
+
+fn run_streams_that_exceed_one_connection(uses_client_core: bool) -> TestResult {
     let size = Size { validator_count: 10, region_count: 4 };
-    let mut cluster = size.start_cluster(size.create_config(), 100)?;
+    let mut cluster =
+        size.start_cluster(ClusterConfig { uses_client_core, ..size.create_config() }, 100)?;
     let producers = Some(vec![ProducerIndex(0), ProducerIndex(4)]);
     let profile = ClientProfile { region: Some(0), producers, ..Default::default() };
     (0..16).for_each(|index| cluster.set_client_profile(index, profile.clone()));
