@@ -200,9 +200,14 @@ impl RestoreState {
         }
     }
 
-    /// Returns a final block that the latest restore abandons, and that a verifier with its epoch proofs accepts.
-    fn find_accepted_abandoned_block(&self, config: &Config) -> Option<Block> {
-        let (mut index, mut next) = self.iter_started_epochs(config).last()?;
+    /// Returns a final block that the restore of epoch `index` abandons, and that a verifier with the
+    /// proofs of that epoch accepts.
+    fn find_accepted_abandoned_block(
+        &self,
+        config: &Config,
+        mut index: EpochIndex,
+    ) -> Option<Block> {
+        let mut next = &self.epochs[usize::from(index)];
         while index > 0 {
             let is_namesake = |&(other, state): &(EpochIndex, &Epoch)| {
                 other != index && state.number == next.number
@@ -317,7 +322,12 @@ impl Model for RestoreState {
             RestoreStep::Plan(other_report) => self.create_plan(config, other_report),
             RestoreStep::Sign(index) => self.sign_plan(index),
         }
-        let accepted_block = self.find_accepted_abandoned_block(config);
+        // A quorum can sign a new plan at once.
+        let latest = match step {
+            RestoreStep::Plan(_) => self.epochs.len() as u8 - 1,
+            _ => self.iter_started_epochs(config).last().map_or(0, |(index, _)| index),
+        };
+        let accepted_block = self.find_accepted_abandoned_block(config, latest);
         self.violation =
             self.violation.or(accepted_block.map(|block| Violation::AbandonedBlock { block }));
     }

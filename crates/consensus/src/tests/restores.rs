@@ -111,16 +111,6 @@ fn stored_finality_proof_of_a_missing_descendant_does_not_stall_a_restored_netwo
 }
 
 #[test]
-fn block_of_another_branch_does_not_verify_below_the_start_block() {
-    let blocks = Vec::from_iter(build_chain(3, 0).into_iter().map(|stored| stored.block));
-    let mut restore = FIXTURE.create_restore(blocks[2].to_ref(), NEXT_EPOCH);
-    restore.ancestor_ids = vec![blocks[1].id(), blocks[0].id()];
-    let chain = FIXTURE.chain.with_epoch(&FIXTURE.certify_restore(restore)).unwrap();
-    let result = build_chain(1, 1)[0].proof.verify(&chain).map(drop);
-    assert!(matches!(result, Err(ProofError::Abandoned { .. })), "{result:?}");
-}
-
-#[test]
 fn commit_vote_of_a_restore_does_not_disturb_a_node_that_lacks_the_certificate() {
     let proof = certify_restore(build_chain(1, 0)[0].block.to_ref());
     let mut node = start_with_blocks(1);

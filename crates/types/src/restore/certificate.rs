@@ -68,15 +68,11 @@ impl Restore {
         ProofError::Abandoned { next_epoch: self.next_epoch, start_height: self.start_block.height }
     }
 
-    fn validate(&self, chain: &Chain) -> Result<(), ProofError> {
-        let epoch_start = chain.start_block();
-        ProofError::check_field("epoch_start_id", self.epoch_start_id, epoch_start.id)?;
+    pub(super) fn validate(&self) -> Result<(), ProofError> {
         let reason = if self.next_epoch <= self.epoch || self.next_epoch.0 > u32::MAX / 2 {
             "next_epoch must be above epoch and below 2^31"
         } else if self.ancestor_ids.len() > MAX_RESTORE_ANCESTORS {
             "ancestor_ids is too long"
-        } else if self.abandons_block(epoch_start) {
-            "start_block does not descend from the start block of epoch"
         } else {
             return Ok(());
         };
@@ -102,7 +98,13 @@ impl RestoreCertificate {
     }
 
     pub(crate) fn verify(&self, chain: &Chain) -> Result<BlockRef, ProofError> {
-        self.restore.validate(chain)?;
+        self.restore.validate()?;
+        let epoch_start = chain.start_block();
+        ProofError::check_field("epoch_start_id", self.restore.epoch_start_id, epoch_start.id)?;
+        if self.restore.abandons_block(epoch_start) {
+            let reason = "start_block does not descend from the start block of epoch";
+            return Err(ProofError::InvalidRestore { reason });
+        }
         self.signatures.verify(chain, &self.restore, chain.quorum_threshold())?;
         self.get_commit_certificate().verify(chain)?;
         Ok(self.restore.start_block)

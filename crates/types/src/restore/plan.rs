@@ -14,6 +14,8 @@ use crate::{
 
 /// How far the clock that selects `next_epoch` may be behind the time of the start block.
 const MAX_CLOCK_LAG: Duration = Duration::from_secs(5);
+/// How far the clock of an earlier restore may have been ahead.
+const MAX_EPOCH_LEAD: Duration = Duration::from_secs(366 * 24 * 60 * 60);
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum RestorePlanError {
@@ -35,6 +37,11 @@ pub enum RestorePlanError {
         "the clock is {lag:?} behind the start block, so it cannot select an unused epoch; correct it"
     )]
     ClockBehind { lag: Duration },
+    #[error(
+        "{node} reports epoch {epoch}, which is over a year ahead of the seconds since genesis; correct \
+         the clock, or declare the node lost"
+    )]
+    FutureEpoch { node: NodeId, epoch: Epoch },
     #[error("the plan has no report")]
     NoReports,
     #[error("next_epoch is {next_epoch}, but {node} has reached epoch {epoch}; create a new plan")]
@@ -80,6 +87,12 @@ impl RestorePlan {
     ) -> Result<Self, RestorePlanError> {
         reports.sort_by_key(|report| report.node);
         let age = now.duration_since(chain.genesis().genesis_time_ms).as_secs();
+        // A validator never returns to a lower epoch, so one false report could use up the numbers.
+        let max_epoch = age + MAX_EPOCH_LEAD.as_secs();
+        if let Some(report) = reports.iter().find(|r| u64::from(r.get_last_epoch().0) > max_epoch) {
+            let (node, epoch) = (report.node, report.get_last_epoch());
+            return Err(RestorePlanError::FutureEpoch { node, epoch });
+        }
         let last_epoch =
             reports.iter().map(RestoreReport::get_last_epoch).max().unwrap_or_default();
         // An unproven change uses the number after the last epoch.
@@ -101,6 +114,7 @@ impl RestorePlan {
             return Err(RestorePlanError::OutdatedPlan { next_epoch, node, epoch });
         }
         let selection = select_restore(chain, &self.reports, next_epoch)?;
+        selection.restore.validate()?;
         self.check_coverage(&selection.chain)?;
         // The nodes that an abandoned epoch has added may hold the newest data.
         let latest = self.reports.iter().max_by_key(|report| report.get_known_epoch());

@@ -246,8 +246,14 @@ fn plan_needs_every_node_and_exceeds_every_reported_epoch() {
     assert!(matches!(result, Err(RestorePlanError::TooFewValidators { report_count: 2, .. })));
     let plan = create(vec![lost]).unwrap();
     assert!(plan.next_epoch > Epoch(71));
-    let result = RestorePlan { next_epoch: Epoch(70), ..plan }.evaluate(&fixture.chain);
+    let result = RestorePlan { next_epoch: Epoch(70), ..plan.clone() }.evaluate(&fixture.chain);
     assert!(matches!(result, Err(RestorePlanError::OutdatedPlan { .. })));
+    let result = RestorePlan { next_epoch: Epoch(u32::MAX), ..plan }.evaluate(&fixture.chain);
+    assert!(matches!(result, Err(RestorePlanError::InvalidProof(_))));
+    let epoch = Epoch(u32::MAX / 2 - 2);
+    reports[0].signing_epoch = epoch;
+    let result = RestorePlan::new(&fixture.chain, reports, vec![lost], now);
+    assert_eq!(result, Err(RestorePlanError::FutureEpoch { node, epoch }));
 }
 
 #[test]
