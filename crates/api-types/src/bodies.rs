@@ -29,6 +29,9 @@ pub struct StatusResponse {
     /// omit damage.
     #[serde(default)]
     pub is_first_scrub_pending: bool,
+    /// Whether the node fetches some missing blocks only once its disk has more space.
+    #[serde(default)]
+    pub is_backfill_paused: bool,
     /// The setting at `height`. It tells a client when to read the directory again. It is 0 for an older node.
     #[serde(default)]
     pub network_delay_ms: u64,

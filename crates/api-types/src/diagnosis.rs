@@ -2,11 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
-use hinterland_types::{Chain, NodeId, Role};
+use hinterland_types::{Chain, MIN_ARCHIVE_COUNT, NodeId, Role};
 use serde::{Deserialize, Serialize};
-
-/// The history must survive the loss of one archive. With fewer archives, every node keeps it.
-pub const MIN_ARCHIVE_COUNT: usize = 2;
 
 /// Returns whether the history depends on the nodes of `role` after the loss of a disk, so that
 /// the health checks wait for their first scrub.

@@ -4,6 +4,7 @@
 //! `Authorization: Bearer TOKEN` with a [`hinterland_types::Token`].
 
 mod accounts;
+mod block_ranges;
 mod bodies;
 mod cursor;
 mod diagnosis;
@@ -16,6 +17,7 @@ mod search;
 mod settlements;
 
 pub use self::accounts::*;
+pub use self::block_ranges::*;
 pub use self::bodies::*;
 pub use self::cursor::*;
 pub use self::diagnosis::*;

@@ -10,10 +10,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use hinterland_api_types::ErrorCode;
+use hinterland_history::BlockMap;
 use hinterland_storage::{MemberIndex, StoreReader};
 use hinterland_types::{
-    Block, Chain, Directory, EpochRegistry, FinalityProof, FinalizedBlock, Height, ProvenResult,
-    RECEIPT_FORMAT_VERSION, Receipt, ResultLocation, ResultTree,
+    Block, BlockState, Chain, Directory, EpochRegistry, FinalityProof, FinalizedBlock, Height,
+    MIN_ARCHIVE_COUNT, ProvenResult, RECEIPT_FORMAT_VERSION, Receipt, ResultLocation, ResultTree,
+    Role,
 };
 use parking_lot::Mutex;
 
@@ -119,7 +121,10 @@ pub struct BlockSource {
 }
 
 pub fn create_missing_error(height: Height, store: &StoreReader) -> ApiError {
-    if store.may_be_pruned(height) {
+    if store.get_block_state(height) == BlockState::Lost {
+        let message = format_args!("the operators have declared the block at height {height} lost");
+        ApiError::new(ErrorCode::StorageUnavailable, message)
+    } else if store.inspect_blocks(|blocks| blocks.may_be_pruned(height)) {
         let message = "is pruned; ask one of the archives that the genesis file lists";
         ApiError::new(ErrorCode::Pruned, format_args!("the block at height {height} {message}"))
     } else {
@@ -158,25 +163,31 @@ impl BlockSource {
         }
     }
 
+    /// Returns `None` until the node has opened its log.
+    pub fn get_block_map(&self) -> Option<BlockMap> {
+        let mut blocks = self.store.get()?.get_block_map();
+        // No health check may pass between the removal of an archive and the node's reaction to it.
+        if self.epochs.get_chain().count_nodes(Role::Archive) < MIN_ARCHIVE_COUNT {
+            blocks.pruned_height = Height(0);
+        }
+        Some(blocks)
+    }
+
     pub fn count_missing_blocks(&self) -> u64 {
-        self.store.get().map_or(0, StoreReader::count_missing_blocks)
+        self.get_block_map().map_or(0, |blocks| blocks.count_missing_blocks())
     }
 
     /// Returns whether a block is missing whose read would not send the client to an archive.
     pub fn lacks_unpruned_block(&self) -> bool {
-        let Some(store) = self.store.get() else { return false };
-        store.list_gaps().last().is_some_and(|gap| !store.may_be_pruned(*gap.end()))
+        let Some(blocks) = self.get_block_map() else { return false };
+        blocks.list_gaps().last().is_some_and(|gap| !blocks.may_be_pruned(*gap.end()))
     }
 
-    /// Returns the height up to which the stored blocks may be of an abandoned branch, or 0. They count
-    /// as absent.
-    pub fn get_unlinked_height(&self) -> Height {
-        self.store.get().and_then(StoreReader::find_unlinked_height).unwrap_or_default()
-    }
-
+    /// A block that may be of another branch counts as absent, in the log, the caches and the member index.
     fn check_link(&self, height: Height) -> ApiResult<()> {
-        let is_linked = height > self.get_unlinked_height();
-        require_stored(is_linked.then_some(()), height, &self.get_store())
+        let store = self.get_store();
+        let is_unlinked = store.inspect_blocks(|blocks| blocks.is_unlinked(height));
+        require_stored((!is_unlinked).then_some(()), height, &store)
     }
 
     pub fn set_store(&self, store: StoreReader) {
@@ -227,11 +238,11 @@ impl BlockSource {
 
     pub fn find_cached(&self, height: Height) -> Option<Arc<ProvableBlock>> {
         self.unread_block_count.store(0, Ordering::Relaxed);
-        let is_pruned =
-            |store: &StoreReader| height <= store.get_pruned_height() && !store.has_height(height);
-        self.peek_cached(height).filter(|_| {
-            height > self.get_unlinked_height() && !self.store.get().is_some_and(is_pruned)
-        })
+        let is_hidden = |blocks: &BlockMap| {
+            blocks.is_unlinked(height) || blocks.get_state(height) == BlockState::Pruned
+        };
+        self.peek_cached(height)
+            .filter(|_| !self.store.get().is_some_and(|store| store.inspect_blocks(is_hidden)))
     }
 
     /// Does not count as a read.

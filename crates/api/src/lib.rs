@@ -68,6 +68,11 @@ pub trait NodeHandle: Send + Sync {
         false
     }
 
+    /// Returns whether the disk has no space for some missing blocks.
+    fn is_backfill_paused(&self) -> bool {
+        false
+    }
+
     /// Returns whether the node is an archive whose index lacks the trades of some blocks.
     fn lacks_expired_trades(&self) -> bool {
         false

@@ -8,10 +8,10 @@ mod recorder;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hinterland_api_types::{ErrorCode, MIN_ARCHIVE_COUNT};
+use hinterland_api_types::ErrorCode;
 use hinterland_ledger::LedgerView;
 use hinterland_storage::IdentityRecord;
-use hinterland_types::{IdentityDigest, IndexEntry, NodeState, Role, Slot};
+use hinterland_types::{IdentityDigest, IndexEntry, MIN_ARCHIVE_COUNT, NodeState, Role, Slot};
 
 pub use self::recorder::IdentityRecorder;
 use crate::error::{ApiError, ApiResult};

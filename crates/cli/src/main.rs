@@ -12,6 +12,7 @@ mod commands;
 mod diagnosis;
 mod environment;
 mod identity;
+mod lost_blocks;
 mod mismatch_report;
 mod receipt_bundle;
 mod receipt_files;

@@ -2,10 +2,11 @@
 //! limits bound the memory that a lying node can make a client allocate.
 
 use hinterland_api_types::{
-    AccountResponse, AccountsResponse, BlockResponse, Diagnosis, DirectoryResponse, EpochsResponse,
-    HeadsResponse, LookupResponse, MAX_EPOCH_PROOFS_PER_RESPONSE, MAX_LOOKUP_IDENTITIES,
-    MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES, MAX_SETTLEMENT_PAGE_TRADES, SearchResponse, StatusResponse,
-    TimingsResponse, TradeResponse, TransactionResponse,
+    AccountResponse, AccountsResponse, BlockRangesResponse, BlockResponse, Diagnosis,
+    DirectoryResponse, EpochsResponse, HeadsResponse, LookupResponse,
+    MAX_EPOCH_PROOFS_PER_RESPONSE, MAX_LOOKUP_IDENTITIES, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES,
+    MAX_SETTLEMENT_PAGE_TRADES, SearchResponse, StatusResponse, TimingsResponse, TradeResponse,
+    TransactionResponse,
 };
 use hinterland_types::{
     BlockHeader, Chain, MAX_OPEN_ITEMS_PER_PAGE, MAX_PARTICIPANT_COUNT, OpenItemsResponse,
@@ -70,6 +71,7 @@ impl JsonResponse for AccountResponse {}
 impl JsonResponse for BlockResponse {
     const IS_PUBLIC: bool = true;
 }
+impl JsonResponse for BlockRangesResponse {}
 impl JsonResponse for Diagnosis {}
 impl JsonResponse for TransactionResponse {
     const IS_PUBLIC: bool = true;

@@ -82,6 +82,7 @@ pub fn encode_status(chain: &Chain, height: Height) -> Vec<u8> {
         chain_id: chain.id(),
         time_ms: Timestamp(0),
         missing_block_count: 0,
+        is_backfill_paused: false,
         epoch: Some(chain.epoch()),
         network_delay_ms: chain.parameters().network_delay_ms,
         status,

@@ -10,8 +10,8 @@ use hinterland_types::{
 };
 
 use crate::{
-    Decision, ExecutionReport, ImportResult, ImportTask, Instant, Message, SnapshotRequest, Task,
-    Time,
+    Decision, ExecutionReport, ImportResult, ImportTask, Instant, Message, SnapshotRequest,
+    SyncOrder, Task, Time,
 };
 
 /// What a node starts from.
@@ -76,6 +76,8 @@ pub enum Event {
     BlocksMissing {
         heights: RangeInclusive<Height>,
     },
+    /// The store holds the block after the published one, because a start has stopped at a gap below it.
+    NextBlockRead(Box<FinalizedBlock>),
     /// The answer of an [`Action::ServeFinalized`] or [`Action::ServeSnapshot`] is about to be sent.
     Served {
         peer: NodeId,
@@ -120,21 +122,22 @@ pub enum Action {
     StoreBlock(Arc<Block>),
     /// Appends a block that the proof of a later `Task::Finalize` names. The sync of that proof covers it.
     AppendDescendant(Arc<Block>),
-    /// Sends `peer` one [`Message::FinalizedBlocks`] with consecutive stored blocks from
+    /// Sends `peer` one [`Message::FinalizedBlocks`] with consecutive linked blocks from
     /// `first_height`: at most `max_count`, and no more once they exceed
     /// [`crate::SYNC_RESPONSE_BYTES`]. It reports [`Event::Served`], or drops the action when it is busy.
     ServeFinalized {
         peer: NodeId,
         first_height: Height,
         max_count: u32,
+        order: SyncOrder,
     },
     /// Sends `peer` one [`Message::Snapshot`], and reports or drops it likewise.
     ServeSnapshot {
         peer: NodeId,
         request: SnapshotRequest,
     },
-    /// Stores the blocks for an [`Event::BlocksMissing`], up to the first that fails
-    /// [`crate::verify_finalized_block`]. The driver may drop the action when it is busy.
+    /// Stores the descending blocks for an [`Event::BlocksMissing`], as far as they verify and are
+    /// linked. The driver may drop the action when it is busy.
     RepairBlocks {
         blocks: Vec<FinalizedBlock>,
         directory: Arc<Directory>,

@@ -63,6 +63,6 @@ pub use interface::*;
 pub use item::*;
 pub use message::*;
 pub use node::Node;
-pub use replica::{SyncItem, SyncProgress, SyncStatus};
+pub use replica::{SyncItem, SyncOrder, SyncProgress, SyncStatus};
 pub use snapshot::*;
 pub use timing::Timing;

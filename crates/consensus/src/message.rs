@@ -11,7 +11,9 @@ use hinterland_types::{
     TimeoutCertificate, Timestamp, View, Vote,
 };
 
-use crate::{EndorsedItem, SnapshotPart, SnapshotRequest, SyncItem, SyncProgress, SyncStatus};
+use crate::{
+    EndorsedItem, SnapshotPart, SnapshotRequest, SyncItem, SyncOrder, SyncProgress, SyncStatus,
+};
 
 /// Changes whenever nodes of the previous version could not decode a [`Message`] or execute a block.
 pub const PROTOCOL_VERSION: u32 = 9;
@@ -75,6 +77,7 @@ pub enum Message {
     SyncRequest {
         first_height: Height,
         max_count: u32,
+        order: SyncOrder,
     },
     FinalizedBlocks(Vec<FinalizedBlock>),
     Evidence(Evidence),

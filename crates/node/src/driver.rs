@@ -17,11 +17,11 @@ use crate::execution::Job;
 use crate::frame_admission::FrameAdmission;
 use crate::handle::{Reply, SharedHandle, Submission};
 use crate::health::LocalHealth;
+use crate::history_thread::HistoryQueue;
 use crate::inbox::{Input, Inputs};
 use crate::metrics::Metrics;
 use crate::outbound::MessageSender;
-use crate::pruning::ArchiveStatement;
-use crate::serving::{Repairer, SyncServer};
+use crate::serving::SyncServer;
 use crate::storage::{Write, WriteQueue};
 use crate::timing::BlockTimer;
 use crate::{NodeError, phases};
@@ -53,7 +53,7 @@ pub(crate) struct Dispatcher {
     pub sender: MessageSender,
     pub admission: FrameAdmission,
     pub sync_server: SyncServer,
-    pub repairer: Repairer,
+    pub history: HistoryQueue,
     pub epochs: EpochFollower,
     pub jobs: std::sync::mpsc::Sender<Job>,
     pub verifications: std::sync::mpsc::Sender<VerificationTask>,
@@ -127,7 +127,7 @@ impl Driver {
             self.dispatcher.start_action(action);
         }
         let status = self.protocol.get_status(now);
-        let has_gap = self.dispatcher.metrics.missing_blocks.get() > 0;
+        let has_gap = self.handle.health.get_history().missing_block_count > 0;
         self.dispatcher.epochs.advance(status.finalized_height, has_gap);
         let signing_state = self.dispatcher.epochs.get_signing_state(self.protocol.has_statuses());
         self.handle.health.set_signing_state(signing_state);
@@ -173,19 +173,17 @@ impl Dispatcher {
             }
             Action::StoreBlock(block) => self.writes.push_write(Write::Block(block)),
             Action::AppendDescendant(block) => self.writes.push_write(Write::Descendant(block)),
-            Action::ServeFinalized { peer, first_height, max_count } => {
-                self.sync_server.serve_blocks(peer, first_height, max_count);
+            Action::ServeFinalized { peer, first_height, max_count, order } => {
+                self.sync_server.serve_blocks(peer, first_height, max_count, order);
             }
             Action::ServeSnapshot { peer, request } => {
                 self.sync_server.serve_snapshot(peer, request);
             }
             Action::RepairBlocks { blocks, directory } => {
-                self.repairer.repair_blocks(blocks, directory)
+                self.history.push_answer(blocks, directory)
             }
             Action::RecordArchivedHeight { archive, height } => {
-                let statement =
-                    ArchiveStatement { archive, height, received_at: std::time::Instant::now() };
-                self.writes.push_write(Write::Archived(statement));
+                self.history.push_statement(archive, height)
             }
             Action::EnterEpoch(chain) => self.epochs.enter_epoch(chain),
             Action::ReportFork { chain, height } => self.epochs.stop_after_fork(chain, height),

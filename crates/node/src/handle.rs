@@ -64,7 +64,6 @@ impl SharedHandle {
             status.state = NodeState::Syncing;
         }
         let NodeStatus { state, term, leader, finalized_height, .. } = status;
-        self.health.set_active(state == NodeState::Active);
         let previous = std::mem::replace(&mut *self.lock_status(), status);
         if state != previous.state {
             tracing::info!(%state, %finalized_height, "state changed");
@@ -128,6 +127,10 @@ impl NodeHandle for SharedHandle {
 
     fn is_first_scrub_pending(&self) -> bool {
         !self.health.has_scrubbed()
+    }
+
+    fn is_backfill_paused(&self) -> bool {
+        self.health.get_history().is_backfill_paused
     }
 
     fn lacks_expired_trades(&self) -> bool {

@@ -8,7 +8,7 @@ use hinterland_storage::{
     CheckpointWriter, RestoredState, SnapshotReader, StateDirectory, StorageError, StoreReader,
     ignore_corruption,
 };
-use hinterland_types::{Chain, FinalityProof, FinalizedBlock, Height};
+use hinterland_types::{BlockState, Chain, FinalityProof, FinalizedBlock, Height};
 
 type Result<T> = std::result::Result<T, StorageError>;
 
@@ -31,6 +31,10 @@ impl HistoryStore for DiskHistory {
 
     fn read_finalized(&self, height: Height) -> Result<Option<FinalizedBlock>> {
         ignore_corruption(self.log.read_finalized(height))
+    }
+
+    fn is_linked(&self, height: Height) -> bool {
+        self.log.get_block_state(height) == BlockState::Linked
     }
 
     fn get_contiguous_height(&self, base: Height) -> Height {

@@ -1,11 +1,15 @@
-//! The thread that builds the member index with a bounded share of a core.
+//! The thread that builds the member index with a bounded share of a core and of the disk.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hinterland_api::Api;
+use hinterland_history::IndexBudget;
 
+use crate::disk_meter::measure_file_system;
 use crate::execution::StopSignal;
+use crate::health::LocalHealth;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
@@ -18,6 +22,7 @@ pub(crate) struct IndexThread {
     pub api: Api,
     pub directory: PathBuf,
     pub is_archive: bool,
+    pub health: Arc<LocalHealth>,
     pub stop: StopSignal,
 }
 
@@ -38,7 +43,12 @@ impl IndexThread {
                 continue;
             }
             let start = Instant::now();
-            delay = match indexer.index_next_block() {
+            let has_progressed = match self.measure_budget() {
+                IndexBudget::Grow => indexer.index_next_block(),
+                IndexBudget::Hold => indexer.remove_pruned_parts().map(|()| false),
+                IndexBudget::Shrink => indexer.remove_oldest_part(),
+            };
+            delay = match has_progressed {
                 Ok(true) => Duration::ZERO,
                 Ok(false) => POLL_INTERVAL,
                 Err(error) => {
@@ -48,5 +58,14 @@ impl IndexThread {
             };
             resume_at = start + start.elapsed().div_f64(share);
         }
+    }
+
+    /// The indexer can write faster than the history thread measures, so this reads the available space.
+    fn measure_budget(&self) -> IndexBudget {
+        let Some(mut budget) = self.health.get_disk().budget else { return IndexBudget::Hold };
+        if let Some((available_bytes, _)) = measure_file_system(&self.directory) {
+            budget.available_bytes = available_bytes;
+        }
+        budget.get_index_budget()
     }
 }

@@ -20,6 +20,7 @@
 
 mod checkpoints;
 mod config;
+mod disk_meter;
 mod driver;
 mod epoch_files;
 mod epochs;
@@ -29,6 +30,7 @@ mod frame_admission;
 mod handle;
 mod health;
 mod history;
+mod history_thread;
 mod inbox;
 mod indexing;
 mod init;
@@ -38,7 +40,6 @@ mod logging;
 mod metrics;
 mod outbound;
 mod phases;
-mod pruning;
 mod readiness;
 mod recording;
 mod reference_relay;

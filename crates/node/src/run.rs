@@ -11,6 +11,7 @@ use hinterland_api::{Api, ApiConfig, Limits, TlsFiles};
 use hinterland_consensus::{
     Fault, FaultError, NodeSetup, PROTOCOL_VERSION, Protocol, Time, create_node,
 };
+use hinterland_history::{History, Retention};
 use hinterland_network::{Network, NetworkConfig, PeerScope};
 use hinterland_storage::Scrubber;
 use hinterland_types::{Chain, EpochRegistry, NodeKeys, Nonce, Role};
@@ -21,6 +22,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use crate::checkpoints::{CHECKPOINT_QUEUE_LENGTH, CheckpointThread, DiskSnapshotStore};
+use crate::disk_meter::DiskMeter;
 use crate::driver::{Clock, Dispatcher, Driver};
 use crate::epoch_files::EpochWrite;
 use crate::epochs::{EpochFollower, KeyLookup, poll_epoch_proofs};
@@ -28,19 +30,21 @@ use crate::execution::{Execution, StopSignal, run_verifications};
 use crate::frame_admission::FrameAdmission;
 use crate::handle::SharedHandle;
 use crate::health::Monitor;
+use crate::history_thread::{
+    FinalState, HistoryGuard, HistoryQueue, HistoryThread, restore_pruned_height,
+};
 use crate::inbox::{Inbox, PeerHandler};
 use crate::indexing::IndexThread;
 use crate::known_epochs::load_known_epochs;
 use crate::logging::schedule_exit;
 use crate::metrics::Metrics;
 use crate::outbound::{LANE_LIMITS, MessageSender};
-use crate::pruning::Pruner;
 use crate::recording::run_recorder;
 use crate::reference_relay::{ReceivedReferences, ReferenceRelay};
 use crate::restore::{Restored, restore_ledger};
 use crate::runtimes::Runtimes;
 use crate::scrubbing::ScrubThread;
-use crate::serving::{Repairer, SyncServer};
+use crate::serving::SyncServer;
 use crate::storage::{StorageThread, WriteQueue};
 use crate::watermark::EpochWatermark;
 use crate::{NodeConfig, NodeError};
@@ -182,13 +186,6 @@ impl<'a> Startup<'a> {
         let (writes, write_receiver) = WriteQueue::new(metrics.clone());
         let bulk_runtime = runtimes.bulk.handle().clone();
         let state = config.get_state_directory();
-        let repairer = Repairer::new(
-            registry.clone(),
-            store.create_reader(),
-            writes.clone(),
-            inbox.clone(),
-            bulk_runtime.clone(),
-        );
         let reader = store.create_reader();
         let sync_server =
             SyncServer::new(sender.clone(), reader, state.clone(), inbox.clone(), bulk_runtime);
@@ -234,8 +231,30 @@ impl<'a> Startup<'a> {
 
         let (checkpoint_jobs, checkpoint_receiver) = mpsc::sync_channel(CHECKPOINT_QUEUE_LENGTH);
         let covered_height = Arc::new(AtomicU64::new(0));
-        let pruner =
-            Pruner::new(&config.history, registry, &mut store, &contents, covered_height.clone())?;
+        let retention = Retention {
+            block_count: config.history.retention_blocks,
+            archives: config.history.archives.iter().copied().collect(),
+        };
+        restore_pruned_height(&mut store, &retention, &chain)?;
+        let (history, history_receiver) = HistoryQueue::new();
+        let _stop_history_on_drop = HistoryGuard(history.clone());
+        let history_thread = HistoryThread {
+            history: History::new(retention),
+            final_state: FinalState::new(&executor.get_view()),
+            log: store.create_reader(),
+            state: state.clone(),
+            epochs: registry,
+            covered_height: covered_height.clone(),
+            disk_meter: DiskMeter::new(config.data_directory.clone()),
+            imported_index: None,
+            started_at: Instant::now(),
+            writes: writes.clone(),
+            health: handle.health.clone(),
+            inbox: inbox.clone(),
+            metrics: metrics.clone(),
+        };
+        spawn_thread(scope, "history", move || history_thread.run_history(history_receiver))?;
+
         let checkpointing =
             CheckpointThread { writer: checkpoints, covered_height, inbox: inbox.clone() };
         spawn_thread(scope, "checkpoint", move || checkpointing.run_jobs(checkpoint_receiver))?;
@@ -256,6 +275,7 @@ impl<'a> Startup<'a> {
             api: api.clone(),
             directory: config.data_directory.join("members"),
             is_archive: config.is_archive(),
+            health: handle.health.clone(),
             stop,
         };
         spawn_thread(scope, "member-index", move || indexing.run_indexer())?;
@@ -267,14 +287,10 @@ impl<'a> Startup<'a> {
         }
 
         let storage = StorageThread {
-            node: config.node,
             store,
             api: api.clone(),
             checkpoint_jobs,
-            pruner,
-            data_directory: config.data_directory.clone(),
-            state: state.clone(),
-            complete_index_height: None,
+            history: history.clone(),
             health: handle.health.clone(),
             inbox: inbox.clone(),
             metrics: metrics.clone(),
@@ -326,7 +342,7 @@ impl<'a> Startup<'a> {
             sender,
             admission,
             sync_server,
-            repairer,
+            history,
             epochs,
             jobs,
             verifications,

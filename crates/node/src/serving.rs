@@ -1,5 +1,4 @@
-//! Reads blocks and snapshots for peers, and verifies the old blocks that peers send. Both run on
-//! blocking threads, so that they delay no vote.
+//! Reads blocks and snapshots for peers, on blocking threads, so that it delays no vote.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -7,21 +6,19 @@ use std::time::Duration;
 
 use hinterland_api::contain_panic;
 use hinterland_consensus::{
-    Message, SYNC_RESPONSE_BYTES, SnapshotRequest, answer_snapshot_request, answer_sync_request,
-    create_served_event, select_verified_blocks,
+    Message, SYNC_RESPONSE_BYTES, SnapshotRequest, SyncOrder, answer_snapshot_request,
+    answer_sync_request, create_served_event,
 };
 use hinterland_network::Lane;
 use hinterland_storage::{StateDirectory, StorageError, StoreReader};
-use hinterland_types::{Directory, EpochRegistry, FinalizedBlock, Height, NodeId, Role};
+use hinterland_types::{Height, NodeId};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
-use crate::NodeError;
 use crate::history::DiskHistory;
 use crate::inbox::Inbox;
 use crate::outbound::MessageSender;
-use crate::storage::{Write, WriteQueue};
 
 /// Bounds the threads and the memory that serving all peers takes.
 const MAX_CONCURRENT_READS: usize = 2;
@@ -64,13 +61,17 @@ impl SyncServer {
         }
     }
 
-    pub fn serve_blocks(&mut self, peer: NodeId, first_height: Height, max_count: u32) {
-        // A backfill would store blocks of an abandoned branch. An archive may need their only copy.
-        let is_withheld =
-            peer.role != Role::Archive && Some(first_height) <= self.store.find_unlinked_height();
-        let max_count = if is_withheld { 0 } else { max_count };
+    pub fn serve_blocks(
+        &mut self,
+        peer: NodeId,
+        first_height: Height,
+        max_count: u32,
+        order: SyncOrder,
+    ) {
         let history = self.create_history();
-        self.serve_request(peer, move || answer_sync_request(&history, first_height, max_count));
+        self.serve_request(peer, move || {
+            answer_sync_request(&history, first_height, max_count, order)
+        });
     }
 
     pub fn serve_snapshot(&mut self, peer: NodeId, request: SnapshotRequest) {
@@ -123,52 +124,6 @@ impl SyncServer {
         self.runtime.spawn(async move {
             let _permit = read_permit.await;
             tokio::task::spawn_blocking(|| contain_panic(send_response)).await
-        });
-    }
-}
-
-/// Performs `Action::RepairBlocks`, one at a time.
-pub(crate) struct Repairer {
-    epochs: EpochRegistry,
-    store: StoreReader,
-    writes: WriteQueue,
-    inbox: Inbox,
-    runtime: Handle,
-    permits: Arc<Semaphore>,
-}
-
-impl Repairer {
-    pub fn new(
-        epochs: EpochRegistry,
-        store: StoreReader,
-        writes: WriteQueue,
-        inbox: Inbox,
-        runtime: Handle,
-    ) -> Self {
-        Self { epochs, store, writes, inbox, runtime, permits: Arc::new(Semaphore::new(1)) }
-    }
-
-    pub fn repair_blocks(&self, blocks: Vec<FinalizedBlock>, directory: Arc<Directory>) {
-        let Ok(permit) = self.permits.clone().try_acquire_owned() else { return };
-        let chain = self.epochs.get_chain();
-        let (store, writes, inbox) = (self.store.clone(), self.writes.clone(), self.inbox.clone());
-        self.runtime.spawn_blocking(move || {
-            let blocks = select_verified_blocks(&chain, &directory, blocks);
-            let Some((first, last)) = blocks.first().zip(blocks.last()) else { return };
-            let (first, last) = (first.block.header(), &last.block);
-            let read_header = |height| Some(store.read_proof(height).ok()??.header().clone());
-            let other_parent = read_header(Height(first.height.0 - 1))
-                .filter(|parent| parent.compute_id() != first.parent_id);
-            let other_child = read_header(last.header().height.next())
-                .filter(|child| child.parent_id != last.id());
-            match (other_parent, other_child) {
-                (None, None) => writes.push_write(Write::Repair { blocks, _permit: permit }),
-                // A snapshot has taken the node from an abandoned branch to the later one.
-                (Some(parent), _) if parent.slot < first.slot => {
-                    inbox.push_failure(NodeError::Fork { height: parent.height });
-                }
-                _ => tracing::warn!(height = %first.height, "a peer sent blocks of another branch"),
-            }
         });
     }
 }

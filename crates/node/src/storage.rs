@@ -1,37 +1,28 @@
 //! The storage thread. It appends everything that is queued, syncs once, and only then reports.
 
 use std::iter;
-use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::{Duration, Instant};
 
 use hinterland_api::Api;
 use hinterland_api_types::BlockTiming;
-use hinterland_consensus::{Event, GapSelector, Message, Publication};
-use hinterland_storage::{
-    CheckpointWriter, StateDirectory, StorageError, Store, StoreReader, ignore_corruption,
-};
-use hinterland_types::{Block, Evidence, FinalizedBlock, Height, NodeId, Role, SafetyRecord};
+use hinterland_consensus::{Event, Publication};
+use hinterland_history::{Link, Repair};
+use hinterland_storage::{CheckpointWriter, StorageError, Store};
+use hinterland_types::{Block, Evidence, Height, SafetyRecord};
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::NodeError;
 use crate::checkpoints::CheckpointJob;
-use crate::driver::Clock;
 use crate::epoch_files::EpochWrite;
 use crate::health::LocalHealth;
+use crate::history_thread::{FinalState, HistoryInput, HistoryQueue};
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
-use crate::pruning::{ArchiveStatement, Pruner};
 use crate::timing::read_unix_us;
 
-/// It also paces the backfill: one response of at most 4 MiB and one block per interval.
-const GAP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// The backfill yields one second in this many to the child of the last block before a snapshot.
-const LINK_PERIOD_S: u64 = 4;
-/// Where no node prunes, an active node of an abandoned branch gets that child, and exits, within this time.
-const LINK_TIMEOUT: Duration = Duration::from_secs(3 * LINK_PERIOD_S);
-const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the time for which one [`Write::Prune`] can delay a vote.
+const MAX_SEGMENTS_PER_PRUNE: usize = 4;
 
 pub(crate) enum Write {
     Persist {
@@ -48,10 +39,12 @@ pub(crate) enum Write {
     Snapshot(Box<CheckpointWriter>),
     /// The permit keeps the next repair out of the queue until this one is durable.
     Repair {
-        blocks: Vec<FinalizedBlock>,
+        repair: Repair,
         _permit: OwnedSemaphorePermit,
     },
-    Archived(ArchiveStatement),
+    Link(Link),
+    Prune(Height),
+    Unprune,
     Evidence(Evidence),
 }
 
@@ -76,15 +69,10 @@ impl WriteQueue {
 }
 
 pub(crate) struct StorageThread {
-    pub node: NodeId,
     pub store: Store,
     pub api: Api,
     pub checkpoint_jobs: SyncSender<CheckpointJob>,
-    pub pruner: Pruner,
-    pub data_directory: PathBuf,
-    pub state: StateDirectory,
-    /// Caches [`StateDirectory::find_complete_index_height`] once an archive has skipped blocks.
-    pub complete_index_height: Option<Height>,
+    pub history: HistoryQueue,
     pub health: Arc<LocalHealth>,
     pub inbox: Inbox,
     pub metrics: Arc<Metrics>,
@@ -93,95 +81,16 @@ pub(crate) struct StorageThread {
 impl StorageThread {
     /// Returns when every [`WriteQueue`] is dropped, or at the first error, which stops the node.
     pub fn run_writes(mut self, writes: Receiver<Write>) {
-        let reader = self.store.create_reader();
-        let clock = Clock::start(self.health.clone());
-        let mut gap_selector = GapSelector::default();
-        let mut gap_check_at = Instant::now();
-        let mut space_check_at = Instant::now();
-        let mut has_gap = true;
-        let mut link_wait_start = Instant::now();
-        let mut unlinked_height =
-            reader.find_next_height(Height(0)).and_then(|base| find_unlinked_height(&reader, base));
         let health = self.health.clone();
-        // The node may have stopped between the checkpoint of a snapshot and its block.
-        if let Err(error) = self.record_snapshot(reader.get_greatest_height()) {
-            return self.inbox.push_failure(error);
-        }
-        loop {
-            let wake_at = if has_gap { gap_check_at } else { space_check_at };
-            match writes.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
-                Ok(first) => {
-                    let group: Vec<_> = iter::once(first).chain(writes.try_iter()).collect();
-                    let previous_height = reader.get_greatest_height();
-                    // The blocks of an abandoned branch are on no archive.
-                    let may_prune = unlinked_height.is_none();
-                    if let Err(error) = health.time_write(|| self.commit_group(group, may_prune)) {
-                        return self.inbox.push_failure(error);
-                    }
-                    unlinked_height =
-                        unlinked_height.or_else(|| find_unlinked_height(&reader, previous_height));
-                }
-                Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return,
-            }
-            // Otherwise one block that no node has would hide all earlier ones for ever.
-            if reader.find_unlinked_height().is_none()
-                || !health.is_active()
-                || self.pruner.may_peers_prune()
-            {
-                link_wait_start = Instant::now();
-            } else if link_wait_start.elapsed() > LINK_TIMEOUT
-                && let Err(error) = health.time_write(|| self.store.forget_snapshots())
-            {
+        for first in &writes {
+            let group = Vec::from_iter(iter::once(first).chain(writes.try_iter()));
+            if let Err(error) = health.time_write(|| self.commit_group(group)) {
                 return self.inbox.push_failure(error);
-            }
-            if let Err(error) = self.check_skipped_blocks(&reader) {
-                return self.inbox.push_failure(error);
-            }
-            if space_check_at <= Instant::now() {
-                space_check_at = Instant::now() + SPACE_CHECK_INTERVAL;
-                health.measure_disk_space(&self.data_directory);
-            }
-            if gap_check_at <= Instant::now() {
-                gap_check_at = Instant::now() + GAP_CHECK_INTERVAL;
-                self.metrics.missing_blocks.set(reader.count_missing_blocks());
-                let now = clock.read_time().monotonic;
-                let gaps = reader.list_gaps();
-                has_gap = !gaps.is_empty();
-                if has_gap {
-                    health.measure_disk_space(&self.data_directory);
-                }
-                let disk = health.get_disk();
-                let is_half_full = disk.available_bytes < disk.capacity_bytes / 2;
-                let gaps =
-                    self.pruner.limit_backfill(gaps, reader.get_greatest_height(), is_half_full);
-                // Only its child shows whether the last block before a snapshot is of an abandoned branch.
-                unlinked_height.take_if(|height| !lacks_child(&reader, *height));
-                let is_link_due = gaps.is_empty() || now.0.as_secs().is_multiple_of(LINK_PERIOD_S);
-                let child = unlinked_height.filter(|_| is_link_due).map(Height::next);
-                let link = child.map(|child| child..=child);
-                if let Some(heights) = link.or_else(|| gap_selector.select_heights(now, &gaps)) {
-                    self.inbox.push_event(Event::BlocksMissing { heights });
-                }
             }
         }
     }
 
-    /// Fails with [`NodeError::RestartRequired`] once the log of an archive has the blocks that its
-    /// snapshot has skipped.
-    fn check_skipped_blocks(&mut self, reader: &StoreReader) -> Result<(), NodeError> {
-        let Some(height) = self.health.get_imported_height() else { return Ok(()) };
-        let base = match self.complete_index_height {
-            Some(base) => base,
-            None => *self.complete_index_height.insert(self.state.find_complete_index_height()?),
-        };
-        if reader.get_contiguous_height(base) >= height {
-            return Err(NodeError::RestartRequired { height });
-        }
-        Ok(())
-    }
-
-    fn commit_group(&mut self, group: Vec<Write>, may_prune: bool) -> Result<(), StorageError> {
+    fn commit_group(&mut self, group: Vec<Write>) -> Result<(), StorageError> {
         self.metrics.storage_queue_length.dec_by(group.len() as u64);
         group.iter().try_for_each(|write| self.append_write(write))?;
         if group.iter().all(|write| matches!(write, Write::Descendant(_))) {
@@ -197,45 +106,38 @@ impl StorageThread {
                 self.inbox.push_event(Event::Persisted { sequence });
             }
         }
-        // The gap must be visible before a block of the epoch is.
-        self.pruner.follow_epoch(&mut self.store)?;
-        self.supply_next_block(&group)?;
+        let mut next_height = None;
         for write in group {
             match write {
-                Write::Publication(publication, timing) => self.publish_block(*publication, timing),
-                Write::Snapshot(writer) => self.push_checkpoint_job(CheckpointJob::Writer(writer)),
-                Write::Archived(statement) if may_prune => {
-                    self.pruner.record_archived_height(
-                        &mut self.store,
-                        statement,
-                        Instant::now(),
-                    )?;
+                Write::Publication(publication, timing) => {
+                    next_height = Some(publication.view.block().height.next());
+                    self.publish_block(*publication, timing);
                 }
+                Write::Snapshot(writer) => self.push_checkpoint_job(CheckpointJob::Writer(writer)),
+                Write::Repair { repair, _permit } => self.store.link_blocks(&repair.link)?,
+                Write::Link(link) => self.store.link_blocks(&link)?,
+                Write::Prune(height) => self.prune_segments(height)?,
+                Write::Unprune => self.store.reset_pruned_height()?,
                 Write::Persist { .. }
-                | Write::Archived(_)
                 | Write::Block(_)
                 | Write::Descendant(_)
                 | Write::Epoch(_)
-                | Write::Repair { .. }
                 | Write::Evidence(_) => {}
             }
+        }
+        if let Some(height) =
+            next_height.filter(|&height| self.store.create_reader().has_height(height))
+        {
+            self.history.push_input(HistoryInput::NextBlockStored(height));
         }
         Ok(())
     }
 
-    /// Passes the block after the publications of `group` to the protocol if the log holds it already.
-    /// A start applies the log only up to its first gap, and no peer may have the later blocks.
-    fn supply_next_block(&self, group: &[Write]) -> Result<(), StorageError> {
-        let last_height = group.iter().rev().find_map(|write| match write {
-            Write::Publication(publication, _) => Some(publication.finalized.block.header().height),
-            _ => None,
-        });
-        if let Some(height) = last_height
-            && let Some(next) =
-                ignore_corruption(self.store.create_reader().read_finalized(height.next()))?
-        {
-            let message = Message::FinalizedBlocks(vec![next]);
-            self.inbox.push_event(Event::MessageReceived { sender: self.node, message });
+    fn prune_segments(&mut self, height: Height) -> Result<(), StorageError> {
+        for _ in 0..MAX_SEGMENTS_PER_PRUNE {
+            if !self.store.prune_segment(height)? {
+                break;
+            }
         }
         Ok(())
     }
@@ -251,23 +153,17 @@ impl StorageThread {
             Write::Publication(publication, _) => {
                 self.store.append_finalized(&publication.finalized)
             }
-            Write::Repair { blocks, .. } => {
-                blocks.iter().try_for_each(|finalized| self.store.append_finalized(finalized))
-            }
+            Write::Repair { repair, .. } => repair
+                .blocks
+                .iter()
+                .try_for_each(|finalized| self.store.append_finalized(finalized)),
             Write::Snapshot(writer) => {
                 self.health.set_imported_height(writer.get_imported_height());
-                self.record_snapshot(writer.get_height())
+                self.store.record_snapshot(writer.get_height())
             }
-            Write::Archived(_) => Ok(()),
+            Write::Link(_) | Write::Prune(_) | Write::Unprune => Ok(()),
             Write::Evidence(evidence) => self.store.append_evidence(evidence),
         }
-    }
-
-    /// An archive loads a snapshot only if no node has its next block. The others have then pruned that
-    /// on this archive's own statement, so its blocks are of their branch, unless it was
-    /// restored from a backup of an abandoned one.
-    fn record_snapshot(&mut self, height: Height) -> Result<(), StorageError> {
-        if self.node.role == Role::Archive { Ok(()) } else { self.store.record_snapshot(height) }
     }
 
     fn publish_block(&self, publication: Publication, timing: Option<BlockTiming>) {
@@ -284,6 +180,7 @@ impl StorageThread {
         let job = CheckpointJob::Block(view.clone(), finalized.proof.clone(), entries);
         let timing =
             timing.map(|timing| BlockTiming { published_unix_us: read_unix_us(), ..timing });
+        self.history.push_input(HistoryInput::Published(FinalState::new(&view)));
         self.api.publish_block(finalized, tree, view, timing);
         self.inbox.push_event(event);
         self.push_checkpoint_job(job);
@@ -293,15 +190,4 @@ impl StorageThread {
     fn push_checkpoint_job(&self, job: CheckpointJob) {
         let _ = self.checkpoint_jobs.send(job);
     }
-}
-
-/// Returns the last height of the stored range that starts at `base`, if a gap follows it.
-fn find_unlinked_height(reader: &StoreReader, base: Height) -> Option<Height> {
-    let height = reader.get_contiguous_height(base);
-    (height < reader.get_greatest_height()).then_some(height)
-}
-
-/// Returns whether the block at `height` is stored, and the next one is not.
-fn lacks_child(reader: &StoreReader, height: Height) -> bool {
-    height > Height(0) && reader.get_contiguous_height(Height(height.0 - 1)) == height
 }

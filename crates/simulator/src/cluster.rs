@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_consensus::{Decision, Fault, HistoryStore};
+use hinterland_consensus::{Decision, Fault};
 use hinterland_dissemination::Statistics;
 use hinterland_types::testing::Fixture;
 use hinterland_types::{
@@ -55,6 +55,7 @@ pub struct Cluster {
     pub(crate) stopped_coverage: Coverage,
     /// How often the honest nodes have left the path of a healthy slot, by reason.
     pub(crate) decision_counts: BTreeMap<Decision, u64>,
+    pub(crate) pruned_block_count: u64,
     pub(crate) checker: Checker,
     pub(crate) trace: Trace,
 }
@@ -98,6 +99,7 @@ impl Cluster {
             links: Links::new(hosts.len(), config.get_bandwidth()),
             stopped_coverage: Coverage::default(),
             decision_counts: BTreeMap::new(),
+            pruned_block_count: 0,
             clients: Clients::new(config.load),
             checker: Checker::new(fixture.chain.clone(), &hosts),
             trace: Trace::new(config.prints_trace),
@@ -198,7 +200,10 @@ impl Cluster {
         let members = self.hosts.iter().filter(|host| chain.get_node(host.id.node).is_some());
         for host in members.filter(|host| host.is_honest && host.is_responsive()) {
             let status = self.get_status(host.id).expect("a responsive host has a process");
-            let stored_height = host.disk.get_contiguous_height(Height(0));
+            let blocks = &host.disk.block_map;
+            let first_missing = blocks.list_gaps().first().map(|gap| *gap.start());
+            let stored_height =
+                first_missing.map_or(blocks.get_greatest_height(), |h| Height(h.0 - 1));
             if !status.state.may_answer_reads()
                 || status.finalized_height.min(stored_height) < expected
             {

@@ -102,6 +102,8 @@ pub struct ClusterConfig {
     pub max_fsync_time: Duration,
     /// The lag from which a node loads a snapshot, and the interval between checkpoints, in blocks.
     pub snapshot_threshold: Option<u64>,
+    /// The number of blocks that a node keeps once two archives hold the older ones. `None` keeps all.
+    pub retention_blocks: Option<u64>,
     pub uses_real_signatures: bool,
     /// Prints every event to standard output. Setting `SIMULATOR_TRACE` enables it by default.
     pub prints_trace: bool,
@@ -133,6 +135,7 @@ impl Default for ClusterConfig {
             load: Load { interval: Duration::from_millis(200), trade_count: 2 },
             max_fsync_time: Duration::from_millis(5),
             snapshot_threshold: None,
+            retention_blocks: None,
             uses_real_signatures: false,
             prints_trace: std::env::var_os("SIMULATOR_TRACE").is_some(),
         }

@@ -69,6 +69,7 @@ impl Cluster {
             ("client: batch refused in a stall", clients.stall_refusal_count as u64),
             ("client: batch resent", clients.resend_count as u64),
             ("chain: snapshot installed", self.get_snapshot_count() as u64),
+            ("chain: block pruned", self.get_pruned_block_count()),
             ("chain: epoch ended", self.get_current_epoch().iter_epochs().len() as u64 - 1),
             ("chain: network restored", self.get_current_epoch().iter_restores().count() as u64),
             ("chain: evidence stored", self.checker.evidence.len() as u64),

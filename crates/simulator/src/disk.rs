@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::mem;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use hinterland_consensus::{HistoryStore, Publication};
+use hinterland_history::{BlockMap, Link};
 use hinterland_ledger::{ChunkId, Ledger};
 use hinterland_types::{
-    Block, BlockHeader, BlockRef, Chain, EpochProof, FinalityProof, FinalizedBlock, Height,
-    SafetyRecord,
+    Block, BlockHeader, BlockRef, BlockState, Chain, EpochProof, FinalityProof, FinalizedBlock,
+    Height, SafetyRecord,
 };
 
 use crate::snapshots::{Checkpoint, Journal};
@@ -22,6 +22,11 @@ pub enum Record {
     Epoch(Arc<EpochProof>),
     Safety(Box<SafetyRecord>),
     Finalized(Arc<FinalizedBlock>),
+    /// Replaces a `Finalized` record whose proof has become unreadable.
+    Corrupt(Arc<Block>),
+    Link(Link),
+    Prune(Height),
+    Unprune,
 }
 
 #[derive(Default)]
@@ -34,7 +39,7 @@ pub struct Disk {
     pub finalized: BTreeMap<Height, Arc<FinalizedBlock>>,
     pub checkpoints: Vec<Arc<Checkpoint>>,
     pub epoch_proofs: Vec<Arc<EpochProof>>,
-    greatest_corrupt_height: Height,
+    pub block_map: BlockMap,
 }
 
 impl Disk {
@@ -63,7 +68,12 @@ impl Disk {
             Record::Epoch(_) => false,
             Record::Checkpoint(checkpoint) => is_kept(checkpoint.proof.header()),
             Record::Finalized(finalized) => is_kept(finalized.block.header()),
-            Record::Block(_) | Record::Safety(_) => true,
+            Record::Corrupt(block) => is_kept(block.header()),
+            Record::Block(_)
+            | Record::Safety(_)
+            | Record::Link(_)
+            | Record::Prune(_)
+            | Record::Unprune => true,
         });
         let proofs = chain.list_epoch_proofs(chain.epoch()).into_iter().map(Record::Epoch);
         *self = Self::from_records(proofs.chain(kept).collect());
@@ -96,13 +106,28 @@ impl Disk {
                 Record::Block(block) => {
                     self.blocks.insert(block.to_ref(), block.clone());
                 }
-                Record::Checkpoint(checkpoint) => self.checkpoints.push(checkpoint.clone()),
+                Record::Checkpoint(checkpoint) => {
+                    record_final_height(&mut self.block_map, checkpoint.get_height(), false);
+                    self.checkpoints.push(checkpoint.clone());
+                }
                 Record::Epoch(proof) => self.epoch_proofs.push(proof.clone()),
                 Record::Safety(record) => self.safety_record = Some((**record).clone()),
                 Record::Finalized(finalized) => {
                     let height = finalized.block.header().height;
+                    record_final_height(&mut self.block_map, height, true);
                     self.finalized.insert(height, finalized.clone());
                 }
+                Record::Corrupt(block) => {
+                    record_final_height(&mut self.block_map, block.header().height, false);
+                    self.blocks.insert(block.to_ref(), block.clone());
+                }
+                Record::Link(link) => self.block_map.apply_link(link),
+                &Record::Prune(height) => {
+                    self.finalized = self.finalized.split_off(&height.next());
+                    self.block_map.remove_blocks(Height(0)..=height);
+                    self.block_map.pruned_height = self.block_map.pruned_height.max(height);
+                }
+                Record::Unprune => self.block_map.pruned_height = Height(0),
             }
         }
         self.synced_count = self.synced_count.max(record_count);
@@ -118,25 +143,25 @@ impl Disk {
     /// Makes the synced final block at `height` unreadable.
     pub fn corrupt_block(&mut self, height: Height) {
         let Some(finalized) = self.finalized.remove(&height) else { return };
-        self.greatest_corrupt_height = self.greatest_corrupt_height.max(height);
+        self.block_map.remove_blocks(height..=height);
         for record in &mut self.records[..self.synced_count] {
             if matches!(record, Record::Finalized(stored) if stored.block == finalized.block) {
                 // Keeping the record count keeps pending syncs valid.
-                *record = Record::Block(finalized.block.clone());
+                *record = Record::Corrupt(finalized.block.clone());
             }
         }
     }
+}
 
-    /// Lists the gaps among the final blocks, below that of the latest checkpoint too.
-    pub fn list_gaps(&self) -> Vec<RangeInclusive<Height>> {
-        let checkpoint_height = self.checkpoints.last().map(|stored| stored.get_height());
-        let greatest_height = self.finalized.keys().last().copied().max(checkpoint_height);
-        let end = greatest_height.unwrap_or_default().max(self.greatest_corrupt_height).next();
-        let mut previous = Height(0);
-        let create_gap =
-            |height: Height| mem::replace(&mut previous, height).next()..=Height(height.0 - 1);
-        let gaps = self.finalized.keys().copied().chain([end]).map(create_gap);
-        gaps.filter(|gap| !gap.is_empty()).collect()
+/// As in a real log, a height above a new gap makes the earlier ones unlinked.
+fn record_final_height(block_map: &mut BlockMap, height: Height, is_stored: bool) {
+    if height > block_map.get_greatest_height().next() {
+        block_map.skip_blocks(Height(height.0 - 1));
+    }
+    let was_stored = block_map.is_stored(height);
+    block_map.insert_block(height);
+    if !is_stored && !was_stored {
+        block_map.remove_blocks(height..=height);
     }
 }
 
@@ -149,8 +174,11 @@ impl HistoryStore for Disk {
     }
 
     fn get_contiguous_height(&self, base: Height) -> Height {
-        let heights = (base.next().0..=u64::MAX).map(Height);
-        heights.take_while(|height| self.finalized.contains_key(height)).last().unwrap_or(base)
+        self.block_map.get_contiguous_height(base)
+    }
+
+    fn is_linked(&self, height: Height) -> bool {
+        self.block_map.get_state(height) == BlockState::Linked
     }
 
     fn read_manifest(&self, min_height: Height) -> Result<Option<(Height, Vec<u8>)>, Infallible> {

@@ -42,7 +42,7 @@ impl Cluster {
 
     pub fn corrupt_block(&mut self, host: impl Into<HostId>, height: Height) {
         let index = self.begin_disruption(&format!("corrupt height {height} of"), host);
-        self.hosts[index].disk.corrupt_block(height);
+        self.damage_disk(index, |disk| disk.corrupt_block(height));
     }
 
     /// Starts the process if it has stopped, and resumes it if it is paused.
@@ -117,8 +117,8 @@ impl Cluster {
     }
 
     fn stop_process(&mut self, index: usize, record_count: usize, detection_time: Duration) {
+        self.damage_disk(index, |disk| disk.truncate_records(record_count));
         let host = &mut self.hosts[index];
-        host.disk.truncate_records(record_count);
         if let Some(process) = host.process.take() {
             if host.is_honest {
                 self.stopped_coverage.add_process(process.protocol.as_ref());

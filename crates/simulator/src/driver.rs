@@ -4,9 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_consensus::{
-    Action, Event, GapSelector, Message, NodeSetup, RestoredExecutor, Task, TaskOutput,
-    answer_snapshot_request, answer_sync_request, create_node, create_served_event,
-    restore_executor, select_verified_blocks,
+    Action, Event, Message, NodeSetup, RestoredExecutor, Task, TaskOutput, answer_snapshot_request,
+    answer_sync_request, create_node, create_served_event, restore_executor,
 };
 use hinterland_types::{Height, NodeId, Nonce, Role};
 use rand::RngExt;
@@ -15,13 +14,11 @@ use crate::Violation;
 use crate::checker::MAX_REPLAY_TIME;
 use crate::cluster::Cluster;
 use crate::disk::Record;
+use crate::history::{IDLE_POLL_INTERVAL, STATEMENT_INTERVAL};
 use crate::host::{Input, Process};
 
 const MAX_TASK_OVERHEAD: Duration = Duration::from_millis(1);
 const EXECUTION_TIME_PER_CONFIRMATION: Duration = Duration::from_micros(2);
-const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
-/// A node reports its gaps this often while it has one, which paces the backfill.
-const GAP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const TIMER_RESOLUTION: Duration = Duration::from_micros(100);
 const MAX_IMMEDIATE_TICK_COUNT: u32 = 100;
 
@@ -32,6 +29,7 @@ impl Cluster {
         let chain = Arc::new(chain.expect("min_network_delay_ms is in range"));
         self.observe_epoch(index, &chain);
         let keys = self.get_keys(&chain, self.hosts[index].id.node);
+        let history = self.create_history(self.hosts[index].id.node);
         let now = self.now();
         let host = &mut self.hosts[index];
         let restored = restore_executor(&host.disk, &chain, keys.producer_key.clone(), || false);
@@ -60,7 +58,7 @@ impl Cluster {
             protocol: protocol.expect("the fault applies to the role of the node"),
             chain,
             executor,
-            gap_selector: GapSelector::default(),
+            history,
             journal,
             started_at: now,
             wake_at: None,
@@ -75,7 +73,11 @@ impl Cluster {
         host.undisturbed_since = now;
         self.checker.record_start(host.id.node, published_height);
         self.schedule_input(now, index, Input::Event(Event::Tick));
-        self.schedule_input(now + SCRUB_INTERVAL, index, Input::Scrub);
+        self.schedule_input(now + IDLE_POLL_INTERVAL, index, Input::PollHistory);
+        if self.config.retention_blocks.is_some() && self.hosts[index].id.node.role == Role::Archive
+        {
+            self.schedule_input(now + STATEMENT_INTERVAL, index, Input::Scrub);
+        }
         self.connect_peers(index, 0..self.hosts.len());
     }
 
@@ -139,14 +141,8 @@ impl Cluster {
                 self.restore_process(id);
                 None
             }
-            Input::Scrub => {
-                let time = host.read_clock(now);
-                let gaps = host.disk.list_gaps();
-                let heights = host.get_process().gap_selector.select_heights(time.monotonic, &gaps);
-                let interval = if gaps.is_empty() { SCRUB_INTERVAL } else { GAP_CHECK_INTERVAL };
-                self.schedule_input(now + interval, index, Input::Scrub);
-                heights.map(|heights| Event::BlocksMissing { heights })
-            }
+            Input::PollHistory => self.poll_history(index)?,
+            Input::Scrub => Some(self.create_statement(index)),
         };
         event.map_or(Ok(()), |event| self.deliver_event(index, event))
     }
@@ -200,7 +196,7 @@ impl Cluster {
             if is_honest {
                 self.checker.check_action(&self.hosts[index], &action)?;
             }
-            self.perform_action(index, action);
+            self.perform_action(index, action)?;
         }
         Ok(())
     }
@@ -217,7 +213,8 @@ impl Cluster {
         }
     }
 
-    fn perform_action(&mut self, index: usize, action: Action) {
+    fn perform_action(&mut self, index: usize, action: Action) -> Result<(), Violation> {
+        let now = self.now();
         let host = &mut self.hosts[index];
         let disk = &mut host.disk;
         match action {
@@ -242,8 +239,13 @@ impl Cluster {
                 disk.append_record(Record::Safety(Box::new(record)));
                 self.sync_disk(index, Some(Event::Persisted { sequence }));
             }
-            Action::ServeFinalized { peer, first_height, max_count } => {
-                let Ok(message) = answer_sync_request(disk, first_height, max_count);
+            Action::ServeFinalized { peer, first_height, max_count, order } => {
+                let Ok(message) = answer_sync_request(disk, first_height, max_count, order);
+                if let Message::FinalizedBlocks(blocks) = &message {
+                    blocks
+                        .iter()
+                        .try_for_each(|block| self.checker.check_served_block(host, block))?;
+                }
                 self.send_answer(index, peer, &message);
             }
             Action::Import(task) => self.import_snapshot(index, task),
@@ -252,10 +254,11 @@ impl Cluster {
                 self.send_answer(index, peer, &message);
             }
             Action::RepairBlocks { blocks, directory } => {
-                for block in select_verified_blocks(&host.get_process().chain, &directory, blocks) {
-                    host.disk.append_record(Record::Finalized(Arc::new(block)));
-                }
-                self.sync_disk(index, None);
+                self.repair_blocks(index, blocks, &directory)?;
+            }
+            Action::RecordArchivedHeight { archive, height } => {
+                let received_at = host.read_clock(now).monotonic;
+                host.get_process().history.record_statement(archive, height, received_at);
             }
             Action::EnterEpoch(chain) => self.enter_epoch(index, &chain),
             Action::ReportFork { .. } | Action::ReportRestore(_) if host.lacks_restore => {
@@ -267,8 +270,7 @@ impl Cluster {
             Action::StoreEvidence(_)
             | Action::ReportFork { .. }
             | Action::ReportRestore(_)
-            | Action::CountDecision(_)
-            | Action::RecordArchivedHeight { .. } => {}
+            | Action::CountDecision(_) => {}
             Action::AppendDescendant(block) => disk.append_record(Record::Block(block)),
             Action::StoreBlock(block) => {
                 disk.append_record(Record::Block(block));
@@ -278,6 +280,7 @@ impl Cluster {
                 self.handle_answer(request_id, result);
             }
         }
+        Ok(())
     }
 
     /// Runs `task` at once, and reports its output when the executor would have finished it.

@@ -1,13 +1,14 @@
 //! One simulated machine and the node process on it.
 
-use std::collections::LinkedList;
+use std::collections::{BTreeMap, LinkedList};
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_consensus::{
-    Event, ExecutionReport, Executor, Fault, GapSelector, Instant, Protocol, Publication, Time,
+    Event, ExecutionReport, Executor, Fault, Instant, Protocol, Publication, Time,
 };
+use hinterland_history::History;
 use hinterland_types::testing::FIXTURE_GENESIS_TIME;
 use hinterland_types::{BlockId, Chain, Height, NodeId, Timestamp};
 
@@ -51,7 +52,8 @@ pub enum Input {
     },
     /// The operator gives the node the certificate of the latest restore, and restarts it.
     InstallRestore,
-    /// The periodic search for corrupt blocks.
+    PollHistory,
+    /// An archive has checked its blocks, and states their height.
     Scrub,
 }
 
@@ -60,7 +62,7 @@ pub struct Process {
     /// Shares the list of the epochs that the protocol has entered.
     pub chain: Arc<Chain>,
     pub executor: Executor,
-    pub gap_selector: GapSelector,
+    pub history: History,
     pub journal: Journal,
     pub started_at: Duration,
     pub wake_at: Option<Duration>,
@@ -84,6 +86,8 @@ pub struct Host {
     /// Whether the node follows the protocol, however slowly.
     pub is_honest: bool,
     pub disk: Disk,
+    /// When a fault last took each final block from the disk.
+    pub loss_times: BTreeMap<Height, Duration>,
     pub process: Option<Process>,
     /// Counts the starts, so that a process receives no input of an earlier one.
     pub incarnation: u32,
@@ -110,6 +114,7 @@ impl Host {
             fault,
             is_honest,
             disk: Disk::default(),
+            loss_times: BTreeMap::new(),
             process: None,
             incarnation: 0,
             clock_offset_ms: 0,

@@ -12,6 +12,7 @@ mod disk;
 mod disruption;
 mod driver;
 mod epochs;
+mod history;
 mod host;
 mod link;
 mod network;

@@ -25,6 +25,8 @@ const SHORT_BLOCK_SEED_PERIOD: u64 = 11;
 const SHORT_BLOCK_INTERVALS_MS: [u16; 3] = [60, 100, 250];
 /// In one seed in this many, any number of the other validators replay slowly.
 const CPU_LIMITED_SEED_PERIOD: u64 = 13;
+/// The nodes of one seed in this many prune. It is a multiple of 3, because pruning needs checkpoints.
+const PRUNING_SEED_PERIOD: u64 = 9;
 /// Half of the seeds of this period compress their streams. The others fill the links sooner.
 const COMPRESSION_SEED_PERIOD: u64 = 17;
 /// The seeds without a market that have one of these remainders modulo 19 restore the whole network.
@@ -156,6 +158,13 @@ fn create_plan(random: &mut Random, seed: u64, options: ScheduleOptions) -> (Clu
             u64::from(ClusterConfig::default().block_interval_ms / config.block_interval_ms);
         config.snapshot_threshold = config.snapshot_threshold.map(|threshold| threshold * factor);
     }
+    let has_restores = options.prefers_restores || RESTORE_SEED_REMAINDERS.contains(&(seed % 19));
+    // A restore of pruning nodes can leave blocks on no node, which only the operators can resolve.
+    if seed % PRUNING_SEED_PERIOD == 6 && !has_restores {
+        config.archive_count = 2;
+        config.retention_blocks =
+            config.snapshot_threshold.map(|threshold| threshold * (1 + seed % 2));
+    }
     if seed % 5 < 2 {
         config.region_count = 2 + (seed / 5 % 3) as u16;
     }
@@ -219,7 +228,6 @@ fn create_plan(random: &mut Random, seed: u64, options: ScheduleOptions) -> (Clu
     if is_loaded && single_target.is_none() {
         disruptions.extend([LimitBandwidth, LimitBandwidth, LosePackets, SubmitBurst]);
     }
-    let has_restores = options.prefers_restores || RESTORE_SEED_REMAINDERS.contains(&(seed % 19));
     if has_restores && !is_loaded && single_target.is_none() {
         disruptions.extend(vec![RestoreNetwork; disruptions.len().div_ceil(4)]);
     }
@@ -346,7 +354,10 @@ impl Schedule {
     fn disrupt_host(&mut self, disruption: Disruption, host: HostId) {
         let cluster = &mut self.cluster;
         let random = &mut self.random;
-        let is_unreliable = host.node.role != Role::Validator
+        // No fault model survives the loss of a pruned block on every archive.
+        let holds_last_copies =
+            cluster.config.retention_blocks.is_some() && host.node == NodeId::new(Role::Archive, 0);
+        let is_unreliable = (host.node.role != Role::Validator && !holds_last_copies)
             || self.plan.unreliable_validators.contains(&host.node);
         match disruption {
             Disruption::CutPower => cluster.cut_power(host),

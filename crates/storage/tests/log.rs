@@ -112,12 +112,36 @@ fn log_that_starts_above_height_1_is_filled_downwards() {
     let (mut store, contents) = open_store(&directory);
     let heights = [contents.contiguous_height, contents.least_height, contents.greatest_height];
     assert_eq!(heights, [0, 3, 6].map(Height));
-    for height in [4, 2, 1] {
-        assert_eq!(store.create_reader().list_gaps().last().unwrap().end(), &Height(height));
+    for height in (1..=5).rev() {
+        assert_eq!(store.create_reader().list_gaps(), [Height(1)..=Height(height)]);
         store.append_finalized(&create_finalized(height, 1)).unwrap();
         store.sync().unwrap();
+        link_blocks(&mut store, height..=height);
     }
     assert_eq!(store.create_reader().list_gaps(), []);
+}
+
+#[test]
+fn links_outlive_a_restart_and_without_their_file_only_the_last_range_is_linked() {
+    use BlockState::{Linked, Missing, Unlinked};
+    let directory = create_directory();
+    let (mut store, _) = open_store(&directory);
+    for height in [1, 2, 4] {
+        store.append_finalized(&create_finalized(height, 1)).unwrap();
+    }
+    store.sync().unwrap();
+    let list_states = |store: Store| {
+        drop(store);
+        let reader = open_store(&directory).0.create_reader();
+        [1, 2, 3, 4].map(|height| reader.get_block_state(Height(height)))
+    };
+    assert_eq!(list_states(store), [Unlinked, Unlinked, Missing, Linked]);
+    let (mut store, _) = open_store(&directory);
+    link_blocks(&mut store, 1..=1);
+    assert_eq!(list_states(store), [Linked, Unlinked, Missing, Linked]);
+    // An earlier release wrote no such file.
+    std::fs::remove_file(directory.path().join("links")).unwrap();
+    assert_eq!(list_states(open_store(&directory).0), [Unlinked, Unlinked, Missing, Linked]);
 }
 
 #[test]

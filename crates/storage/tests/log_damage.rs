@@ -68,6 +68,7 @@ impl TestLog {
         self.chain.iter().for_each(|finalized| store.append_finalized(finalized).unwrap());
         store.append_safety_record(&self.get_latest_safety_record()).unwrap();
         store.sync().unwrap();
+        link_blocks(&mut store, 1..=self.chain.len() as u64);
         assert_eq!(store.create_reader().list_gaps(), []);
         drop(store);
         let (store, contents) = open_store(&self.directory);
@@ -122,7 +123,7 @@ fn bit_flip_in_any_sealed_segment_or_summary_is_repairable() {
             flip_bit(path, offset);
             let (store, contents) = open_store(&log.directory);
             assert!(contents.safety_record.is_none_or(|r| r == log.get_latest_safety_record()));
-            let max_lost_count = usize::from(path.extension().unwrap() == "log");
+            let max_lost_count = usize::from(path.extension() == Some("log".as_ref()));
             assert!(log.list_lost_heights(&store).len() <= max_lost_count);
             log.repair_and_check(store);
         }
@@ -286,7 +287,7 @@ fn scrubber_finds_a_deleted_or_truncated_segment_of_an_open_log_without_a_new_pa
             scrubber.check_segments();
             assert_eq!(scrubber.get_verified_height(), Height(0));
             run_scrubber(&mut scrubber);
-            let missing_count = store.create_reader().count_missing_blocks();
+            let missing_count = store.create_reader().get_block_map().count_missing_blocks();
             assert_eq!(missing_count, if segment_length == ONE_SEGMENT { 3 } else { 1 });
             log.repair_and_check(store);
         }

@@ -506,24 +506,6 @@ fn archive_keeps_later_entries_after_a_snapshot_and_returns_to_its_own_state_wit
     assert_eq!(list_paths(node.state.path.clone(), "").len(), 1);
 }
 
-/// An open defect. Only the lost blocks show whether the trade's identity was used again.
-#[test]
-#[should_panic(expected = "the archive lacks a result whose block it holds")]
-fn archive_finds_an_expired_trade_below_lost_blocks() {
-    let chain = create_chain(&WITHOUT_OPERATORS, 35);
-    let peer = start_node(&WITHOUT_OPERATORS, &chain, 1, false);
-    let mut node = start_node(&WITHOUT_OPERATORS, &chain[..5], 1, true);
-    let has_result = |node: &Node| {
-        let status = node.ledger.get_view().find_trade(&create_trades(1)[0].to_identity());
-        matches!(status, TradeStatus::Final(_))
-    };
-    assert!(has_result(&node));
-    let (writer, ledger, proof) = node.download_snapshot(&peer);
-    node.writer = writer.commit(ledger.get_view(), &proof).unwrap();
-    node.ledger = ledger;
-    assert!(has_result(&node), "the archive lacks a result whose block it holds");
-}
-
 #[test]
 fn abandoned_blocks_checkpoints_and_index_entries_are_set_aside() {
     let chain = create_chain(&FIXTURE, 30);

@@ -45,6 +45,16 @@ impl MemberIndexer {
         Ok(true)
     }
 
+    /// [`Self::index_next_block`] does this too.
+    pub fn remove_pruned_parts(&self) -> Result<(), StorageError> {
+        self.index.remove_pruned_parts()
+    }
+
+    /// Frees disk space. Returns false if the index has no file left.
+    pub fn remove_oldest_part(&self) -> Result<bool, StorageError> {
+        self.index.remove_oldest_part()
+    }
+
     /// Moves what is in memory to a file, as [`Self::index_next_block`] does when a part is full.
     pub fn flush_index(&self) -> Result<(), StorageError> {
         self.index.store_open_part()

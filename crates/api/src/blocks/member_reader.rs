@@ -22,7 +22,10 @@ impl MemberReader {
 
     /// Returns a height from `height` on, below which no block holds a result of the participant.
     pub fn skip_empty_blocks(&mut self, blocks: &BlockSource, height: Height) -> Height {
-        self.find_part(blocks, height).map_or(height, |part| part.skip_to_entry(height))
+        let next = self.find_part(blocks, height).map_or(height, |part| part.skip_to_entry(height));
+        // The part may continue with the blocks of another branch.
+        let unlinked = blocks.get_store().inspect_blocks(|map| map.find_unlinked_height(height));
+        unlinked.map_or(next, |unlinked| unlinked.min(next))
     }
 
     /// Calls `visit` with the participant's results at `height`, and possibly with others.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_storage::{IdentityRecord, StorageError, ignore_corruption};
-use hinterland_types::{BlockRef, FinalizedBlock, Height, IndexEntry, ResultLocation, Slot};
+use hinterland_types::{
+    BlockRef, BlockState, FinalizedBlock, Height, IndexEntry, ResultLocation, Slot,
+};
 
 use super::OpenRecord;
 use crate::contain_panic;
@@ -69,6 +71,8 @@ impl IdentityRecorder {
         }
         let (mut entries, mut last_block) = (Vec::new(), None);
         let heights = (record.get_height().0 + 1..=published_height.0).map(Height);
+        let blocks = self.state.blocks.get_store().get_block_map();
+        let heights = heights.filter(|&height| blocks.get_state(height) != BlockState::Lost);
         for height in heights.take(MAX_STEP_BLOCKS as usize) {
             let Some(finalized) = self.read_block(height)? else { break };
             entries.extend(iter_entries(&finalized));

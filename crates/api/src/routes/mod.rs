@@ -3,6 +3,7 @@
 
 mod accounts;
 mod batches;
+mod block_ranges;
 mod dashboard;
 mod epochs;
 mod evidence;
@@ -44,6 +45,7 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
         .routes(routes!(public::get_metrics))
         .routes(routes!(public::get_status))
         .routes(routes!(public::get_block))
+        .routes(routes!(block_ranges::list_block_ranges))
         .routes(routes!(epochs::list_epochs))
         .routes(routes!(public::list_timings))
         .routes(routes!(evidence::list_evidence))

@@ -137,8 +137,8 @@ fn find_first_height(
 ) -> ApiResult<u64> {
     let store = blocks.get_store();
     let Range { start: mut low, end: mut high } = heights;
-    let unlinked_height = blocks.get_unlinked_height();
-    let find_stored = |height: u64| store.find_next_height(unlinked_height.max(Height(height - 1)));
+    let find_stored =
+        |height: u64| store.inspect_blocks(|map| map.find_next_linked_height(Height(height - 1)));
     while low < high {
         let middle = low.midpoint(high);
         match find_stored(middle).filter(|height| height.0 < high) {
@@ -192,6 +192,8 @@ mod tests {
         let store_block = |block| {
             let mut store = store.borrow_mut();
             store.append_finalized(block).and_then(|()| store.sync()).unwrap();
+            let link = store.create_reader().get_block_map().create_link(Height(1)..=Height(8));
+            store.link_blocks(&link).unwrap();
         };
         [&finalized_blocks[0], &finalized_blocks[7]].into_iter().for_each(store_block);
         let missing_blocks = RefCell::new(finalized_blocks[1..7].iter());

@@ -1,5 +1,7 @@
 //! Lookup of results, by a trade's identity or by their location.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, header};
@@ -9,7 +11,7 @@ use hinterland_api_types::{
 };
 use hinterland_ledger::{LedgerView, TradeStatus};
 use hinterland_types::{
-    Confirmation, Height, Name, Outcome, Receipt, ResultRef, TradeIdentity, encode,
+    Confirmation, Height, Name, Outcome, Receipt, ResultLocation, ResultRef, TradeIdentity, encode,
 };
 
 use super::{SharedState, create_binary_response};
@@ -40,10 +42,9 @@ pub async fn get_trade(
     let (view, status) = find_trade_status(&state, &caller, &identity, query.min_height).await?;
     let height = view.block().height;
     let response = match status {
-        // Clients take the answer of the archives as final.
         TradeStatus::Unknown if state.node.lacks_expired_trades() => {
-            let message = format!("the archive lacks blocks that may hold trade {identity}");
-            return Err(ApiError::new(ErrorCode::StorageUnavailable, message));
+            let location = find_recorded_result(&state, view, &identity).await?;
+            create_final_response(height, &identity, state.blocks.load_receipt(location).await?)?
         }
         TradeStatus::Unknown => {
             let message =
@@ -104,6 +105,22 @@ async fn find_trade_status(
             (.., Some(later_height)) => min_height = later_height,
         }
     }
+}
+
+/// Searches the identity record of an archive that has skipped blocks. An absence proves nothing there,
+/// and clients would take it as final, so it is an error.
+async fn find_recorded_result(
+    state: &Arc<ServerState>,
+    view: LedgerView,
+    identity: &TradeIdentity,
+) -> ApiResult<ResultLocation> {
+    let (shared_state, digest) = (state.clone(), identity.compute_digest());
+    let find_entries = move || shared_state.find_permanent_entries(&view, &[digest]);
+    let entry = state.blocks.lookups.run_task(find_entries).await?.into_values().next();
+    entry.map(|entry| entry.location).ok_or_else(|| {
+        let message = format!("the archive lacks blocks that may hold trade {identity}");
+        ApiError::new(ErrorCode::StorageUnavailable, message)
+    })
 }
 
 fn create_final_response(

@@ -41,6 +41,7 @@ pub struct MockNode {
     /// Makes `encode_metrics` panic.
     pub has_defect: AtomicBool,
     pub is_first_scrub_pending: AtomicBool,
+    pub lacks_expired_trades: AtomicBool,
     accepted_batches: mpsc::UnboundedSender<Arc<Batch>>,
 }
 
@@ -60,6 +61,10 @@ impl NodeHandle for MockNode {
     fn encode_metrics(&self) -> String {
         assert!(!self.has_defect.load(Ordering::Relaxed), "has_defect is set");
         METRICS.to_owned()
+    }
+
+    fn lacks_expired_trades(&self) -> bool {
+        self.lacks_expired_trades.load(Ordering::Relaxed)
     }
 
     fn is_first_scrub_pending(&self) -> bool {
@@ -129,6 +134,7 @@ impl TestServer {
             corrected_time: Mutex::default(),
             has_defect: false.into(),
             is_first_scrub_pending: false.into(),
+            lacks_expired_trades: false.into(),
             accepted_batches: sender,
         });
         let api = Api::new(EpochRegistry::new(chain.clone()), node.clone(), config).unwrap();
@@ -189,6 +195,13 @@ impl TestServer {
         let timing = block.header().height.0.is_multiple_of(2).then_some(TIMING);
         self.api.publish_block(finalized, tree, view, timing);
         block
+    }
+
+    /// Marks the blocks below a gap as linked, as a backfill or a declaration of lost blocks does.
+    pub fn link_blocks(&mut self) {
+        let blocks = self.store.create_reader().get_block_map();
+        let link = blocks.create_link(Height(1)..=blocks.get_greatest_height());
+        self.store.link_blocks(&link).unwrap();
     }
 
     pub fn sign_batch(&self, signer: &str, trades: Vec<Trade>) -> Arc<Batch> {

@@ -178,6 +178,7 @@ async fn statement_ignores_missing_blocks_after_its_trading_window() {
         server.api.publish_block(finalized, finalization.tree, finalization.view, None);
     }
     server.finalize_block(&[]);
+    server.link_blocks();
     assert_eq!(list_trade_ids(&server.get(STATEMENT_PATH, "utility-000").await), ["a"]);
 }
 
@@ -211,6 +212,7 @@ async fn blocks_below_a_snapshot_are_absent_until_the_gap_is_closed() {
         assert_eq!(server.get("/v1/blocks/4", "").await.status, 200);
         server.store.append_finalized(block).and_then(|()| server.store.sync()).unwrap();
     }
+    server.link_blocks();
     for path in paths {
         assert_eq!(server.get(path, "utility-000").await.status, 200, "{path}");
     }
@@ -234,6 +236,7 @@ async fn feed_page_ends_before_a_missing_block() {
     server.confirm_trade("exchange", "a");
     server.execute_block(&[]);
     server.finalize_block(&[]);
+    server.link_blocks();
     let page: FeedPage = server.get("/v1/feed/page?from_height=1", "utility-000").await.parse();
     assert_eq!((page.blocks.len(), page.next_height), (1, Height(2)));
     let answer = server.get("/v1/feed/page?from_height=2", "utility-000").await;
@@ -246,6 +249,7 @@ async fn export_sends_every_block_before_a_missing_one_and_then_fails() {
     let blocks = ["a", "b"].map(|trade_id| server.confirm_trade("exchange", trade_id));
     server.execute_block(&[]);
     server.finalize_block(&[]);
+    server.link_blocks();
     let request = server.create_request("GET", "/v1/chain", "auditor").body(Body::empty());
     let stream = tokio::net::TcpStream::connect(server.address).await.unwrap();
     let mut body = send_request(stream, request.unwrap()).await.into_body();
@@ -285,6 +289,7 @@ async fn http_1_0_connection_is_reset_only_if_its_scan_fails() {
     let trades = Vec::from_iter((0..2_000).map(create_trade));
     let batches = trades.chunks(250).map(|trades| server.sign_batch("exchange", trades.to_vec()));
     server.finalize_block(&Vec::from_iter(batches));
+    server.link_blocks();
     let path = "/v1/chain?from_height=3";
     let response = read_with_http_1_0(&server, path).await.unwrap();
     assert!(response.ends_with(&server.get(path, "auditor").await.body));
@@ -314,10 +319,7 @@ async fn block_of_another_branch_in_the_gap_of_a_snapshot_is_not_served() {
     assert_unlinked_block_is_not_served(true).await;
 }
 
-/// An open defect. Damage leaves no record of a snapshot, an archive writes none, and a chain without two
-/// archives deletes it after 12 s.
 #[tokio::test]
-#[should_panic(expected = "the node serves a block of another branch")]
 async fn block_of_another_branch_in_the_middle_of_a_gap_is_not_served() {
     assert_unlinked_block_is_not_served(false).await;
 }

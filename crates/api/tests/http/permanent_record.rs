@@ -93,8 +93,40 @@ async fn record_does_not_skip_a_block_that_is_still_missing() {
     look_up(&server, "exchange", &["a"]).await.assert_error(503, "storage_unavailable", "height 0");
     server.store.append_finalized(&missing).unwrap();
     server.store.sync().unwrap();
+    server.link_blocks();
     run_recorder(&recorder);
     assert_eq!(list_heights(&server, "exchange", &["a"]).await, [1]);
+}
+
+#[tokio::test]
+async fn archive_finds_an_expired_trade_below_lost_blocks() {
+    let mut server = start_server(2).await;
+    server.node.status.lock().unwrap().role = Role::Archive;
+    server.node.lacks_expired_trades.store(true, std::sync::atomic::Ordering::Relaxed);
+    let previous_block_id = server.confirm_trade("exchange", "old").id();
+    let batch = server.sign_batch("exchange", vec![server.fixture.create_trade("lost", 0, 1)]);
+    server.execute_block(&[batch]);
+    server.confirm_trade("exchange", "later");
+    pass_retention(&mut server, "old");
+    let directory = tempfile::tempdir().unwrap();
+    let recorder = server.api.create_recorder(directory.path());
+    let list_statuses = async |server: &TestServer| {
+        run_recorder(&recorder);
+        let mut statuses = Vec::new();
+        for trade_id in ["old", "lost", "later", "absent"] {
+            let path = format!("/v1/trades/utility-000/utility-001/{trade_id}");
+            statuses.push(server.get(&path, "exchange").await.status);
+        }
+        statuses
+    };
+    assert_eq!(list_statuses(&server).await, [503; 4]);
+
+    let lost = LostBlocks { first_height: Height(2), last_height: Height(2), previous_block_id };
+    server.store.create_reader().set_lost_blocks(&[lost]);
+    server.link_blocks();
+    assert_eq!(list_statuses(&server).await, [200, 503, 200, 503]);
+    assert_eq!(list_heights(&server, "exchange", &["old", "lost", "later"]).await, [1, 3]);
+    server.get("/v1/blocks/2", "").await.assert_error(503, "storage_unavailable", "height 2 lost");
 }
 
 #[test]

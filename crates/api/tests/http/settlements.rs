@@ -123,6 +123,7 @@ async fn absent_block_fails_a_page_until_it_is_declared_lost() {
     let lost = LostBlocks { first_height, last_height, previous_block_id: first_block.id() };
     let signed = server.fixture.sign_transaction(AdminAction::DeclareLostBlocks(lost), Slot(1));
     server.finalize_block(&[Arc::new(Batch::from_transaction(signed, EXPIRY_SLOT).unwrap())]);
+    server.link_blocks();
     let heads: HeadsResponse = server.get(HEADS_PATH, "utility-000").await.parse();
     assert_eq!(compute_heads(&server, heads.height).await, heads.proof.heads);
     assert_eq!(list_settlements(&server, "utility-002", heads.height).await, []);

@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::diagnosis::{MAX_CONCURRENT_REQUESTS, fetch_problems, print_problem};
 use crate::identity::{TlsArgs, load_chain};
+use crate::lost_blocks::report_lost_blocks;
 use crate::terminal::{format_cell, print_line};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -54,6 +55,8 @@ struct Row {
     lag: Option<u64>,
     /// The number of older final blocks that the node has yet to fetch or repair.
     missing_block_count: Option<u64>,
+    /// Whether its disk has no space for some of those.
+    is_backfill_paused: bool,
     is_first_scrub_pending: bool,
     /// The latest epoch that the node knows.
     epoch: Option<Epoch>,
@@ -80,6 +83,13 @@ impl Row {
         let Some(status) = active.filter(|_| is_current) else {
             return Some(format!("are not active with a lag of at most {max_lag}"));
         };
+        if self.is_backfill_paused {
+            return Some(
+                "lack older blocks, and have stopped fetching them because their disks are too small; \
+                 enlarge those, or run two archives that hold every block"
+                    .into(),
+            );
+        }
         if self.missing_block_count != Some(0) {
             return Some("lack older blocks, of which another node may hold the only copy".into());
         }
@@ -132,6 +142,9 @@ pub fn run(args: Args) -> Result<()> {
         runtime.block_on(remove_stale_warnings(&reader, &rows, &mut problems));
     }
     problems.iter().for_each(print_problem);
+    if rows.iter().any(|row| row.missing_block_count > Some(0)) {
+        runtime.block_on(report_lost_blocks(&reader, REQUEST_TIMEOUT));
+    }
     ensure!(failures.is_empty(), "{}", failures.join("; "));
     Ok(())
 }
@@ -217,9 +230,19 @@ async fn fetch_statuses(reader: &ChainReader, nodes: impl Iterator<Item = NodeId
         let epoch = result.as_ref().ok().and_then(|response| response.epoch);
         let is_first_scrub_pending =
             result.as_ref().is_ok_and(|response| response.is_first_scrub_pending);
+        let is_backfill_paused = result.as_ref().is_ok_and(|response| response.is_backfill_paused);
         let (status, missing_block_count) =
             result.ok().map(|response| (response.status, response.missing_block_count)).unzip();
-        Row { node, status, lag: None, missing_block_count, is_first_scrub_pending, epoch, error }
+        Row {
+            node,
+            status,
+            lag: None,
+            missing_block_count,
+            is_backfill_paused,
+            is_first_scrub_pending,
+            epoch,
+            error,
+        }
     };
     stream::iter(nodes).map(fetch_row).buffer_unordered(MAX_CONCURRENT_REQUESTS).collect().await
 }

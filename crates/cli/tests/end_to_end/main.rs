@@ -14,6 +14,7 @@ mod failover;
 mod harness;
 mod history;
 mod interruptions;
+mod lost_blocks;
 mod member_commands;
 mod missing_blocks;
 mod node_changes;

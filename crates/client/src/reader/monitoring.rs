@@ -1,6 +1,8 @@
 //! What nodes report about themselves. None of it has a proof.
 
-use hinterland_api_types::{Diagnosis, StatusResponse, TimingRecord, TimingsResponse};
+use hinterland_api_types::{
+    BlockRangesResponse, Diagnosis, StatusResponse, TimingRecord, TimingsResponse,
+};
 use hinterland_client_core::limits::MAX_METRICS_BYTES;
 use hinterland_types::{Height, NodeId, NodeStatus, ProofError};
 
@@ -37,6 +39,12 @@ impl ChainReader {
             Ok(response)
         };
         convert_answer(STATUS_PATH, (node, self.fetch_status(node).await.and_then(verify)))
+    }
+
+    /// Asks `node` once which blocks it holds. The answer has no proof.
+    pub async fn get_block_ranges(&self, node: NodeId) -> Result<BlockRangesResponse, ReadError> {
+        const PATH: &str = "/v1/blocks";
+        convert_answer(PATH, (node, self.transport().get_json(node, PATH, None).await))
     }
 
     /// Asks `node` once what is wrong with the network. The answer has no proof.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use hinterland_ledger::{ChunkId, Ledger};
 use hinterland_types::{Chain, FinalityProof, FinalizedBlock, Height};
-pub use repair::{GapSelector, select_verified_blocks};
+pub use repair::select_verified_blocks;
 pub use restore::{RestoreError, RestoredExecutor, restore_executor};
 pub use serving::{answer_snapshot_request, answer_sync_request, create_served_event};
 pub(crate) use state_chunks::import_chunk_answer;
@@ -25,6 +25,9 @@ pub trait HistoryStore {
 
     /// Returns `None` if `height` is missing or corrupt. It counts as missing from then on.
     fn read_finalized(&self, height: Height) -> Result<Option<FinalizedBlock>, Self::Error>;
+
+    /// Returns whether the block at `height` is known to be on the chain, so that peers may get it.
+    fn is_linked(&self, height: Height) -> bool;
 
     /// Returns the greatest height such that no height above `base` and up to it is missing.
     fn get_contiguous_height(&self, base: Height) -> Height;

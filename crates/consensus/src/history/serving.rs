@@ -7,18 +7,19 @@ use hinterland_types::{Height, NodeId};
 
 use super::HistoryStore;
 use super::state_chunks::read_chunk_answer;
-use crate::{Event, Message, SYNC_RESPONSE_BYTES, SnapshotPart, SnapshotRequest};
+use crate::{Event, Message, SYNC_RESPONSE_BYTES, SnapshotPart, SnapshotRequest, SyncOrder};
 
 /// Returns the message of a [`crate::Action::ServeFinalized`].
 pub fn answer_sync_request<S: HistoryStore>(
     store: &S,
     first_height: Height,
     max_count: u32,
+    order: SyncOrder,
 ) -> Result<Message, S::Error> {
     let mut blocks = Vec::new();
     let mut byte_count = 0;
-    for height in (first_height.0..=u64::MAX).take(max_count as usize) {
-        let Some(block) = store.read_finalized(Height(height))? else { break };
+    for height in order.iter_heights(first_height, max_count).take_while(|&h| store.is_linked(h)) {
+        let Some(block) = store.read_finalized(height)? else { break };
         byte_count += borsh::object_length(&block).expect("a stored block is encodable");
         blocks.push(block);
         if byte_count > SYNC_RESPONSE_BYTES {

@@ -47,6 +47,10 @@ impl Replica {
         self.catch_up.handle_imported(context, request, result);
     }
 
+    pub fn handle_next_block(&mut self, context: &Context, finalized: FinalizedBlock) {
+        self.catch_up.handle_next_block(context, finalized);
+    }
+
     /// Repairs a gap in the store, unless the node is catching up.
     pub fn handle_missing_blocks(&mut self, context: &Context, gap: RangeInclusive<Height>) {
         if *gap.end() <= self.published_height && self.is_caught_up(context.chain, context.timing) {

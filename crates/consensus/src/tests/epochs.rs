@@ -105,7 +105,11 @@ fn former_node_obtains_no_later_block_or_snapshot() {
     for request in [
         Message::Data(DataMessage::Request(Item::PayloadIndex(key))),
         Message::Data(DataMessage::Request(Item::Batches(key, vec![0]))),
-        Message::SyncRequest { first_height: Height(2), max_count: 1 },
+        Message::SyncRequest {
+            first_height: Height(2),
+            max_count: 1,
+            order: crate::SyncOrder::Ascending,
+        },
         Message::SnapshotRequest(SnapshotRequest::Manifest { min_height: Height(0) }),
     ] {
         for sender in [former, member] {

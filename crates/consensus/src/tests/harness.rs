@@ -198,7 +198,9 @@ impl TestNode {
     pub fn take_sync_requests(&mut self) -> Vec<(NodeId, Range<usize>)> {
         let mut requests = Vec::new();
         self.sent_messages.retain(|(recipients, message)| {
-            let Message::SyncRequest { first_height, max_count } = *message else { return true };
+            let Message::SyncRequest { first_height, max_count, .. } = *message else {
+                return true;
+            };
             let start = first_height.0 as usize - 1;
             requests
                 .extend(recipients.iter().map(|&peer| (peer, start..start + max_count as usize)));

@@ -121,7 +121,7 @@ fn snapshot_download_restarts_if_one_peer_falsifies_a_chunk_that_the_others_lack
 fn repair_ends_at_a_block_with_another_parent() {
     let [chain, other_branch] = [0, 1].map(|attempt| build_chain(2, attempt));
     for (child, expected_count) in [(&chain[1], 2), (&other_branch[1], 1)] {
-        let blocks = vec![chain[0].clone(), child.clone()];
+        let blocks = vec![child.clone(), chain[0].clone()];
         let directory = FIXTURE.chain.genesis_directory();
         let verified = crate::select_verified_blocks(&FIXTURE.chain, directory, blocks);
         assert_eq!(verified.len(), expected_count);

@@ -1,12 +1,11 @@
 //! What the threads of this node record about its disk, its clock and its keys.
 
-use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use hinterland_history::DiskBudget;
 use hinterland_types::{Height, Timestamp};
-use nix::sys::statvfs::statvfs;
 
 use crate::signing_state::SigningState;
 
@@ -18,10 +17,17 @@ pub(crate) struct LocalHealth {
     clock_correction_ms: AtomicI64,
     signing_state: Mutex<SigningState>,
     has_scrubbed: AtomicBool,
-    is_active: AtomicBool,
     /// The height of the snapshot from which the state of an archive descends, or 0.
     imported_height: AtomicU64,
     disk: Mutex<Disk>,
+    history: Mutex<HistoryHealth>,
+}
+
+#[derive(Default, Clone, Copy)]
+pub(crate) struct HistoryHealth {
+    pub missing_block_count: u64,
+    /// Whether the disk has no space for some of those blocks.
+    pub is_backfill_paused: bool,
 }
 
 #[derive(Default, Clone, Copy)]
@@ -29,6 +35,8 @@ pub(crate) struct Disk {
     write_started_at: Option<Instant>,
     pub available_bytes: u64,
     pub capacity_bytes: u64,
+    /// `None` until the first measurement.
+    pub budget: Option<DiskBudget>,
 }
 
 impl Disk {
@@ -75,12 +83,12 @@ impl LocalHealth {
         self.has_scrubbed.load(Ordering::Acquire)
     }
 
-    pub fn set_active(&self, is_active: bool) {
-        self.is_active.store(is_active, Ordering::Relaxed);
+    pub fn set_history(&self, history: HistoryHealth) {
+        *self.history.lock().unwrap_or_else(PoisonError::into_inner) = history;
     }
 
-    pub fn is_active(&self) -> bool {
-        self.is_active.load(Ordering::Relaxed)
+    pub fn get_history(&self) -> HistoryHealth {
+        *self.history.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn set_imported_height(&self, height: Option<Height>) {
@@ -103,14 +111,10 @@ impl LocalHealth {
         result
     }
 
-    /// It may block. If the call fails, the previous figures remain.
-    #[allow(clippy::useless_conversion, reason = "the field types depend on the platform")]
-    pub fn measure_disk_space(&self, data_directory: &Path) {
-        let Ok(statistics) = self.time_write(|| statvfs(data_directory)) else { return };
-        let count_bytes = |count: u64| count.saturating_mul(statistics.fragment_size().into());
+    pub fn set_disk_space(&self, budget: DiskBudget, capacity_bytes: u64) {
         let mut disk = self.lock_disk();
-        disk.available_bytes = count_bytes(statistics.blocks_available().into());
-        disk.capacity_bytes = count_bytes(statistics.blocks().into());
+        (disk.available_bytes, disk.capacity_bytes) = (budget.available_bytes, capacity_bytes);
+        disk.budget = Some(budget);
     }
 
     fn lock_disk(&self) -> MutexGuard<'_, Disk> {

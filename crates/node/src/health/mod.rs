@@ -15,7 +15,7 @@ mod survey;
 use hinterland_types::{NodeId, Role};
 
 pub(crate) use self::heartbeat::Heartbeat;
-pub(crate) use self::local::{Disk, LocalHealth};
+pub(crate) use self::local::{Disk, HistoryHealth, LocalHealth};
 pub(crate) use self::monitor::{Monitor, PeerEvent};
 
 pub(crate) fn is_observer(node: NodeId) -> bool {

@@ -190,7 +190,7 @@ impl Monitor {
                 (validity < CERTIFICATE_WARNING_PERIOD).then_some(ProblemKind::CertificateExpiring)
             }
         });
-        let lacks_blocks = metrics.missing_blocks.get() > 0;
+        let lacks_blocks = self.handle.health.get_history().missing_block_count > 0;
         let warnings = [
             certificate_warning,
             (self.handle.health.get_signing_state() == SigningState::AwaitingRecovery)

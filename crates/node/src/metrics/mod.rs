@@ -42,6 +42,7 @@ pub(crate) struct Metrics {
     pub executor_queue_length: Gauge,
     pub storage_queue_length: Gauge,
     pub missing_blocks: Gauge,
+    pub backfill_paused: Gauge,
     pub archived_height: Gauge,
     pub finalized_trades: Counter,
     pub evidence: Counter,
@@ -77,6 +78,8 @@ impl Metrics {
             protocol_queue_length: queues("protocol"),
             executor_queue_length: queues("executor"),
             storage_queue_length: queues("storage"),
+            backfill_paused: builder
+                .add("backfill_paused", "1 while the disk has no space for missing blocks"),
             missing_blocks: builder
                 .add("missing_blocks", "Unpruned final blocks that the log lacks"),
             archived_height: builder

@@ -2,6 +2,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use hinterland_consensus::SyncOrder::{self, Ascending, Descending};
 use hinterland_consensus::{
     Action, Event, ExecutionReport, Fault, Message, Progress, SnapshotPart, SnapshotRequest, Task,
     create_node,
@@ -70,8 +71,14 @@ fn fetch_blocks(
     (producer, validator): &(ScriptedNode, ScriptedNode),
     first_height: Height,
     max_count: u32,
+    order: SyncOrder,
 ) -> Vec<FinalizedBlock> {
-    producer.output_action(Action::ServeFinalized { peer: VALIDATOR, first_height, max_count });
+    producer.output_action(Action::ServeFinalized {
+        peer: VALIDATOR,
+        first_height,
+        max_count,
+        order,
+    });
     expect_event!(validator, Event::MessageReceived {
         sender: PRODUCER,
         message: Message::FinalizedBlocks(blocks),
@@ -152,10 +159,15 @@ fn serves_consecutive_stored_blocks_up_to_max_count() {
     let network = TestNetwork::new();
     let pair = start_pair(&network, network.create_config(VALIDATOR));
     finalize_chain(&network.fixture, &pair.0, 3);
-    for (first_height, max_count, expected) in
-        [(1, 2, &[1, 2][..]), (2, u32::MAX, &[2, 3]), (u64::MAX, 9, &[])]
-    {
-        let blocks = fetch_blocks(&pair, Height(first_height), max_count);
+    for (first_height, max_count, order, expected) in [
+        (1, 2, Ascending, &[1, 2][..]),
+        (2, u32::MAX, Ascending, &[2, 3]),
+        (u64::MAX, 9, Ascending, &[]),
+        (3, 2, Descending, &[3, 2]),
+        (2, u32::MAX, Descending, &[2, 1]),
+        (4, 9, Descending, &[]),
+    ] {
+        let blocks = fetch_blocks(&pair, Height(first_height), max_count, order);
         let heights: Vec<_> = blocks.iter().map(|stored| stored.block.header().height.0).collect();
         assert_eq!(heights, expected);
     }
@@ -166,8 +178,18 @@ fn reports_a_gap_until_verified_blocks_fill_it() {
     let network = TestNetwork::new();
     let pair = start_pair(&network, network.create_config(VALIDATOR));
     finalize_chain(&network.fixture, &pair.0, 3);
-    let mut blocks = fetch_blocks(&pair, Height(1), 3);
-    let validator = pair.1;
+    let blocks = fetch_blocks(&pair, Height(3), 3, Descending);
+    let (producer, validator) = pair;
+    producer.running.stop_node();
+    validator.running.stop_node();
+    let config = network.create_config(VALIDATOR);
+    let opened = hinterland_storage::Store::open(
+        &config.data_directory,
+        network.fixture.chain.id(),
+        VALIDATOR,
+    );
+    opened.and_then(|(mut store, _)| store.append_finalized(&blocks[0]).and(store.sync())).unwrap();
+    let validator = ScriptedNode::start(&network, config);
     let expect_gap = |last| {
         let gap = Height(1)..=Height(last);
         while expect_event!(validator, Event::BlocksMissing { heights } => heights) != gap {}
@@ -176,14 +198,19 @@ fn reports_a_gap_until_verified_blocks_fill_it() {
         let directory = network.fixture.chain.genesis_directory().clone();
         validator.output_action(Action::RepairBlocks { blocks, directory });
     };
-    repair_blocks(blocks.split_off(2));
+    // Nothing links the first block yet.
+    repair_blocks(blocks[2..].to_vec());
     for _ in 0..3 {
         expect_gap(2);
     }
-    blocks.reverse();
-    Arc::make_mut(&mut blocks[1].results).salt_seed.0[0] ^= 1;
-    repair_blocks(blocks);
-    expect_gap(1);
+    let mut answer = blocks[1..].to_vec();
+    Arc::make_mut(&mut answer[1].results).salt_seed.0[0] ^= 1;
+    // The node discards an answer while it verifies another.
+    while expect_event!(validator, Event::BlocksMissing { heights } => heights)
+        != (Height(1)..=Height(1))
+    {
+        repair_blocks(answer.clone());
+    }
 }
 
 #[test]
@@ -274,7 +301,7 @@ fn reads_one_large_frame_for_each_request_and_discards_the_others() {
     assert!(!is_large_frame_delivered());
     let key = (Height(1), network.fixture.chain.genesis_block().id);
     for message in [
-        Message::SyncRequest { first_height: Height(1), max_count: 1 },
+        Message::SyncRequest { first_height: Height(1), max_count: 1, order: Ascending },
         Message::SnapshotRequest(request),
         Message::Data(DataMessage::Request(Item::PayloadIndex(key))),
     ] {
@@ -288,13 +315,18 @@ fn reads_one_large_frame_for_each_request_and_discards_the_others() {
 fn blocks_below_the_gap_of_a_snapshot_are_not_served_to_a_peer() {
     let network = TestNetwork::new();
     let nodes = start_pair(&network, network.create_config(VALIDATOR));
-    finalize_chain(&network.fixture, &nodes.0, 1);
-    assert_eq!(fetch_blocks(&nodes, Height(1), 1).len(), 1);
+    finalize_chain(&network.fixture, &nodes.0, 3);
+    let blocks = fetch_blocks(&nodes, Height(1), 3, Ascending);
     nodes.0.running.stop_node();
     nodes.1.running.stop_node();
     let directory = network.create_config(PRODUCER).data_directory;
-    let opened = hinterland_storage::Store::open(&directory, network.fixture.chain.id(), PRODUCER);
-    opened.and_then(|(mut store, _)| store.record_snapshot(Height(5))).unwrap();
+    std::fs::remove_dir_all(&directory).unwrap();
+    let (mut store, _) =
+        hinterland_storage::Store::open(&directory, network.fixture.chain.id(), PRODUCER).unwrap();
+    [0, 2].into_iter().try_for_each(|index| store.append_finalized(&blocks[index])).unwrap();
+    store.sync().unwrap();
+    drop(store);
     let nodes = start_pair(&network, network.create_config(VALIDATOR));
-    assert_eq!(fetch_blocks(&nodes, Height(1), 1), []);
+    assert_eq!(fetch_blocks(&nodes, Height(1), 1, Ascending), []);
+    assert_eq!(fetch_blocks(&nodes, Height(3), 1, Descending), blocks[2..]);
 }

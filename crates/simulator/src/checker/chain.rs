@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hinterland_types::{Amount, Block, FinalizedBlock, Name, NodeId, Outcome, Role, encode};
+use hinterland_types::{
+    Amount, Block, BlockRef, FinalizedBlock, Name, NodeId, Outcome, Role, encode,
+};
 
 use super::{Checker, Violation};
 use crate::host::Host;
@@ -38,6 +40,23 @@ impl Checker {
             return Err(to_violation("the results differ from the reference replay".into()));
         }
         Ok(())
+    }
+
+    /// Checks that a block that `host` sends from its log is on the reference chain.
+    pub fn check_served_block(
+        &self,
+        host: &Host,
+        finalized: &FinalizedBlock,
+    ) -> Result<(), Violation> {
+        if self.is_abandoned_unknowingly(host, finalized.block.header()) {
+            return Ok(());
+        }
+        let BlockRef { height, id, .. } = finalized.block.to_ref();
+        let reference = self.reference_blocks.get(height.0 as usize - 1);
+        match reference.is_some_and(|(reference, _)| reference.block.id() == id) {
+            true => Ok(()),
+            false => Err(Violation::OtherBranchServed { node: host.id.node, height }),
+        }
     }
 
     /// Returns `finalized` with the results of the reference ledger, or why it is invalid.

@@ -10,9 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use hinterland_consensus::{
-    Action, Decision, ExecutionReport, Message, Task, TimeoutReason, select_verified_blocks,
-};
+use hinterland_consensus::{Action, Decision, ExecutionReport, Message, Task, TimeoutReason};
 use hinterland_ledger::{Ledger, MemoryIndex};
 use hinterland_types::{
     Block, BlockId, Chain, Epoch, Evidence, FinalizedBlock, Height, NodeId, NodeStatus, ProofError,
@@ -223,10 +221,6 @@ impl Checker {
                 height: restore.start_block.height,
             }),
             Action::StoreEvidence(evidence) => self.check_evidence(host.id.node, evidence),
-            Action::RepairBlocks { blocks, directory } => {
-                let stored = select_verified_blocks(&self.chain, directory, blocks.clone());
-                stored.iter().try_for_each(|finalized| self.check_final_block(host, finalized))
-            }
             _ => Ok(()),
         }
     }

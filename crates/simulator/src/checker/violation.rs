@@ -39,6 +39,10 @@ pub enum Violation {
     Fork { node: NodeId, height: Height, actual: BlockId, expected: BlockId },
     #[error("P2: {node} holds a proof that contradicts its final block at height {height}")]
     ForkReported { node: NodeId, height: Height },
+    #[error("P2: {node} serves a block of another branch at height {height}")]
+    OtherBranchServed { node: NodeId, height: Height },
+    #[error("P1: {node} prunes the block at height {height}, which {copy_count} archives hold")]
+    LastCopiesPruned { node: NodeId, height: Height, copy_count: usize },
     #[error("P2: {node} signed two votes in view {view}")]
     ConflictingVotes { node: NodeId, view: View },
     #[error(

@@ -237,7 +237,11 @@ fn false_claims_to_fetch_every_block_only_delay_a_region() -> TestResult {
     let mut cluster = start_cluster(config)?;
     let mut nodes = isolate_region(&mut cluster)?;
     nodes.retain(|node| !faulty_nodes.contains(node));
-    let remote_items = vec![SyncItem::Blocks { first_height: Height(1), max_count: u32::MAX }];
+    let remote_items = vec![SyncItem::Blocks {
+        first_height: Height(1),
+        max_count: u32::MAX,
+        order: hinterland_consensus::SyncOrder::Ascending,
+    }];
     let status = SyncStatus { published_height: Height(0), buffered_heights: vec![], remote_items };
     let message = Message::SyncStatus(Some(Arc::new(status)));
     cluster.set_interceptor(move |Envelope { sender, message, .. }| {

@@ -8,6 +8,7 @@ mod checker;
 mod data_path;
 mod epochs;
 mod fallback;
+mod history;
 mod late_blocks;
 mod leaders;
 mod memory;

@@ -1,5 +1,6 @@
 //! The thread that merges runs and drops expired entries.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::Receiver;
@@ -8,7 +9,7 @@ use std::{hint, iter};
 use hinterland_types::QuarterHour;
 
 use super::Shared;
-use super::page::{HashedEntry, decode_delivery_start};
+use super::page::{ENTRY_LENGTH, HashedEntry, decode_delivery_start};
 use super::run::{Run, RunHeights, count_entries};
 use super::sort::skip_older_entries;
 use super::stored_filter::store_filter;
@@ -61,6 +62,7 @@ fn merge_newest_runs(shared: &Shared, min_index: usize) -> Result<()> {
         oldest_retained,
         small_merge_ratio,
         shared.max_expired_percent,
+        count_affordable_entries(&shared.directory),
     ) else {
         return Ok(());
     };
@@ -101,7 +103,15 @@ fn merge_newest_runs(shared: &Shared, min_index: usize) -> Result<()> {
     inputs.iter().try_for_each(|run| run.remove_file())
 }
 
-/// Returns the suffix of `runs` to merge.
+/// Returns the number of entries that a merge may write. It leaves a quarter of the available space to
+/// the log, so a short disk postpones the larger merges and does not stop the node.
+fn count_affordable_entries(directory: &Path) -> usize {
+    let Ok(statistics) = rustix::fs::statvfs(directory) else { return usize::MAX };
+    let available_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+    usize::try_from(available_bytes / 4 * 3).unwrap_or(usize::MAX) / ENTRY_LENGTH
+}
+
+/// Returns the suffix of `runs` to merge, which has at most `max_entry_count` entries.
 ///
 /// A merge always includes the newest run, so its output covers the height that `oldest_retained`
 /// belongs to. An index that is reopened at a lower height therefore discards that output.
@@ -110,6 +120,7 @@ fn select_inputs(
     oldest_retained: QuarterHour,
     small_merge_ratio: usize,
     max_expired_percent: usize,
+    max_entry_count: usize,
 ) -> Option<&[Arc<Run>]> {
     let expired_count: usize = runs.iter().map(|r| r.estimate_expired_count(oldest_retained)).sum();
     let is_worth_expiring = expired_count * 100 > count_entries(runs) * max_expired_percent;
@@ -117,7 +128,8 @@ fn select_inputs(
         let entry_count = inputs[0].summary.entry_count;
         let ratio =
             if entry_count < MIN_LARGE_ENTRY_COUNT { small_merge_ratio } else { MERGE_RATIO };
-        is_worth_expiring || count_entries(&inputs[1..]) >= ratio * entry_count
+        (is_worth_expiring || count_entries(&inputs[1..]) >= ratio * entry_count)
+            && count_entries(inputs) <= max_entry_count
     })
 }
 

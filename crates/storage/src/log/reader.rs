@@ -5,7 +5,8 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use borsh::BorshDeserialize;
-use hinterland_types::{FinalityProof, FinalizedBlock, Height};
+use hinterland_history::BlockMap;
+use hinterland_types::{BlockState, FinalityProof, FinalizedBlock, Height, LostBlocks};
 
 use super::catalog::Catalog;
 use super::compression::decode_payload;
@@ -61,51 +62,57 @@ impl StoreReader {
         result.map(drop)
     }
 
-    /// Lists in ascending order the ranges of heights, between the pruned height and the greatest
-    /// stored one, that are absent or were found corrupt.
-    pub fn list_gaps(&self) -> Vec<RangeInclusive<Height>> {
-        self.read_catalog().list_gaps()
+    pub fn get_block_map(&self) -> BlockMap {
+        self.inspect_blocks(BlockMap::clone)
     }
 
-    /// Returns the number of heights in [`Self::list_gaps`].
-    pub fn count_missing_blocks(&self) -> u64 {
-        self.list_gaps().iter().map(|gap| gap.end().0 - gap.start().0 + 1).sum()
+    /// Calls `inspect` with the log locked, so it must not read a block.
+    pub fn inspect_blocks<T>(&self, inspect: impl FnOnce(&BlockMap) -> T) -> T {
+        inspect(&self.read_catalog().blocks)
+    }
+
+    /// The reads of this type also return unlinked blocks, which must not leave the node.
+    pub fn get_block_state(&self, height: Height) -> BlockState {
+        self.read_catalog().blocks.get_state(height)
+    }
+
+    /// See [`BlockMap::list_gaps`].
+    pub fn list_gaps(&self) -> Vec<RangeInclusive<Height>> {
+        self.inspect_blocks(BlockMap::list_gaps)
     }
 
     pub fn has_height(&self, height: Height) -> bool {
-        self.read_catalog().find_finalization(height).is_some()
+        self.read_catalog().blocks.is_stored(height)
     }
 
     /// Returns the least stored height above `base`.
     pub fn find_next_height(&self, base: Height) -> Option<Height> {
-        self.read_catalog().find_next_height(base)
+        self.read_catalog().blocks.find_next_height(base)
     }
 
     /// Returns the greatest height such that every height above `base` and up to it is stored.
     pub fn get_contiguous_height(&self, base: Height) -> Height {
-        self.read_catalog().get_contiguous_height(base)
-    }
-
-    /// Returns the last stored height below the gap that a snapshot has left. Nothing shows that the
-    /// blocks up to it are of the snapshot's branch.
-    pub fn find_unlinked_height(&self) -> Option<Height> {
-        self.read_catalog().find_unlinked_height()
+        self.read_catalog().blocks.get_contiguous_height(base)
     }
 
     /// Returns the height up to which blocks may have been deleted on purpose.
     pub fn get_pruned_height(&self) -> Height {
-        self.read_catalog().pruned_height
+        self.read_catalog().blocks.pruned_height
     }
 
-    /// Returns whether a client should ask an archive for `height` if it is absent.
-    pub fn may_be_pruned(&self, height: Height) -> bool {
-        let catalog = self.read_catalog();
-        height <= catalog.pruned_height.max(catalog.estimated_pruned_height)
-    }
-
-    /// Returns the greatest height that has been stored, or 0.
+    /// Returns the greatest height that is known to be final, or 0.
     pub fn get_greatest_height(&self) -> Height {
-        self.read_catalog().greatest_height
+        self.inspect_blocks(BlockMap::get_greatest_height)
+    }
+
+    /// The log does not store the declarations, because they are in the ledger's state.
+    pub fn set_lost_blocks(&self, declarations: &[LostBlocks]) {
+        self.write_catalog().blocks.set_lost_blocks(declarations);
+    }
+
+    /// Sets [`BlockMap::deferred_height`].
+    pub fn set_deferred_height(&self, height: Height) {
+        self.write_catalog().blocks.deferred_height = height;
     }
 
     fn read_height<T>(

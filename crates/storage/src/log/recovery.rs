@@ -184,9 +184,9 @@ impl Replay {
         self.unfinalized_blocks.retain(|&height, _| catalog.find_finalization(height).is_none());
         let mut contents = StoreContents {
             safety_record: None,
-            contiguous_height: catalog.get_contiguous_height(Height(0)),
-            least_height: catalog.get_least_height(),
-            greatest_height: catalog.greatest_height,
+            contiguous_height: catalog.blocks.get_contiguous_height(Height(0)),
+            least_height: catalog.blocks.get_least_height(),
+            greatest_height: catalog.blocks.get_greatest_height(),
             unfinalized_blocks: Vec::new(),
         };
         let reader = StoreReader::new(catalog);

@@ -62,7 +62,7 @@ impl Scrubber {
     /// Starts the first pass `offset` blocks into the log, modulo its length. With a random `offset`, a node
     /// whose restarts interrupt every pass still reads every block. Call it before the first read.
     pub fn rotate_first_pass(&mut self, offset: u64) {
-        let base = self.reader.read_catalog().get_least_height().0.saturating_sub(1);
+        let base = self.reader.read_catalog().blocks.get_least_height().0.saturating_sub(1);
         let height_count = self.reader.get_greatest_height().0 - base;
         self.rotation_height = Height(base + offset % height_count.max(1));
         self.pass_height = Some(self.rotation_height);
@@ -81,15 +81,16 @@ impl Scrubber {
         self.is_first_pass
     }
 
-    /// Returns the height up to which the log has no gap, and this process has written or read
-    /// every block since its file last changed.
+    /// Returns the height up to which every block is lost or linked, and this process has written or
+    /// read each since its file last changed.
     pub fn get_verified_height(&self) -> Height {
         if self.is_wrap_pending() {
             return Height(0);
         }
         let below_suspects = self.suspect_heights.first().map(|range| Height(range.start - 1));
         let limits = [below_suspects, self.pass_height.filter(|_| self.is_first_pass)];
-        limits.into_iter().flatten().fold(self.reader.get_contiguous_height(Height(0)), Height::min)
+        let archived_height = self.reader.read_catalog().blocks.get_archived_height();
+        limits.into_iter().flatten().fold(archived_height, Height::min)
     }
 
     /// Suspects the blocks of each segment that has been deleted, truncated, modified or sealed.

@@ -9,6 +9,7 @@ use std::mem;
 use std::path::Path;
 
 use borsh::BorshSerialize;
+use hinterland_history::Link;
 use hinterland_types::{
     Block, BlockId, ChainId, Evidence, FinalizedBlock, Height, NodeId, SafetyRecord,
 };
@@ -27,7 +28,7 @@ const MAX_SEGMENT_LENGTH: u32 = 512 << 20;
 /// The end of the active segment stays in the page cache, for peers that fetch the latest blocks.
 const CACHED_TAIL_LENGTH: u32 = 1 << 20;
 const PRUNED_HEIGHT_FILE_NAME: &str = "pruned";
-const SNAPSHOT_GAPS_FILE_NAME: &str = "unlinked";
+const LINKS_FILE_NAME: &str = "links";
 
 /// The writing half of the log. One thread owns it. After any error the node must stop, and every
 /// later call returns [`StorageError::Poisoned`].
@@ -45,6 +46,8 @@ pub struct Store {
     oldest_segment: Option<(u32, Height)>,
     /// `None` if the file is absent or damaged.
     stored_pruned_height: Option<Height>,
+    /// The first and last height of each unlinked range, likewise.
+    stored_links: Option<Vec<(Height, Height)>>,
     compressor: BlockCompressor,
     is_poisoned: bool,
     _directory_lock: DirectoryLock,
@@ -100,12 +103,15 @@ impl Store {
     ) -> Result<(Self, StoreContents)> {
         let directory_lock = files::lock_directory(directory)?;
         let stored_pruned_height = read_envelope(&directory.join(PRUNED_HEIGHT_FILE_NAME))?;
-        let snapshot_gaps = read_envelope(&directory.join(SNAPSHOT_GAPS_FILE_NAME))?;
+        let stored_links: Option<Vec<_>> = read_envelope(&directory.join(LINKS_FILE_NAME))?;
         let location = LogLocation { directory: directory.into(), chain_id, node };
         let RecoveredLog { reader, contents, unfinalized_blocks, segment, summary } =
             recover_log(&location)?;
         reader.write_catalog().synced_end = segment.get_position(summary.length);
-        reader.write_catalog().snapshot_gaps = snapshot_gaps.unwrap_or_default();
+        let to_range = |&(first, last): &(Height, Height)| first..=last;
+        let unlinked_ranges =
+            stored_links.as_ref().map(|ranges| ranges.iter().map(to_range).collect());
+        reader.write_catalog().blocks.restore_links(unlinked_ranges);
         let mut store = Self {
             location,
             segment_length: DEFAULT_SEGMENT_LENGTH,
@@ -117,6 +123,7 @@ impl Store {
             safety_record: contents.safety_record.clone(),
             oldest_segment: None,
             stored_pruned_height,
+            stored_links,
             compressor: BlockCompressor::default(),
             is_poisoned: false,
             _directory_lock: directory_lock,
@@ -150,7 +157,7 @@ impl Store {
     }
 
     /// Accepts heights in any order. It does not write a block that is already stored again, and
-    /// does nothing if the height is stored.
+    /// does nothing if the height is stored. A block above a new gap makes all earlier heights unlinked.
     pub fn append_finalized(&mut self, finalized: &FinalizedBlock) -> Result<()> {
         self.poison_on_error(|store| {
             let height = finalized.block.header().height;
@@ -160,6 +167,13 @@ impl Store {
 
     fn store_finalized(&mut self, finalized: &FinalizedBlock) -> Result<()> {
         let height = finalized.block.header().height;
+        let unsynced_height = self.unsynced_finalizations.keys().next_back().copied();
+        if height
+            > self.reader.get_greatest_height().max(unsynced_height.unwrap_or_default()).next()
+        {
+            self.reader.write_catalog().blocks.skip_blocks(Height(height.0 - 1));
+        }
+        self.store_links()?;
         let block = self.store_block(&finalized.block)?;
         let key = RecordKey::Finalization { height, block };
         let position = self.append_record(key, &(&finalized.proof, &finalized.results))?;
@@ -203,56 +217,59 @@ impl Store {
             for (height, (position, block)) in mem::take(&mut store.unsynced_finalizations) {
                 catalog.insert_finalization(height, position, block);
             }
-            if !catalog.snapshot_gaps.is_empty() && !catalog.has_open_snapshot_gap() {
-                drop(catalog);
-                store.store_snapshot_gaps(Vec::new())?;
-            }
             Ok(())
         })
     }
 
-    /// Durably declares that the state at `height` may come from a snapshot, so that the stored blocks
-    /// below a gap before it are [unlinked](StoreReader::find_unlinked_height).
+    /// Durably declares that the state at `height` comes from a snapshot, so that the earlier heights
+    /// are unlinked.
     pub fn record_snapshot(&mut self, height: Height) -> Result<()> {
-        self.sync()?;
-        let catalog = self.reader.read_catalog();
-        let base = catalog.find_last_height(height).unwrap_or_default();
-        if base.next() >= height {
-            return Ok(());
+        self.reader.write_catalog().blocks.skip_blocks(Height(height.0 - 1));
+        self.poison_on_error(Self::store_links)
+    }
+
+    /// Durably applies `link`. It must follow the sync of the linked blocks.
+    pub fn link_blocks(&mut self, link: &Link) -> Result<()> {
+        self.reader.write_catalog().blocks.apply_link(link);
+        self.poison_on_error(Self::store_links)
+    }
+
+    /// Does nothing if the file is up to date.
+    fn store_links(&mut self) -> Result<()> {
+        let ranges = self.reader.read_catalog().blocks.list_unlinked_ranges();
+        let links = Vec::from_iter(ranges.into_iter().map(|heights| heights.into_inner()));
+        if self.stored_links.as_ref() != Some(&links) {
+            let directory = &self.location.directory;
+            let path = directory.join(LINKS_FILE_NAME);
+            files::create_file_atomically(directory, &path, &encode_envelope(&links))?;
+            self.stored_links = Some(links);
         }
-        let gaps = [&catalog.snapshot_gaps[..], &[(base, height)]].concat();
-        drop(catalog);
-        self.poison_on_error(|store| store.store_snapshot_gaps(gaps))
-    }
-
-    /// Durably declares that no stored block is unlinked.
-    pub fn forget_snapshots(&mut self) -> Result<()> {
-        self.poison_on_error(|store| store.store_snapshot_gaps(Vec::new()))
-    }
-
-    fn store_snapshot_gaps(&mut self, gaps: Vec<(Height, Height)>) -> Result<()> {
-        let directory = &self.location.directory;
-        let path = directory.join(SNAPSHOT_GAPS_FILE_NAME);
-        files::create_file_atomically(directory, &path, &encode_envelope(&gaps))?;
-        self.reader.write_catalog().snapshot_gaps = gaps;
         Ok(())
     }
 
-    /// Declares that `height` is final, so that it is missing unless it is stored.
+    /// Declares that `height` is final. If the log ends below it, the stored blocks are unlinked.
     pub fn raise_greatest_height(&mut self, height: Height) {
-        let mut catalog = self.reader.write_catalog();
-        catalog.greatest_height = catalog.greatest_height.max(height);
+        let blocks = &mut self.reader.write_catalog().blocks;
+        if height > blocks.get_greatest_height() {
+            blocks.skip_blocks(height);
+        }
     }
 
     /// Declares that the heights up to `height` need not be stored, so they are not missing.
     pub fn raise_pruned_height(&mut self, height: Height) {
-        let mut catalog = self.reader.write_catalog();
-        catalog.pruned_height = catalog.pruned_height.max(height);
+        let blocks = &mut self.reader.write_catalog().blocks;
+        blocks.pruned_height = blocks.pruned_height.max(height);
     }
 
     /// Declares that the heights up to `height` may have been pruned. They still count as missing.
     pub fn set_estimated_pruned_height(&mut self, height: Height) {
-        self.reader.write_catalog().estimated_pruned_height = height;
+        self.reader.write_catalog().blocks.estimated_pruned_height = height;
+    }
+
+    /// Durably declares that every height must be stored.
+    pub fn reset_pruned_height(&mut self) -> Result<()> {
+        self.set_estimated_pruned_height(Height(0));
+        self.store_pruned_height(Height(0))
     }
 
     /// Returns the height of the last [`Self::store_pruned_height`], also of an earlier process.
@@ -268,7 +285,7 @@ impl Store {
                 let path = directory.join(PRUNED_HEIGHT_FILE_NAME);
                 files::create_file_atomically(directory, &path, &encode_envelope(&height))?;
             }
-            store.reader.write_catalog().pruned_height = height;
+            store.reader.write_catalog().blocks.pruned_height = height;
             Ok(())
         })
     }

@@ -67,11 +67,11 @@ impl MemberIndex {
         Ok(())
     }
 
-    /// Returns the least height above `base` that the log holds and the index lacks.
+    /// Returns the least height above `base` that is linked in the log and the index lacks.
     pub fn find_unindexed_height(&self, mut base: Height) -> Option<Height> {
         base = base.max(self.log.get_pruned_height());
         loop {
-            let height = self.log.find_next_height(base)?;
+            let height = self.log.inspect_blocks(|blocks| blocks.find_next_linked_height(base))?;
             match self.read_catalog().indexed_heights.get(&height.0) {
                 Some(heights) => base = Height(*heights.end()),
                 None => return Some(height),
@@ -114,6 +114,12 @@ impl MemberIndex {
         let ranges =
             Vec::from_iter(self.read_catalog().stored_parts.range(heights).map(|(_, r)| *r));
         ranges.into_iter().try_for_each(|range| self.remove_part(range))
+    }
+
+    /// Deletes the part with the lowest heights, and returns whether there was one.
+    pub fn remove_oldest_part(&self) -> Result<bool> {
+        let oldest = self.read_catalog().stored_parts.values().next().copied();
+        oldest.map_or(Ok(false), |range| self.remove_part(range).map(|()| true))
     }
 
     /// Returns what the part that contains `height` holds for the participant at

@@ -120,3 +120,9 @@ pub fn create_index_entry(height: u64, leaf_index: u32) -> IndexEntry {
         location: ResultLocation { height: Height(height), leaf_index },
     }
 }
+
+/// Links the blocks at `heights`, as a node does once it has compared their parent ids.
+pub fn link_blocks(store: &mut Store, heights: std::ops::RangeInclusive<u64>) {
+    let heights = Height(*heights.start())..=Height(*heights.end());
+    store.link_blocks(&store.create_reader().get_block_map().create_link(heights)).unwrap();
+}

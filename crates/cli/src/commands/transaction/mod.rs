@@ -18,6 +18,7 @@ use hinterland_types::{
 
 use self::action::ActionArgs;
 use super::UsageError;
+use super::status::fetch_latest_epoch;
 use crate::identity::{ChainArgs, ConnectionArgs, Identity, IdentityArgs};
 use crate::receipt_files::keep_abandoned_receipt;
 use crate::terminal::print_line;
@@ -177,6 +178,9 @@ fn sign_file(Identity { chain, name, key }: &Identity, path: &Path) -> Result<()
 fn print_progress(chain: &Chain, path: &Path, signed: &SignedTransaction) -> Result<()> {
     let transaction = &signed.transaction;
     let count = signed.signatures.len();
+    if let AdminAction::ChangeNodes(change) = &transaction.action {
+        node_change::warn_about_archives(chain, change);
+    }
     print_line(format_args!("{}", serde_json::to_string_pretty(&transaction.action)?))?;
     print_line(format_args!(
         "Transaction {} expires at {}.",
@@ -239,6 +243,10 @@ async fn submit_transactions(
             let result = node_change::wait_for_api_urls(&reader, options, change).await;
             result
                 .with_context(|| format!("this run did not send transaction {transaction_id}"))?;
+            if reader.chain().epoch() < change.epoch {
+                fetch_latest_epoch(&reader).await;
+            }
+            node_change::warn_about_archives(&reader.chain(), change);
         }
         let receipt =
             reader.submit_transaction_with(signed, payments.get_similar_reference()).await;

@@ -1,4 +1,4 @@
-//! The command-line form of a change of the node set, and the check of its URLs.
+//! The command-line form of a change of the node set, and the checks that precede it.
 
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -8,7 +8,9 @@ use futures_util::future::join_all;
 use hinterland_client::{ChainReader, ClientOptions, Credentials};
 use hinterland_provisioning::key_files::read_node_public_keys;
 use hinterland_provisioning::manifest::check_node_addresses;
-use hinterland_types::{Epoch, NodeChange, NodeId, NodeUpdate, Role, compute_fault_threshold};
+use hinterland_types::{
+    Chain, Epoch, MIN_ARCHIVE_COUNT, NodeChange, NodeId, NodeUpdate, Role, compute_fault_threshold,
+};
 use tokio::time::{sleep, timeout};
 
 use crate::commands::UsageError;
@@ -102,4 +104,31 @@ pub async fn wait_for_api_urls(
             .saturating_duration_since(Instant::now())
             .clamp(MIN_REQUEST_TIMEOUT, 2 * request_timeout);
     }
+}
+
+/// Says what follows if `change` removes an archive and may leave too few for pruning. The count is known
+/// only if `chain` has the epoch of `change`.
+pub fn warn_about_archives(chain: &Chain, change: &NodeChange) {
+    if !change.removals.iter().any(|node| node.role == Role::Archive) {
+        return;
+    }
+    let next =
+        chain.find_epoch(change.epoch).and_then(|chain| chain.apply_node_change(change).ok());
+    let cause = match next
+        .map(|nodes| nodes.iter().filter(|(node, _)| node.role == Role::Archive).count())
+    {
+        Some(MIN_ARCHIVE_COUNT..) => return,
+        Some(0) => {
+            "this change leaves no archive, so the pruned blocks are lost unless the removed archives keep running until the nodes have fetched them"
+        }
+        Some(_) => {
+            "this change leaves one archive, which then holds the only copy of the pruned blocks"
+        }
+        None => "this change removes an archive",
+    };
+    eprintln!(
+        "warning: {cause}. With fewer than {MIN_ARCHIVE_COUNT} archives no node prunes. Each fetches its \
+         pruned blocks until its disk is half full, `hinterland status` fails while any is missing, and \
+         new blocks fill the rest, which stops the chain. To avoid that, add an archive in the same change."
+    );
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use hinterland_api_types::MIN_ARCHIVE_COUNT;
+use hinterland_types::MIN_ARCHIVE_COUNT;
 use hinterland_types::{NodeId, Role};
 use tokio::time::{Instant, timeout_at};
 

@@ -117,7 +117,8 @@ impl BlockWindow {
         let end = last_height.0.min(position.finalized.height.0 + window_length);
         let unapplied = self.blocks.range(position.finalized.height.next()..);
         let is_full = unapplied.map(|(_, block)| block.byte_count).sum::<u64>() > WINDOW_BYTES;
-        let transfers = downloader.iter_pending_transfers().filter(|transfer| !transfer.is_repair);
+        let transfers =
+            downloader.iter_pending_transfers().filter(|transfer| !transfer.item.is_repair());
         let mut requested: Vec<_> = transfers.filter_map(|t| t.item.get_heights()).collect();
         // An answer may end early. Repeating its request would then fetch only the same blocks.
         requested.retain(|heights| {
@@ -141,7 +142,6 @@ impl BlockWindow {
             });
             demands.push(Demand {
                 item: SyncItem::for_heights(*heights.start(), *heights.end()),
-                is_repair: false,
                 source: Source::Any,
                 expected_bytes: block_bytes * (heights.end().0 - heights.start().0 + 1),
             });

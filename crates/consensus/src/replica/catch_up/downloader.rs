@@ -43,7 +43,6 @@ pub enum Source {
 #[derive(Debug, Clone, Copy)]
 pub struct Demand {
     pub item: SyncItem,
-    pub is_repair: bool,
     pub source: Source,
     pub expected_bytes: u64,
 }
@@ -225,11 +224,10 @@ impl Downloader {
         match selection {
             Selection::Peer(peer) => {
                 let timeout_factor = 1 << download.slow_transfer_count.min(4);
-                let request = (demand.item, demand.is_repair);
                 self.transfers.start_transfer(
                     context,
                     peer,
-                    request,
+                    demand.item,
                     timeout_factor,
                     download.missing_since,
                 );
@@ -357,7 +355,7 @@ impl Downloader {
     /// The order rotates with the item, so that the nodes fetch different items and exchange them.
     fn compute_rank(&self, context: &Context, item: SyncItem) -> u32 {
         match item {
-            SyncItem::Blocks { first_height, max_count } => {
+            SyncItem::Blocks { first_height, max_count, .. } => {
                 self.region.compute_rank(context.node, first_height.0 / u64::from(max_count))
             }
             SyncItem::Snapshot(SnapshotRequest::Manifest { .. }) => {

@@ -10,18 +10,50 @@ use crate::{Message, SnapshotRequest};
 /// What one request asks for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum SyncItem {
-    Blocks { first_height: Height, max_count: u32 },
+    Blocks { first_height: Height, max_count: u32, order: SyncOrder },
     Snapshot(SnapshotRequest),
+}
+
+/// The direction in which the blocks of an answer follow `first_height`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SyncOrder {
+    /// For a node that applies them.
+    Ascending,
+    /// For a repair, which verifies each block by the `parent_id` of the one before.
+    Descending,
+}
+
+impl SyncOrder {
+    /// Iterates over the heights of a complete answer.
+    pub fn iter_heights(
+        self,
+        first_height: Height,
+        max_count: u32,
+    ) -> impl Iterator<Item = Height> {
+        (0..u64::from(max_count)).map_while(move |distance| match self {
+            Self::Ascending => first_height.0.checked_add(distance).map(Height),
+            Self::Descending => first_height.0.checked_sub(distance).map(Height),
+        })
+    }
 }
 
 impl SyncItem {
     pub(super) fn for_heights(first_height: Height, last_height: Height) -> Self {
-        Self::Blocks { first_height, max_count: (last_height.0 - first_height.0) as u32 + 1 }
+        let max_count = (last_height.0 - first_height.0) as u32 + 1;
+        Self::Blocks { first_height, max_count, order: SyncOrder::Ascending }
     }
 
     pub(super) fn get_heights(self) -> Option<RangeInclusive<Height>> {
-        let Self::Blocks { first_height, max_count } = self else { return None };
-        Some(first_height..=Height(first_height.0.saturating_add(max_count.max(1).into()) - 1))
+        let Self::Blocks { first_height, max_count, order } = self else { return None };
+        let distance = u64::from(max_count.saturating_sub(1));
+        Some(match order {
+            SyncOrder::Ascending => first_height..=Height(first_height.0.saturating_add(distance)),
+            SyncOrder::Descending => Height(first_height.0.saturating_sub(distance))..=first_height,
+        })
+    }
+
+    pub(super) fn is_repair(self) -> bool {
+        matches!(self, Self::Blocks { order: SyncOrder::Descending, .. })
     }
 
     /// Returns whether an answer to one item starts as an answer to the other does.
@@ -47,8 +79,8 @@ impl SyncItem {
 
     pub(super) fn create_request(self) -> Message {
         match self {
-            Self::Blocks { first_height, max_count } => {
-                Message::SyncRequest { first_height, max_count }
+            Self::Blocks { first_height, max_count, order } => {
+                Message::SyncRequest { first_height, max_count, order }
             }
             Self::Snapshot(request) => Message::SnapshotRequest(request),
         }

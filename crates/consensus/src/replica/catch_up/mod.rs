@@ -30,7 +30,7 @@ use hinterland_types::{Block, BlockRef, Directory, FinalizedBlock, Height, NodeI
 use self::blocks::{BlockWindow, MAX_BLOCKS_PER_RESPONSE};
 use self::downloader::Downloader;
 pub(super) use self::downloader::sample_peers;
-pub use self::message::{SyncItem, SyncProgress, SyncStatus};
+pub use self::message::{SyncItem, SyncOrder, SyncProgress, SyncStatus};
 use self::repair::Repair;
 use self::server::Server;
 pub(super) use self::snapshot::SnapshotState;
@@ -101,8 +101,8 @@ impl CatchUp {
     ) {
         let Self { snapshot, downloader, server, .. } = self;
         match message {
-            Message::SyncRequest { first_height, max_count } => {
-                self.serve_blocks(context, position, sender, first_height, max_count);
+            Message::SyncRequest { first_height, max_count, order } => {
+                self.serve_blocks(context, position, sender, first_height, max_count, order);
             }
             Message::SnapshotRequest(request)
                 if server.admit_request(context, sender, SyncItem::Snapshot(request)) =>
@@ -113,10 +113,6 @@ impl CatchUp {
                 downloader.handle_progress(context, sender, item, progress);
             }
             Message::SyncStatus(status) => downloader.handle_status(context, sender, status),
-            // The driver supplies a block that the log holds above a gap.
-            Message::FinalizedBlocks(blocks) if sender == context.node => {
-                self.window.replace_blocks(sender, blocks)
-            }
             Message::FinalizedBlocks(blocks) => {
                 self.handle_blocks(context, directory, sender, blocks)
             }
@@ -141,19 +137,21 @@ impl CatchUp {
         peer: NodeId,
         first_height: Height,
         max_count: u32,
+        order: SyncOrder,
     ) {
-        let is_buffered = self.window.get_block(first_height).is_some();
+        let item = SyncItem::Blocks { first_height, max_count, order };
+        let is_buffered = !item.is_repair() && self.window.get_block(first_height).is_some();
         let is_stored = (Height(1)..=position.published_height).contains(&first_height)
             || (!is_buffered && are_archives(context.node, peer));
         if !is_stored && !is_buffered {
             return context.send(peer, Message::FinalizedBlocks(Vec::new()));
         }
-        if !self.server.admit_request(context, peer, SyncItem::Blocks { first_height, max_count }) {
+        if !self.server.admit_request(context, peer, item) {
             return;
         }
         let max_count = max_count.min(MAX_BLOCKS_PER_RESPONSE as u32);
         if is_stored {
-            return context.emit(Action::ServeFinalized { peer, first_height, max_count });
+            return context.emit(Action::ServeFinalized { peer, first_height, max_count, order });
         }
         let (blocks, byte_count) = self.window.read_blocks(first_height, max_count);
         self.handle_served(context, position, peer, byte_count);
@@ -184,12 +182,12 @@ impl CatchUp {
         };
         let item = SyncItem::for_heights(first_height, first_height);
         let Some(transfer) = self.downloader.admit_answer(context, sender, item) else { return };
-        let Some(heights) = transfer.item.get_heights() else { return };
-        let blocks = blocks.into_iter().zip(heights.start().0..=heights.end().0);
+        let SyncItem::Blocks { max_count, order, .. } = transfer.item else { return };
+        let blocks = blocks.into_iter().zip(order.iter_heights(first_height, max_count));
         let blocks = blocks.map_while(|(finalized, height)| {
-            (finalized.block.header().height == Height(height)).then_some(finalized)
+            (finalized.block.header().height == height).then_some(finalized)
         });
-        if transfer.is_repair {
+        if transfer.item.is_repair() {
             self.repair.record_answer(context, sender, transfer.item);
             context.emit(Action::RepairBlocks {
                 blocks: blocks.collect(),
@@ -198,6 +196,11 @@ impl CatchUp {
         } else {
             self.window.insert_blocks(sender, blocks.collect());
         }
+    }
+
+    /// Buffers a block of the node's own log, which takes precedence over those of peers.
+    pub fn handle_next_block(&mut self, context: &Context, finalized: FinalizedBlock) {
+        self.window.replace_blocks(context.node, vec![finalized]);
     }
 
     pub fn handle_missing_blocks(&mut self, context: &Context, gap: RangeInclusive<Height>) {

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use hinterland_types::{Height, NodeId, Role};
 
-use super::SyncItem;
 use super::blocks::MAX_BLOCKS_PER_RESPONSE;
 use super::downloader::{Demand, Downloader, Source};
+use super::{SyncItem, SyncOrder};
 use crate::context::Context;
 use crate::{Instant, SYNC_RESPONSE_BYTES};
 
@@ -25,7 +25,6 @@ pub struct Repair {
 }
 
 impl Repair {
-    /// The parts are aligned, so that an answer that is cut short leaves no further gap.
     pub fn handle_gap(
         &mut self,
         context: &Context,
@@ -33,13 +32,13 @@ impl Repair {
         gap: RangeInclusive<Height>,
     ) {
         let ((first, last), now) = (gap.into_inner(), context.now.monotonic);
-        let item = SyncItem::for_heights(
-            first.max(Height(last.0 - last.0 % MAX_BLOCKS_PER_RESPONSE)),
-            last,
-        );
+        let max_count = (last.0 - first.0 + 1).min(MAX_BLOCKS_PER_RESPONSE) as u32;
+        let item = SyncItem::Blocks { first_height: last, max_count, order: SyncOrder::Descending };
         match self.answer {
-            Some((answered, _, deadline)) if answered == item && now < deadline => return,
-            Some((answered, sender, _)) if answered == item => {
+            Some((answered, _, deadline)) if answered.has_same_start(item) && now < deadline => {
+                return;
+            }
+            Some((answered, sender, _)) if answered.has_same_start(item) => {
                 downloader.suspect_peer(context, sender)
             }
             _ => {}
@@ -49,7 +48,7 @@ impl Repair {
     }
 
     pub fn record_answer(&mut self, context: &Context, sender: NodeId, item: SyncItem) {
-        self.gap.take_if(|(missing, _)| *missing == item);
+        self.gap.take_if(|(missing, _)| missing.has_same_start(item));
         self.answer = Some((item, sender, context.now.monotonic + STORE_TIMEOUT));
     }
 
@@ -57,6 +56,6 @@ impl Repair {
         let (item, _) = self.gap.filter(|&(_, expiry)| context.now.monotonic < expiry)?;
         let source =
             if context.node.role == Role::Archive { Source::Archives } else { Source::Any };
-        Some(Demand { item, is_repair: true, source, expected_bytes: SYNC_RESPONSE_BYTES as u64 })
+        Some(Demand { item, source, expected_bytes: SYNC_RESPONSE_BYTES as u64 })
     }
 }

@@ -136,7 +136,7 @@ impl SnapshotSync {
             };
             let item = SyncItem::Snapshot(request);
             let expected_bytes = SYNC_RESPONSE_BYTES as u64;
-            Demand { item, is_repair: false, source, expected_bytes }
+            Demand { item, source, expected_bytes }
         };
         parts.iter().filter(|part| part.verifying.is_none()).map(create_demand).collect()
     }

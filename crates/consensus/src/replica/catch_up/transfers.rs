@@ -42,7 +42,6 @@ enum Deadline {
 #[derive(Debug, Clone, Copy)]
 pub struct Transfer {
     pub item: SyncItem,
-    pub is_repair: bool,
     is_near: bool,
     /// Multiplies the time that the answer may take.
     timeout_factor: u32,
@@ -117,7 +116,7 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         peer: NodeId,
-        (item, is_repair): (SyncItem, bool),
+        item: SyncItem,
         timeout_factor: u32,
         missing_since: Instant,
     ) {
@@ -130,7 +129,6 @@ impl Transfers {
         let timeout_factor = timeout_factor.max(1 + u32::from(self.limit_reduction > 0));
         let transfer = Transfer {
             item,
-            is_repair,
             is_near,
             timeout_factor,
             missing_time: stage_start.duration_since(missing_since),

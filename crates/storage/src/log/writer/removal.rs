@@ -16,7 +16,7 @@ impl Store {
     pub fn prune_segment(&mut self, height: Height) -> Result<bool> {
         // The stored height covers every pruned block that is absent, and need not cover the others.
         // A height below the estimate is not stored, because the next start would then make none.
-        let estimated_height = self.reader.read_catalog().estimated_pruned_height;
+        let estimated_height = self.reader.read_catalog().blocks.estimated_pruned_height;
         if height >= estimated_height
             && self.reader.list_gaps().first().is_some_and(|gap| *gap.start() <= height)
         {

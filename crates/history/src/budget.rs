@@ -1,0 +1,70 @@
+//! Divides the disk among the log, the indexes and the backfill. As it fills, the member index stops
+//! growing, is then deleted, and only then does the backfill stop. The reserve is left for new blocks,
+//! checkpoints and merges.
+
+/// One answer of a backfill with its last block, and the checkpoint of a small state.
+const MIN_RESERVE_BYTES: u64 = 8 << 20;
+/// Over 4 h of the chain at 3,000 trades/s.
+const MAX_RESERVE_BYTES: u64 = 16 << 30;
+/// The member index writes up to this much at once.
+const MEMBER_PART_BYTES: u64 = 12 << 20;
+
+/// The sizes from which a node derives its limits.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct DiskBudget {
+    /// What the data directory holds, plus `available_bytes`. It excludes the files of other programs.
+    pub total_bytes: u64,
+    pub available_bytes: u64,
+    pub member_index_bytes: u64,
+    /// A merge may write all of it again.
+    pub trade_index_bytes: u64,
+}
+
+/// What the member index may do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum IndexBudget {
+    Grow,
+    Hold,
+    Shrink,
+}
+
+impl DiskBudget {
+    pub const UNLIMITED: Self = Self {
+        total_bytes: u64::MAX / 2,
+        available_bytes: u64::MAX / 2,
+        member_index_bytes: 0,
+        trade_index_bytes: 0,
+    };
+
+    fn get_reserve_bytes(&self) -> u64 {
+        (self.total_bytes / 10).clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES)
+    }
+
+    /// Returns the available bytes that no merge needs.
+    fn get_spare_bytes(&self) -> u64 {
+        self.available_bytes.saturating_sub(self.trade_index_bytes)
+    }
+
+    /// Returns whether the node may fetch the blocks that it is configured to keep.
+    pub fn permits_retained_blocks(&self) -> bool {
+        self.get_spare_bytes() >= self.get_reserve_bytes()
+    }
+
+    /// Returns whether the node may fetch blocks beyond its retention. It prunes nothing while it needs
+    /// those, so half of the disk stays free for the new blocks of that time.
+    pub fn permits_expired_blocks(&self) -> bool {
+        self.permits_retained_blocks()
+            && self.get_spare_bytes() + self.member_index_bytes >= self.total_bytes / 2
+    }
+
+    pub fn get_index_budget(&self) -> IndexBudget {
+        let (spare_bytes, reserve_bytes) = (self.get_spare_bytes(), self.get_reserve_bytes());
+        if spare_bytes < reserve_bytes * 3 / 2 {
+            IndexBudget::Shrink
+        } else if spare_bytes < 2 * reserve_bytes + MEMBER_PART_BYTES {
+            IndexBudget::Hold
+        } else {
+            IndexBudget::Grow
+        }
+    }
+}

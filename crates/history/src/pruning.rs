@@ -1,0 +1,63 @@
+//! Selects the heights that the archives make dispensable.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hinterland_types::clock::Instant;
+use hinterland_types::{Chain, Height, MIN_ARCHIVE_COUNT, NodeId, Role};
+
+/// An archive makes a statement every 2 s. After this time without one it may have lost its disk.
+const STATEMENT_LIFETIME: Duration = Duration::from_secs(5);
+
+/// Which blocks a node is configured to keep.
+#[derive(Debug, Clone)]
+pub struct Retention {
+    pub block_count: u64,
+    /// The archives that must hold an older block before the node deletes it.
+    pub archives: BTreeSet<NodeId>,
+}
+
+impl Retention {
+    /// Returns whether the node prunes while the epoch has enough archives. Its disk then need not
+    /// hold the whole chain.
+    pub fn is_limited(&self) -> bool {
+        self.archives.len() >= MIN_ARCHIVE_COUNT
+    }
+
+    /// Returns the greatest height beyond the retention, or 0.
+    pub fn get_expired_height(&self, greatest_height: Height) -> Height {
+        Height(greatest_height.0.saturating_sub(self.block_count))
+    }
+
+    /// Returns the archives that must hold a block before it is pruned, unless they are too few.
+    /// While the epoch of `chain` lacks a configured archive, they are all archives of the epoch.
+    pub fn select_archives(&self, chain: &Chain) -> Option<BTreeSet<NodeId>> {
+        let current: BTreeSet<_> = chain.iter_node_ids(Role::Archive).collect();
+        (self.is_limited() && current.len() >= MIN_ARCHIVE_COUNT).then(|| {
+            if self.archives.is_subset(&current) { self.archives.clone() } else { current }
+        })
+    }
+}
+
+/// The height that each archive has stated since the last round of deletions, and when.
+#[derive(Default)]
+pub(crate) struct Statements(BTreeMap<NodeId, (Height, Instant)>);
+
+impl Statements {
+    pub fn insert_statement(&mut self, archive: NodeId, height: Height, received_at: Instant) {
+        self.0.insert(archive, (height, received_at));
+    }
+
+    /// Returns the height that all `archives` hold, once each of them has made a new statement.
+    pub fn take_archived_height(
+        &mut self,
+        archives: &BTreeSet<NodeId>,
+        now: Instant,
+    ) -> Option<Height> {
+        self.0.retain(|_, (_, received_at)| now < *received_at + STATEMENT_LIFETIME);
+        let heights = archives.iter().map(|archive| Some(self.0.get(archive)?.0));
+        let height = heights.min()??;
+        self.0.clear();
+        Some(height)
+    }
+}

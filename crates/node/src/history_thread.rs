@@ -1,0 +1,262 @@
+//! The thread that runs the [`History`] state machine. It reads the log and verifies the blocks that
+//! peers send, so that neither delays a vote. The storage thread performs its writes.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use hinterland_consensus::{Event, select_verified_blocks};
+use hinterland_history::{
+    BlockMap, Fork, History, HistoryAction, ImportedIndex, Observation, Retention,
+};
+use hinterland_ledger::LedgerView;
+use hinterland_storage::{StateDirectory, StorageError, Store, StoreReader, ignore_corruption};
+use hinterland_types::{
+    BlockRef, Chain, Directory, EpochRegistry, FinalizedBlock, Height, LostBlocks, NodeId, clock,
+};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::NodeError;
+use crate::disk_meter::DiskMeter;
+use crate::health::{HistoryHealth, LocalHealth};
+use crate::inbox::Inbox;
+use crate::metrics::Metrics;
+use crate::storage::{Write, WriteQueue};
+
+/// It paces the backfill: one answer of about 4 MiB per interval.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The interval while the node has nothing to fetch and gets no input.
+const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What the thread needs of the latest published state.
+pub(crate) struct FinalState {
+    block: BlockRef,
+    lost_blocks: Vec<LostBlocks>,
+}
+
+impl FinalState {
+    pub fn new(view: &LedgerView) -> Self {
+        Self { block: view.block(), lost_blocks: view.lost_blocks().to_vec() }
+    }
+}
+
+pub(crate) enum HistoryInput {
+    Published(FinalState),
+    /// The log holds the block at this height, which follows the published one. A start applies the log
+    /// only up to its first gap, and no peer may have the later blocks.
+    NextBlockStored(Height),
+    Statement {
+        archive: NodeId,
+        height: Height,
+        received_at: Instant,
+    },
+    /// The permit keeps the next answer out of the queues until this one is durable.
+    Answer {
+        blocks: Vec<FinalizedBlock>,
+        directory: Arc<Directory>,
+        permit: OwnedSemaphorePermit,
+    },
+    Stop,
+}
+
+/// Stops the thread when it is dropped. The queue never closes by itself, because this thread and the
+/// storage thread hold each other's.
+pub(crate) struct HistoryGuard(pub HistoryQueue);
+
+impl Drop for HistoryGuard {
+    fn drop(&mut self) {
+        self.0.push_input(HistoryInput::Stop);
+    }
+}
+
+/// An input is discarded if the thread has failed, which stops the node.
+#[derive(Clone)]
+pub(crate) struct HistoryQueue {
+    sender: mpsc::Sender<HistoryInput>,
+    answer_permits: Arc<Semaphore>,
+}
+
+impl HistoryQueue {
+    pub fn new() -> (Self, Receiver<HistoryInput>) {
+        let (sender, receiver) = mpsc::channel();
+        (Self { sender, answer_permits: Semaphore::new(1).into() }, receiver)
+    }
+
+    pub fn push_input(&self, input: HistoryInput) {
+        let _ = self.sender.send(input);
+    }
+
+    pub fn push_statement(&self, archive: NodeId, height: Height) {
+        let received_at = Instant::now();
+        self.push_input(HistoryInput::Statement { archive, height, received_at });
+    }
+
+    /// Discards `blocks` while an earlier answer is being verified or stored.
+    pub fn push_answer(&self, blocks: Vec<FinalizedBlock>, directory: Arc<Directory>) {
+        if let Ok(permit) = self.answer_permits.clone().try_acquire_owned() {
+            self.push_input(HistoryInput::Answer { blocks, directory, permit });
+        }
+    }
+}
+
+/// Marks the blocks that an earlier run has pruned, so that they are not fetched again.
+pub(crate) fn restore_pruned_height(
+    store: &mut Store,
+    retention: &Retention,
+    chain: &Chain,
+) -> Result<(), StorageError> {
+    if retention.select_archives(chain).is_none() {
+        return store.reset_pruned_height();
+    }
+    let blocks = store.create_reader().get_block_map();
+    let expired_height = retention.get_expired_height(blocks.get_greatest_height());
+    let absent_height = expired_height.min(Height(blocks.get_least_height().0.saturating_sub(1)));
+    match store.get_stored_pruned_height() {
+        // These blocks may never have been fetched, so they are missing until the archives state them.
+        None if absent_height > Height(0) => store.set_estimated_pruned_height(absent_height),
+        stored_height => store.store_pruned_height(stored_height.unwrap_or_default())?,
+    }
+    Ok(())
+}
+
+pub(crate) struct HistoryThread {
+    pub history: History,
+    pub final_state: FinalState,
+    pub log: StoreReader,
+    pub state: StateDirectory,
+    pub epochs: EpochRegistry,
+    pub covered_height: Arc<AtomicU64>,
+    pub disk_meter: DiskMeter,
+    /// A cache, for the height of [`LocalHealth::get_imported_height`].
+    pub imported_index: Option<ImportedIndex>,
+    pub started_at: Instant,
+    pub writes: WriteQueue,
+    pub health: Arc<LocalHealth>,
+    pub inbox: Inbox,
+    pub metrics: Arc<Metrics>,
+}
+
+impl HistoryThread {
+    /// Returns at [`HistoryInput::Stop`], or at the first error, which stops the node.
+    pub fn run_history(mut self, inputs: Receiver<HistoryInput>) {
+        self.run_polls(&inputs).unwrap_or_else(|error| self.inbox.push_failure(error));
+    }
+
+    fn run_polls(&mut self, inputs: &Receiver<HistoryInput>) -> Result<(), NodeError> {
+        self.log.set_lost_blocks(&self.final_state.lost_blocks);
+        let mut poll_at = Instant::now();
+        let mut wake_at = poll_at;
+        loop {
+            match inputs.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
+                Ok(HistoryInput::Stop) => break,
+                Ok(input) => {
+                    self.handle_input(input)?;
+                    wake_at = poll_at;
+                }
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => break,
+            }
+            if Instant::now() < poll_at {
+                continue;
+            }
+            poll_at = Instant::now() + POLL_INTERVAL;
+            let actions = self.poll_actions()?;
+            wake_at =
+                if actions.is_empty() { Instant::now() + IDLE_POLL_INTERVAL } else { poll_at };
+            for action in actions {
+                match action {
+                    HistoryAction::Fetch(heights) => {
+                        self.inbox.push_event(Event::BlocksMissing { heights })
+                    }
+                    HistoryAction::Link(link) => self.writes.push_write(Write::Link(link)),
+                    HistoryAction::Prune(height) => self.writes.push_write(Write::Prune(height)),
+                    HistoryAction::Unprune => self.writes.push_write(Write::Unprune),
+                    HistoryAction::Defer(height) => self.log.set_deferred_height(height),
+                    HistoryAction::RebuildIndex(height) => {
+                        return Err(NodeError::RestartRequired { height });
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_input(&mut self, input: HistoryInput) -> Result<(), NodeError> {
+        match input {
+            HistoryInput::Published(final_state) => {
+                if final_state.lost_blocks != self.final_state.lost_blocks {
+                    self.log.set_lost_blocks(&final_state.lost_blocks);
+                }
+                self.final_state = final_state;
+            }
+            HistoryInput::NextBlockStored(height) => {
+                if let Some(finalized) = ignore_corruption(self.log.read_finalized(height))? {
+                    self.inbox.push_event(Event::NextBlockRead(finalized.into()));
+                }
+            }
+            HistoryInput::Statement { archive, height, received_at } => {
+                let received_at = clock::Instant(received_at.duration_since(self.started_at));
+                self.history.record_statement(archive, height, received_at);
+            }
+            HistoryInput::Stop => {}
+            HistoryInput::Answer { blocks, directory, permit } => {
+                let blocks = select_verified_blocks(&self.epochs.get_chain(), &directory, blocks);
+                let map = self.log.get_block_map();
+                let repair =
+                    self.run_step(&map, |history, view| history.select_repair(view, blocks))?;
+                if let Some(repair) = repair {
+                    self.writes.push_write(Write::Repair { repair, _permit: permit });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn poll_actions(&mut self) -> Result<Vec<HistoryAction>, NodeError> {
+        if let Some(snapshot_height) = self.health.get_imported_height()
+            && self.imported_index.is_none_or(|index| index.snapshot_height != snapshot_height)
+        {
+            self.imported_index = Some(ImportedIndex {
+                snapshot_height,
+                complete_height: self.state.find_complete_index_height()?,
+            });
+        }
+        let blocks = self.log.get_block_map();
+        let actions = self.run_step(&blocks, History::poll_actions)?;
+        let missing_block_count = blocks.count_missing_blocks();
+        let is_backfill_paused = self.history.is_backfill_paused();
+        if is_backfill_paused && !self.health.get_history().is_backfill_paused {
+            tracing::warn!(
+                missing_block_count,
+                "data_directory has no space for the missing blocks"
+            );
+        }
+        self.health.set_history(HistoryHealth { missing_block_count, is_backfill_paused });
+        self.metrics.missing_blocks.set(missing_block_count);
+        self.metrics.backfill_paused.set(is_backfill_paused.into());
+        Ok(actions)
+    }
+
+    /// Calls `step` with the current observation.
+    fn run_step<T>(
+        &mut self,
+        blocks: &BlockMap,
+        step: impl FnOnce(&mut History, &Observation) -> Result<T, Fork>,
+    ) -> Result<T, NodeError> {
+        let disk = self.disk_meter.measure_budget();
+        self.health.set_disk_space(disk, self.disk_meter.get_capacity_bytes());
+        let observation = Observation {
+            now: clock::Instant(self.started_at.elapsed()),
+            chain: &self.epochs.get_chain(),
+            blocks,
+            read_header: &|height| Some(self.log.read_proof(height).ok()??.header().clone()),
+            final_block: self.final_state.block,
+            lost_blocks: &self.final_state.lost_blocks,
+            covered_height: Height(self.covered_height.load(Ordering::Relaxed)),
+            disk,
+            imported_index: self.imported_index,
+        };
+        step(&mut self.history, &observation).map_err(|Fork { height }| NodeError::Fork { height })
+    }
+}
