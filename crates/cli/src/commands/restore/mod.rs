@@ -36,7 +36,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Step {
-    /// Step 1, on each host: describes the data of each stopped node
+    /// On each host: describes the data of each stopped node
     Report {
         #[command(flatten)]
         nodes: NodeArgs,
@@ -44,7 +44,7 @@ enum Step {
         #[arg(long, value_name = "DIR")]
         output: PathBuf,
     },
-    /// Step 2: selects the last block that is kept, and prints what is abandoned
+    /// Selects the last block that is kept, and prints what is abandoned
     Plan {
         /// The genesis file
         #[arg(long, value_name = "FILE")]
@@ -58,7 +58,7 @@ enum Step {
         #[arg(value_name = "REPORT", required = true)]
         reports: Vec<PathBuf>,
     },
-    /// Step 3, for each operator: adds a signature to the plan
+    /// For each operator: adds a signature to the plan
     Approve {
         /// The genesis file
         #[arg(long, value_name = "FILE")]
@@ -72,7 +72,7 @@ enum Step {
         /// The plan, which is rewritten
         plan: PathBuf,
     },
-    /// Step 4, on each host: signs the approved plan; its validators never vote in the old epoch again
+    /// On each host: signs the approved plan; its validators never vote in the old epoch again
     Sign {
         #[command(flatten)]
         nodes: NodeArgs,
@@ -82,7 +82,7 @@ enum Step {
         /// The approved plan
         plan: PathBuf,
     },
-    /// Step 5: combines the signatures of a quorum into the certificate
+    /// Combines the signatures of a quorum into the certificate
     Assemble {
         /// The genesis file
         #[arg(long, value_name = "FILE")]
@@ -96,7 +96,7 @@ enum Step {
         #[arg(value_name = "SIGNATURE", required = true)]
         signatures: Vec<PathBuf>,
     },
-    /// Step 6, on each host: adds the certificate to the trust file that the nodes read at their start
+    /// On each host: adds the certificate to the trust file that the nodes read at their start
     Install {
         #[command(flatten)]
         nodes: NodeArgs,
