@@ -35,8 +35,8 @@ impl RulesVersion {
         }
     }
 
-    /// The only comparison of versions. The features of a released version never change, because
-    /// its stored blocks must keep their outcomes and roots.
+    /// The features of a released version never change, because its stored blocks must keep their
+    /// outcomes and roots.
     pub fn get_rules(self) -> Rules {
         let [from_v2, from_v3, from_v4] = [Self::V2, Self::V3, Self::V4].map(|first| self >= first);
         Rules {

@@ -1,7 +1,7 @@
 //! The hash chains per participant and delivery day. `model` checks their byte format.
 
 use hinterland_ledger::Finalization;
-use hinterland_types::testing::get_utility_name;
+use hinterland_types::testing::{FixtureConfig, get_utility_name};
 use hinterland_types::*;
 
 use crate::administration::create_admission;
@@ -154,5 +154,29 @@ fn day_is_written_as_its_utc_date() {
     assert_eq!((day.to_string(), "2030-01-31".parse()), ("2030-01-31".to_owned(), Ok(day)));
     for text in ["1969-12-31", "2030-02-30", "2030-01-31T00:00:00Z", ""] {
         assert!(text.parse::<DeliveryDay>().is_err(), "{text:?}");
+    }
+}
+
+#[test]
+fn heads_of_several_chunks_survive_an_import() {
+    let parameters = Parameters { delivery_horizon_days: 366, ..Parameters::default() };
+    let config = FixtureConfig { participant_count: 60, parameters, ..Default::default() };
+    let mut harness = Harness::from_config(&config);
+    for (slot, buyer) in (1..).zip((0..60).step_by(2)) {
+        let create_trade = |day: u32| {
+            let trade = harness.fixture.create_trade(&day.to_string(), buyer, buyer + 1);
+            Trade { delivery_start: QuarterHour(trade.delivery_start.0 + 96 * day), ..trade }
+        };
+        let trades = Vec::from_iter((0..360).map(create_trade));
+        harness.append_block(slot, &harness.sign_batches(AGENT, slot, &trades));
+    }
+    let Finalization { view, block, .. } = harness.append_block(31, &[]);
+    let snapshot = export_snapshot(&harness, (&view, block.header()), Height(0));
+    let head_length = encode(&view.prove_heads(get_utility_name(0)).unwrap().heads[0]).len();
+    assert!(snapshot.iter().all(|chunk| chunk.len() < 60 * 360 * head_length));
+    let imported = import_snapshot(&harness, block.header(), &snapshot).unwrap().get_view();
+    for participant in (0..60).map(get_utility_name) {
+        let proof = imported.prove_heads(participant).unwrap();
+        assert_eq!((proof.heads.len(), proof.verify(block.header(), participant)), (360, Ok(())));
     }
 }

@@ -49,6 +49,31 @@ fn block_applies_one_change_and_has_no_child_until_its_epoch_proof_is_known() {
 }
 
 #[test]
+fn restore_continues_a_block_of_any_rules_version_in_its_next_epoch() {
+    for version in [RulesVersion::V1, RulesVersion::V2, RulesVersion::V3, RulesVersion::LATEST] {
+        let mut harness = Harness::default();
+        harness.producer.set_build_version(version);
+        let start_block = harness.append_block(1, &[]).block.to_ref();
+        harness.fixture = harness.fixture.restore(start_block, Epoch(500));
+        for ledger in [&mut harness.producer, &mut harness.validator, &mut harness.follower] {
+            ledger.set_chain(harness.fixture.chain.clone());
+        }
+        harness.producer.set_build_version(RulesVersion::LATEST);
+        assert_eq!(harness.append_block(2, &[]).block.header().epoch, Epoch(500));
+
+        let removals = vec!["producer-1".parse().unwrap()];
+        let change = NodeChange { epoch: Epoch(500), removals, updates: Vec::new() };
+        let outcomes = harness.submit_actions(3, &[AdminAction::ChangeNodes(change)]);
+        assert_eq!(outcomes, [TransactionOutcome::Applied]);
+        let (parent, producer) = (harness.get_view().block(), ProducerIndex(0));
+        let template = BlockTemplate { parent, slot: Slot(4), producer, attempt: 0, size_limit: 1 };
+        let key = harness.fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
+        let expected = InvalidBlock::EpochNotStarted { epoch: Epoch(501) };
+        assert_eq!(harness.producer.build_block(&template, &[], key), Err(expected.into()));
+    }
+}
+
+#[test]
 fn a_removed_node_returns_only_with_new_keys() {
     let mut harness = Harness::default();
     let node: NodeId = "validator-3".parse().unwrap();
