@@ -50,6 +50,23 @@ async fn refuses_a_frame_without_other_results_after_a_pending_confirmation() {
 }
 
 #[tokio::test]
+async fn client_gets_no_block_below_the_trusted_one() {
+    let fixture = Fixture::default();
+    let Feed { reader, participant, session, .. } = create_feed(&fixture, BTreeMap::new());
+    let (mut ledger, subject) = (create_ledger(&fixture), (participant, session.id, false));
+    let blocks = [1, 2]
+        .map(|slot| finalize_results(&fixture, &mut ledger, (Slot(slot), 0, 0), &[], subject));
+    reader.observe_header(blocks[1].finality_proof.header());
+    let (sender, mut receiver) = mpsc::channel(2);
+    let feed = Feed::new(reader, participant, session, Default::default(), sender);
+    let mut feed = Feed { next_height: Height(1), ..feed };
+    for block in blocks {
+        feed.accept_results(block.into()).await.unwrap();
+    }
+    assert_eq!(receiver.try_recv().unwrap().results.header().height, Height(2));
+}
+
+#[tokio::test]
 async fn refuses_a_block_of_a_restored_chain_that_lacks_the_last_block() {
     let fixture = Fixture::default();
     let mut feed = create_feed(&fixture, BTreeMap::new());
