@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use unicode_general_category::{GeneralCategory, get_general_category};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::header::normalize_name;
 
@@ -81,7 +82,7 @@ const FLAG_WORDS: &[&str] = &["is", "trade", "deal", "flag", "indicator"];
 /// With these words, a header such as `status_date` only describes a status.
 const ATTRIBUTE_WORDS: &[&str] = &["id", "date", "time", "timestamp", "at", "on", "by", "reason"];
 const TRUE_VALUES: &[&str] = &["1", "true", "t", "yes", "y", "x", "ja", "wahr"];
-const FALSE_VALUES: &[&str] = &["", "0", "false", "f", "no", "n", "nein", "falsch", "null"];
+const FALSE_VALUES: &[&str] = &["0", "false", "f", "no", "n", "nein", "falsch", "null"];
 /// These show the unit of a term in a column with any header.
 const FOREIGN_UNITS: &[&str] = &["kwh", "gwh", "twh"];
 /// These show a currency in a column with any header. Any code does so in a column of currencies.
@@ -163,7 +164,7 @@ impl ColumnKind {
             }
             Self::Status => text.is_empty() || is_in(LIVE_VALUES),
             Self::LiveFlag => is_in(TRUE_VALUES),
-            Self::VoidFlag => is_in(FALSE_VALUES),
+            Self::VoidFlag => matches!(text, "" | "-") || is_in(FALSE_VALUES),
             Self::Other => {
                 // A trader's initials can spell the other units of power.
                 let is_unit = text == "MW" || (!text.contains(' ') && ends_with_foreign_unit(text));
@@ -203,7 +204,7 @@ pub fn is_unit_symbol(character: char) -> bool {
 pub fn find_currency(text: &str) -> Option<String> {
     let currency = text.split_once('/').filter(|(_, unit)| is_mwh(unit));
     let currency = currency.map_or(text, |(currency, _)| currency.trim());
-    match &*currency.to_uppercase() {
+    match &*String::from_iter(currency.trim_end_matches('.').nfkc()).to_uppercase() {
         "€" | "EURO" => Some("EUR".into()),
         "£" => Some("GBP".into()),
         "$" => Some("USD".into()),

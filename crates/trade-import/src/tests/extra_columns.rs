@@ -33,6 +33,7 @@ fn refuses_a_value_that_changes_the_meaning_of_its_row_unless_the_column_is_igno
         ("action", "action", "NEW", "MODIFY"),
         ("Action type", "action_type", "Buy", "D"),
         ("cancelled", "cancelled", "N", "Y"),
+        ("void", "void", "-", "✓"),
         ("deleted_at", "deleted_at", "", "2030-01-30"),
         ("IsActive", "isactive", "TRUE", "0"),
         ("remark", "remark", "not cancelled", "Void"),
@@ -69,7 +70,7 @@ fn names_ordinary_columns_and_needs_no_option_for_them() {
 #[test]
 fn names_the_one_currency_of_the_cells_and_the_headers() {
     let expected = "the prices are in EUR, which must be the ledger's currency";
-    assert_eq!(list_notices(&create_column("currency", &["eur", "€"]))[1], expected);
+    assert_eq!(list_notices(&create_column("currency", &["eur", "€", "EUR.", "ＥＵＲ"]))[1], expected);
     let create_part = |symbol| format!("{HEADER} ({symbol})\n{ROW}\n");
     assert_eq!(list_notices(&create_part("€").repeat(2)), [expected]);
     assert_refused(
