@@ -76,10 +76,13 @@ impl ExtraColumns {
 
     /// Checks the row of a trade.
     pub fn check_row(&mut self, record: &StringRecord, row_number: u64) -> Result<()> {
-        for (index, text) in record.iter().map(trim_cell).enumerate().take(self.columns.len()) {
-            let column = &mut self.columns[index];
-            column.has_value |= !text.is_empty();
-            let kind = column.kind;
+        for (index, cell) in record.iter().enumerate().take(self.columns.len()) {
+            let kind = self.columns[index].kind;
+            if kind == ColumnKind::Term {
+                continue;
+            }
+            let text = trim_cell(cell);
+            self.columns[index].has_value |= !text.is_empty();
             let result = if kind.is_currency(text) {
                 self.check_currency(text, row_number)
             } else {

@@ -70,7 +70,10 @@ fn names_ordinary_columns_and_needs_no_option_for_them() {
 #[test]
 fn names_the_one_currency_of_the_cells_and_the_headers() {
     let expected = "the prices are in EUR, which must be the ledger's currency";
-    assert_eq!(list_notices(&create_column("currency", &["eur", "€", "EUR.", "ＥＵＲ"]))[1], expected);
+    assert_eq!(
+        list_notices(&create_column("currency", &["eur", "€", "EUR.", "ＥＵＲ"]))[1],
+        expected
+    );
     let create_part = |symbol| format!("{HEADER} ({symbol})\n{ROW}\n");
     assert_eq!(list_notices(&create_part("€").repeat(2)), [expected]);
     assert_refused(
