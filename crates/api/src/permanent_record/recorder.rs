@@ -37,11 +37,10 @@ impl IdentityRecorder {
         let result = match (self.state.needs_identity_record(), is_open) {
             (true, true) => self.append_blocks(published_height),
             (true, false) => self.open_record(published_height),
-            (false, true) => self.remove_record().map(|()| false),
-            (false, false) => Ok(false),
+            (false, _) => self.remove_record().map(|()| false),
         };
         // The record keeps new entries in memory after a failed write, until it is opened again.
-        result.inspect_err(|_| drop(self.take_record()))
+        result.inspect_err(|_| self.close_record())
     }
 
     /// A restore may have abandoned the record's last block, and then the record starts again.
@@ -54,7 +53,10 @@ impl IdentityRecorder {
                 |&block: &BlockRef| contain_panic(|| record.ends_with(block)).unwrap_or(false);
             match last_block.filter(is_last) {
                 Some(block) => last_slot = block.slot,
-                None => return record.remove_files().map(|()| true),
+                None => {
+                    drop(record);
+                    return self.remove_record().map(|()| true);
+                }
             }
         }
         *self.state.identity_record.write() = Some(OpenRecord { record, last_slot });
@@ -97,12 +99,15 @@ impl IdentityRecorder {
         ignore_corruption(self.state.blocks.get_store().read_finalized(height))
     }
 
-    fn take_record(&self) -> Option<IdentityRecord> {
-        self.state.identity_record.write().take().map(|open| open.record)
+    /// Waits for the record's threads only after it has released the lock.
+    fn close_record(&self) {
+        let open_record = self.state.identity_record.write().take();
+        drop(open_record);
     }
 
     fn remove_record(&self) -> Result<(), StorageError> {
-        self.take_record().map_or(Ok(()), IdentityRecord::remove_files)
+        self.close_record();
+        IdentityRecord::remove_files(&self.directory)
     }
 }
 

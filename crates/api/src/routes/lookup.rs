@@ -6,7 +6,7 @@ use hinterland_api_types::{
     IdentityGroup, LookupRequest, LookupResponse, MAX_LOOKUP_IDENTITIES, RecordedResult,
 };
 use hinterland_ledger::LedgerView;
-use hinterland_types::{IndexEntry, Name, ResultLocation, TradeIdentity};
+use hinterland_types::{BlockState, IndexEntry, Name, ResultLocation, TradeIdentity};
 
 use super::SharedState;
 use crate::budget::Connection;
@@ -60,7 +60,7 @@ fn list_results(
     identities: &[TradeIdentity],
 ) -> ApiResult<Vec<RecordedResult>> {
     let digests = Vec::from_iter(identities.iter().map(TradeIdentity::compute_digest));
-    let entries = state.find_permanent_entries(view, &digests)?;
+    let mut entries = state.find_permanent_entries(view, &digests)?;
     let byte_count = identities.len() * BYTES_PER_IDENTITY + entries.len() * BYTES_PER_HIT;
     Connection::get_current().get_account().disk_read_bytes.charge_amount(byte_count as u64);
     // With its own confirmation, the subject has already declared that it reuses the identity.
@@ -71,5 +71,10 @@ fn list_results(
         let ResultLocation { height, leaf_index } = entry.location;
         RecordedResult { index, delivery_start: entry.delivery_start, height, leaf_index }
     };
-    Ok(entries.into_iter().filter(|&(index, _)| !is_confirmed(index)).map(create_result).collect())
+    // No node could prove the result, so the client's lookup would fail for ever.
+    let blocks = state.blocks.get_store().get_block_map();
+    let is_lost =
+        |entry: &IndexEntry| blocks.get_state(entry.location.height()) == BlockState::Lost;
+    entries.retain(|&index, entry| !is_confirmed(index) && !is_lost(entry));
+    Ok(entries.into_iter().map(create_result).collect())
 }

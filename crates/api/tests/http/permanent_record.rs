@@ -129,6 +129,30 @@ async fn archive_finds_an_expired_trade_below_lost_blocks() {
     server.get("/v1/blocks/2", "").await.assert_error(503, "storage_unavailable", "height 2 lost");
 }
 
+#[tokio::test]
+async fn result_in_a_lost_block_is_omitted_although_the_index_has_it() {
+    let mut server = start_server(0).await;
+    let previous_block_id = server.confirm_trade("exchange", "kept").id();
+    let batch = server.sign_batch("exchange", vec![server.fixture.create_trade("lost", 0, 1)]);
+    server.execute_block(&[batch]);
+    server.finalize_block(&[]);
+    let response: LookupResponse = look_up(&server, "exchange", &["kept", "lost"]).await.parse();
+    assert_eq!(response.results.len(), 2);
+    let lost = LostBlocks { first_height: Height(2), last_height: Height(2), previous_block_id };
+    server.store.create_reader().set_lost_blocks(&[lost]);
+    server.link_blocks();
+    assert_eq!(list_heights(&server, "exchange", &["kept", "lost"]).await, [1]);
+}
+
+#[tokio::test]
+async fn record_is_deleted_on_a_producer_of_a_chain_with_two_archives() {
+    let server = start_server(2).await;
+    let directory = server.directory.path().join("identities");
+    drop(hinterland_storage::IdentityRecord::open(&directory, Height(0)).unwrap());
+    run_recorder(&server.api.create_recorder(&directory));
+    assert!(!directory.exists());
+}
+
 #[test]
 fn record_of_another_branch_is_built_again() {
     let directory = tempfile::tempdir().unwrap();

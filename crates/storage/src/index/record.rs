@@ -1,7 +1,7 @@
 //! The latest final result of every identity, for a node whose trade index drops expired entries.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use hinterland_types::{
     BlockRef, Height, IdentityDigest, IndexEntry, QuarterHour, ResultLocation, TradeIndex,
@@ -18,7 +18,6 @@ const LAST_BLOCK_KEY: IdentityDigest = IdentityDigest(0);
 pub struct IdentityRecord {
     index: DiskTradeIndex,
     failure: IndexFailure,
-    directory: PathBuf,
 }
 
 impl IdentityRecord {
@@ -29,7 +28,7 @@ impl IdentityRecord {
         let mut index = loader.finish(Height(0))?;
         // Each call of `append_blocks` becomes a run, so that a restart does not read its blocks again.
         index.set_memtable_capacity(1);
-        Ok(Self { index, failure, directory: directory.into() })
+        Ok(Self { index, failure })
     }
 
     /// Returns the height up to which the record holds every result.
@@ -55,9 +54,12 @@ impl IdentityRecord {
         self.index.find_entries(identities)
     }
 
-    pub fn remove_files(self) -> Result<()> {
-        drop(self.index);
-        fs::remove_dir_all(&self.directory).context("remove", &self.directory)
+    /// Deletes the record in `directory`, if there is one. It must not be open.
+    pub fn remove_files(directory: &Path) -> Result<()> {
+        if directory.exists() {
+            fs::remove_dir_all(directory).context("remove", directory)?;
+        }
+        Ok(())
     }
 }
 
