@@ -6,6 +6,7 @@ use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use hinterland_consensus::Fault;
+use hinterland_history::Retention;
 use hinterland_storage::{DEFAULT_SEGMENT_LENGTH, StateDirectory};
 use hinterland_types::{Chain, ChainId, Genesis, NodeId, NodeKeys, Regions, Role, parse_json_file};
 use serde::de::DeserializeOwned;
@@ -64,6 +65,11 @@ impl HistoryConfig {
     pub fn with_all_archives(chain: &Chain, node: NodeId) -> Self {
         let archives = chain.iter_node_ids(Role::Archive).filter(|_| node.role != Role::Archive);
         Self { archives: archives.collect(), ..Self::default() }
+    }
+
+    pub(crate) fn get_retention(&self) -> Retention {
+        let archives = self.archives.iter().copied().collect();
+        Retention { block_count: self.retention_blocks, archives }
     }
 }
 

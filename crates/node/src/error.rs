@@ -95,7 +95,7 @@ pub enum NodeError {
 
 impl NodeError {
     /// Returns a function that wraps an error of `operation`.
-    pub(crate) fn during(operation: &'static str) -> impl FnOnce(io::Error) -> Self {
+    pub(crate) fn wrap_io_error(operation: &'static str) -> impl FnOnce(io::Error) -> Self {
         move |cause| Self::System { operation, cause }
     }
 }

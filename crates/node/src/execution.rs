@@ -20,8 +20,8 @@ use crate::NodeError;
 use crate::checkpoints::DiskSnapshotStore;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
-use crate::run::spawn_thread;
 use crate::storage::{Write, WriteQueue};
+use crate::subsystems::spawn_thread;
 
 /// Tells a thread that the node is stopping. It is set by dropping the sender.
 pub(crate) struct StopSignal(Receiver<Infallible>);

@@ -49,8 +49,10 @@ mod runtimes;
 mod scrubbing;
 mod serving;
 mod signing_state;
+mod startup;
 mod stopped_node;
 mod storage;
+mod subsystems;
 mod timing;
 mod watermark;
 

@@ -1,0 +1,234 @@
+//! Starts the threads and tasks that surround the protocol.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread::{self, Scope};
+use std::time::Instant;
+
+use hinterland_consensus::Executor;
+use hinterland_dissemination::VerificationTask;
+use hinterland_history::History;
+use hinterland_ledger::LedgerView;
+use hinterland_network::{Network, PeerScope};
+use hinterland_storage::{CheckpointWriter, Scrubber, Store};
+use hinterland_types::{Role, SafetyRecord};
+use tokio::task::JoinSet;
+
+use crate::NodeError;
+use crate::checkpoints::{CHECKPOINT_QUEUE_LENGTH, CheckpointThread, DiskSnapshotStore};
+use crate::disk_meter::DiskMeter;
+use crate::epoch_files::EpochWrite;
+use crate::epochs::{EpochFollower, KeyLookup, poll_epoch_proofs};
+use crate::execution::{Execution, Job, StopSignal, run_verifications};
+use crate::history_thread::{FinalState, HistoryGuard, HistoryQueue, HistoryThread};
+use crate::inbox::Inbox;
+use crate::indexing::IndexThread;
+use crate::outbound::MessageSender;
+use crate::recording::run_recorder;
+use crate::reference_relay::{ReceivedReferences, ReferenceRelay};
+use crate::scrubbing::ScrubThread;
+use crate::serving::SyncServer;
+use crate::startup::Startup;
+use crate::storage::{StorageThread, Write, WriteQueue};
+use crate::watermark::EpochWatermark;
+
+/// Dropping it stops the tasks, and the threads that no queue of the protocol stops.
+pub(crate) struct Subsystems<'node, 'scope, 'env> {
+    scope: &'scope Scope<'scope, 'env>,
+    node: &'node Startup<'scope>,
+    inbox: Inbox,
+    writes: WriteQueue,
+    /// Each stops a thread when it is dropped.
+    stop_guards: Vec<Box<dyn Any>>,
+    tasks: JoinSet<()>,
+}
+
+impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
+    pub fn new(
+        scope: &'scope Scope<'scope, 'env>,
+        node: &'node Startup<'scope>,
+        inbox: Inbox,
+        writes: WriteQueue,
+    ) -> Self {
+        Self { scope, node, inbox, writes, stop_guards: Vec::new(), tasks: JoinSet::new() }
+    }
+
+    fn create_stop_signal(&mut self) -> StopSignal {
+        let (guard, stop) = StopSignal::new();
+        self.stop_guards.push(Box::new(guard));
+        stop
+    }
+
+    pub fn start_watermark(
+        &mut self,
+        record: Option<&SafetyRecord>,
+    ) -> Result<Arc<EpochWatermark>, NodeError> {
+        let Startup { config, chain, .. } = self.node;
+        let (watermark, writer) = EpochWatermark::open(config, chain, record, self.inbox.clone())?;
+        if config.node.role == Role::Validator {
+            self.stop_guards.push(Box::new(writer.create_stop_guard()));
+            spawn_thread(self.scope, "watermark", move || writer.run_writes())?;
+        }
+        Ok(watermark)
+    }
+
+    /// Erases retired keys, and starts the polling for later epochs.
+    pub fn start_epochs(
+        &mut self,
+        watermark: Arc<EpochWatermark>,
+        network: Arc<Network>,
+    ) -> EpochFollower {
+        let Startup { config, chain, registry, keys, runtimes, handle, api, .. } = self.node;
+        let key_files = config.get_key_files();
+        key_files.update_key_file(chain, keys);
+        let inbox = self.inbox.clone();
+        let poll =
+            poll_epoch_proofs(registry.clone(), config.node, handle.clone(), api.clone(), inbox);
+        self.tasks.spawn_on(poll, runtimes.bulk.handle());
+        EpochFollower {
+            current: EpochWrite {
+                chain: chain.clone(),
+                keys: Arc::new(keys.clone()),
+                data_directory: config.data_directory.clone(),
+                watermark,
+                key_files,
+                inbox: self.inbox.clone(),
+                fork_height: None,
+            },
+            registry: registry.clone(),
+            network,
+            writes: self.writes.clone(),
+            peer_scope: PeerScope::Empty,
+            watermark_retry_at: Instant::now(),
+            key_lookup: Some(KeyLookup::RetryAt(Instant::now())),
+        }
+    }
+
+    /// Starts what sends stored data to peers.
+    pub fn start_serving(
+        &mut self,
+        store: &Store,
+        sender: &MessageSender,
+        references: ReceivedReferences,
+    ) -> SyncServer {
+        let Startup { config, runtimes, handle, api, .. } = self.node;
+        let runtime = runtimes.bulk.handle();
+        let relay = ReferenceRelay {
+            api: api.clone(),
+            store: store.create_reader(),
+            handle: handle.clone(),
+            sender: sender.clone(),
+            received: references,
+        };
+        self.tasks.spawn_on(relay.run_rounds(), runtime);
+        let (reader, state) = (store.create_reader(), config.get_state_directory());
+        SyncServer::new(sender.clone(), reader, state, self.inbox.clone(), runtime.clone())
+    }
+
+    /// Starts the threads that check or index the stored blocks.
+    pub fn start_log_readers(&mut self, store: &Store) -> Result<(), NodeError> {
+        let Startup { config, metrics, handle, api, .. } = self.node;
+        let scrubbing = ScrubThread {
+            scrubber: Scrubber::new(store.create_reader()),
+            health: handle.health.clone(),
+            is_archive: config.is_archive(),
+            inbox: self.inbox.clone(),
+            metrics: metrics.clone(),
+            stop: self.create_stop_signal(),
+        };
+        spawn_thread(self.scope, "scrub", move || scrubbing.run_passes())?;
+        let indexing = IndexThread {
+            api: api.clone(),
+            directory: config.data_directory.join("members"),
+            is_archive: config.is_archive(),
+            health: handle.health.clone(),
+            stop: self.create_stop_signal(),
+        };
+        spawn_thread(self.scope, "member-index", move || indexing.run_indexer())?;
+        let recorder = api.create_recorder(&config.data_directory.join("identities"));
+        if matches!(config.node.role, Role::Producer | Role::Archive) {
+            let stop = self.create_stop_signal();
+            spawn_thread(self.scope, "identity-record", move || run_recorder(&recorder, &stop))?;
+        }
+        Ok(())
+    }
+
+    /// Starts the threads that write the log and the checkpoints, and decide which blocks those hold.
+    pub fn start_storage(
+        &mut self,
+        store: Store,
+        writer: CheckpointWriter,
+        view: &LedgerView,
+        write_receiver: Receiver<Write>,
+    ) -> Result<HistoryQueue, NodeError> {
+        let Startup { config, registry, metrics, handle, api, .. } = self.node;
+        let covered_height = Arc::new(AtomicU64::new(0));
+        let (history, history_receiver) = HistoryQueue::new();
+        self.stop_guards.push(Box::new(HistoryGuard(history.clone())));
+        let history_thread = HistoryThread {
+            history: History::new(config.history.get_retention()),
+            final_state: FinalState::new(view),
+            log: store.create_reader(),
+            state: config.get_state_directory(),
+            epochs: registry.clone(),
+            covered_height: covered_height.clone(),
+            disk_meter: DiskMeter::new(config.data_directory.clone()),
+            imported_index: None,
+            started_at: Instant::now(),
+            writes: self.writes.clone(),
+            health: handle.health.clone(),
+            inbox: self.inbox.clone(),
+            metrics: metrics.clone(),
+        };
+        spawn_thread(self.scope, "history", move || history_thread.run_history(history_receiver))?;
+        let (checkpoint_jobs, job_receiver) = mpsc::sync_channel(CHECKPOINT_QUEUE_LENGTH);
+        let checkpointing = CheckpointThread { writer, covered_height, inbox: self.inbox.clone() };
+        spawn_thread(self.scope, "checkpoint", move || checkpointing.run_jobs(job_receiver))?;
+        let storage = StorageThread {
+            store,
+            api: api.clone(),
+            checkpoint_jobs,
+            history: history.clone(),
+            health: handle.health.clone(),
+            inbox: self.inbox.clone(),
+            metrics: metrics.clone(),
+        };
+        spawn_thread(self.scope, "storage", move || storage.run_writes(write_receiver))?;
+        Ok(history)
+    }
+
+    pub fn start_verifier(&self) -> Result<Sender<VerificationTask>, NodeError> {
+        let ((verifications, receiver), inbox) = (mpsc::channel(), self.inbox.clone());
+        spawn_thread(self.scope, "verifier", move || run_verifications(receiver, &inbox))?;
+        Ok(verifications)
+    }
+
+    pub fn start_executor(&mut self, executor: Executor) -> Result<Sender<Job>, NodeError> {
+        let Startup { config, metrics, api, .. } = self.node;
+        let ((jobs, receiver), stop) = (mpsc::channel(), self.create_stop_signal());
+        let execution = Execution {
+            executor: executor.into(),
+            api: api.clone(),
+            fault: config.fault,
+            inbox: self.inbox.clone(),
+            writes: self.writes.clone(),
+            metrics: metrics.clone(),
+        };
+        let snapshots = DiskSnapshotStore { state: config.get_state_directory(), writer: None };
+        spawn_thread(self.scope, "executor", move || {
+            execution.run_jobs(receiver, snapshots, stop)
+        })?;
+        Ok(jobs)
+    }
+}
+
+pub(crate) fn spawn_thread<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    name: &str,
+    run_thread: impl FnOnce() + Send + 'scope,
+) -> Result<(), NodeError> {
+    let spawned = thread::Builder::new().name(name.into()).spawn_scoped(scope, run_thread);
+    spawned.map(drop).map_err(NodeError::wrap_io_error("start a thread"))
+}
