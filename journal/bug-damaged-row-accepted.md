@@ -28,11 +28,11 @@ quotes at every cell boundary of 18 layouts, fail without the fix.
 **A cut that stays open.** A `trade_id` is any text, so `OTC 47` and `END` are each a complete note and the start of a row. Released versions document
 such notes, so a reader either skips the cut row or refuses files that programs send today. Refusing them would gain little: the same file, cut a few bytes earlier, is valid
 under any rule and lacks the same rows. No wrong trade is sent, and standard error names the skipped row.
-`truncation_within_the_only_trade_id_with_a_space_is_refused` is an expected failure.
+`truncation_within_the_only_trade_id_with_a_space_is_refused` was an expected failure until [one rule replaced these guesses](truncated-files-and-other-columns.md).
 
 **What stays open.** A file that is cut between rows is byte for byte a valid file. So is one that is cut just before the minus of `84.20-`; it is refused only
 if an earlier price has a trailing minus. The cut must fall on that one byte, the price must be the last column, and a party's confirmation still needs the other party's match.
-`truncation_of_the_only_trailing_minus_changes_no_trade` is an expected failure.
+`truncation_of_the_only_trailing_minus_changes_no_trade` was an expected failure until [one rule replaced these guesses](truncated-files-and-other-columns.md).
 
 An attempt refused a last positive price without a line ending, unless an earlier price had a leading minus. It refused the cut file, and also the complete files of three other tests:
 most files have no negative price, and CSV allows the last line ending to be absent. It was undone. No reader can do better. The two files have the same bytes, so it either

@@ -37,7 +37,7 @@ cores, one run each, a block of 100,000 settlements took 54 ms without tombstone
 **Tests.** `terms_that_first_arrive_after_the_result_never_settle_as_a_new_trade`, `terms_that_got_mismatch_and_were_corrected_never_settle_as_a_new_trade`,
 `terms_that_were_replaced_before_a_rotation_never_settle_as_a_second_trade`, `terms_beyond_the_horizon_never_settle_after_their_correction`,
 `terms_that_were_declared_a_new_trade_and_then_replaced_never_settle` and `terms_that_get_conflict_beyond_the_share_of_tombstones_never_settle_as_a_new_trade`
-failed before their fixes. `terms_beyond_the_horizon_and_the_share_of_tombstones_never_settle_after_their_correction` is an expected failure.
+failed before their fixes. `terms_beyond_the_horizon_and_the_share_of_tombstones_never_settle_after_their_correction` was an expected failure until `submit` used the [permanent record](permanent-record-of-ids.md).
 
 **What stays open.** Beyond the share, which is 25,000 rows with 40 participants, a row that is cancelled or refused while its identity is free leaves no trace. Any
 member can cause such refusals at the rate of the blocks, so memory cannot hold all. Whether the row is superseded depends on a later result, and a node that

@@ -36,7 +36,7 @@ const WRITER_THREAD_COUNT: usize = 4;
 ///
 /// The whole file is checked before anything is sent. A trade settles when both parties have
 /// submitted it, or an agent of both has. Running the command again is safe: terms that have a final
-/// result get that result, and a row whose trade_id has a result with other terms gets conflict,
+/// result get that result, and a row whose trade_id has a result with other terms does not settle,
 /// however old that result is.
 ///
 /// Prints one tab-separated line per trade: trade_id, result, buyer, seller, height and receipt
