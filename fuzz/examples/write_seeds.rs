@@ -75,7 +75,12 @@ fn write_message_seeds() {
     let height = block.header().height;
     let block_id = block.id();
     let archive = NodeId::new(Role::Archive, 0);
-    let status = ArchiveStatus { archive, height, timestamp: Timestamp(0) };
+    let status = ArchiveStatus {
+        archive,
+        epoch: Default::default(),
+        heights: Default::default(),
+        timestamp: Timestamp(0),
+    };
     let messages = [
         Message::Complaint,
         Message::Resume,
@@ -108,7 +113,9 @@ fn write_http_seeds() {
         format!("{account}/statements/2030-01-02?time_zone=Europe/Berlin&format=csv"),
         format!("{account}/statements/2011-12-30?time_zone=Pacific/Apia&height=1"),
         format!("{account}/heads"),
-        format!("{account}/settlements?first_day=2030-01-01&last_day=2030-01-02&from_height=1&to_height=1"),
+        format!(
+            "{account}/settlements?first_day=2030-01-01&last_day=2030-01-02&from_height=1&to_height=1"
+        ),
         format!("/v1/transactions/{id}?wait=true"),
         format!("/v1/feed?from_height=1&session={}&complete=true", SessionId::ZERO),
         format!("/v1/feed/page?after_cursor=1:{id}"),

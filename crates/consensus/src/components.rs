@@ -82,9 +82,9 @@ impl Components {
             Event::BlocksMissing { heights } => replica.handle_missing_blocks(context, heights),
             Event::Imported(request, result) => replica.handle_imported(context, request, result),
             Event::Served { peer, byte_count } => replica.handle_served(context, peer, byte_count),
-            Event::HistoryStored { height } => {
+            Event::HistoryStored { heights } => {
                 let final_slot = replica.certificates().final_block().slot;
-                self.archives.announce_height(context, height, final_slot)
+                self.archives.announce_heights(context, heights, final_slot)
             }
         }
     }

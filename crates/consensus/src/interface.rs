@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use hinterland_dissemination::{Statistics, VerificationReport, VerificationTask};
 use hinterland_types::{
-    Batch, Block, Chain, Directory, EpochProof, Evidence, FinalityProof, FinalizedBlock, Height,
-    NodeId, NodeKeys, NodeStatus, Nonce, Regions, Restore, SafetyRecord, SubmissionError,
+    ArchivedHeights, Batch, Block, Chain, Directory, EpochProof, Evidence, FinalityProof,
+    FinalizedBlock, Height, NodeId, NodeKeys, NodeStatus, Nonce, Regions, Restore, SafetyRecord,
+    SubmissionError,
 };
 
 use crate::{
@@ -83,9 +84,9 @@ pub enum Event {
         peer: NodeId,
         byte_count: u64,
     },
-    /// Every block up to `height` is durable. Only an archive's driver sends it, periodically.
+    /// The blocks at `heights` are durable. Only an archive's driver sends it, periodically.
     HistoryStored {
-        height: Height,
+        heights: ArchivedHeights,
     },
     /// An unverified proof that did not come from a peer.
     EpochProofFetched(Arc<EpochProof>),
@@ -142,10 +143,10 @@ pub enum Action {
         blocks: Vec<FinalizedBlock>,
         directory: Arc<Directory>,
     },
-    /// `archive` has just stated that it durably holds every block up to `height`.
+    /// `archive` has just stated that it durably holds the blocks at `heights`.
     RecordArchivedHeight {
         archive: NodeId,
-        height: Height,
+        heights: ArchivedHeights,
     },
     /// Makes the epoch proofs of the chain durable before every later write, and connects to the
     /// nodes of its epoch.

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_dissemination::{DataMessage, TrafficClass};
 use hinterland_types::{
-    AggregateSignature, Block, BlockHeader, BlockId, BlockRef, Epoch, EpochProof, Evidence,
-    FinalizedBlock, Hash, Height, MAX_BLOCK_BYTES, NodeId, Nonce, ProducerIndex, QuorumCertificate,
-    Signable, Signature, SignatureShare, SignedHeader, SignedProposal, Slot, Term,
-    TimeoutCertificate, Timestamp, View, Vote,
+    AggregateSignature, ArchivedHeights, Block, BlockHeader, BlockId, BlockRef, Epoch, EpochProof,
+    Evidence, FinalizedBlock, Hash, Height, MAX_BLOCK_BYTES, NodeId, Nonce, ProducerIndex,
+    QuorumCertificate, Signable, Signature, SignatureShare, SignedHeader, SignedProposal, Slot,
+    Term, TimeoutCertificate, Timestamp, View, Vote,
 };
 
 use crate::{
@@ -275,13 +275,13 @@ pub struct RecoveryCertificate {
     pub progress: Progress,
 }
 
-/// States that at `timestamp` the archive durably held every block up to `height`.
+/// States that at `timestamp` the archive durably held the blocks at `heights`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ArchiveStatus {
     pub archive: NodeId,
     /// An archive that does not know the latest restore may hold other blocks.
     pub epoch: Epoch,
-    pub height: Height,
+    pub heights: ArchivedHeights,
     pub timestamp: Timestamp,
 }
 

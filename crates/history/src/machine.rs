@@ -5,7 +5,8 @@ use std::ops::RangeInclusive;
 
 use hinterland_types::clock::Instant;
 use hinterland_types::{
-    BlockHeader, BlockRef, BlockState, Chain, FinalizedBlock, Height, LostBlocks, NodeId, Role,
+    ArchivedHeights, BlockHeader, BlockRef, BlockState, Chain, FinalizedBlock, Height, LostBlocks,
+    NodeId, Role,
 };
 
 use crate::backfill::{Backfill, Candidate};
@@ -86,9 +87,14 @@ impl History {
         self.is_backfill_paused
     }
 
-    /// Records that `archive` holds every block up to `height` that is not lost.
-    pub fn record_statement(&mut self, archive: NodeId, height: Height, received_at: Instant) {
-        self.statements.insert_statement(archive, height, received_at);
+    /// Records that `archive` holds the blocks at `heights`.
+    pub fn record_statement(
+        &mut self,
+        archive: NodeId,
+        heights: ArchivedHeights,
+        received_at: Instant,
+    ) {
+        self.statements.insert_statement(archive, heights, received_at);
     }
 
     /// The interval between calls paces the backfill.
@@ -128,7 +134,8 @@ impl History {
             let has_pruned = blocks.pruned_height.max(blocks.estimated_pruned_height) > Height(0);
             return has_pruned.then_some(HistoryAction::Unprune);
         };
-        let archived_height = self.statements.take_archived_height(&archives, observation.now)?;
+        let archived_height =
+            self.statements.take_archived_height(&archives, blocks, observation.now)?;
         let expired_height = self.retention.get_expired_height(blocks.get_greatest_height());
         let height = archived_height.min(expired_height).min(observation.covered_height);
         (!is_probing).then_some(HistoryAction::Prune(height))

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
-use hinterland_types::{BlockState, Height, LostBlocks};
+use hinterland_types::{ArchivedHeights, BlockState, Height, LostBlocks};
 use rangemap::{RangeMap, RangeSet};
 
 /// The store keeps this up to date. Stored blocks at adjacent heights are always parent and child,
@@ -76,12 +76,26 @@ impl BlockMap {
         self.list_gaps().iter().map(|gap| gap.end().0 - gap.start().0 + 1).sum()
     }
 
-    /// Returns the height that an archive may state: every block up to it is linked or lost.
-    pub fn get_archived_height(&self) -> Height {
-        let ranges = self.list_ranges().into_iter();
-        let held =
-            ranges.take_while(|(_, state)| matches!(state, BlockState::Linked | BlockState::Lost));
-        held.last().map_or(Height(0), |(heights, _)| *heights.end())
+    /// Returns what an archive with this map may state.
+    pub fn get_archived_heights(&self) -> ArchivedHeights {
+        let mut archived = ArchivedHeights::default();
+        for (heights, state) in self.list_ranges() {
+            match state {
+                BlockState::Linked => {}
+                BlockState::Lost => archived.last_lost_height = *heights.end(),
+                _ => break,
+            }
+            archived.last_height = *heights.end();
+        }
+        archived
+    }
+
+    /// Returns the least linked height that is declared lost.
+    pub(crate) fn find_linked_lost_height(&self) -> Option<Height> {
+        self.lost.iter().find_map(|range| {
+            let height = self.find_next_linked_height(Height(range.start - 1))?;
+            range.contains(&height.0).then_some(height)
+        })
     }
 
     /// Returns whether a client should ask an archive for `height` if it is not linked.

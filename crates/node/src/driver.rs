@@ -182,8 +182,8 @@ impl Dispatcher {
             Action::RepairBlocks { blocks, directory } => {
                 self.history.push_answer(blocks, directory)
             }
-            Action::RecordArchivedHeight { archive, height } => {
-                self.history.push_statement(archive, height)
+            Action::RecordArchivedHeight { archive, heights } => {
+                self.history.push_statement(archive, heights)
             }
             Action::EnterEpoch(chain) => self.epochs.enter_epoch(chain),
             Action::ReportFork { chain, height } => self.epochs.stop_after_fork(chain, height),

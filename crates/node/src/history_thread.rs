@@ -13,7 +13,8 @@ use hinterland_history::{
 use hinterland_ledger::LedgerView;
 use hinterland_storage::{StateDirectory, StorageError, Store, StoreReader, ignore_corruption};
 use hinterland_types::{
-    BlockRef, Chain, Directory, EpochRegistry, FinalizedBlock, Height, LostBlocks, NodeId, clock,
+    ArchivedHeights, BlockRef, Chain, Directory, EpochRegistry, FinalizedBlock, Height, LostBlocks,
+    NodeId, clock,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -48,7 +49,7 @@ pub(crate) enum HistoryInput {
     NextBlockStored(Height),
     Statement {
         archive: NodeId,
-        height: Height,
+        heights: ArchivedHeights,
         received_at: Instant,
     },
     /// The permit keeps the next answer out of the queues until this one is durable.
@@ -87,9 +88,9 @@ impl HistoryQueue {
         let _ = self.sender.send(input);
     }
 
-    pub fn push_statement(&self, archive: NodeId, height: Height) {
+    pub fn push_statement(&self, archive: NodeId, heights: ArchivedHeights) {
         let received_at = Instant::now();
-        self.push_input(HistoryInput::Statement { archive, height, received_at });
+        self.push_input(HistoryInput::Statement { archive, heights, received_at });
     }
 
     /// Discards `blocks` while an earlier answer is being verified or stored.
@@ -195,9 +196,9 @@ impl HistoryThread {
                     self.inbox.push_event(Event::NextBlockRead(finalized.into()));
                 }
             }
-            HistoryInput::Statement { archive, height, received_at } => {
+            HistoryInput::Statement { archive, heights, received_at } => {
                 let received_at = clock::Instant(received_at.duration_since(self.started_at));
-                self.history.record_statement(archive, height, received_at);
+                self.history.record_statement(archive, heights, received_at);
             }
             HistoryInput::Stop => {}
             HistoryInput::Answer { blocks, directory, permit } => {

@@ -49,9 +49,9 @@ impl ScrubThread {
                 self.health.record_first_scrub();
             }
             if self.is_archive {
-                let height = self.scrubber.get_verified_height();
-                self.metrics.archived_height.set(height.0);
-                self.inbox.push_event(Event::HistoryStored { height });
+                let heights = self.scrubber.get_verified_heights();
+                self.metrics.archived_height.set(heights.last_height.0);
+                self.inbox.push_event(Event::HistoryStored { heights });
             }
             if self.stop.wait_timeout(STATUS_INTERVAL.saturating_sub(read_time)) {
                 return;

@@ -256,9 +256,9 @@ impl Cluster {
             Action::RepairBlocks { blocks, directory } => {
                 self.repair_blocks(index, blocks, &directory)?;
             }
-            Action::RecordArchivedHeight { archive, height } => {
+            Action::RecordArchivedHeight { archive, heights } => {
                 let received_at = host.read_clock(now).monotonic;
-                host.get_process().history.record_statement(archive, height, received_at);
+                host.get_process().history.record_statement(archive, heights, received_at);
             }
             Action::EnterEpoch(chain) => self.enter_epoch(index, &chain),
             Action::ReportFork { .. } | Action::ReportRestore(_) if host.lacks_restore => {

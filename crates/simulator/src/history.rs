@@ -63,7 +63,7 @@ impl Cluster {
     /// Returns the event with which an archive states what it holds.
     pub(crate) fn create_statement(&mut self, index: usize) -> Event {
         self.schedule_input(self.now() + STATEMENT_INTERVAL, index, Input::Scrub);
-        Event::HistoryStored { height: self.hosts[index].disk.block_map.get_archived_height() }
+        Event::HistoryStored { heights: self.hosts[index].disk.block_map.get_archived_heights() }
     }
 
     pub(crate) fn repair_blocks(

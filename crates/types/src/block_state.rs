@@ -1,6 +1,9 @@
 //! What a node knows about a final block.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+
+use crate::Height;
 
 /// The history must survive the loss of one archive. With fewer archives, every node keeps it.
 pub const MIN_ARCHIVE_COUNT: usize = 2;
@@ -26,4 +29,13 @@ impl BlockState {
     pub fn is_pending(self) -> bool {
         matches!(self, Self::Missing | Self::Unlinked)
     }
+}
+
+/// What an archive durably holds.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ArchivedHeights {
+    /// It holds every block up to this one that is not declared lost.
+    pub last_height: Height,
+    /// The greatest height that is declared lost and that it lacks, or 0.
+    pub last_lost_height: Height,
 }

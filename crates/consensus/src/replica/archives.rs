@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hinterland_types::{Height, NodeId, Role, Signature, SigningKey, Slot, Timestamp};
+use hinterland_types::{ArchivedHeights, NodeId, Role, Signature, SigningKey, Slot, Timestamp};
 
 use crate::context::{Context, PeerError};
 use crate::{Action, ArchiveStatus, Message};
@@ -26,13 +26,18 @@ impl Archives {
     }
 
     /// `final_slot`, that of the latest final block, bounds the error of the archive's clock.
-    pub fn announce_height(&self, context: &mut Context, height: Height, final_slot: Slot) {
+    pub fn announce_heights(
+        &self,
+        context: &mut Context,
+        heights: ArchivedHeights,
+        final_slot: Slot,
+    ) {
         let slot_start = context.chain.get_slot_start(final_slot);
         let timestamp = context.now.wall.clamp(slot_start, slot_start + MAX_STATUS_LEAD);
         let status = ArchiveStatus {
             archive: context.node,
             epoch: context.chain.epoch(),
-            height,
+            heights,
             timestamp,
         };
         let signature = context.chain.sign(&self.network_key, &status);
@@ -45,7 +50,8 @@ impl Archives {
         status: ArchiveStatus,
         signature: Signature,
     ) -> Result<(), PeerError> {
-        let (ArchiveStatus { archive, epoch, height, timestamp }, now) = (status, context.now.wall);
+        let (ArchiveStatus { archive, epoch, heights, timestamp }, now) =
+            (status, context.now.wall);
         if now.duration_since(timestamp).max(timestamp.duration_since(now)) > MAX_STATUS_AGE
             || epoch < context.chain.get_restore_epoch()
             || self.latest_timestamps.get(&archive).is_some_and(|&latest| timestamp <= latest)
@@ -57,7 +63,7 @@ impl Archives {
             return Err(PeerError::Unverifiable { message: "archive status" });
         }
         self.latest_timestamps.insert(archive, timestamp);
-        context.emit(Action::RecordArchivedHeight { archive, height });
+        context.emit(Action::RecordArchivedHeight { archive, heights });
         if matches!(context.node.role, Role::Leader | Role::Producer) {
             context.send_to_role(Role::Validator, Message::ArchiveStatus(status, signature));
         }

@@ -145,7 +145,7 @@ fn status_of_an_archive_that_lacks_the_latest_restore_is_ignored() {
     for (epoch, expected) in [(Epoch(0), false), (NEXT_EPOCH, true)] {
         let mut node = TestNode::start(VALIDATOR, |setup| setup.chain = chain.clone());
         let timestamp = chain.genesis().genesis_time_ms;
-        let status = ArchiveStatus { archive, epoch, height: Height(1), timestamp };
+        let status = ArchiveStatus { archive, epoch, heights: Default::default(), timestamp };
         let signature = chain.sign(&fixture.node_keys[&archive].network_key, &status);
         let message = Message::ArchiveStatus(status, signature);
         let actions = node.list_actions(Event::MessageReceived { sender: PRODUCER, message });

@@ -147,11 +147,8 @@ impl Node {
     }
 
     fn record_statement(&mut self, archive_index: u16, height: u64) {
-        self.history.record_statement(
-            NodeId::new(Role::Archive, archive_index),
-            Height(height),
-            self.now,
-        );
+        let heights = ArchivedHeights { last_height: Height(height), last_lost_height: Height(0) };
+        self.history.record_statement(NodeId::new(Role::Archive, archive_index), heights, self.now);
     }
 
     fn declare_lost(&mut self, first: u64, last: u64, previous_block_id: BlockId) {
@@ -225,11 +222,11 @@ fn declaration_links_only_the_blocks_below_its_id() {
     node.declare_lost(21, 40, CHAIN[19].block.id());
     node.run_polls(20, is_held).unwrap();
     assert_eq!(node.list_states(), [(20, Unlinked), (40, Lost), (100, Linked)]);
-    assert_eq!(node.blocks.get_archived_height(), Height(0));
+    assert_eq!(node.blocks.get_archived_heights().last_height, Height(0));
     node.declare_lost(11, 40, CHAIN[9].block.id());
     node.run_polls(1, is_held).unwrap();
     assert_eq!(node.list_states(), [(10, Linked), (40, Lost), (100, Linked)]);
-    assert_eq!(node.blocks.get_archived_height(), Height(100));
+    assert_eq!(node.blocks.get_archived_heights().last_height, Height(100));
 }
 
 #[test]
@@ -266,6 +263,23 @@ fn pruning_needs_a_recent_statement_of_each_archive() {
         node.run_polls(1, |_| false).unwrap();
         assert_eq!(node.blocks.pruned_height, Height(expected));
     }
+}
+
+#[test]
+fn copy_of_a_block_that_is_declared_lost_is_pruned_only_once_the_archives_have_it() {
+    let mut node = Node::after_snapshot(&CHAIN[30..99], Some(10));
+    node.run_polls(1, |_| false).unwrap();
+    let run_round = |node: &mut Node, last_lost_height| {
+        let heights =
+            ArchivedHeights { last_height: Height(99), last_lost_height: Height(last_lost_height) };
+        node.record_statement(0, 99);
+        node.history.record_statement(NodeId::new(Role::Archive, 1), heights, node.now);
+        node.run_polls(1, |_| false).unwrap();
+        node.blocks.pruned_height.0
+    };
+    assert_eq!(run_round(&mut node, 40), 0);
+    node.declare_lost(21, 40, CHAIN[19].block.id());
+    assert_eq!([40, 31, 30].map(|height| run_round(&mut node, height)), [30, 30, 90]);
 }
 
 #[test]

@@ -102,7 +102,7 @@ impl Attack {
         let status = ArchiveStatus {
             archive,
             epoch: hinterland_types::Epoch(0),
-            height: Height(1),
+            heights: Default::default(),
             timestamp,
         };
         let key = &self.cluster.fixture().node_keys[&archive].network_key;

@@ -54,7 +54,7 @@ fn create_archive_status(
     let status = hinterland_consensus::ArchiveStatus {
         epoch: cluster.chain().epoch(),
         archive,
-        height,
+        heights: hinterland_types::ArchivedHeights { last_height: height, ..Default::default() },
         timestamp,
     };
     let key = &cluster.fixture().node_keys[&archive].network_key;

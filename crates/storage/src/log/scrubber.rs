@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::time::SystemTime;
 
-use hinterland_types::Height;
+use hinterland_types::{ArchivedHeights, Height};
 use rangemap::RangeSet;
 
 use super::StoreReader;
@@ -81,6 +81,13 @@ impl Scrubber {
         self.is_first_pass
     }
 
+    /// Returns what an archive may state.
+    pub fn get_verified_heights(&self) -> ArchivedHeights {
+        // In this order, `last_lost_height` covers every declaration that `last_height` relies on.
+        let last_height = self.get_verified_height();
+        ArchivedHeights { last_height, ..self.reader.read_catalog().blocks.get_archived_heights() }
+    }
+
     /// Returns the height up to which every block is lost or linked, and this process has written or
     /// read each since its file last changed.
     pub fn get_verified_height(&self) -> Height {
@@ -89,7 +96,7 @@ impl Scrubber {
         }
         let below_suspects = self.suspect_heights.first().map(|range| Height(range.start - 1));
         let limits = [below_suspects, self.pass_height.filter(|_| self.is_first_pass)];
-        let archived_height = self.reader.read_catalog().blocks.get_archived_height();
+        let archived_height = self.reader.read_catalog().blocks.get_archived_heights().last_height;
         limits.into_iter().flatten().fold(archived_height, Height::min)
     }
 
