@@ -160,10 +160,12 @@ tests:
       - {series: 'hinterland_problem{node="producer-0", role="producer", kind="duplicate_key"}', values: 1x90}
       - {series: 'hinterland_problem{node="producer-0", role="producer", kind="clock_skew"}', values: 1x90}
       - {series: 'hinterland_problem{node="producer-0", role="producer", kind="storage_blocked"}', values: 1x90}
+      - {series: 'hinterland_problem{node="producer-0", role="producer", kind="watermark_outdated"}', values: 1x90}
       - {series: 'hinterland_problem{node="producer-0", role="producer", kind="certificate_expired"}', values: 1x90}
       - {series: 'hinterland_problem_node{node="producer-0", role="producer", kind="duplicate_key", subject="validator-1"}', values: 1x90}
       - {series: 'hinterland_problem_node{node="producer-0", role="producer", kind="clock_skew", subject="validator-1"}', values: 1x90}
       - {series: 'hinterland_problem_node{node="producer-0", role="producer", kind="storage_blocked", subject="validator-1"}', values: 1x90}
+      - {series: 'hinterland_problem_node{node="producer-0", role="producer", kind="watermark_outdated", subject="validator-1"}', values: 1x90}
       - {series: 'hinterland_problem_node{node="producer-0", role="producer", kind="certificate_expired", subject="validator-1"}', values: 1x90}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -177,4 +179,5 @@ tests:
           - {labels: '{alertname="DuplicateKey"}', value: 1}
           - {labels: '{alertname="ClockSkew"}', value: 1}
           - {labels: '{alertname="StorageBlocked"}', value: 1}
+          - {labels: '{alertname="WatermarkOutdated"}', value: 1}
           - {labels: '{alertname="CertificateExpired"}', value: 1}

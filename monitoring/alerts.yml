@@ -88,6 +88,13 @@ groups:
           summary: "A write to the disk of {{ $labels.subject }} does not return"
           runbook: docs/monitoring.md#storageblocked
 
+      - alert: WatermarkOutdated
+        expr: hinterland:problem_node{kind="watermark_outdated"}
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.subject }} cannot write its epoch_floor_file"
+          runbook: docs/monitoring.md#watermarkoutdated
+
       - alert: CertificateExpired
         # Prometheus cannot scrape such a node, so the others report it.
         expr: hinterland:problem_node{kind="certificate_expired"}

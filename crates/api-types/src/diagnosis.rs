@@ -81,10 +81,11 @@ pub enum ProblemKind {
     CertificateExpiring,
     MissingKeys,
     RolledBack,
+    WatermarkOutdated,
 }
 
 impl ProblemKind {
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 19] = [
         Self::NotMember,
         Self::Isolated,
         Self::GenesisInFuture,
@@ -103,6 +104,7 @@ impl ProblemKind {
         Self::CertificateExpiring,
         Self::MissingKeys,
         Self::RolledBack,
+        Self::WatermarkOutdated,
     ];
 }
 

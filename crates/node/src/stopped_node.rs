@@ -142,7 +142,10 @@ impl StoppedNode {
         // A repetition leaves the watermark, or it would end the rollback of a copy of the signed files.
         if stored_record != Some(&record) {
             let proofs = self.chain.list_epoch_proofs(self.chain.epoch());
-            self.watermark = Watermark { proofs, last_vote: Some(VoteMark::from_record(&record)) };
+            let mut mark = VoteMark::from_record(&record);
+            // A later plan still has to say how far the abandoned votes reach.
+            mark.height = mark.height.max(self.find_last_voted_height().unwrap_or_default());
+            self.watermark = Watermark { proofs, last_vote: Some(mark) };
             self.watermark.store(&self.config.get_watermark_path())?;
             WatermarkMarker::store(&self.config.data_directory)?;
             self.restored.store.append_safety_record(&record)?;

@@ -68,6 +68,7 @@ fn find_rollback_cause(
 pub(crate) struct EpochWatermark {
     path: PathBuf,
     data_directory: PathBuf,
+    is_validator: bool,
     inbox: Inbox,
     requests: Sender<Request>,
     /// Held during a write, so the protocol thread never locks it. It is locked before `state`.
@@ -81,15 +82,15 @@ struct FileState {
     /// The latest epoch that the file is known to hold.
     epoch: Epoch,
     has_marker: bool,
-    /// Whether the latest write has failed.
-    has_error: bool,
 }
 
 struct State {
     /// What the next write stores.
     content: Watermark,
     epoch: Epoch,
-    /// Whether the file still lacks `epoch` after a write.
+    /// Whether the latest write has failed.
+    is_outdated: bool,
+    /// Whether that failure withholds the keys.
     has_failed: bool,
     /// The file stays as it is until a recovered lock is durable, so that a restart finds the same rollback.
     is_rolled_back: bool,
@@ -129,11 +130,11 @@ impl EpochWatermark {
             content: (is_durable && origin == WatermarkOrigin::Original).then(|| content.clone()),
             epoch: if is_current { chain.epoch() } else { Epoch(0) },
             has_marker: marker == WatermarkMarker::Watermark,
-            has_error: false,
         };
         let state = State {
             content,
             epoch: chain.epoch(),
+            is_outdated: false,
             has_failed: false,
             is_rolled_back: cause.is_some(),
             pending_votes: BTreeMap::new(),
@@ -144,6 +145,7 @@ impl EpochWatermark {
         let watermark = Arc::new(Self {
             path,
             data_directory: config.data_directory.clone(),
+            is_validator,
             inbox,
             requests,
             file: file.into(),
@@ -163,15 +165,21 @@ impl EpochWatermark {
         self.lock_state().is_rolled_back
     }
 
-    /// Returns whether the node withholds its keys, because it could forget its epoch.
+    /// Returns whether the node withholds its keys, because a rollback would not show.
     pub fn has_failed(&self) -> bool {
         self.lock_state().has_failed
+    }
+
+    /// Returns whether the file lacks a validator's latest votes because of a failed write.
+    pub fn is_outdated(&self) -> bool {
+        self.is_validator && self.lock_state().is_outdated
     }
 
     /// Returns whether the node would sign in a next epoch.
     pub fn is_ready_for_epoch(&self) -> bool {
         !self.is_rolled_back()
             && !self.has_failed()
+            && !self.is_outdated()
             && access(&self.path.with_file_name("."), AccessFlags::W_OK).is_ok()
     }
 
@@ -207,8 +215,8 @@ impl EpochWatermark {
         self.update_file();
     }
 
-    /// A failure withholds the keys only while the file lacks the epoch. Any other merely widens the
-    /// rollback that does not show.
+    /// A failure withholds the keys while the file lacks the epoch, or is not a validator's own watermark.
+    /// Any other only widens the rollback that does not show, so it never stops the votes.
     fn update_file(&self) {
         let mut file = self.lock_file();
         let state = self.lock_state();
@@ -218,8 +226,8 @@ impl EpochWatermark {
         let (content, epoch) = (state.content.clone(), state.epoch);
         drop(state);
         let error = self.write_file(&mut file, content, epoch).err();
-        let has_failed = file.epoch < epoch;
-        let had_error = std::mem::replace(&mut file.has_error, error.is_some());
+        let has_failed = file.epoch < epoch || self.is_validator && file.content.is_none();
+        let had_error = std::mem::replace(&mut self.lock_state().is_outdated, error.is_some());
         let has_changed =
             std::mem::replace(&mut self.lock_state().has_failed, has_failed) != has_failed;
         if has_changed {

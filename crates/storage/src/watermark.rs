@@ -25,7 +25,7 @@ const MAX_SYMBOLIC_LINK_COUNT: usize = 40;
 pub struct VoteMark {
     pub epoch: Epoch,
     pub view: View,
-    /// The height of the block of `view`.
+    /// The height of the last block that the validator has voted for or locked. It only informs operators.
     pub height: Height,
 }
 

@@ -103,6 +103,20 @@ fn network_resumes_unattended_after_kills_at_any_moment() {
     }
 }
 
+#[test]
+fn validator_that_cannot_update_its_watermark_keeps_voting_and_fails_the_status() {
+    let workspace = start_minimal_devnet();
+    let path =
+        workspace.load_config("validator-0").get_watermark_path().with_added_extension("tmp");
+    wait_for_value("the end of a write", || fs::create_dir(&path).ok());
+    workspace.wait_for_problem("leader-0", ProblemKind::WatermarkOutdated, &["validator-0"]);
+    let output = workspace.run_command("status --genesis net/genesis.json", 1);
+    assert!(output.stderr.contains("epoch_floor_file cannot be written"), "{output:?}");
+    settle_trade(&workspace, "kept", "10");
+    fs::remove_dir(path).unwrap();
+    wait_until_healthy(&workspace);
+}
+
 /// One node has the newest backup, one has no data, and each other node has one of two older backups.
 fn assert_newest_backup_survives(newest_node: &str) {
     let workspace = Workspace::with_devnet("--archives 1 --block-interval-ms 200");
@@ -134,6 +148,11 @@ fn assert_newest_backup_survives(newest_node: &str) {
         }
         let summary = workspace.restore_network("");
         assert!(summary["last_voted_height"].as_u64() >= abandoned_height.as_u64(), "{summary}");
+        // A second plan, after the validators have signed the first, reports the same loss.
+        assert_eq!(
+            workspace.restore_network("")["last_voted_height"],
+            summary["last_voted_height"]
+        );
         start_blocks.push(summary["start_block"].clone());
         start_in_random_order(&workspace, names.clone());
         assert_kept(&workspace, "newest");

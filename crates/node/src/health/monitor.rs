@@ -191,10 +191,14 @@ impl Monitor {
             }
         });
         let lacks_blocks = self.handle.health.get_history().missing_block_count > 0;
+        let watermark_warning = match self.handle.health.get_signing_state() {
+            SigningState::AwaitingRecovery => Some(ProblemKind::RolledBack),
+            SigningState::EnabledWithOutdatedWatermark => Some(ProblemKind::WatermarkOutdated),
+            _ => None,
+        };
         let warnings = [
             certificate_warning,
-            (self.handle.health.get_signing_state() == SigningState::AwaitingRecovery)
-                .then_some(ProblemKind::RolledBack),
+            watermark_warning,
             disk.is_blocked().then_some(ProblemKind::StorageBlocked),
             disk.is_nearly_full().then_some(ProblemKind::DiskNearlyFull),
             lacks_blocks.then_some(ProblemKind::MissingBlocks),

@@ -14,9 +14,13 @@ use crate::signing_state::{SigningState, count_confirming_validators, describe_r
 const MAX_NAMED_NODES: usize = 12;
 
 /// The problems of single nodes, with the start of their messages.
-const WARNINGS: [(ProblemKind, &str); 6] = [
+const WARNINGS: [(ProblemKind, &str); 7] = [
     (ProblemKind::DuplicateKey, "two processes run with the keys of"),
     (ProblemKind::StorageBlocked, "a write to the disk does not return on"),
+    (
+        ProblemKind::WatermarkOutdated,
+        "epoch_floor_file cannot be written, so a rollback may not show, on",
+    ),
     (ProblemKind::MissingBlocks, "final blocks are missing from"),
     (ProblemKind::DiskNearlyFull, "less than 5% of the disk is free on"),
     (ProblemKind::CertificateExpired, "the API certificate has expired on"),
@@ -245,7 +249,8 @@ impl Findings<'_> {
         WARNINGS.into_iter().filter_map(|(kind, text)| {
             let nodes = self.list_warned_nodes(kind);
             let is_critical =
-                kind == ProblemKind::StorageBlocked && nodes.contains(&self.status.name);
+                matches!(kind, ProblemKind::StorageBlocked | ProblemKind::WatermarkOutdated)
+                    && nodes.contains(&self.status.name);
             let message = format!("{text} {}", join_names(nodes.iter()));
             (!nodes.is_empty()).then(|| create_problem(kind, is_critical, nodes, message))
         })

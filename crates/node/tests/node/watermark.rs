@@ -180,6 +180,19 @@ fn failed_write_of_a_vote_withholds_no_keys_and_is_no_rollback() {
 }
 
 #[test]
+fn validator_that_cannot_create_its_watermark_withholds_its_keys_in_any_epoch() {
+    let network = TestNetwork::new();
+    let epoch_floor_file = Some(network.get_path("volume/watermark"));
+    let config = NodeConfig { epoch_floor_file, ..network.create_config(VALIDATOR) };
+    init_node(&config).unwrap();
+    let node = ScriptedNode::start(&network, config);
+    assert!(expect_event!(node, Event::KeysWithheld(are_withheld) => are_withheld));
+    fs::create_dir(network.get_path("volume")).unwrap();
+    assert!(!expect_event!(node, Event::KeysWithheld(are_withheld) => are_withheld));
+    node.running.stop_node();
+}
+
+#[test]
 fn symbolic_link_stays_and_its_target_is_written() {
     let network = TestNetwork::new();
     let config = network.create_config(VALIDATOR);
