@@ -19,24 +19,20 @@ pub struct StatusResponse {
     /// Equal to `finalized_height`, and null when that is.
     pub height: Option<Height>,
     pub chain_id: ChainId,
-    /// The time that the node's slots follow. It is 0 for an older node, which a rolling upgrade still has to read.
-    #[serde(default)]
+    /// The time that the node's slots follow.
     pub time_ms: Timestamp,
     /// The number of final blocks that the node should hold and has yet to fetch or repair.
-    #[serde(default)]
     pub missing_block_count: u64,
     /// Whether the node has yet to read its whole log since its start, so that `missing_block_count` may
     /// omit damage.
-    #[serde(default)]
     pub is_first_scrub_pending: bool,
     /// Whether the node fetches some missing blocks only once its disk has more space.
     #[serde(default)]
     pub is_backfill_paused: bool,
-    /// The setting at `height`. It tells a client when to read the directory again. It is 0 for an older node.
-    #[serde(default)]
+    /// The setting at `height`. It tells a client when to read the directory again.
     pub network_delay_ms: u64,
-    /// The latest epoch that the node knows. It is absent for an older node.
-    pub epoch: Option<Epoch>,
+    /// The latest epoch that the node knows.
+    pub epoch: Epoch,
     #[serde(flatten)]
     pub status: NodeStatus,
 }

@@ -18,7 +18,7 @@ pub struct Probe {
     /// How far the node's clock is ahead of the client's. A clock that is behind counts as zero, so
     /// that an error of measurement never makes a flush late.
     pub clock_offset: Duration,
-    /// The node's claim of the current setting, or 0.
+    /// The node's claim of the current setting.
     pub network_delay_ms: u64,
 }
 

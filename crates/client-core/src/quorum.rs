@@ -2,10 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hinterland_types::{Chain, NodeId, Role};
-
-/// One archive's answer proves no absence, and validators prune only if there are this many.
-pub const MIN_ARCHIVE_COUNT: usize = 2;
+use hinterland_types::{Chain, MIN_ARCHIVE_COUNT, NodeId, Role};
 
 /// The nodes whose answers count, and how many of them decide a read.
 #[derive(Debug, Clone)]

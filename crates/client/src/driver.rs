@@ -129,7 +129,7 @@ pub(crate) async fn run_driver(
                     continue;
                 };
                 let known_delay_ms = reader.get_directory().settings().network_delay_ms;
-                if ![0, known_delay_ms].contains(&probe.network_delay_ms) && directory_read.is_empty() {
+                if probe.network_delay_ms != known_delay_ms && directory_read.is_empty() {
                     let reader = reader.clone();
                     directory_read.spawn(async move { reader.refresh_directory().await });
                 }

@@ -227,7 +227,7 @@ async fn fetch_statuses(reader: &ChainReader, nodes: impl Iterator<Item = NodeId
             Err(_) => Err(format!("no answer within {REQUEST_TIMEOUT:?}")),
         };
         let error = result.as_ref().err().cloned();
-        let epoch = result.as_ref().ok().and_then(|response| response.epoch);
+        let epoch = result.as_ref().ok().map(|response| response.epoch);
         let is_first_scrub_pending =
             result.as_ref().is_ok_and(|response| response.is_first_scrub_pending);
         let is_backfill_paused = result.as_ref().is_ok_and(|response| response.is_backfill_paused);
