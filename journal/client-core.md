@@ -59,3 +59,17 @@ Changing their limits or seeds would have weakened these tests, and the scenario
 The wrong guess was that the client knows of other sites. In this scenario it reaches only its two near producers. The rule was not measured on real machines at several sites.
 
     DATA_PATH_SEED=1 cargo test --release -p hinterland-simulator client_core_spreads -- --nocapture
+
+## Latency and CPU
+
+Both binaries had the same release profile, and ran `hinterland bench --rate RATE --duration-s 12 --warm-up-s 2` alternately against one devnet of the new nodes: 4 validators, 3 producers and
+1 leader. All processes shared 3 vCPU of a machine whose load average was about 50. The CPU time is that of the whole `bench` process.
+
+| Trades/s | Client | p99 in ms | CPU in s |
+|---|---|---|---|
+| 3,000 | `d178784` | 565, 571, 572 | 3.9, 4.3, 4.0 |
+| 3,000 | With the core | 562, 559, 563 | 4.1, 3.8, 3.5 |
+| 7,000 | `d178784` | 578, 580, 596 | 4.0, 4.3, 4.5 |
+| 7,000 | With the core | 572, 587, 602 | 3.7, 4.5, 4.6 |
+
+The differences are within the noise. A first comparison showed 15% more CPU, because only the old binary had been built with link-time optimization.
