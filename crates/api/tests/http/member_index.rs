@@ -164,6 +164,43 @@ async fn index_is_kept_only_for_the_blocks_that_it_was_built_from() {
 }
 
 #[tokio::test]
+async fn reads_are_the_same_after_a_short_disk_has_deleted_the_parts() {
+    let mut server = start_server().await;
+    let directory = tempfile::tempdir().unwrap();
+    let mut indexer = server.api.open_indexer(directory.path()).unwrap();
+    for prefix in ["a", "b"] {
+        add_blocks(&mut server, prefix);
+        assert_eq!(index_blocks(&mut indexer), 4);
+        indexer.flush_index().unwrap();
+    }
+    let expected = read_all(&server).await;
+    for expected_count in [1, 0] {
+        assert!(indexer.remove_oldest_part().unwrap());
+        assert_eq!(list_files(directory.path()).len(), expected_count);
+        assert!(read_all(&server).await == expected);
+    }
+    assert!(!indexer.remove_oldest_part().unwrap());
+    assert_eq!(index_blocks(&mut indexer), 8);
+}
+
+#[tokio::test]
+async fn part_does_not_show_that_unlinked_heights_hold_no_result() {
+    let mut server = start_server().await;
+    let directory = tempfile::tempdir().unwrap();
+    let mut indexer = server.api.open_indexer(directory.path()).unwrap();
+    (0..4).for_each(|_| drop(server.finalize_block(&[])));
+    assert_eq!(index_blocks(&mut indexer), 4);
+    server.store.record_snapshot(Height(5)).unwrap();
+    server.finalize_block(&[]);
+    let link = server.store.create_reader().get_block_map().create_link(Height(1)..=Height(1));
+    server.store.link_blocks(&link).unwrap();
+    let trade = json!({"buyer": "utility-000", "seller": "utility-001", "trade_id": "a"});
+    let body = json!({"trades": [trade], "from_height": 1, "end_height": 5});
+    let answer = server.post("/v1/results/search", "utility-000", body).await;
+    answer.assert_error(503, "storage_unavailable", "height 4");
+}
+
+#[tokio::test]
 async fn part_is_deleted_once_all_its_blocks_are_pruned() {
     let mut server = start_server().await;
     let directory = tempfile::tempdir().unwrap();

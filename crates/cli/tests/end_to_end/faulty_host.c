@@ -1,6 +1,6 @@
 // Preloaded into a node. CLOCK_OFFSET_MS shifts its system clock, and while the file CLOCK_STEP_FILE
 // exists, that clock is 60 s behind. While the file HANG_FILE exists, fdatasync does not return. With
-// FULL_DISK, 2% of every file system is available.
+// FULL_DISK, 2% of every file system is available, and 4 MiB while the file SHORT_DISK_FILE exists.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -44,6 +44,10 @@ int statvfs(const char *path, struct statvfs *statistics) {
     int result = read_statistics(path, statistics);
     if (result == 0 && getenv("FULL_DISK")) {
         statistics->f_bavail = statistics->f_blocks / 50;
+    }
+    const char *short_disk_file = getenv("SHORT_DISK_FILE");
+    if (result == 0 && short_disk_file && access(short_disk_file, F_OK) == 0) {
+        statistics->f_bavail = (4 << 20) / statistics->f_frsize;
     }
     return result;
 }

@@ -156,3 +156,28 @@ fn archive_whose_clock_is_ten_minutes_ahead_answers_a_lookup() {
     let output = workspace.run_command(command, 1);
     assert!(output.stderr.contains("has no confirmation or result"), "{}", output.stderr);
 }
+
+#[test]
+fn node_without_disk_space_pauses_its_backfill_and_stays_in_service() {
+    let (workspace, receipt) = start_pruned_devnet();
+    let marker = workspace.resolve_path("short-disk");
+    fs::write(&marker, "").unwrap();
+    workspace
+        .restart_on_faulty_host(&["validator-3"], ("SHORT_DISK_FILE", marker.to_str().unwrap()));
+    workspace.wait_until_status_passes();
+    workspace.run_command("devnet change --dir net --remove archive-1", 0);
+    wait_for_value("status to name the cause", || {
+        let stderr = workspace.run_command("status --genesis net/genesis.json", 1).stderr;
+        stderr.find("1 of 10 nodes lack older blocks, and have stopped fetching them")
+    });
+    workspace.wait_for_blocks(20);
+    workspace.wait_until_pruned("validator-3", &receipt);
+    wait_for_value("readiness", || {
+        workspace.send_read("validator-3", "/health/ready").filter(|(status, _)| *status == 200)
+    });
+    assert_eq!(workspace.read_gauge("validator-3", "backfill_paused"), Some(1.0));
+
+    fs::remove_file(marker).unwrap();
+    workspace.wait_until_status_passes();
+    workspace.assert_serves_old_trade("validator-3", &receipt);
+}

@@ -160,3 +160,32 @@ fn iter_merged_entries(runs: &[Arc<Run>]) -> impl Iterator<Item = HashedEntry> {
     });
     skip_older_entries(entries)
 }
+
+#[cfg(test)]
+mod tests {
+    use hinterland_types::{Height, IdentityDigest, IndexEntry, ResultLocation};
+
+    use super::super::page::IndexSalt;
+    use super::*;
+
+    #[test]
+    fn merge_waits_while_its_output_does_not_fit() {
+        let directory = tempfile::tempdir().unwrap();
+        let salt = IndexSalt(1);
+        let runs = [1, 2, 3, 4].map(Height).map(|height| {
+            let entry = IndexEntry {
+                identity: IdentityDigest(height.0.into()),
+                terms_digest: 0,
+                delivery_start: QuarterHour(0),
+                location: ResultLocation { height, leaf_index: 0 },
+            };
+            let entries = iter::once(HashedEntry::new(salt, &entry.to_bytes()));
+            let heights = RunHeights { first: height, last: height };
+            Arc::new(Run::create(directory.path(), salt, heights, false, entries).unwrap())
+        });
+        let count_inputs = |max_entry_count| {
+            select_inputs(&runs, QuarterHour(0), 2, 100, max_entry_count).map(<[_]>::len)
+        };
+        assert_eq!([4, 3, 2].map(count_inputs), [Some(4), Some(3), None]);
+    }
+}
