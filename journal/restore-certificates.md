@@ -46,6 +46,22 @@ The first 600 schedules with restores had 5 failures. None was in the consensus 
 - Spare validators that were rolled back outside the epoch never recovered, because a node that is no member stores no lock. When a change added three of them to a set of six, the new epoch never started.
   They cannot know that they have not voted in it, so they must be initialized again, and the readiness check of a change refuses them.
 
+## What a tester found
+
+A plan that was installed on one host, and never ran, hid a newer backup from the next plan, because its empty epoch outranked every block. Its commit vote did too, with the highest term there is. Neither says how
+new the block is, so such a start block now yields to a block that descends from it or from a later final one.
+
+After a fork from disk images, a restore to the later branch abandoned nothing. The other branch had lower heights and earlier slots, so its blocks passed for ancestors: the plan listed none of them, its nodes exited, and both
+receipts of one trade verified. The model and the simulator had no forks within an epoch, and I had assumed that a final block below the start block is always its ancestor.
+
+| Option | Result |
+|---|---|
+| Reports with block ids at sampled heights | The fork height is only bracketed, so the certificate abandons too much or too little |
+| A second round, in which nodes compare ids with the plan | Exact, but every host needs another step, and an offline verifier still needs a short rule |
+| Reports with the blocks around each skipped slot (chosen) | Exact in one round, because the images restart at least a slot later. A binary search finds each gap, and a healthy chain has few |
+
+The outline holds finality proofs, and the plan verifies those that it uses. With bare ids, one Byzantine report could have made a quorum void receipts that remain.
+
 ## What has no fix
 
 **A quorum of disk images.** After a power loss everywhere, each validator has a disk, a clock and the messages of the others. After a start from images that were taken at that power loss, it has the same three.

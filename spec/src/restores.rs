@@ -165,11 +165,19 @@ impl RestoreState {
 
     fn create_plan(&mut self, config: &Config, other_report: Lock) {
         let reports = self.validators.iter().map(|validator| validator.lock).chain([other_report]);
-        let selected = reports.clone().max_by_key(|lock| {
+        let get_rank = |lock: &Lock| {
             let height = lock.certificate.block.compute_height();
             (lock.epoch, config.has_mutation(SelectGreatestHeight).then_some(height), *lock)
+        };
+        let highest = reports.clone().max_by_key(get_rank).expect("a report exists");
+        // A newer backup replaces a restore whose epoch has no certificate.
+        let is_synthetic = |lock: &Lock| lock.certificate.view == View::default();
+        let certified = reports.filter(|lock| !is_synthetic(lock)).max_by_key(get_rank);
+        let start_block = highest.certificate.block;
+        let newer = certified.filter(|Lock { certificate: Certificate { block, .. }, .. }| {
+            is_synthetic(&highest) && *block != start_block && block.extends(start_block)
         });
-        let Lock { epoch: previous, certificate } = selected.expect("a report exists");
+        let Lock { epoch: previous, certificate } = newer.unwrap_or(highest);
         let signing_epochs = self.validators.iter().map(|validator| validator.signing_epoch);
         let last_epoch = signing_epochs.fold(previous, Ord::max);
         // The index stands for the clock.

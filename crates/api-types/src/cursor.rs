@@ -96,7 +96,7 @@ impl FeedCursor {
         let restores = chain.iter_restores().filter(|restore| {
             restore.next_epoch > self.epoch && !restore.keeps_position(self.height, self.block_id)
         });
-        match restores.map(|restore| restore.get_common_height()).min() {
+        match restores.map(|restore| restore.common_height).min() {
             None => Ok(()),
             return_height => Err(CursorMismatch { return_height, ..self.create_mismatch() }),
         }

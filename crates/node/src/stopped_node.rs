@@ -7,10 +7,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use hinterland_api_types::DirectoryResponse;
-use hinterland_storage::{VoteMark, Watermark, WatermarkMarker, load_epochs};
+use hinterland_storage::{VoteMark, Watermark, WatermarkMarker, ignore_corruption, load_epochs};
 use hinterland_types::{
-    Chain, Directory, FinalityProof, Height, NodeKeys, Nonce, RestorePlan, RestoreReport,
-    RestoreSignature,
+    BlockState, Chain, Directory, FinalityProof, Height, NodeKeys, Nonce, RestorePlan,
+    RestoreReport, RestoreSignature, create_outline,
 };
 use nix::unistd::Uid;
 
@@ -75,11 +75,11 @@ impl StoppedNode {
     pub fn create_report(&self) -> Result<RestoreReport, NodeError> {
         let (path, nonce) = (get_nonce_path(&self.config), Nonce(rand::random()));
         fs::write(&path, nonce.0).map_err(|cause| NodeError::File { path, cause })?;
-        Ok(self.describe_data(nonce))
+        self.describe_data(nonce)
     }
 
-    fn describe_data(&self, nonce: Nonce) -> RestoreReport {
-        let Restored { contents, finalized, .. } = &self.restored;
+    fn describe_data(&self, nonce: Nonce) -> Result<RestoreReport, NodeError> {
+        let Restored { contents, finalized, store, .. } = &self.restored;
         let mut report = RestoreReport::new(
             &self.chain,
             self.config.node,
@@ -90,7 +90,14 @@ impl StoppedNode {
         );
         let watermark_epoch = self.watermark.last_vote.map(|vote| vote.epoch);
         report.signing_epoch = report.signing_epoch.max(watermark_epoch.unwrap_or_default());
-        report
+        if let Some(last) = finalized {
+            let log = store.create_reader();
+            report.outline = create_outline(last, |height| match log.get_block_state(height) {
+                BlockState::Linked => ignore_corruption(log.read_proof(height)),
+                _ => Ok(None),
+            })?;
+        }
+        Ok(report)
     }
 
     /// Returns the height of the last vote that the watermark records.
@@ -130,7 +137,7 @@ impl StoppedNode {
         let all_keys = self.config.get_key_files().read_all_keys();
         let voting_keys = Vec::from_iter(all_keys.filter_map(|keys: NodeKeys| keys.voting_key));
         let stored_record = self.restored.contents.safety_record.as_ref();
-        let mut report = self.describe_data(nonce);
+        let mut report = self.describe_data(nonce)?;
         // An interrupted signing has raised the watermark, and left the safety record as it was.
         if self.watermark.last_vote.is_some_and(|vote| vote.is_start_of(plan.next_epoch))
             && let Some(planned) = plan.reports.iter().find(|other| other.node == report.node)

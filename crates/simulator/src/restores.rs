@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use hinterland_consensus::restore_executor;
+use hinterland_consensus::{HistoryStore, restore_executor};
 use hinterland_types::testing::FIXTURE_GENESIS_TIME;
 use hinterland_types::{
     Chain, NodeId, Nonce, RestorePlan, RestorePlanError, RestoreReport, Role, SafetyRecord,
+    create_outline,
 };
 use rand::RngExt;
 
@@ -79,7 +80,10 @@ impl Cluster {
         self.trace_disruption(format_args!("certify {:?}", selection.restore));
         for (mechanism, is_reached) in [
             ("restore: unproven change of the nodes", selection.unproven_change.is_some()),
-            ("restore: unfinalized ancestors", !selection.restore.ancestor_ids.is_empty()),
+            (
+                "restore: unfinalized ancestors",
+                selection.restore.common_height.next() < selection.restore.start_block.height,
+            ),
             ("restore: reported final block abandoned", !selection.abandoned_blocks.is_empty()),
             ("restore: epoch abandoned", selection.chain.epoch() != self.checker.chain.epoch()),
         ] {
@@ -155,6 +159,12 @@ impl Cluster {
         let restored = restored.expect("a stored final block applies").expect("nothing cancels it");
         let blocks = host.disk.list_unfinalized_blocks(restored.executor.get_view().block().height);
         let (nonce, record) = (Nonce(self.random.random()), host.disk.safety_record.as_ref());
-        RestoreReport::new(&chain, host.id.node, nonce, restored.finalized, &blocks, record)
+        let read_proof =
+            |height| host.disk.read_finalized(height).map(|stored| Some(stored?.proof));
+        let outline = restored.finalized.as_ref().map(|last| create_outline(last, read_proof));
+        let Ok(outline) = outline.unwrap_or(Ok(Vec::new()));
+        let report =
+            RestoreReport::new(&chain, host.id.node, nonce, restored.finalized, &blocks, record);
+        RestoreReport { outline, ..report }
     }
 }

@@ -259,7 +259,15 @@ impl Fixture {
     /// Returns a restore of this epoch to `start_block`, whose ancestors are all known to be final.
     pub fn create_restore(&self, start_block: BlockRef, next_epoch: Epoch) -> Restore {
         let (epoch, epoch_start_id) = (self.chain.epoch(), self.chain.start_block().id);
-        Restore { epoch, epoch_start_id, start_block, ancestor_ids: Vec::new(), next_epoch }
+        let common_height = Height(start_block.height.0.saturating_sub(1));
+        Restore {
+            epoch,
+            epoch_start_id,
+            start_block,
+            ancestors: Vec::new(),
+            common_height,
+            next_epoch,
+        }
     }
 
     pub fn certify_restore(&self, restore: Restore) -> Arc<EpochProof> {

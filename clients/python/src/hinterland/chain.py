@@ -309,8 +309,8 @@ class Chain:
         require_equal("epoch_start_id", value["epoch_start_id"], epoch_start.id)
         if not epoch < restore.next_epoch <= MAX_RESTORE_EPOCH:
             raise VerificationError(f"next_epoch is {restore.next_epoch}, expected above {epoch} and below 2^31")
-        if len(value["ancestor_ids"]) > MAX_ANCESTOR_COUNT:
-            raise VerificationError(f"ancestor_ids has more than {MAX_ANCESTOR_COUNT} entries")
+        if len(restore.ancestors) > MAX_ANCESTOR_COUNT:
+            raise VerificationError(f"ancestors has more than {MAX_ANCESTOR_COUNT} entries")
         if restore.abandons_block(epoch_start):
             raise VerificationError(f"start_block does not descend from the start block of epoch {epoch}")
         self._verify_quorum(epoch, "hinterland/restore", formats.encode_restore(value), proof["signatures"])

@@ -37,7 +37,7 @@ class FeedCursor:
         if chain.is_abandoned_epoch(self.epoch):
             raise self._create_error(f"a restore has abandoned epoch {self.epoch}")
         restores = chain.list_restores(self.epoch)
-        if heights := [it.get_common_height() for it in restores if not it.keeps_position(self.height, self.block_id)]:
+        if heights := [it.common_height for it in restores if not it.keeps_position(self.height, self.block_id)]:
             return_cursor = FeedCursor(min(heights), None, self.epoch)
             raise CursorMismatchError(
                 f"cursor {self} is from before a restore of the network, which may have abandoned its block. Undo the "

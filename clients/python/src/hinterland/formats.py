@@ -167,7 +167,8 @@ encode_restore = create_struct_encoder(
     epoch=encode_u32,
     epoch_start_id=encode_hash,
     start_block=_encode_block_ref,
-    ancestor_ids=encode_hashes,
+    ancestors=create_list_encoder(_encode_block_ref),
+    common_height=encode_u64,
     next_epoch=encode_u32,
 )
 encode_restore_certificate = create_struct_encoder(

@@ -5,7 +5,7 @@ from typing import Self
 
 from hinterland.encoding import Json
 
-MAX_ANCESTOR_COUNT = 256
+MAX_ANCESTOR_COUNT = 512
 MAX_RESTORE_EPOCH = 2**31 - 1
 _RESTORE_TERM = 2**53 - 1
 
@@ -27,25 +27,25 @@ class Restore:
 
     next_epoch: int
     start_block: BlockRef
-    block_ids: tuple[str, ...]
-    """The ids of `start_block` and of its ancestors that no backup proved final, highest first."""
+    ancestors: tuple[BlockRef, ...]
+    """Ancestors of `start_block` at whose heights, or in whose slots, other blocks may have become final."""
+    common_height: int
+    """A height up to which the abandoned branches have the blocks that remain."""
 
     @classmethod
     def from_json(cls, value: Json) -> Self:
-        start_block = BlockRef(**value["start_block"])
-        return cls(value["next_epoch"], start_block, (start_block.id, *value["ancestor_ids"]))
-
-    def get_common_height(self) -> int:
-        """Returns a height up to which the abandoned branches have the blocks that remain."""
-        return max(self.start_block.height - len(self.block_ids), 0)
+        ancestors = tuple(BlockRef(**ancestor) for ancestor in value["ancestors"])
+        return cls(value["next_epoch"], BlockRef(**value["start_block"]), ancestors, value["common_height"])
 
     def keeps_position(self, height: int, block_id: str | None) -> bool:
-        """Returns whether the block at `height` of a branch from before the restore remains."""
-        index = self.start_block.height - height
-        return height <= self.get_common_height() or (index >= 0 and self.block_ids[index] == block_id)
+        """Returns whether the block at `height` of a branch from before the restore is known to remain."""
+        blocks = (*self.ancestors, self.start_block)
+        return height <= self.common_height or any((it.height, it.id) == (height, block_id) for it in blocks)
 
     def abandons_block(self, block: BlockRef) -> bool:
-        return self.start_block.excludes_block(block) or not self.keeps_position(block.height, block.id)
+        return self.start_block.excludes_block(block) or any(
+            it.excludes_block(block) if block.height <= it.height else block.excludes_block(it) for it in self.ancestors
+        )
 
     def create_commit_vote(self, epoch: int) -> dict[str, Json]:
         """Returns the vote that finalizes `start_block`."""

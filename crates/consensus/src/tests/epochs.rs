@@ -130,7 +130,7 @@ fn former_node_obtains_no_later_block_or_snapshot() {
 fn block_of_another_branch_does_not_verify_below_the_end_of_its_epoch() {
     let other_branch = build_chain(3, 10);
     let mut restore = FIXTURE.create_restore(other_branch[2].block.to_ref(), Epoch(1_000));
-    restore.ancestor_ids = vec![other_branch[1].block.id(), other_branch[0].block.id()];
+    restore.ancestors = vec![other_branch[0].block.to_ref(), other_branch[1].block.to_ref()];
     let chain = FIXTURE.chain.with_epoch(&FIXTURE.certify_restore(restore)).unwrap();
     let abandoned = &build_chain(1, 0)[0];
     assert!(!chain.start_block().excludes_block(abandoned.block.to_ref()));

@@ -41,7 +41,7 @@ fn node_halts_at_a_restore_that_abandons_a_final_block() {
     let lower = FIXTURE.create_restore(build_chain(2, 0)[1].block.to_ref(), NEXT_EPOCH);
     let other_chain = build_chain(4, 1);
     let mut higher = FIXTURE.create_restore(other_chain[3].block.to_ref(), NEXT_EPOCH);
-    higher.ancestor_ids = vec![other_chain[2].block.id()];
+    higher.ancestors = vec![other_chain[2].block.to_ref()];
     for restore in [lower, higher] {
         let mut node = start_with_blocks(3);
         let actions = deliver_proof(&mut node, FIXTURE.certify_restore(restore.clone()));

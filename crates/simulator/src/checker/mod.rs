@@ -220,7 +220,7 @@ impl Checker {
                 node: host.id.node,
                 height: restore.start_block.height,
             }),
-            Action::StoreEvidence(evidence) => self.check_evidence(host.id.node, evidence),
+            Action::StoreEvidence(evidence) => self.check_evidence(host, evidence),
             _ => Ok(()),
         }
     }
@@ -271,13 +271,16 @@ impl Checker {
         Ok(())
     }
 
-    fn check_evidence(&mut self, node: NodeId, evidence: &Evidence) -> Result<(), Violation> {
-        let offender = evidence.get_offender(&self.chain);
+    fn check_evidence(&mut self, host: &Host, evidence: &Evidence) -> Result<(), Violation> {
+        // A node that lacks a restore may be in an epoch that `self.chain` has abandoned.
+        let process = host.process.as_ref().filter(|_| host.lacks_restore);
+        let (node, chain) = (host.id.node, process.map_or(&self.chain, |process| &process.chain));
+        let offender = evidence.get_offender(chain);
         // A validator that has lost its safety record may repeat a view, within the fault budget.
         let may_offend = self.histories.get(&offender).is_some_and(|history| {
             history.was_byzantine || (history.has_lost_data && offender.as_validator().is_some())
         });
-        if !may_offend || !evidence.verify(&self.chain) {
+        if !may_offend || !evidence.verify(chain) {
             return Err(Violation::FalseEvidence { node, offender });
         }
         self.evidence.entry(offender).or_insert_with(|| evidence.clone());

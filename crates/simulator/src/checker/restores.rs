@@ -7,7 +7,8 @@ use foldhash::{HashMap, HashSet};
 use hinterland_consensus::HistoryStore;
 use hinterland_ledger::{Ledger, MemoryIndex};
 use hinterland_types::{
-    BlockHeader, BlockId, BlockRef, Chain, Epoch, Height, NodeId, ProofError, TradeId, View,
+    BlockHeader, BlockId, BlockRef, Chain, Epoch, FinalityProof, Height, NodeId, ProofError,
+    QuorumCertificate, TradeId, View,
 };
 
 use super::{Checker, Violation};
@@ -18,16 +19,28 @@ fn is_abandoned(chain: &Chain, header: &BlockHeader) -> bool {
     matches!(chain.check_block(header.epoch, header.to_ref()), Err(ProofError::Abandoned { .. }))
 }
 
-/// Returns the last block of `disk` that follows its checkpoint without a gap.
-fn find_last_final_block(disk: &Disk) -> Option<&BlockHeader> {
-    let checkpoint = disk.checkpoints.last().map(|stored| stored.proof.header());
-    let height = disk.get_contiguous_height(checkpoint.map_or(Height(0), |header| header.height));
-    disk.finalized.get(&height).map(|stored| stored.block.header()).or(checkpoint)
+/// Returns the proof of the last block of `disk` that follows its checkpoint without a gap.
+fn find_last_proof(disk: &Disk) -> Option<&FinalityProof> {
+    let checkpoint = disk.checkpoints.last().map(|stored| &stored.proof);
+    let height =
+        disk.get_contiguous_height(checkpoint.map_or(Height(0), |proof| proof.header().height));
+    disk.finalized.get(&height).map(|stored| &stored.proof).or(checkpoint)
+}
+
+/// Iterates over the certificates of `disk` that validators have formed while they were running.
+fn iter_certificates(disk: &Disk) -> impl Iterator<Item = &QuorumCertificate> {
+    let locks = disk.safety_record.iter().map(|record| &record.locked_qc);
+    let certificates = locks.chain(disk.finalized.values().map(|stored| &stored.proof.certificate));
+    certificates.filter(|qc| qc.view() > View::default() && !qc.view().is_of_restore())
+}
+
+fn has_certificate(disk: &Disk, epoch: Epoch) -> bool {
+    iter_certificates(disk).any(|qc| qc.data.epoch == epoch)
 }
 
 /// Returns whether `disk` has the state of `block`, or the blocks that lead to it.
 fn can_rebuild_block(disk: &Disk, genesis: BlockRef, block: BlockRef) -> bool {
-    let final_id = find_last_final_block(disk).map_or(genesis.id, BlockHeader::compute_id);
+    let final_id = find_last_proof(disk).map_or(genesis.id, |proof| proof.header().compute_id());
     let find_parent = |id: &BlockId| {
         let child = disk.blocks.values().find(|stored| stored.id() == *id)?;
         Some(child.header().parent_id)
@@ -133,16 +146,25 @@ fn check_start_block(
         height: block.height,
         start_height: chain.start_block().height,
     };
+    // An earlier restore stands if its epoch has a certificate, and yields to a newer backup otherwise.
+    let is_superseded = |proof: &FinalityProof| {
+        let is_older = proof.header().slot < chain.start_block().slot;
+        let has_continued =
+            sources.iter().any(|host| has_certificate(&host.disk, previous.epoch()));
+        let is_abandoned = is_abandoned(&previous, proof.header());
+        (is_abandoned && (is_older || has_continued))
+            || (is_older && proof.certificate.view().is_of_restore())
+    };
     let mut highest = ((previous.epoch(), View::default()), None);
     for &Host { id, disk, .. } in sources {
-        if let Some(header) = find_last_final_block(disk)
-            && !is_abandoned(&previous, header)
+        if let Some(proof) = find_last_proof(disk)
+            && let header = proof.header()
             && !branch.contains(&header.compute_id())
+            && !is_superseded(proof)
         {
             return Err(create_violation(id.node, header.to_ref()));
         }
-        let locks = disk.safety_record.iter().map(|record| &record.locked_qc);
-        for qc in locks.chain(disk.finalized.values().map(|stored| &stored.proof.certificate)) {
+        for qc in iter_certificates(disk) {
             if (qc.data.epoch, qc.view()) > highest.0 {
                 highest = ((qc.data.epoch, qc.view()), Some((id.node, qc.block())));
             }

@@ -8,12 +8,19 @@ use crate::{
     Round, Signable, Term, View, VoteData,
 };
 
-/// Bounds the size of a certificate. Validators vote for far fewer blocks above their final one.
-pub const MAX_RESTORE_ANCESTORS: usize = 256;
+/// Bounds the size of a certificate.
+pub const MAX_RESTORE_ANCESTORS: usize = 512;
 
 /// The term of the commit vote of a restore, which no chain reaches. It is the greatest integer that
 /// every JSON parser preserves.
 const RESTORE_TERM: Term = Term((1 << 53) - 1);
+
+impl View {
+    /// Returns whether this is a view of the commit vote of a restore.
+    pub fn is_of_restore(self) -> bool {
+        self.term == RESTORE_TERM
+    }
+}
 
 /// Ends `epoch` at `start_block`, and abandons every block and epoch that does not lead to that block.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -25,9 +32,10 @@ pub struct Restore {
     /// The id of the start block of `epoch`. An abandoned epoch can have the same number and keys.
     pub epoch_start_id: BlockId,
     pub start_block: BlockRef,
-    /// The ancestors of `start_block` that no backup proved final, highest first. Other blocks can
-    /// have become final at their heights after the backups.
-    pub ancestor_ids: Vec<BlockId>,
+    /// Ancestors of `start_block` at whose heights, or in whose slots, other blocks may have become final.
+    pub ancestors: Vec<BlockRef>,
+    /// A height up to which the abandoned branches have the blocks that remain.
+    pub common_height: Height,
     /// Greater than every abandoned epoch.
     pub next_epoch: Epoch,
 }
@@ -37,22 +45,18 @@ impl Signable for Restore {
 }
 
 impl Restore {
-    /// Returns a height up to which the abandoned branches of `epoch` have the blocks that remain.
-    pub fn get_common_height(&self) -> Height {
-        Height(self.start_block.height.0.saturating_sub(self.ancestor_ids.len() as u64 + 1))
-    }
-
-    /// Returns whether the block at `height` of a branch from before the restore remains, as far as
-    /// `height` and `block_id` show.
-    pub fn keeps_position(&self, height: Height, block_id: Option<BlockId>) -> bool {
-        let Some(depth) = self.start_block.height.0.checked_sub(height.0) else { return false };
-        let mut known_ids = [&self.start_block.id].into_iter().chain(&self.ancestor_ids);
-        height == Height(0) || known_ids.nth(depth as usize).is_none_or(|&id| Some(id) == block_id)
-    }
-
     /// Returns whether `block` can be neither `start_block` nor an ancestor of it.
     pub fn abandons_block(&self, block: BlockRef) -> bool {
-        self.start_block.excludes_block(block) || !self.keeps_position(block.height, Some(block.id))
+        let conflicts =
+            |&ancestor: &BlockRef| ancestor.max(block).excludes_block(ancestor.min(block));
+        self.start_block.excludes_block(block) || self.ancestors.iter().any(conflicts)
+    }
+
+    /// Returns whether the block at `height` of a branch from before the restore is known to remain.
+    pub fn keeps_position(&self, height: Height, block_id: Option<BlockId>) -> bool {
+        let mut blocks = self.ancestors.iter().chain([&self.start_block]);
+        height <= self.common_height
+            || blocks.any(|block| (block.height, Some(block.id)) == (height, block_id))
     }
 
     /// Returns the vote that finalizes `start_block` in `epoch`. A lock may be the only trace of
@@ -71,8 +75,8 @@ impl Restore {
     pub(super) fn validate(&self) -> Result<(), ProofError> {
         let reason = if self.next_epoch <= self.epoch || self.next_epoch.0 > u32::MAX / 2 {
             "next_epoch must be above epoch and below 2^31"
-        } else if self.ancestor_ids.len() > MAX_RESTORE_ANCESTORS {
-            "ancestor_ids is too long"
+        } else if self.ancestors.len() > MAX_RESTORE_ANCESTORS {
+            "ancestors is too long"
         } else {
             return Ok(());
         };

@@ -5,12 +5,14 @@
 //! of a quorum form the [`RestoreCertificate`] that starts a new epoch.
 
 mod certificate;
+mod outline;
 mod plan;
 mod report;
 mod selection;
 mod signing;
 
 pub use certificate::*;
+pub use outline::create_outline;
 pub use plan::*;
 pub use report::*;
 pub use selection::RestoreSelection;

@@ -22,6 +22,8 @@ pub struct RestoreReport {
     pub epoch_proofs: Vec<Arc<EpochProof>>,
     /// The proof of the last final block whose state the node can rebuild, or `None` at genesis.
     pub finalized: Option<FinalityProof>,
+    /// The result of [`crate::create_outline`] for that block, which the caller of [`Self::new`] sets.
+    pub outline: Vec<FinalityProof>,
     /// The headers of the other blocks that the node holds in full.
     pub unfinalized_headers: Vec<BlockHeader>,
     /// The changes that those blocks apply.
@@ -47,6 +49,7 @@ impl RestoreReport {
             nonce,
             epoch_proofs: chain.list_epoch_proofs(chain.epoch()),
             finalized,
+            outline: Vec::new(),
             unfinalized_headers: blocks.clone().map(|block| block.header().clone()).collect(),
             node_changes: blocks.filter_map(|block| find_node_change(block).cloned()).collect(),
             locked_qc: safety_record.map(|record| record.locked_qc.clone()),

@@ -1,12 +1,17 @@
 //! Selects the block from which a restored chain continues.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
+use super::outline::Outline;
 use crate::{
-    BlockHeader, BlockId, BlockRef, Chain, Epoch, MAX_RESTORE_ANCESTORS, NodeChange, NodeId,
+    BlockHeader, BlockId, BlockRef, Chain, Epoch, FinalityProof, Height, NodeChange, NodeId,
     NodeSet, ProofError, QuorumCertificate, Restore, RestorePlanError, RestoreReport, View,
 };
+
+/// Validators vote for far fewer blocks above their final one.
+const MAX_UNFINALIZED_COUNT: usize = 200;
 
 /// The outcome of a [`crate::RestorePlan`].
 #[derive(Debug, Clone)]
@@ -48,6 +53,19 @@ struct Candidate<'a> {
     unfinalized_headers: Vec<&'a BlockHeader>,
 }
 
+impl Candidate<'_> {
+    /// Returns the id of the nearest block that a node has finalized.
+    fn get_base_id(&self) -> BlockId {
+        self.unfinalized_headers.last().map_or(self.block.id, |header| header.parent_id)
+    }
+
+    /// Returns whether only the commit vote of a restore, or the epoch that it starts, certifies the block.
+    fn is_from_restore(&self) -> bool {
+        let start_proof = self.chain.start_proof().filter(|_| self.view == View::default());
+        start_proof.map_or(self.view, |proof| proof.get_commit_certificate().view()).is_of_restore()
+    }
+}
+
 pub(super) fn select_restore(
     chain: &Chain,
     reports: &[RestoreReport],
@@ -59,15 +77,21 @@ pub(super) fn select_restore(
     });
     let sources: Vec<Source> = sources.collect::<Result<_, _>>()?;
     let branches = Branches::new(&sources);
-    let Candidate { block: start_block, chain, unfinalized_headers, .. } =
-        branches.select_candidate(&sources).ok_or(RestorePlanError::NoReports)?;
+    let candidate = branches.select_candidate(&sources).ok_or(RestorePlanError::NoReports)?;
+    let base_id = candidate.get_base_id();
+    let Candidate { block: start_block, chain, unfinalized_headers, .. } = candidate;
 
-    let ancestors = unfinalized_headers.iter().skip(1);
+    let (mut ancestors, fork_height) = compare_outlines(&sources, &chain, base_id);
+    ancestors.extend(unfinalized_headers.iter().map(|header| header.to_ref()));
+    ancestors.retain(|ancestor| ancestor.height < start_block.height);
+    let certain_height =
+        start_block.height.0.saturating_sub(unfinalized_headers.len().max(1) as u64);
     let mut restore = Restore {
         epoch: chain.epoch(),
         epoch_start_id: chain.start_block().id,
         start_block,
-        ancestor_ids: ancestors.map(|header| header.compute_id()).collect(),
+        ancestors: ancestors.into_iter().collect(),
+        common_height: fork_height.into_iter().fold(Height(certain_height), Ord::min),
         next_epoch,
     };
     let header = branches.find_header(start_block.id);
@@ -84,6 +108,34 @@ pub(super) fn select_restore(
     }
     let abandoned_blocks = list_abandoned_blocks(&sources, &chain, &restore);
     Ok(RestoreSelection { restore, chain, unproven_change, abandoned_blocks })
+}
+
+/// Returns ancestors of the final block `base_id` that exclude forks, and the lowest height at which a
+/// report has forked from that block's branch.
+fn compare_outlines(
+    sources: &[Source],
+    chain: &Chain,
+    base_id: BlockId,
+) -> (BTreeSet<BlockRef>, Option<Height>) {
+    let (mut holders, mut outlines) = (Vec::new(), Vec::new());
+    for report in sources.iter().map(|source| source.report) {
+        let Some(header) = report.finalized.as_ref().map(FinalityProof::header) else { continue };
+        let block = header.to_ref();
+        if !matches!(chain.check_block(header.epoch, block), Err(ProofError::Abandoned { .. })) {
+            let outline = Outline::new(&report.outline);
+            holders.extend((block.id == base_id).then(|| outline.clone()));
+            outlines.push(outline);
+        }
+    }
+    let longest =
+        holders.into_iter().max_by_key(|outline| outline.find_first_height().map(Reverse));
+    let mut kept = longest.unwrap_or_default();
+    kept.extend_downwards(&outlines);
+    let fork_height = outlines.iter().filter_map(|other| kept.find_fork_height(other)).min();
+    // A false report could otherwise abandon blocks that remain.
+    let headers =
+        kept.select_proofs(fork_height).into_iter().filter_map(|proof| proof.verify(chain).ok());
+    (headers.map(BlockHeader::to_ref).collect(), fork_height)
 }
 
 /// Lists, for each report, the highest block that it proves final, if `restore` abandons that block.
@@ -153,14 +205,29 @@ impl<'a> Branches<'a> {
         let headers = successors(find_unfinalized(id), |child| find_unfinalized(child.parent_id));
         let headers = Vec::from_iter(headers);
         let is_linked = !headers.is_empty() || self.final_blocks.contains_key(&id);
-        (is_linked && headers.len() <= MAX_RESTORE_ANCESTORS).then_some(headers)
+        (is_linked && headers.len() <= MAX_UNFINALIZED_COUNT).then_some(headers)
     }
 
+    /// The view of an earlier restore's start block says nothing about its age. Until that restore's epoch
+    /// has a certificate, a newer backup replaces its start block.
     fn select_candidate(&self, sources: &[Source]) -> Option<Candidate<'a>> {
-        let candidates = sources.iter().flat_map(|source| self.list_candidates(source));
-        candidates.max_by_key(|candidate| {
+        let mut candidates =
+            Vec::from_iter(sources.iter().flat_map(|source| self.list_candidates(source)));
+        candidates.sort_by_key(|candidate| {
             (candidate.chain.epoch(), candidate.view, candidate.block.slot, candidate.block)
-        })
+        });
+        let highest = candidates.pop()?;
+        let certified = candidates.into_iter().rfind(|other| !other.is_from_restore());
+        let newer = certified
+            .filter(|other| highest.is_from_restore() && self.is_newer(other, highest.block));
+        Some(newer.unwrap_or(highest))
+    }
+
+    /// Returns whether `candidate` descends from `block`, or from a final block of a later slot.
+    fn is_newer(&self, candidate: &Candidate, block: BlockRef) -> bool {
+        let base = self.find_header(candidate.get_base_id());
+        candidate.unfinalized_headers.iter().any(|header| header.parent_id == block.id)
+            || base.is_some_and(|base| base.slot > block.slot)
     }
 
     /// A certificate stands for its block, the block of its justification and their ancestors. It

@@ -69,8 +69,7 @@ fn restore_abandons_every_block_that_does_not_lead_to_its_start_block() {
     let parent_sibling = create_child(&fixture, first.to_ref(), 1);
     let start_sibling = create_child(&fixture, parent.to_ref(), 1);
     let mut restore = fixture.create_restore(start.to_ref(), NEXT_EPOCH);
-    restore.ancestor_ids = vec![parent.compute_id()];
-    assert_eq!(restore.get_common_height(), first.height);
+    restore.ancestors = vec![parent.to_ref()];
     let certificate = fixture.certify_restore(restore);
     let chain = fixture.chain.with_epoch(&certificate).unwrap();
 
@@ -98,7 +97,10 @@ fn invalid_restore_certificate_is_refused() {
         Restore { next_epoch: Epoch(u32::MAX), ..restore.clone() },
         Restore { epoch_start_id: block.compute_id(), ..restore.clone() },
         Restore { start_block: fixture.chain.genesis_block(), ..restore.clone() },
-        Restore { ancestor_ids: vec![block.compute_id()], ..restore.clone() },
+        Restore {
+            ancestors: vec![BlockRef { height: Height(1), ..block.to_ref() }],
+            ..restore.clone()
+        },
     ];
     for restore in invalid_restores {
         let proof = fixture.certify_restore(restore);
@@ -173,7 +175,11 @@ fn create_reports(fixture: &Fixture) -> Vec<RestoreReport> {
 }
 
 fn create_plan(fixture: &Fixture, reports: &[RestoreReport]) -> RestorePlan {
-    let now = Timestamp(fixture.chain.genesis().genesis_time_ms.0 + 1_000_000);
+    create_plan_at(fixture, reports, NEXT_EPOCH.0.into())
+}
+
+fn create_plan_at(fixture: &Fixture, reports: &[RestoreReport], age_s: u64) -> RestorePlan {
+    let now = Timestamp(fixture.chain.genesis().genesis_time_ms.0 + 1_000 * age_s);
     RestorePlan::new(&fixture.chain, reports.to_vec(), Vec::new(), now).unwrap()
 }
 
@@ -223,10 +229,104 @@ fn plan_selects_the_highest_view_that_a_node_can_rebuild() {
     let plan = create_plan(&fixture, &reports);
     let selection = plan.evaluate(&fixture.chain).unwrap();
     let expected = fixture.create_restore(third.to_ref(), NEXT_EPOCH);
-    assert_eq!(selection.restore, Restore { ancestor_ids: vec![second.compute_id()], ..expected });
+    assert_eq!(
+        selection.restore,
+        Restore { ancestors: vec![second.to_ref()], common_height: first.height, ..expected }
+    );
     assert_eq!(selection.abandoned_blocks, [(reports[2].node, lost.to_ref())]);
     let chain = plan.certify(&fixture.chain, &collect_signatures(&fixture, &plan)).unwrap();
     assert_eq!((chain.epoch(), chain.start_block()), (NEXT_EPOCH, third.to_ref()));
+}
+
+/// Appends a block to `branch` for each of `slots`.
+fn extend_branch(
+    fixture: &Fixture,
+    branch: &[FinalityProof],
+    slots: impl IntoIterator<Item = u64>,
+) -> Vec<FinalityProof> {
+    let mut branch = branch.to_vec();
+    for slot in slots {
+        let parent =
+            branch.last().map_or(fixture.chain.genesis_block(), |proof| proof.header().to_ref());
+        branch.push(fixture.prove_header(create_child(fixture, parent, slot - parent.slot.0)));
+    }
+    branch
+}
+
+/// Lets `report` describe a node that holds `branch` from `first_height`.
+fn set_branch(report: &mut RestoreReport, branch: &[FinalityProof], first_height: u64) {
+    let read_proof = |Height(height)| {
+        Ok::<_, ()>((height >= first_height).then(|| branch[height as usize - 1].clone()))
+    };
+    report.finalized = branch.last().cloned();
+    report.outline = create_outline(branch.last().unwrap(), read_proof).unwrap();
+}
+
+/// The branch that remains is the longer one. A node has pruned its start, and another lags.
+#[test]
+fn restore_after_a_fork_abandons_exactly_the_other_branch() {
+    let fixture = Fixture::default();
+    let common = extend_branch(&fixture, &[], [1, 2, 5, 6, 7]);
+    // Longer gaps follow the fork, so that only the other branch's report reveals it.
+    let later_slots = || (1..=5).map(|index| 1_000 * index);
+    for (kept_slots, dead_slots) in [(20..24, 8..11), (8..12, 20..23)] {
+        let kept = extend_branch(&fixture, &common, kept_slots.chain(later_slots()));
+        let dead = extend_branch(&fixture, &common, dead_slots);
+        let mut reports = create_reports(&fixture);
+        set_branch(&mut reports[0], &kept, 9);
+        set_branch(&mut reports[1], &kept[..10], 1);
+        set_branch(&mut reports[2], &dead, 1);
+        let plan = create_plan_at(&fixture, &reports, 10_000);
+        let selection = plan.evaluate(&fixture.chain).unwrap();
+        assert_eq!(selection.restore.common_height, Height(5));
+        assert_eq!(selection.abandoned_blocks, [(reports[2].node, dead[7].header().to_ref())]);
+        let chain = plan.certify(&fixture.chain, &collect_signatures(&fixture, &plan)).unwrap();
+        assert!(kept.iter().all(|proof| proof.verify(&chain).is_ok()));
+        for proof in &dead[common.len()..] {
+            assert!(matches!(proof.verify(&chain), Err(ProofError::Abandoned { .. })));
+        }
+    }
+}
+
+#[test]
+fn restore_abandons_an_unreported_fork_in_a_recent_gap_and_ignores_a_forged_outline() {
+    let fixture = Fixture::default();
+    let common = extend_branch(&fixture, &[], 1..4);
+    let [kept, dead] = [20..30, 4..8].map(|slots| extend_branch(&fixture, &common, slots));
+    let mut reports = create_reports(&fixture);
+    set_branch(&mut reports[0], &kept, 1);
+    let select_restore =
+        |reports: &[_]| create_plan(&fixture, reports).evaluate(&fixture.chain).unwrap().restore;
+    let restore = select_restore(&reports);
+    assert!(dead[3..].iter().all(|proof| restore.abandons_block(proof.header().to_ref())));
+
+    reports[0].outline.iter_mut().for_each(|proof| proof.headers[0].attempt = 1);
+    let restore = select_restore(&reports);
+    assert!(!kept.iter().any(|proof| restore.abandons_block(proof.header().to_ref())));
+}
+
+#[test]
+fn newer_backup_replaces_a_restore_whose_epoch_has_no_certificate() {
+    let fixture = Fixture::default();
+    let branch = extend_branch(&fixture, &[], 1..=5);
+    let [start, newest] = [1, 4].map(|index| branch[index].header().to_ref());
+    let restored = fixture.restore(start, Epoch(500));
+    let certificate = restored.chain.start_proof().unwrap().get_commit_certificate();
+    let mut reports = create_reports(&fixture);
+    reports[0].epoch_proofs = list_proofs(&restored.chain);
+    reports[0].finalized = Some(FinalityProof { certificate, ..branch[1].clone() });
+    reports[0].locked_qc = Some(QuorumCertificate::for_genesis(&restored.chain));
+    let select_start = |reports: &[_]| {
+        let restore = create_plan(&fixture, reports).evaluate(&fixture.chain).unwrap().restore;
+        (restore.epoch, restore.start_block)
+    };
+    set_branch(&mut reports[1], &branch[..2], 1);
+    assert_eq!(select_start(&reports), (Epoch(500), start));
+    set_branch(&mut reports[1], &branch, 1);
+    assert_eq!(select_start(&reports), (Epoch(0), newest));
+    let [child] = create_branch(&restored);
+    reports[0].finalized = Some(restored.prove_header(child.clone()));
+    assert_eq!(select_start(&reports), (Epoch(500), child.to_ref()));
 }
 
 #[test]
