@@ -361,6 +361,7 @@ fn repeated_host_start_waits_for_a_node_that_is_still_loading() {
     let has_logged = |text| fs::read_to_string(&log_path).unwrap().contains(text);
     // The node blocks when it opens this FIFO.
     let fifo = workspace.resolve_path("data/validator-3/links");
+    fs::remove_file(&fifo).unwrap();
     assert!(std::process::Command::new("mkfifo").arg(&fifo).status().unwrap().success());
     let mut first_start = workspace.create_command(START_VALIDATOR).spawn().unwrap();
     wait_for_value("the API", || has_logged("limiting the API").then_some(()));
