@@ -33,6 +33,9 @@ Most forks need no request. Each height has a later slot than the one below, and
 too late a slot. Only a fork that has passed that height needs the old block. The rule "no skipped slot, so the same branch" is used only after a process has linked once,
 because two copies that start together can skip equally many.
 
+The first version had two holes. A client sent its batch after the feed's first block, which on a fork was still a common one, so it now waits for the trusted height.
+After a restore to height 0, the trusted block never advanced, because no node serves genesis. A tester then settled a trade twice across the next restore.
+
 ## Cursors
 
 The first plan kept `HEIGHT:BLOCK_ID`, and looked the block up. That fails in three ways. A node cannot tell an abandoned cursor above its height from a
@@ -40,4 +43,4 @@ current one that it lags behind. It cannot look up a pruned block. After two res
 of the oldest. A cursor now ends with the epoch of the restore before its block, and the certificates alone decide. Cursors of a chain that was never restored are unchanged.
 
 The height to return to was first the start block's. That is wrong: the start block may be only certified in the backups, and a sibling may have become final afterwards.
-The height is therefore below every block that the certificate names. A cursor with the right id is still accepted there.
+The height is therefore the certificate's `common_height`. Above it, only a cursor with an id that the certificate names is accepted.

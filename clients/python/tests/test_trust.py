@@ -8,6 +8,8 @@ import pytest
 
 from devnet import create_trade, run_command, start_devnet
 from hinterland import Chain, Client, ContradictionError, VerificationError, verify_receipt
+from hinterland.chain import TrustedBlock
+from hinterland.restores import BlockRef
 
 
 @pytest.fixture
@@ -73,6 +75,15 @@ def test_returning_member_refuses_a_fork_from_disk_images(network):
                 client.submit([trade]).wait_until_resolved(timeout_s=60)
         assert new_member.find_trade(*trade.identity).status == "unknown"
     assert Chain.load(genesis_file).trusted_block == trusted
+
+
+def test_trusted_block_advances_from_genesis(devnet, tmp_path):
+    chain = Chain.load(devnet.directory / "genesis.json", tmp_path / "trust.json")
+    # An import of a restore without backups leaves this block.
+    chain.trusted_block = TrustedBlock(0, BlockRef(0, 0, chain.id.hex()))
+    with Client(chain, devnet.load_signer("exchange")) as client:
+        height = settle_trade(client, create_trade())["height"]
+    assert chain.trusted_block.ref.height >= height
 
 
 def test_client_warns_and_continues_if_it_cannot_write_the_file(devnet, tmp_path, caplog):

@@ -115,7 +115,8 @@ impl TrustStore {
     ) -> Result<(), Contradiction> {
         let mut memory = lock(&self.shared.memory);
         memory.state.check_block(block)?;
-        if let Some(trusted) = memory.state.latest_block {
+        // Every block descends from genesis, which no node serves.
+        if let Some(trusted) = memory.state.latest_block.filter(|trusted| trusted.height.0 > 0) {
             memory.is_linked |= block.id == trusted.id;
             if block.height <= trusted.height {
                 return Ok(());

@@ -17,7 +17,7 @@ from hinterland.failover import Hedging, logger, query_nodes
 from hinterland.transport import NodeError
 from hinterland.trust_file import lock_trust_file, write_trust_file
 
-_WRITE_DELAY_S = 1
+_WRITE_DELAY_S = 0.1
 # This many nodes, or f + 1 if that is fewer, are asked for the trusted block.
 _MAX_WITNESS_COUNT = 3
 _LINK_TIMEOUT_S = 2.5
@@ -55,7 +55,8 @@ class TrustKeeper:
         block = TrustedBlock.from_header(header)
         with self._lock:
             self._latest_block = block
-            if trusted := self._chain.trusted_block:
+            # Every block descends from genesis, which no node serves.
+            if (trusted := self._chain.trusted_block) and trusted.ref.height:
                 self._is_linked |= block.ref == trusted.ref
                 has_all_slots = 0 < block.ref.height - trusted.ref.height == block.ref.slot - trusted.ref.slot
                 if header["parent_id"] != trusted.ref.id and not (self._is_linked and has_all_slots):

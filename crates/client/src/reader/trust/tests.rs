@@ -60,6 +60,9 @@ impl Network {
                 return (200, serde_json::to_vec(&response).unwrap());
             };
             let height = height.split('?').next().unwrap().parse().unwrap();
+            if height == 0 {
+                return (404, Vec::new());
+            }
             let Some((fixture, slot)) = find_block(node, height) else {
                 let error = ErrorResponse {
                     code: ErrorCode::Pruned,
@@ -140,6 +143,15 @@ async fn restore_needs_an_import_only_if_it_abandons_the_trusted_block() {
         assert_eq!(network.read_block(network.connect(find_block).await, 20).await, (None, 20));
         assert_eq!(network.file.read(&chain).unwrap().chain.epoch(), Epoch(1_000));
     }
+}
+
+#[tokio::test]
+async fn trusted_block_advances_after_a_restore_to_genesis() {
+    let network = Network::new();
+    let restored = network.fixture.restore(network.fixture.chain.genesis_block(), Epoch(1_000));
+    network.file.import(&restored.chain).unwrap();
+    let reader = network.connect(move |_, height| Some((restored.clone(), 100 + height))).await;
+    assert_eq!(network.read_block(reader, 20).await, (None, 20));
 }
 
 #[tokio::test]
