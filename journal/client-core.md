@@ -33,7 +33,8 @@ A retry could also reverse a later withdrawal or replacement, which a file canno
 
 `submit` waits for quota as long as for results. It stops the retries before it prints, because a row that it reports as `quota_exceeded` must not execute afterwards. `bench` disables the retries, so it still counts each refusal.
 
-**Cost.** A library user learns of the refusal up to 10 s later while other trades are pending. A waiting trade holds the proof of its block.
+**Cost.** A library user learns of the refusal up to 10 s later while other trades are pending. A waiting trade holds the proof of its block. With 1,000,000 rows in opposite order, `submit` peaked at 1.9 GB instead of 0.9 GB, and the run took 49 s instead of 45 s, once each. In the same order both
+peaked at 1.0 GB. Keeping only the refusal's location would avoid that, but reporting it would then need a read, which can fail. That was not built.
 
 ## The simulator
 
