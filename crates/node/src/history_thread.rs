@@ -261,3 +261,6 @@ impl HistoryThread {
         step(&mut self.history, &observation).map_err(|Fork { height }| NodeError::Fork { height })
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -209,6 +209,39 @@ fn nodes_prune_the_blocks_after_lost_ones() {
 }
 
 #[test]
+fn blocks_that_are_wrongly_declared_lost_return_from_the_node_that_has_them() {
+    let (workspace, _) = start_devnet("--archives 2");
+    // Without archives in its configuration, validator-3 prunes nothing.
+    let config_file = workspace.get_node("validator-3").config_file;
+    let pruning_config = workspace.load_config("validator-3");
+    let mut config = pruning_config.clone();
+    config.history.archives.clear();
+    config.save(&config_file).unwrap();
+    workspace.restart_network(|| copy_directory(&workspace, "net/data", "backup"));
+    workspace.submit_as_agent("later", &[("later", "50")], 0);
+    let receipt = workspace.read_json(&workspace.list_files("later")[0]);
+    VOTING_NODES.split(' ').for_each(|name| workspace.wait_until_pruned(name, &receipt));
+    workspace.run_command("devnet down --dir net", 0);
+    restore_backups(&workspace, "archive-0 archive-1");
+    workspace.run_command(&format!("devnet start --dir net archive-0 archive-1 {VOTING_NODES}"), 0);
+    assert_eq!(read_status_code(&workspace, "archive-0", UNKNOWN_TRADE), 503);
+    let declaration = wait_for_declaration(&workspace);
+    workspace
+        .run_command(&format!("transaction apply --dir net declare-lost-blocks {declaration}"), 0);
+    let height = workspace.get_status("producer-0").unwrap().finalized_height;
+    workspace.wait_until_pruned("validator-0", &serde_json::json!({ "height": height }));
+
+    pruning_config.save(&config_file).unwrap();
+    workspace.run_command("devnet start --dir net validator-3", 0);
+    for archive in ["archive-0", "archive-1"] {
+        wait_for_value("a complete index", || {
+            (read_status_code(&workspace, archive, UNKNOWN_TRADE) == 404).then_some(())
+        });
+    }
+    workspace.wait_until_pruned("validator-3", &receipt);
+}
+
+#[test]
 fn node_serves_no_abandoned_block_below_a_snapshot_while_the_archives_are_down() {
     let (workspace, _) = start_devnet("--archives 2");
     workspace.restart_network(|| copy_directory(&workspace, "net/data", "backup"));
