@@ -20,3 +20,5 @@ At first an empty log recorded no gap, so a node that had lost its disk served w
 **Not covered.** A faulty peer, or one that has not yet loaded its snapshot, can still pass such a block to a stalled backfill that hides nothing: on an archive, in a gap that damage has left, or after the 12 s. Below a lost block, a valid block and an abandoned one both have a proof and no stored child, so a node must serve both or neither. Serving neither was tried twice, [on archives](bug-archives-stuck-after-restore.md) and on chains without them, and each time one lost block made the whole earlier history unreadable. Hiding for a limited time would only delay the wrong answer, because the peer can wait. `block_of_another_branch_in_the_middle_of_a_gap…` is an expected failure.
 
 **Tests.** `block_of_another_branch_in_the_gap_of_a_snapshot…`, `lost_block_below_a_snapshot_does_not_hide…`, `blocks_below_the_gap_of_a_snapshot_are_not_served_to_a_peer`, `node_serves_no_abandoned_block_below_a_snapshot…`, `blocks_below_a_snapshot_are_absent_until_the_gap_is_closed` and `repair_ends_at_a_block_with_another_parent`.
+
+**Superseded** by [links and declarations of lost blocks](history-state-machine.md), with which the expected failures above pass.

@@ -33,3 +33,5 @@ Two later bugs were in the return to the earlier generation: [an older gap](bug-
 | Pruning nodes keep the ids of the blocks that they delete | Not built. It needs a new file and peer message, and covers no block that was pruned before, or skipped by a snapshot |
 
 **Tests.** `feed_page_ends_before_a_missing_block`, `archives_skip_blocks_that_no_node_has_and_apply_them_once_one_does`, `archive_skips_lost_blocks_only_once_a_dead_archive_is_removed`, `archive_keeps_later_entries_after_a_snapshot…` and `statement_ignores_missing_blocks_after_its_trading_window`.
+
+**Superseded** by [links and declarations of lost blocks](history-state-machine.md), with which the expected failures above pass.

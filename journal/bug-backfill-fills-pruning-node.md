@@ -7,3 +7,5 @@ Until all archives have stated their heights, every old block counts as missing,
 A pruning node now fetches blocks beyond its retention only while half of its disk is free. The cost is that it reports them as missing until the archives state them.
 
 Test: `backfill_omits_the_blocks_beyond_the_retention_once_the_disk_is_half_full`.
+
+**Superseded** by [one budget for the disk](disk-budget.md).

@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use hinterland_history::DiskBudget;
 use nix::sys::statvfs::statvfs;
 
+use crate::health::LocalHealth;
+
 /// The least interval between two listings of the data directory.
 const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval is at least this many times the duration of a listing, which is long on an archive.
@@ -52,9 +54,18 @@ impl DiskMeter {
     }
 }
 
+/// Returns the latest budget with the space that is available now, for a thread that can write faster
+/// than the history thread measures. Returns `None` until the first measurement.
+pub(crate) fn refresh_budget(health: &LocalHealth, directory: &Path) -> Option<DiskBudget> {
+    let budget = health.get_disk().budget?;
+    let available_bytes =
+        measure_file_system(directory).map_or(budget.available_bytes, |sizes| sizes.0);
+    Some(DiskBudget { available_bytes, ..budget })
+}
+
 /// Returns the available bytes and the size of the file system that holds `path`.
 #[allow(clippy::useless_conversion, reason = "the field types depend on the platform")]
-pub(crate) fn measure_file_system(path: &Path) -> Option<(u64, u64)> {
+fn measure_file_system(path: &Path) -> Option<(u64, u64)> {
     let statistics = statvfs(path).ok()?;
     let count_bytes = |count: u64| count.saturating_mul(statistics.fragment_size().into());
     Some((

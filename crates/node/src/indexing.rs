@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use hinterland_api::Api;
 use hinterland_history::IndexBudget;
 
-use crate::disk_meter::measure_file_system;
+use crate::disk_meter::refresh_budget;
 use crate::execution::StopSignal;
 use crate::health::LocalHealth;
 
@@ -43,7 +43,8 @@ impl IndexThread {
                 continue;
             }
             let start = Instant::now();
-            let has_progressed = match self.measure_budget() {
+            let budget = refresh_budget(&self.health, &self.directory);
+            let has_progressed = match budget.map_or(IndexBudget::Hold, |b| b.get_index_budget()) {
                 IndexBudget::Grow => indexer.index_next_block(),
                 IndexBudget::Hold => indexer.remove_pruned_parts().map(|()| false),
                 IndexBudget::Shrink => indexer.remove_oldest_part(),
@@ -58,14 +59,5 @@ impl IndexThread {
             };
             resume_at = start + start.elapsed().div_f64(share);
         }
-    }
-
-    /// The indexer can write faster than the history thread measures, so this reads the available space.
-    fn measure_budget(&self) -> IndexBudget {
-        let Some(mut budget) = self.health.get_disk().budget else { return IndexBudget::Hold };
-        if let Some((available_bytes, _)) = measure_file_system(&self.directory) {
-            budget.available_bytes = available_bytes;
-        }
-        budget.get_index_budget()
     }
 }

@@ -1,20 +1,31 @@
 //! The thread that builds the identity record.
 
+use std::path::Path;
 use std::time::Duration;
 
 use hinterland_api::IdentityRecorder;
 
+use crate::disk_meter::refresh_budget;
 use crate::execution::StopSignal;
+use crate::health::LocalHealth;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 
-/// An error does not stop the node, which refuses lookups once the record lags.
-pub(crate) fn run_recorder(recorder: &IdentityRecorder, stop: &StopSignal) {
+/// The record waits after an error, and while the disk is at its reserve. The node continues, and refuses
+/// lookups once the record lags.
+pub(crate) fn run_recorder(
+    recorder: &IdentityRecorder,
+    health: &LocalHealth,
+    data_directory: &Path,
+    stop: &StopSignal,
+) {
     hinterland_storage::lower_thread_priority();
     let mut delay = Duration::ZERO;
     while !stop.wait_timeout(delay) {
-        delay = match recorder.run_step() {
+        let has_space = refresh_budget(health, data_directory)
+            .is_some_and(|budget| budget.permits_retained_blocks());
+        delay = match if has_space { recorder.run_step() } else { Ok(false) } {
             Ok(true) => Duration::ZERO,
             Ok(false) => POLL_INTERVAL,
             Err(error) => {

@@ -150,7 +150,10 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
         let recorder = api.create_recorder(&config.data_directory.join("identities"));
         if matches!(config.node.role, Role::Producer | Role::Archive) {
             let stop = self.create_stop_signal();
-            spawn_thread(self.scope, "identity-record", move || run_recorder(&recorder, &stop))?;
+            let (health, directory) = (handle.health.clone(), config.data_directory.clone());
+            spawn_thread(self.scope, "identity-record", move || {
+                run_recorder(&recorder, &health, &directory, &stop)
+            })?;
         }
         Ok(())
     }
