@@ -15,7 +15,8 @@ then refused it for good. A pending confirmation that the hold kept had the same
 | A new outcome | A released client could not read its feed past that block |
 | `suspended` | Chosen. The outcome itself tells the follower, and clients already treat it as a refusal that may pass. Its name is imprecise, so the command's hint names this cause |
 
-`suspended` leaves a provisional tombstone, which is safer than none. It refuses nothing, and becomes active only if other terms settle under the id first.
+`suspended` leaves a provisional tombstone, which is safer than none. It refuses nothing, and becomes active only if other terms settle under the id first, or the same terms get `conflict`.
+The first version missed that second case, because a provisional tombstone had never stood beside a retained result. A tester (a model) found it: an extension reopened the old gate, the row got `conflict`, and it settled an hour later.
 
 A pending confirmation is in the state, so that case keeps `mismatch`. It leaves no tombstone if the identity would be free had the confirmation expired on time.
 Terms that would have got `conflict` without the hold are superseded as before.

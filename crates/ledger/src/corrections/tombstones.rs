@@ -97,6 +97,17 @@ impl CorrectionDraft<'_> {
         true
     }
 
+    /// Activates the tombstone of the terms, if they have one.
+    pub fn activate_tombstone(&mut self, identity: IdentityDigest, trade_digest: &Hash) {
+        let key = get_tombstone_key(identity, trade_digest);
+        if let Some((stored, submitter)) = self.find_stored_tombstone(key)
+            && !stored.is_active
+        {
+            let tombstone = Tombstone { is_active: true, ..stored };
+            self.set_record(key, submitter, CorrectionRecord::Tombstone(tombstone));
+        }
+    }
+
     /// Records that `submitter` has a tombstone for `delivery_start` in the trade index.
     pub fn add_overflow_marker(&mut self, submitter: usize, delivery_start: QuarterHour) {
         let key = FIRST_MARKER_KEY + submitter as u128;

@@ -105,6 +105,10 @@ impl Transition<'_> {
             && !self.has_overdue_confirmation(request)
         {
             let is_active = outcome == Outcome::Conflict;
+            // Terms that a hold has delayed have a provisional tombstone beside a retained result.
+            if is_active && self.rules.hold_supersedes_nothing {
+                self.corrections.activate_tombstone(request.identity, request.trade_digest);
+            }
             let tombstone = Tombstone { delivery_start, is_active, replace_refusal };
             self.record_tombstone(request, request.trade_digest, request.submitter, tombstone);
         }

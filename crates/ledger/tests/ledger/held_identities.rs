@@ -91,3 +91,16 @@ fn terms_that_the_hold_delayed_do_not_settle_after_their_correction() {
     let slot = RESUME_SLOT + 96 * QUARTER_HOUR;
     assert_eq!(submit_around_hold(&mut harness, slot, Intent::Confirm, &wrong), [Conflict; 2]);
 }
+
+#[test]
+fn terms_that_conflict_after_their_delay_stay_superseded() {
+    let (mut harness, _, next) = confirm_first_trade(RulesVersion::LATEST, AGENT);
+    assert_eq!(submit_as_agent(&mut harness, RESUME_SLOT, Intent::Confirm, &next), Suspended);
+    let slot = RESUME_SLOT + 1;
+    let extension = harness.wrap_actions(slot, &[harness.create_extension(slot + 99)]);
+    harness.append_block(slot, &extension);
+    assert_eq!(submit_as_agent(&mut harness, slot + 1, Intent::Confirm, &next), Conflict);
+    let slot = RESUME_SLOT + 8 * QUARTER_HOUR;
+    harness.run_until(slot);
+    assert_eq!(submit_as_agent(&mut harness, slot, Intent::Confirm, &next), Conflict);
+}
