@@ -302,6 +302,47 @@ fn plan_lists_the_final_blocks_of_a_dead_branch_although_they_are_higher() {
 }
 
 #[test]
+fn restore_after_a_fork_from_disk_images_abandons_the_earlier_and_lower_branch() {
+    let workspace = Workspace::with_devnet("--block-interval-ms 200");
+    back_up_network(&workspace);
+    wait_until_healthy(&workspace);
+    workspace.wait_for_blocks(3);
+    let height = settle_trade(&workspace, "abandoned", "20");
+    workspace.read_buyer_balance("validator-3", &height);
+    stop_network(&workspace);
+    let imaged_nodes = format!("{COORDINATORS} validator-0 validator-1 validator-2");
+    restore_backups(&workspace, &imaged_nodes);
+    workspace.conceal_rollback(&imaged_nodes);
+    start_nodes(&workspace, &imaged_nodes);
+    settle_trade(&workspace, "kept", "10");
+    workspace.wait_for_blocks(30);
+    stop_network(&workspace);
+
+    let summary = workspace.restore_network("");
+    assert!(summary["abandoned_blocks"]["validator-3"]["height"].as_u64() >= height.as_u64());
+    start_in_random_order(&workspace, workspace.list_node_names());
+    assert_abandoned(&workspace, "abandoned");
+    assert_kept(&workspace, "kept");
+}
+
+#[test]
+fn newer_backup_replaces_an_installed_restore_that_has_not_run() {
+    let workspace = start_minimal_devnet();
+    back_up_to(&workspace, "older");
+    wait_until_healthy(&workspace);
+    workspace.wait_for_blocks(3);
+    settle_trade(&workspace, "kept", "10");
+    stop_network(&workspace);
+    copy_directory(&workspace, "net/data", "backup");
+    copy_directory(&workspace, "older", "net/data");
+    workspace.restore_network("");
+    restore_backups(&workspace, &list_roles(0));
+    workspace.restore_network("");
+    start_in_random_order(&workspace, workspace.list_node_names());
+    assert_kept(&workspace, "kept");
+}
+
+#[test]
 fn only_validator_is_restored_from_the_blocks_of_the_other_nodes() {
     let workspace = start_minimal_devnet();
     let height = settle_trade(&workspace, "kept", "10");
