@@ -24,7 +24,7 @@ lost, or a copy. It then signs no status until it has recovered from others, so 
 | The node never deletes a watermark at an earlier path | Following `epoch_floor_file` to its previous value | That code had three defects, the last a deletion before the new file was synced. A lost watermark is now an ordinary rollback, so `mv` is the whole procedure |
 
 At first a failed write withheld the keys only if the file lacked the epoch, as it had for the floor. A tester (a model) made the key directories read-only in epoch 0: no watermark was ever created, `status` passed, and a rollback settled
-a trade twice. A validator now votes only with a watermark that it has written, and a later failure is a critical problem.
+a trade twice. A validator now votes only with a watermark that it has written, and a later failure fails `status`.
 
 A marker in the data directory says which kind of file the node has written. Without one, as in releases `a79798b` and `53f6384`, the node creates its watermark. With the marker of `d178784` it adopts the floor once. A floor beside
 the new marker is a restored file.

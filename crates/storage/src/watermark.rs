@@ -137,8 +137,9 @@ pub enum WatermarkMarker {
 
 impl WatermarkMarker {
     pub fn load(data_directory: &Path) -> Result<Self> {
+        // `store` removes the floor's marker, so an earlier release has run since if both exist.
         for (name, marker) in
-            [(MARKER_FILE_NAME, Self::Watermark), (FLOOR_MARKER_FILE_NAME, Self::Floor)]
+            [(FLOOR_MARKER_FILE_NAME, Self::Floor), (MARKER_FILE_NAME, Self::Watermark)]
         {
             let path = data_directory.join(name);
             if path.try_exists().context("inspect", &path)? {

@@ -28,7 +28,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// older block and has finalized a block since the latest change of the nodes, every archive has
 /// checked its blocks since its start, and no problem stops the chain. With fewer than two archives,
 /// f + 1 validators, and at least two, or else all nodes must have checked theirs too. It
-/// is 1 as well if the chain contradicts the trust file.
+/// is 1 as well if the chain contradicts the trust file, or a validator cannot write its watermark.
 #[derive(clap::Args)]
 pub struct Args {
     /// The genesis file, which lists the endpoints
@@ -170,6 +170,9 @@ async fn poll_nodes(reader: &ChainReader, max_lag: u64, deadline: Instant) -> Re
             };
             if failures.is_empty() && problems.iter().any(is_failure) {
                 failures.push("the nodes report a critical problem".into());
+            }
+            if problems.iter().any(|problem| problem.kind == ProblemKind::WatermarkOutdated) {
+                failures.push("a validator cannot write its epoch_floor_file".into());
             }
             if failures.is_empty() || is_last_poll {
                 return Report { chain, rows, problems, failures };

@@ -249,8 +249,7 @@ impl Findings<'_> {
         WARNINGS.into_iter().filter_map(|(kind, text)| {
             let nodes = self.list_warned_nodes(kind);
             let is_critical =
-                matches!(kind, ProblemKind::StorageBlocked | ProblemKind::WatermarkOutdated)
-                    && nodes.contains(&self.status.name);
+                kind == ProblemKind::StorageBlocked && nodes.contains(&self.status.name);
             let message = format!("{text} {}", join_names(nodes.iter()));
             (!nodes.is_empty()).then(|| create_problem(kind, is_critical, nodes, message))
         })

@@ -250,3 +250,13 @@ fn floor_of_the_previous_release_is_adopted_once() {
         assert_rolled_back_until_recovery(&network, &config);
     }
 }
+
+#[test]
+fn floor_is_adopted_again_after_a_return_to_the_previous_release() {
+    let (network, config) = create_validator();
+    fs::write(config.data_directory.join("floor-marker"), "").unwrap();
+    write_floor(&network, &config, None);
+    assert!(!is_rolled_back(&network, &config));
+    write_floor(&network, &config, None);
+    assert!(is_rolled_back(&network, &config));
+}
