@@ -46,6 +46,9 @@ The first 600 schedules with restores had 5 failures. None was in the consensus 
 - Spare validators that were rolled back outside the epoch never recovered, because a node that is no member stores no lock. When a change added three of them to a set of six, the new epoch never started.
   They cannot know that they have not voted in it, so they must be initialized again, and the readiness check of a change refuses them.
 
+The next 10,000 had 5 more. Two lost a certified block after four or five restores in a row: its lock was of an epoch that the node had since abandoned, and was verified only under that node's own epochs.
+The other three were errors of the checker. It verified a node's evidence under the wrong branch, and expected the block of an abandoned branch to win a tie in the slot.
+
 ## What a tester found
 
 A plan that was installed on one host, and never ran, hid a newer backup from the next plan, because its empty epoch outranked every block. Its commit vote did too, with the highest term there is. Neither says how

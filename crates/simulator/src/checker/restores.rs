@@ -148,12 +148,17 @@ fn check_start_block(
     };
     // An earlier restore stands if its epoch has a certificate, and yields to a newer backup otherwise.
     let is_superseded = |proof: &FinalityProof| {
-        let is_older = proof.header().slot < chain.start_block().slot;
+        let is_older = proof.header().slot <= chain.start_block().slot;
         let has_continued =
             sources.iter().any(|host| has_certificate(&host.disk, previous.epoch()));
         let is_abandoned = is_abandoned(&previous, proof.header());
         (is_abandoned && (is_older || has_continued))
             || (is_older && proof.certificate.view().is_of_restore())
+    };
+    // Nobody can verify the lock of an epoch whose proof is in no report.
+    let is_reported = |epoch| {
+        let mut proofs = sources.iter().flat_map(|host| &host.disk.epoch_proofs);
+        epoch == Epoch(0) || proofs.any(|proof| proof.get_next_epoch() == epoch)
     };
     let mut highest = ((previous.epoch(), View::default()), None);
     for &Host { id, disk, .. } in sources {
@@ -164,7 +169,7 @@ fn check_start_block(
         {
             return Err(create_violation(id.node, header.to_ref()));
         }
-        for qc in iter_certificates(disk) {
+        for qc in iter_certificates(disk).filter(|qc| is_reported(qc.data.epoch)) {
             if (qc.data.epoch, qc.view()) > highest.0 {
                 highest = ((qc.data.epoch, qc.view()), Some((id.node, qc.block())));
             }

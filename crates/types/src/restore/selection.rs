@@ -7,7 +7,7 @@ use std::iter::successors;
 use super::outline::Outline;
 use crate::{
     BlockHeader, BlockId, BlockRef, Chain, Epoch, FinalityProof, Height, NodeChange, NodeId,
-    NodeSet, ProofError, QuorumCertificate, Restore, RestorePlanError, RestoreReport, View,
+    NodeSet, ProofError, Restore, RestorePlanError, RestoreReport, View,
 };
 
 /// Validators vote for far fewer blocks above their final one.
@@ -212,7 +212,7 @@ impl<'a> Branches<'a> {
     /// has a certificate, a newer backup replaces its start block.
     fn select_candidate(&self, sources: &[Source]) -> Option<Candidate<'a>> {
         let mut candidates =
-            Vec::from_iter(sources.iter().flat_map(|source| self.list_candidates(source)));
+            Vec::from_iter(sources.iter().flat_map(|source| self.list_candidates(source, sources)));
         candidates.sort_by_key(|candidate| {
             (candidate.chain.epoch(), candidate.view, candidate.block.slot, candidate.block)
         });
@@ -232,14 +232,20 @@ impl<'a> Branches<'a> {
 
     /// A certificate stands for its block, the block of its justification and their ancestors. It
     /// contributes the highest of them that can be rebuilt, with the view that covers that block.
-    fn list_candidates(&self, Source { report, chain }: &Source) -> Vec<Candidate<'a>> {
+    fn list_candidates(
+        &self,
+        Source { report, chain }: &Source,
+        sources: &[Source],
+    ) -> Vec<Candidate<'a>> {
         let mut certified_blocks = Vec::new();
         for epoch in chain.iter_epochs() {
             certified_blocks.push((epoch.start_block(), View::default(), epoch));
         }
         for qc in report.iter_certificates() {
-            // A lock can be of an epoch that the node has since abandoned.
-            let Some(epoch) = find_certified_epoch(chain, qc) else { continue };
+            // A lock can be of an epoch that the node has since abandoned, and that another report has.
+            let mut chains = [chain].into_iter().chain(sources.iter().map(|source| &source.chain));
+            let epoch = chains.find_map(|chain| chain.find_epoch(qc.data.epoch));
+            let Some(epoch) = epoch.filter(|epoch| qc.verify(epoch).is_ok()) else { continue };
             certified_blocks.push((qc.block(), qc.view(), epoch.clone()));
             certified_blocks.push((qc.data.justify_block, qc.data.justify_view, epoch));
         }
@@ -255,8 +261,4 @@ impl<'a> Branches<'a> {
         });
         candidates.collect()
     }
-}
-
-fn find_certified_epoch(chain: &Chain, qc: &QuorumCertificate) -> Option<Chain> {
-    chain.find_epoch(qc.data.epoch).filter(|epoch| qc.verify(epoch).is_ok())
 }

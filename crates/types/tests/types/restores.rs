@@ -327,6 +327,12 @@ fn newer_backup_replaces_a_restore_whose_epoch_has_no_certificate() {
     let [child] = create_branch(&restored);
     reports[0].finalized = Some(restored.prove_header(child.clone()));
     assert_eq!(select_start(&reports), (Epoch(500), child.to_ref()));
+
+    // Only another report proves the epoch of this lock.
+    let grandchild = create_child(&restored, child.to_ref(), 1);
+    reports[2].locked_qc = Some(certify_block(&restored, &grandchild, 1));
+    reports[0].unfinalized_headers = vec![grandchild.clone()];
+    assert_eq!(select_start(&reports), (Epoch(500), grandchild.to_ref()));
 }
 
 #[test]

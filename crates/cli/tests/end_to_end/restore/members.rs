@@ -266,6 +266,8 @@ fn returning_member_refuses_a_fork_from_disk_images_until_it_is_certified() {
     let import = restore_from_backup(&workspace);
     assert_error(run_as(&workspace, "utility-000", "account", 1), "hinterland trust import");
     workspace.run_command(&import, 0);
+    let output = workspace.run_command(&format!("{VERIFY} first"), 1);
+    assert!(output.stdout.contains("has abandoned the block"), "{output:?}");
     submit_trade(&workspace, "--receipts second", ("T-1", "10"), 0);
 }
 
