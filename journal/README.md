@@ -14,6 +14,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [A repaired producer's old fallback block](repaired-producer.md)
 - [How long faulty leaders can omit trades](trade-starvation.md)
 - [Changing the set of nodes](epochs.md)
+- [Restore certificates](restore-certificates.md)
+- [The watermark, and the commands of a restore](watermark.md)
 - [The cost of signatures](signatures.md)
 - [Naming the cause of a stall](diagnosis.md)
 
@@ -47,7 +49,10 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Administrative transactions](operator-transactions.md)
 - [Changing operators, auditors and the threshold](governance.md)
 - [Changing zones, limits, the quota and the network delay](changeable-settings.md)
-- [Equivalent payment references](payment-references.md)
+- [Exact payment references](exact-payment-references.md)
+- [The day heads in the state](day-heads.md)
+- [One table of rules, typed records and postings](ledger-structure.md)
+- [A hold only delays a reused id](hold-and-reused-ids.md)
 - [A gate extension that waits through an outage](expiry-hold.md)
 
 ## Storage
@@ -57,6 +62,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [The member index](member-index.md)
 - [Checkpoints and snapshot sync](snapshots.md)
 - [Pruning](pruning.md)
+- [One state machine for old blocks](history-state-machine.md)
+- [One budget for the disk](disk-budget.md)
 - [A day's trades: restart, join and soak](soak.md)
 
 ## API, clients and commands
@@ -72,11 +79,18 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Bounding the lifetime of a token](token-lifetime.md)
 - [The cost of verification in the Python client](python-client.md)
 - [Reading trade files](trade-files.md)
+- [Truncated files and other columns](truncated-files-and-other-columns.md)
+- [The permanent record of trade ids](permanent-record-of-ids.md)
+- [The trust file, and cursors after a restore](trust-file.md)
+- [Statements prove that they are complete](complete-statements.md)
+- [Reads that belong together have one height](reads-at-one-height.md)
+- [One client core without I/O](client-core.md)
 - [One receipt file per run](receipt-file.md)
 - [Starting 110 nodes on two cores](few-cores.md)
 
 ## Targets and baselines
 
+- [Where the time goes](where-the-time-goes.md)
 - [Targets for an ordinary network](targets.md)
 - [The figures of release 0.1.0](baseline-0.1.0.md)
 - [The first baseline](baseline-first.md)
@@ -96,6 +110,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 
 | Decision | Replaced by |
 |---|---|
+| [Equivalent payment references](payment-references.md) | [Exact payment references](exact-payment-references.md) |
 | [Stall blocks](stall-blocks.md) | [Attempts](attempts.md) |
 | [Memory during a stall](stall-memory.md) | [Attempts](attempts.md) |
 | [The work of each voting round](voting-path.md) | [Three delays](three-delays.md) |

@@ -4,19 +4,10 @@ A fix removes its row. [Security](../docs/security.md) has the limits of the thr
 
 ## Broken promises
 
-The [README](../README.md#known-issues) has the trigger of each, and how to avoid it. Each test runs, and is expected to fail.
+The [known issues](../docs/known-issues.md) have the trigger of each, and how to avoid it. Each test runs, and is expected to fail.
 
 | Defect | Test |
 |---|---|
-| Fork of an isolated earlier epoch with old floor files | `isolated_quorum_of_an_earlier_epoch_with_rolled_back_floors…` |
-| A refused row settles once its id is free | `terms_beyond_the_horizon_and_the_share_of_tombstones…` |
-| A truncation before a trailing minus | `truncation_of_the_only_trailing_minus…` |
-| A cut row that is skipped as a note | `truncation_within_the_only_trade_id_with_a_space…` |
-| A block of another branch verifies | `block_of_another_branch_does_not_verify…`, `block_of_another_branch_in_the_middle_of_a_gap…`, `archives_that_are_restored_from_an_abandoned_branch…` |
-| A height alone misses a restore | `test_height_alone_shows_a_restore…` |
-| A restore that stalls | `stored_finality_proof_of_a_missing_descendant…`, `node_stores_no_proof_before_it_has_fetched…` |
-| Blocks that no node has | `nodes_prune_the_blocks_after_lost_ones`, `archive_finds_an_expired_trade_below_lost_blocks` |
-| A node that joins an abandoned epoch | `node_without_data_and_floor_does_not_enter…` |
 | A change to nodes that do not run | `validators_refuse_a_change_whose_quorum…` |
 | Gaps, missed slots and waiting trades | See [limits of P5](../docs/promises.md#limits-of-p5) |
 | Other missed slots, and a term that an isolated producer ends | `slots_are_filled_while_a_faulty_node_leads`, `leader_fills_the_slots_that_passed…`, `no_slot_of_100_ms_is_skipped…`, `no_slot_is_skipped_when_six_producers…`, `backup_fills_the_slot_of_a_withholding_primary…`, `isolated_producer_ends_no_term…` |
@@ -26,14 +17,13 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | A silent statement | `slow_statement_shows_progress…` |
 | A delayed error in Python | `test_two_nodes_that_send_endless_responses…` |
 | Open items under constant replacement | `the_list_ends_while_a_counterparty_keeps_replacing`, `test_list_ends_while_a_counterparty…` |
-| Lying archives | `statement_has_the_trades_that_all_archives_omit`, `test_lookup_finds_a_result_that_all_archives_deny` |
 | An archive's memory | `filter_of_an_archive_does_not_grow…`. [The soak](baseline-0.1.0.md#long-operation) reached 542 MiB with 37 GiB of data |
 | Connection buffers | `the_connections_of_one_client_fit_in_its_memory_budget` |
 | Keys, agents and tokens from before rules version 3 | Three in `retired_keys.rs` |
 | A token for a removed node | `a_removed_node_gets_no_token_before…` |
 | One member's memory and pacing | `the_bound_on_the_sum_holds…`, `counterparty_that_withholds_does_not_throttle…`, `the_default_quota_of_one_member_fits…` |
 | A producer's flood | `relay_limits_the_rate…` |
-| Clients of 0.1.0 | Three in `released_clients.rs`, and `overloads_of_unnumbered_batches…` |
+| Batches without sequence numbers | `overloads_of_unnumbered_batches…` |
 
 ## Consensus
 
@@ -53,6 +43,8 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | With 25 validators on six cores and `ordinary`, `producers-slow` and `load-step` are violated, and `validators-invalid` misses its latency target | [One run each](../docs/performance.md#fault-scenarios) |
 | CI skips the four `long_full_size` tests, and checks gaps and slots on real processes only while the host does not stall. The simulator does not check P6 while a faulty node leads, and allows skipped slots after its term, with short blocks or with several late producers | [Reasons](bug-checkers-excuse-time-promises.md), and the expected failures above |
 | The simulator's scripted scenarios and the `data_path` fuzzer's producer do not compress their streams | Reading. Half of the random schedules do |
+| With the client core in place of the model client, `backups_of_an_overdue_slot_omit_a_stream…` misses a slot, and `f_relays_that_forward_after_the_repair…` has a p99 of 1,501 ms. Neither is diagnosed | [Simulator](client-core.md#the-simulator) |
+| The simulator has no declarations of lost blocks and no disk limit, and never combines pruning with a restore | [Reading](history-state-machine.md) |
 
 ## Data path
 
@@ -70,6 +62,8 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | At 30,000 trades/s a validator uses about 1.5 times the CPU of release 0.1.0 | [Loopback](validator-cpu.md#100-validators) |
 | On a link far below 1 MB/s within a region or 250 kB/s between regions, copies of a block compete: at 60 kB/s a burst of 10,000 trades took 284 s to fetch | [Simulator](bug-lost-answer-delays-catch-up.md) |
 | The send buffers of 32 and 64 KiB may not be the best | They were compared with unlimited ones only on an overloaded host |
+| 2,000 clients that start together get their receipts up to 17 s late, for up to 24 s | [Separate machines](where-the-time-goes.md#beyond-the-limit) |
+| At 40,000 trades/s, a validator on 100 Mbit/s that fell 20 blocks behind did not catch up | [Separate machines](where-the-time-goes.md#why-the-last-ones-were-last) |
 
 ## Members and storage
 
@@ -82,3 +76,6 @@ The [README](../README.md#known-issues) has the trigger of each, and how to avoi
 | An emptied archive that is 150 ms from the other fetches 5 blocks/s at 3,000 trades/s, so it may not catch up at a much higher load | [One run](bug-archive-asks-pruned-peers.md) |
 | A node that waits for a change of the nodes dials its peers four times a second. Six raised each member's CPU use from 2% to 11% of a core | One run by a tester (a model) |
 | The CPU time of a search is not charged to its member | Reading |
+| The day heads add about 5 µs per trade with 9,000 members and small blocks, and 60 bytes per member and trading day to every checkpoint | [Replay benchmark](day-heads.md) |
+| `submit` of 1,000,000 rows takes 22 s, against 16 s in `d178784`. If the parties submit in opposite order, it peaks at 1.9 GB, against 0.9 GB | [The lookup](permanent-record-of-ids.md), [the quota retries](client-core.md) |
+| Each validator verifies every report of a restore, which takes 49 CPU seconds in all with 100 validators and grows with the square | [Loopback](watermark.md) |
