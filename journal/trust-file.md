@@ -44,3 +44,6 @@ of the oldest. A cursor now ends with the epoch of the restore before its block,
 
 The height to return to was first the start block's. That is wrong: the start block may be only certified in the backups, and a sibling may have become final afterwards.
 The height is therefore the certificate's `common_height`. Above it, only a cursor with an id that the certificate names is accepted.
+
+The error then named that height as a cursor to continue from, which was wrong too. If no report shows the other branch of a fork, the certificate cannot know where it began.
+A tester followed the advice, kept a void trade and missed a settled one. The member knows more than the certificate, so the error now asks for its latest stored cursor at or below the height, whose block id is checked.

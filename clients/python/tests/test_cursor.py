@@ -75,7 +75,7 @@ def test_height_alone_shows_a_restore_after_the_chain_has_regrown():
             last_block = next(block for block in client.read_feed(follow=True) if block.height > height)
             with pytest.raises(CursorMismatchError) as error:
                 list(client.read_feed(height))
-            assert list_trades(client.read_feed(after_cursor=error.value.return_cursor)) == [trade]
+            assert list_trades(client.read_feed(error.value.return_height)) == [trade]
             assert next(client.read_feed(after_cursor=last_block.cursor, follow=True)).height == last_block.height + 1
 
 

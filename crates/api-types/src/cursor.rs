@@ -27,26 +27,20 @@ pub struct CursorMismatch {
     pub cursor: FeedCursor,
     /// The block that the chain has at the height of `cursor`, if that is known.
     pub block_id: Option<BlockId>,
-    /// After a restore, the height above which the caller undoes its events.
+    /// After a restore, the caller continues from its latest stored cursor at or below this height.
+    /// A fork can have left the chain even earlier, which only that cursor's `block_id` shows.
     pub return_height: Option<Height>,
-}
-
-impl CursorMismatch {
-    /// Returns the cursor at `return_height`, from which the feed continues.
-    pub fn get_return_cursor(&self) -> Option<FeedCursor> {
-        Some(FeedCursor { height: self.return_height?, block_id: None, ..self.cursor })
-    }
 }
 
 impl fmt::Display for CursorMismatch {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { cursor, block_id, .. } = self;
-        if let Some(return_cursor) = self.get_return_cursor() {
+        let Self { cursor, block_id, return_height } = self;
+        if let Some(return_height) = return_height {
             return write!(
                 formatter,
                 "cursor {cursor} is from before a restore of the network, which may have abandoned \
-                 its block. Undo the events above height {}, and continue from cursor {return_cursor}",
-                return_cursor.height
+                 its block. Continue from your latest stored cursor at or below height \
+                 {return_height} that is accepted, or else from 0, and undo the events after it"
             );
         }
         write!(formatter, "the chain does not contain the block of cursor {cursor}")?;

@@ -38,11 +38,11 @@ class FeedCursor:
             raise self._create_error(f"a restore has abandoned epoch {self.epoch}")
         restores = chain.list_restores(self.epoch)
         if heights := [it.common_height for it in restores if not it.keeps_position(self.height, self.block_id)]:
-            return_cursor = FeedCursor(min(heights), None, self.epoch)
             raise CursorMismatchError(
-                f"cursor {self} is from before a restore of the network, which may have abandoned its block. Undo the "
-                f"blocks above height {return_cursor.height}, and continue from cursor {return_cursor}",
-                str(return_cursor),
+                f"cursor {self} is from before a restore of the network, which may have abandoned its block. Continue "
+                f"from your latest stored cursor at or below height {min(heights)} that is accepted, or else from 0, "
+                "and undo the blocks after it",
+                min(heights),
             )
 
     def check_block(self, block_id: str) -> None:

@@ -42,12 +42,12 @@ class KeyRefusedError(AccessDeniedError, InvalidValueError):
 class CursorMismatchError(HinterlandError):
     """The chain does not contain the block of a feed's cursor, or one that a submission has read.
 
-    If `return_cursor` is set, undo the blocks after it and continue from it.
+    Continue from the latest stored cursor that is accepted, at or below `return_height` if that is set.
     """
 
-    def __init__(self, message: str, return_cursor: str | None = None) -> None:
+    def __init__(self, message: str, return_height: int | None = None) -> None:
         super().__init__(message)
-        self.return_cursor = return_cursor
+        self.return_height = return_height
 
 
 class ContradictionError(CursorMismatchError):

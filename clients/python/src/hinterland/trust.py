@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import asdict
-from threading import Lock, Timer
+from threading import Lock, Thread
 
 from hinterland.chain import Chain, TrustedBlock
 from hinterland.encoding import Json
@@ -17,7 +17,6 @@ from hinterland.failover import Hedging, logger, query_nodes
 from hinterland.transport import NodeError
 from hinterland.trust_file import lock_trust_file, write_trust_file
 
-_WRITE_DELAY_S = 0.1
 # This many nodes, or f + 1 if that is fewer, are asked for the trusted block.
 _MAX_WITNESS_COUNT = 3
 _LINK_TIMEOUT_S = 2.5
@@ -40,12 +39,12 @@ class TrustKeeper:
                 chain.trust_file.parent.mkdir(0o700, parents=True, exist_ok=True)
 
     def _reset_after_fork(self) -> None:
-        """A forked child has neither the timer's thread nor the threads that hold the locks."""
+        """A forked child has none of the threads that write or that hold the locks."""
         if self._process_id != os.getpid():
             self._process_id = os.getpid()
             self._lock = Lock()
             self._write_lock = Lock()
-            self._timer: Timer | None = None
+            self._is_write_pending = False
 
     def record_header(self, header: Json) -> None:
         """Trusts a final block that follows the trusted one without a gap in which the nodes can have restarted."""
@@ -104,10 +103,9 @@ class TrustKeeper:
         self._reset_after_fork()
         with self._write_lock:
             with self._lock:
-                timer, self._timer = self._timer, None
-            if not timer or not (path := self._chain.trust_file):
+                is_pending, self._is_write_pending = self._is_write_pending, False
+            if not is_pending or not (path := self._chain.trust_file):
                 return
-            timer.cancel()
             try:
                 with lock_trust_file(path):
                     blocks = filter(None, (self._chain.merge_trust_file(), self._chain.trusted_block))
@@ -122,8 +120,7 @@ class TrustKeeper:
 
     def _trust_block(self, block: TrustedBlock) -> None:
         self._chain.trusted_block, self._is_linked = block, True
-        if self._chain.trust_file and not self._timer:
-            self._timer = Timer(_WRITE_DELAY_S, self.write_file)
+        if self._chain.trust_file and not self._is_write_pending:
+            self._is_write_pending = True
             # The interpreter waits for the write before it exits.
-            self._timer.daemon = False
-            self._timer.start()
+            Thread(target=self.write_file, daemon=False).start()

@@ -57,6 +57,10 @@ fn assert_error(output: Output, expected: &str) {
     assert!(output.stderr.contains(expected), "{output:?}");
 }
 
+fn parse_height(text: &str) -> u64 {
+    text.split(['-', ' ']).next().unwrap().parse().unwrap()
+}
+
 fn list_verdicts(output: &Output) -> Vec<&str> {
     output.stdout.lines().map(|line| line.split('\t').next().unwrap()).collect()
 }
@@ -162,15 +166,15 @@ fn feed_names_the_cursor_to_return_to_after_each_restore() {
                 1,
             );
             assert!(output.stdout.is_empty(), "{output:?}");
-            let return_cursor = output.stderr.split_whitespace().last().unwrap();
-            assert_eq!(read_feed(&workspace, return_cursor).0, [new_id.as_str()]);
+            let return_height = output.stderr.split("below height ").nth(1).unwrap();
+            let heights = [&kept_cursor, return_height, &lost_cursor].map(parse_height);
+            assert!(heights[0] <= heights[1] && heights[1] < heights[2], "{heights:?}");
         }
         let (trade_ids, cursors) = read_feed(&workspace, &kept_cursor);
         assert_eq!(trade_ids, [new_id]);
         assert!(read_feed(&workspace, &cursors[0]).0.is_empty());
 
-        let (position, epoch) = cursors[0].split_once('@').unwrap();
-        let height: u64 = position.split('-').next().unwrap().parse().unwrap();
+        let (height, epoch) = (parse_height(&cursors[0]), cursors[0].split_once('@').unwrap().1);
         assert_error(
             run_as(&workspace, "utility-000", &format!("feed --after {height}"), 1),
             "restore",
@@ -238,6 +242,7 @@ fn returning_member_refuses_a_fork_from_disk_images_until_it_is_certified() {
     let names = workspace.list_node_names().join(" ");
     back_up_later(&workspace);
     submit_trade(&workspace, "--receipts first", ("T-1", "10"), 0);
+    let void_cursor = read_feed(&workspace, "0").1.remove(0);
     let show = workspace.run_command("trust show --genesis genesis.json", 0).stdout;
     let trusted_height =
         serde_json::from_str::<Value>(&show).unwrap()["latest_block"]["height"].as_u64();
@@ -269,6 +274,9 @@ fn returning_member_refuses_a_fork_from_disk_images_until_it_is_certified() {
     let output = workspace.run_command(&format!("{VERIFY} first"), 1);
     assert!(output.stdout.contains("has abandoned the block"), "{output:?}");
     submit_trade(&workspace, "--receipts second", ("T-1", "10"), 0);
+    // No report has shown the member's branch, so only the block id refuses this cursor.
+    let output = run_as(&workspace, "utility-000", &format!("feed --after {void_cursor}"), 1);
+    assert_error(output, "latest earlier cursor");
 }
 
 #[test]
