@@ -26,6 +26,8 @@ Other columns were ignored without a word. Rows in EUR and NOK settled into one 
 - A status or a currency is no ignored column for this purpose: a cut after the separator leaves an empty status, which is live.
 - `unit` as a word of the header would also match `business_unit` and `unit_price`, so it needs to stand alone or with a word such as `quantity`.
 - `KW` and `GW` are initials more often than units, so under an unknown header only `MW`, `kWh`, `GWh` and `TWh` count.
+- Matching whole words failed open. A tester (a model) settled cancelled rows under `Cancelled (Y/N)`, `cancel_ind` and `isdeleted`, because databases drop the letter case that separates words. Headers are now
+  matched without separators, and a participle such as `cancelled` counts anywhere. A stem does not, because `reverse_charge` and `cancellation_fee` are ordinary columns.
 - The header `price_per_mwh (¢)` equalled `price_per_mwh`, because normalization drops symbols.
 
 ## Result and cost
@@ -37,4 +39,4 @@ The first refusal is the real cost, because some exporters omit the last line en
 ## What has no fix
 
 The genesis file names no currency, so a file that is wholly in another one can only be named, not refused. A status that is a private code under a private header
-looks like any other column.
+looks like any other column, and so does a plain one if the file is cut just before it.

@@ -29,7 +29,7 @@ impl TableOptions {
         ensure!(
             record.len() >= columns.count_all()
                 && !has_open_quote(text, separator)
-                && (is_quoted || is_blank || columns.is_ignored(last_index)),
+                && (is_quoted || is_blank || columns.is_ignored(last_index, &record[last_index])),
             "the file may be cut off within this row, because it has no line ending; if the file \
              is complete, add one or pass --assume-complete"
         );

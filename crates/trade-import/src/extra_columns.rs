@@ -142,10 +142,12 @@ impl ExtraColumns {
         self.columns.get(index).map_or("", |column| &column.name)
     }
 
-    /// Returns whether the column's header gives its cells no meaning.
-    pub(crate) fn is_ignored(&self, index: usize) -> bool {
-        let is_ignored = |c: &Column| matches!(c.kind, ColumnKind::Ignored | ColumnKind::Other);
-        self.columns.get(index).is_none_or(is_ignored)
+    /// Returns whether a cell that starts with `text` has no meaning in the column at `index`.
+    pub(crate) fn is_ignored(&self, index: usize, text: &str) -> bool {
+        self.columns.get(index).is_none_or(|column| match column.kind {
+            ColumnKind::Other => !kind::starts_keyword(trim_cell(text)),
+            kind => kind == ColumnKind::Ignored,
+        })
     }
 
     /// Returns the value of `--ignore-column` that selects a column.

@@ -122,9 +122,15 @@ fn check_titles(text: &str, header: &Header, names: &Names) -> Result<()> {
             "row {number} has data above the header in row {}",
             header.line_index + 1
         );
-        if let Some(title) = record.iter().find(|cell| ends_with_foreign_unit(cell)) {
-            bail!("row {number} has {title:?}, but the columns are in MWh; correct or delete it");
-        }
+        check_note(record.iter(), number)?;
+    }
+    Ok(())
+}
+
+/// Refuses a title, a comment or a note that states another unit.
+fn check_note<'a>(mut cells: impl Iterator<Item = &'a str>, number: u64) -> Result<()> {
+    if let Some(note) = cells.find(|cell| ends_with_foreign_unit(cell)) {
+        bail!("row {number} has {note:?}, but the columns are in MWh; correct or delete it");
     }
     Ok(())
 }
@@ -143,6 +149,11 @@ impl TableBuilder<'_> {
             return Ok(());
         }
         let cells = header.select_cells(record);
+        if !has_terms(&cells) && !is_header(record) {
+            // A total such as `1.2 GWh` does not state the unit of the column.
+            let has_digit = |cell: &str| cell.bytes().any(|byte| byte.is_ascii_digit());
+            check_note(record.iter().filter(|cell| !has_digit(cell)), number)?;
+        }
         if quote_defect.is_none() && self.skip_row(source, &cells)? {
             return Ok(());
         }

@@ -78,7 +78,37 @@ const VOID_VALUES: &[&str] = &[
     "withdrawn",
 ];
 /// The words of a flag's header that leave its meaning unchanged.
-const FLAG_WORDS: &[&str] = &["is", "trade", "deal", "flag", "indicator"];
+const FLAG_WORDS: &[&str] = &[
+    "is",
+    "was",
+    "has",
+    "trade",
+    "deal",
+    "row",
+    "record",
+    "flag",
+    "flg",
+    "indicator",
+    "ind",
+    "y",
+    "n",
+    "yes",
+    "no",
+    "true",
+    "false",
+    "utc",
+];
+/// A header that contains one of these is the flag of a void trade, whatever else it has.
+const VOID_PARTICIPLES: &[&str] = &[
+    "cancelled",
+    "canceled",
+    "deleted",
+    "voided",
+    "storniert",
+    "rejected",
+    "reversed",
+    "withdrawn",
+];
 /// With these words, a header such as `status_date` only describes a status.
 const ATTRIBUTE_WORDS: &[&str] = &["id", "date", "time", "timestamp", "at", "on", "by", "reason"];
 const TRUE_VALUES: &[&str] = &["1", "true", "t", "yes", "y", "x", "ja", "wahr"];
@@ -115,20 +145,29 @@ impl ColumnKind {
     pub fn classify(header: &str) -> Self {
         let words = split_words(header);
         let has_word = |list: &[&str]| words.iter().any(|word| list.contains(&&**word));
+        // Databases change the letter case of a name, so `IsDeleted` can arrive as one word.
+        let letters = words.concat();
+        let has_part = |list: &[&str]| list.iter().any(|part| letters.contains(part));
         let has_only = |list: &[&str], qualifiers: &[&[&str]]| {
-            let is_qualifier = |word| qualifiers.iter().any(|list| list.contains(&word));
-            has_word(list) && words.iter().all(|word| list.contains(&&**word) || is_qualifier(word))
+            has_part(list) && is_concatenation(&letters, &[list, &qualifiers.concat()].concat())
         };
         let last_word = words.last().map_or("", String::as_str);
-        if has_word(CURRENCY_HEADERS) {
+        if has_word(CURRENCY_HEADERS) || has_part(&["currency"]) || letters.ends_with("ccy") {
             Self::Currency
         } else if has_only(UNIT_HEADERS, &[MEASURE_WORDS]) && last_word != "price" {
             Self::Unit
-        } else if has_only(VOID_VALUES, &[FLAG_WORDS, ATTRIBUTE_WORDS]) {
+        } else if has_part(VOID_PARTICIPLES) && has_word(&["not"]) {
+            Self::LiveFlag
+        } else if has_part(VOID_PARTICIPLES)
+            || has_only(VOID_VALUES, &[FLAG_WORDS, ATTRIBUTE_WORDS])
+        {
             Self::VoidFlag
         } else if has_only(LIVE_FLAG_HEADERS, &[FLAG_WORDS]) {
             Self::LiveFlag
-        } else if has_word(STATUS_HEADERS) && !ATTRIBUTE_WORDS.contains(&last_word) {
+        } else if (has_word(STATUS_HEADERS) && !ATTRIBUTE_WORDS.contains(&last_word))
+            || letters.ends_with("status")
+            || has_only(STATUS_HEADERS, &[FLAG_WORDS, &["code", "cd", "type"]])
+        {
             Self::Status
         } else {
             Self::Other
@@ -175,6 +214,28 @@ impl ColumnKind {
         ensure!(is_live, "{text:?} does not plainly mean a trade that is to be settled");
         Ok(())
     }
+}
+
+/// Returns whether `text` is a sequence of `words` without separators.
+fn is_concatenation(text: &str, words: &[&str]) -> bool {
+    let mut is_boundary = vec![false; text.len() + 1];
+    is_boundary[0] = true;
+    for (start, _) in text.char_indices() {
+        if is_boundary[start] {
+            let matches = words.iter().filter(|word| text[start..].starts_with(**word));
+            matches.for_each(|word| is_boundary[start + word.len()] = true);
+        }
+    }
+    is_boundary[text.len()]
+}
+
+/// Returns whether `text` is the start of a value that has a meaning in a column with any header.
+pub fn starts_keyword(text: &str) -> bool {
+    let start = text.to_lowercase();
+    let mut keywords =
+        [VOID_VALUES, COMMON_CURRENCIES, FOREIGN_UNITS, &["MW"]].into_iter().flatten();
+    !start.is_empty()
+        && keywords.any(|word| word.len() > start.len() && word.to_lowercase().starts_with(&start))
 }
 
 /// Splits both `Trade status` and `TradeStatus` into lowercase words.

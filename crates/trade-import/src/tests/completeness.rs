@@ -149,3 +149,13 @@ fn expected_row_count_counts_repeated_trades_and_no_other_rows() {
         assert_eq!(parse_with_count(count), Err(expected));
     }
 }
+
+#[test]
+fn refuses_a_last_cell_that_may_be_the_start_of_a_status_under_another_header() {
+    let parse_last_cell =
+        |cell| parse_in_utc(format!("{HEADER},note\n{ROW},{cell}"), Default::default());
+    for cell in ["CANCELLE", "GB"] {
+        assert!(parse_last_cell(cell).unwrap_err().contains(TRUNCATED), "{cell}");
+    }
+    assert_eq!(parse_last_cell("by phone").unwrap().len(), 1);
+}

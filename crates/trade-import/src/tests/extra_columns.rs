@@ -36,6 +36,16 @@ fn refuses_a_value_that_changes_the_meaning_of_its_row_unless_the_column_is_igno
         ("void", "void", "-", "✓"),
         ("deleted_at", "deleted_at", "", "2030-01-30"),
         ("IsActive", "isactive", "TRUE", "0"),
+        ("Cancelled (Y/N)", "cancelled_y_n", "N", "Y"),
+        ("Active (Y/N)", "active_y_n", "Y", "N"),
+        ("cancel_ind", "cancel_ind", "N", "Y"),
+        ("cancelled_at_utc", "cancelled_at_utc", "", "2030-01-30"),
+        ("isdeleted", "isdeleted", "f", "t"),
+        ("ISCANCELLED", "iscancelled", "0", "1"),
+        ("not_cancelled", "not_cancelled", "Y", "N"),
+        ("TRADESTATUS", "tradestatus", "NEW", "PENDING"),
+        ("STATUSCODE", "statuscode", "NEW", "PENDING"),
+        ("TRADECCY", "tradeccy", "EUR", "ISK"),
         ("remark", "remark", "not cancelled", "Void"),
         ("\"\",trader", "9", "", "storniert"),
     ] {
@@ -58,6 +68,10 @@ fn names_ordinary_columns_and_needs_no_option_for_them() {
         ("unit_price", ["84.20", "1"]),
         ("status_date", ["2030-01-30", ""]),
         ("event_id", ["1", "2"]),
+        ("reverse_charge", ["Y", "N"]),
+        ("cancellation_fee", ["10", "0"]),
+        ("valid_from", ["2030-01-30", ""]),
+        ("transaction", ["A", "B"]),
         ("side", ["BUY", "SELL"]),
         ("approved_by", ["Anna", ""]),
     ] {
@@ -91,6 +105,9 @@ fn refuses_another_unit_in_the_header_or_the_cell_of_a_term() {
     assert_refused(&text.replace("per_mwh", "per_mwh (ct)"), "has no column price_per_mwh");
     for title in ["Quantities in kWh", ",,,,,,[GWh],", ",,,,,,,ct/kWh"] {
         assert_refused(&format!("{title}\n{text}"), "but the columns are in MWh");
+    }
+    for note in ["All quantities in kWh", "# Quantities in kWh"] {
+        assert_refused(&format!("{text}\n{note}"), "but the columns are in MWh");
     }
     assert_refused(&text.replace("1234.5", "1234.5 kWh"), "row 2, column quantity_mwh");
     assert_refused(&text.replace("-50.25", "£50.25"), "row 2, column price_per_mwh");
