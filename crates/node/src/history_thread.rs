@@ -58,6 +58,8 @@ pub(crate) enum HistoryInput {
         directory: Arc<Directory>,
         permit: OwnedSemaphorePermit,
     },
+    /// The blocks of an answer are durable and linked.
+    Repaired,
     Stop,
 }
 
@@ -132,6 +134,8 @@ pub(crate) struct HistoryThread {
     /// A cache, for the height of [`LocalHealth::get_imported_height`].
     pub imported_index: Option<ImportedIndex>,
     pub started_at: Instant,
+    /// Whether a [`Write::Repair`] is queued. A poll would then report the gap that it is closing.
+    pub is_repairing: bool,
     pub writes: WriteQueue,
     pub health: Arc<LocalHealth>,
     pub inbox: Inbox,
@@ -157,6 +161,10 @@ impl HistoryThread {
                 }
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => break,
+            }
+            if self.is_repairing {
+                wake_at = Instant::now() + IDLE_POLL_INTERVAL;
+                continue;
             }
             if Instant::now() < poll_at {
                 continue;
@@ -200,6 +208,7 @@ impl HistoryThread {
                 let received_at = clock::Instant(received_at.duration_since(self.started_at));
                 self.history.record_statement(archive, heights, received_at);
             }
+            HistoryInput::Repaired => self.is_repairing = false,
             HistoryInput::Stop => {}
             HistoryInput::Answer { blocks, directory, permit } => {
                 let blocks = select_verified_blocks(&self.epochs.get_chain(), &directory, blocks);
@@ -207,6 +216,7 @@ impl HistoryThread {
                 let repair =
                     self.run_step(&map, |history, view| history.select_repair(view, blocks))?;
                 if let Some(repair) = repair {
+                    self.is_repairing = true;
                     self.writes.push_write(Write::Repair { repair, _permit: permit });
                 }
             }

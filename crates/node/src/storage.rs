@@ -114,7 +114,11 @@ impl StorageThread {
                     self.publish_block(*publication, timing);
                 }
                 Write::Snapshot(writer) => self.push_checkpoint_job(CheckpointJob::Writer(writer)),
-                Write::Repair { repair, _permit } => self.store.link_blocks(&repair.link)?,
+                Write::Repair { repair, _permit: permit } => {
+                    self.store.link_blocks(&repair.link)?;
+                    self.history.push_input(HistoryInput::Repaired);
+                    drop(permit);
+                }
                 Write::Link(link) => self.store.link_blocks(&link)?,
                 Write::Prune(height) => self.prune_segments(height)?,
                 Write::Unprune => self.store.reset_pruned_height()?,

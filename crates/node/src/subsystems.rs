@@ -179,6 +179,7 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
             covered_height: covered_height.clone(),
             disk_meter: DiskMeter::new(config.data_directory.clone()),
             imported_index: None,
+            is_repairing: false,
             started_at: Instant::now(),
             writes: self.writes.clone(),
             health: handle.health.clone(),
