@@ -29,6 +29,9 @@ pub struct StatusResponse {
     /// Whether the node fetches some missing blocks only once its disk has more space.
     #[serde(default)]
     pub is_backfill_paused: bool,
+    /// Whether pruning waits at a stored block that is declared lost, and that an archive lacks.
+    #[serde(default)]
+    pub holds_lost_blocks: bool,
     /// The setting at `height`. It tells a client when to read the directory again.
     pub network_delay_ms: u64,
     /// The latest epoch that the node knows.

@@ -73,6 +73,11 @@ pub trait NodeHandle: Send + Sync {
         false
     }
 
+    /// Returns whether pruning waits at a stored block that is declared lost.
+    fn holds_lost_blocks(&self) -> bool {
+        false
+    }
+
     /// Returns whether the node is an archive whose index lacks the trades of some blocks.
     fn lacks_expired_trades(&self) -> bool {
         false

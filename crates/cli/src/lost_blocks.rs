@@ -12,8 +12,13 @@ use tokio::time::timeout;
 
 use crate::diagnosis::MAX_CONCURRENT_REQUESTS;
 
-/// Asks every node for its blocks, and prints a declaration for each gap that they all have.
-pub async fn report_lost_blocks(reader: &ChainReader, request_timeout: Duration) {
+/// Asks every node for its blocks, and prints a declaration for each gap that they all have. With
+/// `has_lost_copies`, it also prints the part of each earlier declaration that still holds.
+pub async fn report_lost_blocks(
+    reader: &ChainReader,
+    has_lost_copies: bool,
+    request_timeout: Duration,
+) {
     let chain = reader.chain();
     let fetch_ranges = |(node, _)| async move {
         let response = timeout(request_timeout, reader.get_block_ranges(node)).await;
@@ -25,7 +30,7 @@ pub async fn report_lost_blocks(reader: &ChainReader, request_timeout: Duration)
     let silent_nodes = answers.iter().filter_map(|answer| answer.as_ref().err());
     let is_archive_silent = silent_nodes.clone().any(|node| node.role == Role::Archive);
     let silent_names = Vec::from_iter(silent_nodes.map(ToString::to_string)).join(", ");
-    let declarations = find_lost_blocks(&reports, chain.genesis_block().id);
+    let declarations = find_lost_blocks(&reports, has_lost_copies, chain.genesis_block().id);
     for candidates in
         declarations.chunk_by(|first, second| first.first_height == second.first_height)
     {
@@ -57,7 +62,11 @@ pub async fn report_lost_blocks(reader: &ChainReader, request_timeout: Duration)
 
 /// Returns the ranges that some node is missing and no node stores, in ascending order. A range occurs
 /// once for each id that the nodes report for the block before it.
-fn find_lost_blocks(reports: &[&[BlockRange]], genesis_id: BlockId) -> Vec<LostBlocks> {
+fn find_lost_blocks(
+    reports: &[&[BlockRange]],
+    includes_declared: bool,
+    genesis_id: BlockId,
+) -> Vec<LostBlocks> {
     let ranges = reports.iter().copied().flatten();
     let ranges = ranges
         .filter(|range| Height(0) < range.first_height && range.first_height <= range.last_height);
@@ -75,7 +84,7 @@ fn find_lost_blocks(reports: &[&[BlockRange]], genesis_id: BlockId) -> Vec<LostB
     let mut merged = RangeInclusiveSet::from_iter(declared.chain(lost.iter().cloned()));
     ranges.clone().filter(is_stored).for_each(|range| merged.remove(to_heights(range)));
     let mut declarations = Vec::new();
-    for heights in merged.iter().filter(|heights| lost.overlaps(heights)) {
+    for heights in merged.iter().filter(|heights| includes_declared || lost.overlaps(heights)) {
         let (first_height, last_height) = (Height(*heights.start()), Height(*heights.end()));
         let previous = ranges.clone().filter(|range| range.last_height.0 == first_height.0 - 1);
         let ids = previous.filter_map(|range| range.last_block_id);
@@ -105,10 +114,16 @@ mod tests {
         ends.iter().map(create_range).collect()
     }
 
-    fn list_declarations(reports: &[&[(u8, BlockState)]]) -> Vec<(u64, u64, u8)> {
+    fn list_declarations(
+        reports: &[&[(u8, BlockState)]],
+        includes_declared: bool,
+    ) -> Vec<(u64, u64, u8)> {
         let reports = Vec::from_iter(reports.iter().map(|ends| create_report(ends)));
-        let lost =
-            find_lost_blocks(&Vec::from_iter(reports.iter().map(Vec::as_slice)), BlockId::ZERO);
+        let lost = find_lost_blocks(
+            &Vec::from_iter(reports.iter().map(Vec::as_slice)),
+            includes_declared,
+            BlockId::ZERO,
+        );
         lost.iter().map(|l| (l.first_height.0, l.last_height.0, l.previous_block_id.0[0])).collect()
     }
 
@@ -117,16 +132,26 @@ mod tests {
         let archive = [(10, Unlinked), (40, Missing), (90, Linked)];
         let other_archive = [(3, Missing), (15, Linked), (50, Missing), (90, Linked)];
         let validator = [(30, Pruned), (90, Linked)];
-        assert_eq!(list_declarations(&[&archive, &other_archive, &validator]), [(16, 30, 15)]);
-        assert_eq!(list_declarations(&[&other_archive]), [(1, 3, 0), (16, 50, 15)]);
-        assert_eq!(list_declarations(&[&archive, &[(90, Linked)]]), []);
-        assert_eq!(list_declarations(&[&validator]), []);
+        assert_eq!(
+            list_declarations(&[&archive, &other_archive, &validator], false),
+            [(16, 30, 15)]
+        );
+        assert_eq!(list_declarations(&[&other_archive], false), [(1, 3, 0), (16, 50, 15)]);
+        assert_eq!(list_declarations(&[&archive, &[(90, Linked)]], false), []);
+        assert_eq!(list_declarations(&[&validator], false), []);
     }
 
     #[test]
     fn gap_beside_a_declaration_widens_it() {
-        assert_eq!(list_declarations(&[&[(10, Linked), (20, Lost), (90, Linked)]]), []);
+        assert_eq!(list_declarations(&[&[(10, Linked), (20, Lost), (90, Linked)]], false), []);
         let report = [(10, Linked), (20, Lost), (25, Missing), (90, Linked)];
-        assert_eq!(list_declarations(&[&report]), [(11, 25, 10)]);
+        assert_eq!(list_declarations(&[&report], false), [(11, 25, 10)]);
+    }
+
+    #[test]
+    fn copy_of_declared_blocks_narrows_the_declaration() {
+        let archive = [(10, Linked), (40, Lost), (90, Linked)];
+        let validator = [(10, Pruned), (25, Unlinked), (40, Lost), (90, Linked)];
+        assert_eq!(list_declarations(&[&archive, &validator], true), [(26, 40, 25)]);
     }
 }

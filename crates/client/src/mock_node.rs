@@ -83,6 +83,7 @@ pub fn encode_status(chain: &Chain, height: Height) -> Vec<u8> {
         time_ms: Timestamp(0),
         missing_block_count: 0,
         is_backfill_paused: false,
+        holds_lost_blocks: false,
         epoch: chain.epoch(),
         network_delay_ms: chain.parameters().network_delay_ms,
         status,

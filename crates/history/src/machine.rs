@@ -69,6 +69,7 @@ pub struct History {
     /// The unlinked blocks that a peer's final block has named as its parent.
     probed_heights: BTreeSet<Height>,
     is_backfill_paused: bool,
+    holds_lost_blocks: bool,
 }
 
 impl History {
@@ -79,12 +80,18 @@ impl History {
             backfill: Backfill::default(),
             probed_heights: BTreeSet::new(),
             is_backfill_paused: false,
+            holds_lost_blocks: false,
         }
     }
 
     /// Returns whether the disk had no space for some missing blocks at the last poll.
     pub fn is_backfill_paused(&self) -> bool {
         self.is_backfill_paused
+    }
+
+    /// Returns whether pruning waits at a stored block that is declared lost, and that an archive lacks.
+    pub fn holds_lost_blocks(&self) -> bool {
+        self.holds_lost_blocks
     }
 
     /// Records that `archive` holds the blocks at `heights`.
@@ -131,11 +138,17 @@ impl History {
     ) -> Option<HistoryAction> {
         let blocks = observation.blocks;
         let Some(archives) = self.retention.select_archives(observation.chain) else {
+            self.holds_lost_blocks = false;
             let has_pruned = blocks.pruned_height.max(blocks.estimated_pruned_height) > Height(0);
             return has_pruned.then_some(HistoryAction::Unprune);
         };
-        let archived_height =
-            self.statements.take_archived_height(&archives, blocks, observation.now)?;
+        let archived = self.statements.take_archived_heights(&archives, blocks, observation.now)?;
+        // A declaration can be wrong, so the node keeps its copy until the archives have fetched it.
+        let last_copy =
+            blocks.find_stored_lost_height().filter(|&height| height <= archived.last_lost_height);
+        self.holds_lost_blocks = last_copy.is_some();
+        let below_copy = last_copy.map(|height| Height(height.0 - 1));
+        let archived_height = below_copy.unwrap_or(archived.last_height).min(archived.last_height);
         let expired_height = self.retention.get_expired_height(blocks.get_greatest_height());
         let height = archived_height.min(expired_height).min(observation.covered_height);
         (!is_probing).then_some(HistoryAction::Prune(height))

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
-use hinterland_types::{ArchivedHeights, BlockState, Height, LostBlocks};
+use hinterland_types::{ArchivedHeights, BlockState, Hash, Height, LostBlocks};
 use rangemap::{RangeMap, RangeSet};
 
 /// The store keeps this up to date. Stored blocks at adjacent heights are always parent and child,
@@ -87,15 +87,26 @@ impl BlockMap {
             }
             archived.last_height = *heights.end();
         }
+        archived.lost_digest =
+            (archived.last_lost_height > Height(0)).then(|| self.compute_lost_digest());
         archived
     }
 
-    /// Returns the least linked height that is declared lost.
-    pub(crate) fn find_linked_lost_height(&self) -> Option<Height> {
-        self.lost.iter().find_map(|range| {
-            let height = self.find_next_linked_height(Height(range.start - 1))?;
-            range.contains(&height.0).then_some(height)
-        })
+    pub(crate) fn compute_lost_digest(&self) -> Hash {
+        Hash::of_value(
+            "lost-heights",
+            &Vec::from_iter(self.lost.iter().map(|range| (range.start, range.end))),
+        )
+    }
+
+    /// Returns the least stored height that is declared lost. A snapshot may have unlinked it.
+    pub(crate) fn find_stored_lost_height(&self) -> Option<Height> {
+        self.stored.intersection(&self.lost).next().map(|range| Height(range.start))
+    }
+
+    /// Makes the stored blocks that are declared lost appear as unlinked, for a report of what is stored.
+    pub fn reveal_lost_copies(&mut self) {
+        self.stored.iter().for_each(|range| self.lost.remove(range.clone()));
     }
 
     /// Returns whether a client should ask an archive for `height` if it is not linked.

@@ -55,30 +55,26 @@ impl Statements {
         self.0.insert(archive, (heights, received_at));
     }
 
-    /// Returns the height up to which all `archives` hold every linked block of `blocks`, once each of
-    /// them has made a new statement.
-    pub fn take_archived_height(
+    /// Returns what all `archives` hold, once each of them has made a new statement. A statement counts
+    /// only if `blocks` has the same declarations of lost blocks, because a correction returns heights
+    /// that the statement has passed over.
+    pub fn take_archived_heights(
         &mut self,
         archives: &BTreeSet<NodeId>,
         blocks: &BlockMap,
         now: Instant,
-    ) -> Option<Height> {
-        self.0.retain(|_, (_, received_at)| now < *received_at + STATEMENT_LIFETIME);
-        let heights =
-            archives.iter().map(|archive| select_held_height(self.0.get(archive)?.0, blocks));
-        let height = heights.min()??;
+    ) -> Option<ArchivedHeights> {
+        self.0.retain(|_, (heights, received_at)| {
+            now < *received_at + STATEMENT_LIFETIME
+                && heights.lost_digest.is_none_or(|digest| digest == blocks.compute_lost_digest())
+        });
+        let stated: Vec<_> =
+            archives.iter().map(|archive| Some(self.0.get(archive)?.0)).collect::<Option<_>>()?;
         self.0.clear();
-        Some(height)
+        Some(ArchivedHeights {
+            last_height: stated.iter().map(|heights| heights.last_height).min()?,
+            last_lost_height: stated.iter().map(|heights| heights.last_lost_height).max()?,
+            lost_digest: stated.iter().find_map(|heights| heights.lost_digest),
+        })
     }
-}
-
-/// A declaration of lost blocks can be wrong, so the node keeps its copy of one until the archive has
-/// fetched it. Returns `None` if the node has yet to apply the declaration.
-fn select_held_height(archived: ArchivedHeights, blocks: &BlockMap) -> Option<Height> {
-    let ArchivedHeights { last_height, last_lost_height } = archived;
-    if last_lost_height > Height(0) && !blocks.is_lost(last_lost_height) {
-        return None;
-    }
-    let last_copy = blocks.find_linked_lost_height().filter(|&height| height <= last_lost_height);
-    Some(last_copy.map_or(last_height, |height| Height(height.0 - 1)))
 }

@@ -133,6 +133,10 @@ impl NodeHandle for SharedHandle {
         self.health.get_history().is_backfill_paused
     }
 
+    fn holds_lost_blocks(&self) -> bool {
+        self.health.get_history().holds_lost_blocks
+    }
+
     fn lacks_expired_trades(&self) -> bool {
         self.health.get_imported_height().is_some()
     }

@@ -243,7 +243,12 @@ impl HistoryThread {
                 "data_directory has no space for the missing blocks"
             );
         }
-        self.health.set_history(HistoryHealth { missing_block_count, is_backfill_paused });
+        let holds_lost_blocks = self.history.holds_lost_blocks();
+        self.health.set_history(HistoryHealth {
+            missing_block_count,
+            is_backfill_paused,
+            holds_lost_blocks,
+        });
         self.metrics.missing_blocks.set(missing_block_count);
         self.metrics.backfill_paused.set(is_backfill_paused.into());
         Ok(actions)

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::Height;
+use crate::{Hash, Height};
 
 /// The history must survive the loss of one archive. With fewer archives, every node keeps it.
 pub const MIN_ARCHIVE_COUNT: usize = 2;
@@ -38,4 +38,6 @@ pub struct ArchivedHeights {
     pub last_height: Height,
     /// The greatest height that is declared lost and that it lacks, or 0.
     pub last_lost_height: Height,
+    /// The digest of the heights that it knows to be declared lost, or `None` if it lacks none of those.
+    pub lost_digest: Option<Hash>,
 }

@@ -14,9 +14,10 @@ const MAX_RANGE_COUNT: usize = 64;
 /// Returns the state of the node's blocks, in up to 64 ranges that end at its latest block.
 #[utoipa::path(get, path = "/v1/blocks", responses((status = 200, body = BlockRangesResponse)))]
 pub async fn list_block_ranges(State(state): SharedState) -> ApiResult<Json<BlockRangesResponse>> {
-    let Some(blocks) = state.blocks.get_block_map() else {
+    let Some(mut blocks) = state.blocks.get_block_map() else {
         return Err(ApiError::new(ErrorCode::Syncing, "the node has not opened its log yet"));
     };
+    blocks.reveal_lost_copies();
     let store = state.blocks.get_store();
     let read_ranges = move || {
         let ranges = blocks.list_ranges();

@@ -40,6 +40,7 @@ pub async fn get_status(State(state): SharedState, query: QueryParameters) -> Js
         missing_block_count,
         is_first_scrub_pending,
         is_backfill_paused: state.node.is_backfill_paused(),
+        holds_lost_blocks: state.node.holds_lost_blocks(),
         epoch: state.epochs.get_chain().epoch(),
         network_delay_ms: state.blocks.get_directory().settings().network_delay_ms,
         status,

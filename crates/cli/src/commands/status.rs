@@ -57,6 +57,8 @@ struct Row {
     missing_block_count: Option<u64>,
     /// Whether its disk has no space for some of those.
     is_backfill_paused: bool,
+    /// Whether it stores blocks that are declared lost, and that an archive lacks.
+    holds_lost_blocks: bool,
     is_first_scrub_pending: bool,
     /// The latest epoch that the node knows.
     epoch: Option<Epoch>,
@@ -83,6 +85,13 @@ impl Row {
         let Some(status) = active.filter(|_| is_current) else {
             return Some(format!("are not active with a lag of at most {max_lag}"));
         };
+        if self.holds_lost_blocks {
+            return Some(
+                "hold blocks that are declared lost, and prune nothing above them; correct the \
+                 declaration, or empty their data directories if the blocks are of an abandoned branch"
+                    .into(),
+            );
+        }
         if self.is_backfill_paused {
             return Some(
                 "lack older blocks, and have stopped fetching them because their disks are too small; \
@@ -142,8 +151,9 @@ pub fn run(args: Args) -> Result<()> {
         runtime.block_on(remove_stale_warnings(&reader, &rows, &mut problems));
     }
     problems.iter().for_each(print_problem);
-    if rows.iter().any(|row| row.missing_block_count > Some(0)) {
-        runtime.block_on(report_lost_blocks(&reader, REQUEST_TIMEOUT));
+    let has_lost_copies = rows.iter().any(|row| row.holds_lost_blocks);
+    if has_lost_copies || rows.iter().any(|row| row.missing_block_count > Some(0)) {
+        runtime.block_on(report_lost_blocks(&reader, has_lost_copies, REQUEST_TIMEOUT));
     }
     ensure!(failures.is_empty(), "{}", failures.join("; "));
     Ok(())
@@ -233,6 +243,7 @@ async fn fetch_statuses(reader: &ChainReader, nodes: impl Iterator<Item = NodeId
         let epoch = result.as_ref().ok().map(|response| response.epoch);
         let is_first_scrub_pending =
             result.as_ref().is_ok_and(|response| response.is_first_scrub_pending);
+        let holds_lost_blocks = result.as_ref().is_ok_and(|response| response.holds_lost_blocks);
         let is_backfill_paused = result.as_ref().is_ok_and(|response| response.is_backfill_paused);
         let (status, missing_block_count) =
             result.ok().map(|response| (response.status, response.missing_block_count)).unzip();
@@ -242,6 +253,7 @@ async fn fetch_statuses(reader: &ChainReader, nodes: impl Iterator<Item = NodeId
             lag: None,
             missing_block_count,
             is_backfill_paused,
+            holds_lost_blocks,
             is_first_scrub_pending,
             epoch,
             error,

@@ -147,7 +147,7 @@ impl Node {
     }
 
     fn record_statement(&mut self, archive_index: u16, height: u64) {
-        let heights = ArchivedHeights { last_height: Height(height), last_lost_height: Height(0) };
+        let heights = ArchivedHeights { last_height: Height(height), ..Default::default() };
         self.history.record_statement(NodeId::new(Role::Archive, archive_index), heights, self.now);
     }
 
@@ -265,21 +265,41 @@ fn pruning_needs_a_recent_statement_of_each_archive() {
     }
 }
 
+/// Delivers the statements of archives that know of `first..=last` as lost, and lack those heights up to
+/// `last_absent`. Returns the pruned height.
+fn run_round(node: &mut Node, (first, last): (u64, u64), last_absent: u64) -> u64 {
+    let mut archive = Node::after_snapshot(&[], None);
+    archive.store_blocks(&CHAIN);
+    archive.run_polls(1, |_| false).unwrap();
+    archive.remove_blocks(Height(first)..=Height(last_absent));
+    archive.declare_lost(first, last, CHAIN[first as usize - 2].block.id());
+    let heights = archive.blocks.get_archived_heights();
+    for archive in FIXTURE.chain.iter_node_ids(Role::Archive) {
+        node.history.record_statement(archive, heights, node.now);
+    }
+    node.run_polls(1, |_| false).unwrap();
+    node.blocks.pruned_height.0
+}
+
 #[test]
 fn copy_of_a_block_that_is_declared_lost_is_pruned_only_once_the_archives_have_it() {
     let mut node = Node::after_snapshot(&CHAIN[30..99], Some(10));
     node.run_polls(1, |_| false).unwrap();
-    let run_round = |node: &mut Node, last_lost_height| {
-        let heights =
-            ArchivedHeights { last_height: Height(99), last_lost_height: Height(last_lost_height) };
-        node.record_statement(0, 99);
-        node.history.record_statement(NodeId::new(Role::Archive, 1), heights, node.now);
-        node.run_polls(1, |_| false).unwrap();
-        node.blocks.pruned_height.0
-    };
-    assert_eq!(run_round(&mut node, 40), 0);
+    assert_eq!(run_round(&mut node, (21, 40), 40), 0);
     node.declare_lost(21, 40, CHAIN[19].block.id());
-    assert_eq!([40, 31, 30].map(|height| run_round(&mut node, height)), [30, 30, 90]);
+    assert_eq!([40, 31, 30].map(|height| run_round(&mut node, (21, 40), height)), [30, 30, 90]);
+}
+
+#[test]
+fn copy_that_a_snapshot_has_unlinked_is_kept_until_the_archives_know_the_correction() {
+    let mut node = Node::after_snapshot(&CHAIN[..30], Some(10));
+    node.declare_lost(21, 40, CHAIN[19].block.id());
+    assert_eq!(run_round(&mut node, (21, 40), 40), 20);
+    assert!(node.history.holds_lost_blocks());
+    node.declare_lost(31, 40, CHAIN[29].block.id());
+    assert_eq!(run_round(&mut node, (21, 40), 40), 20);
+    assert_eq!(run_round(&mut node, (31, 40), 40), 90);
+    assert!(!node.history.holds_lost_blocks());
 }
 
 #[test]

@@ -28,6 +28,8 @@ pub(crate) struct HistoryHealth {
     pub missing_block_count: u64,
     /// Whether the disk has no space for some of those blocks.
     pub is_backfill_paused: bool,
+    /// Whether pruning waits at a stored block that is declared lost.
+    pub holds_lost_blocks: bool,
 }
 
 #[derive(Default, Clone, Copy)]

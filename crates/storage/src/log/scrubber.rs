@@ -83,9 +83,11 @@ impl Scrubber {
 
     /// Returns what an archive may state.
     pub fn get_verified_heights(&self) -> ArchivedHeights {
-        // In this order, `last_lost_height` covers every declaration that `last_height` relies on.
-        let last_height = self.get_verified_height();
-        ArchivedHeights { last_height, ..self.reader.read_catalog().blocks.get_archived_heights() }
+        let archived = self.reader.read_catalog().blocks.get_archived_heights();
+        ArchivedHeights {
+            last_height: archived.last_height.min(self.get_verified_height()),
+            ..archived
+        }
     }
 
     /// Returns the height up to which every block is lost or linked, and this process has written or
