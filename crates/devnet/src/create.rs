@@ -20,7 +20,7 @@ use hinterland_types::{
 use rayon::prelude::*;
 
 use crate::devnet::Descriptor;
-use crate::ports::reserve_addresses;
+use crate::ports::reserve_addresses_from;
 use crate::{AUDITOR_NAME, Devnet, DevnetNode, Placement};
 
 /// The number of nodes that can share a core with the default `network_delay_ms`.
@@ -47,6 +47,8 @@ pub struct DevnetOptions {
     pub genesis_age: Duration,
     pub regions: Regions,
     pub placement: Placement,
+    /// The first of two consecutive ports per node. The default is any free ports.
+    pub first_port: Option<u16>,
 }
 
 impl Default for DevnetOptions {
@@ -63,6 +65,7 @@ impl Default for DevnetOptions {
             genesis_age: Duration::ZERO,
             regions: Regions::default(),
             placement: Placement::default(),
+            first_port: None,
         }
     }
 }
@@ -110,7 +113,8 @@ impl Devnet {
         layout.create_subdirectories(&["config", "data", "keys", "logs", "run"])?;
 
         let nodes = options.list_nodes();
-        let addresses = reserve_addresses(&layout.lock_file(), 2 * nodes.len())?;
+        let addresses =
+            reserve_addresses_from(&layout.lock_file(), options.first_port, 2 * nodes.len())?;
         let listeners = nodes
             .into_iter()
             .zip(addresses.as_chunks().0)

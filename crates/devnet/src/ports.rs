@@ -11,7 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use hinterland_provisioning::files::acquire_lock;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,15 @@ struct Reservation {
 
 /// Reserves `port_count` loopback addresses for as long as `owner_file` exists.
 pub fn reserve_addresses(owner_file: &Path, port_count: usize) -> Result<Vec<SocketAddr>> {
+    reserve_addresses_from(owner_file, None, port_count)
+}
+
+/// Like [`reserve_addresses`]. With a `first_port`, the ports are consecutive from that one.
+pub(crate) fn reserve_addresses_from(
+    owner_file: &Path,
+    first_port: Option<u16>,
+    port_count: usize,
+) -> Result<Vec<SocketAddr>> {
     // `/tmp` has priority over `TMPDIR`, which can differ between concurrent callers.
     let file_name = format!("hinterland-ports-v1-{}.json", nix::unistd::getuid());
     let registry = acquire_lock(&Path::new("/tmp").join(&file_name))
@@ -36,7 +45,10 @@ pub fn reserve_addresses(owner_file: &Path, port_count: usize) -> Result<Vec<Soc
     reservations.retain(|other| other.owner_file != owner_file && other.owner_file.exists());
 
     let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-    let ports = select_ports(&reservations, get_port_range(), port_count, is_free)?;
+    let ports = match first_port {
+        Some(first_port) => list_consecutive_ports(first_port, port_count, is_free)?,
+        None => select_ports(&reservations, get_port_range(), port_count, is_free)?,
+    };
     let addresses = ports.iter().map(|&port| (Ipv4Addr::LOCALHOST, port).into()).collect();
     reservations.iter_mut().for_each(|other| other.ports.retain(|port| !ports.contains(port)));
     reservations.retain(|other| !other.ports.is_empty());
@@ -46,6 +58,20 @@ pub fn reserve_addresses(owner_file: &Path, port_count: usize) -> Result<Vec<Soc
     registry.write_all_at(&bytes, 0)?;
     registry.set_len(bytes.len() as u64)?;
     Ok(addresses)
+}
+
+fn list_consecutive_ports(
+    first_port: u16,
+    port_count: usize,
+    is_free: impl Fn(u16) -> bool,
+) -> Result<BTreeSet<u16>> {
+    let ports = BTreeSet::from_iter((first_port..=u16::MAX).take(port_count));
+    let requirement = format!("the nodes need {port_count} consecutive ports from {first_port}");
+    ensure!(ports.len() == port_count, "{requirement}, and the greatest port is {}", u16::MAX);
+    if let Some(port) = ports.iter().find(|&&port| !is_free(port)) {
+        bail!("{requirement}, and port {port} cannot be bound");
+    }
+    Ok(ports)
 }
 
 fn get_port_range() -> Range<u16> {

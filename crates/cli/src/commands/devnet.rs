@@ -110,6 +110,10 @@ struct UpArgs {
     #[arg(long, value_name = "AMOUNT", value_parser = parse_credit_limit)]
     #[arg(default_value_t = DevnetOptions::default().credit_limit)]
     credit_limit: Amount,
+    /// Gives each node a peer port and an API port, counting up from this one: leaders, producers,
+    /// validators, then archives [default: free ports]
+    #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..))]
+    first_port: Option<u16>,
     #[command(flatten)]
     faults: FaultArgs,
     /// How long the nodes may take to become ready [default: 60 s plus 0.25 s per node and 5 block
@@ -147,6 +151,7 @@ fn create_and_launch(args: UpArgs) -> Result<()> {
         archive_count: args.archives,
         participant_count: args.participants,
         credit_limit: args.credit_limit,
+        first_port: args.first_port,
         parameters: Parameters { block_interval_ms: args.block_interval_ms, ..Default::default() },
         ..DevnetOptions::default()
     };

@@ -33,3 +33,11 @@ fn concurrent_reservations_are_disjoint() {
     });
     assert_eq!(addresses.len(), 8 * 400);
 }
+
+#[test]
+fn consecutive_ports_must_all_exist_and_be_free() {
+    let list_ports = |first_port| list_consecutive_ports(first_port, 3, |port| port != 7);
+    assert_eq!(list_ports(4).unwrap(), BTreeSet::from([4, 5, 6]));
+    assert!(list_ports(5).unwrap_err().to_string().ends_with("port 7 cannot be bound"));
+    assert!(list_ports(65_534).unwrap_err().to_string().ends_with("the greatest port is 65535"));
+}
