@@ -2,8 +2,11 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
+
+use rustix::fs::Mode;
+use rustix::process::{geteuid, umask};
 
 use crate::error::{IoContext, Result, StorageError};
 
@@ -11,6 +14,7 @@ use crate::error::{IoContext, Result, StorageError};
 /// that the disk has queued, and would wait up to a second behind one sync of a whole run.
 pub const SYNC_INTERVAL_BYTES: u64 = 4 << 20;
 const PAGE_LENGTH: usize = 4_096;
+const OTHERS_MASK: u32 = 0o007;
 const EIO: i32 = 5;
 const ENFILE: i32 = 23;
 const EMFILE: i32 = 24;
@@ -25,18 +29,37 @@ impl Drop for DirectoryLock {
 }
 
 /// Creates `directory` if it is missing, and locks it. It holds all trades, so if every user has
-/// access, its mode becomes 0700.
+/// access, its mode becomes 0700, or that of its entries excludes them if another user owns it.
 pub fn lock_directory(directory: &Path) -> Result<DirectoryLock> {
     create_directory(&std::path::absolute(directory).context("resolve", directory)?)?;
     let handle = File::open(directory).context("open", directory)?;
-    if handle.metadata().context("inspect", directory)?.permissions().mode() & 0o007 != 0 {
-        handle.set_permissions(fs::Permissions::from_mode(0o700)).context("restrict", directory)?;
+    if handle.metadata().context("inspect", directory)?.permissions().mode() & OTHERS_MASK != 0
+        && let Err(error) = handle.set_permissions(fs::Permissions::from_mode(0o700))
+    {
+        tracing::warn!(directory = %directory.display(), %error, "cannot set mode 0700; restricting the entries instead");
+        restrict_entries(directory).context("restrict the entries of", directory)?;
     }
     match handle.try_lock() {
         Ok(()) => Ok(DirectoryLock(handle)),
         Err(TryLockError::WouldBlock) => Err(StorageError::Locked { directory: directory.into() }),
         Err(TryLockError::Error(error)) => Err(error).context("lock", directory),
     }
+}
+
+/// Denies other users access to the entries of `directory` that this user owns, and to every file
+/// that this process creates from now on.
+fn restrict_entries(directory: &Path) -> io::Result<()> {
+    umask(umask(Mode::RWXG | Mode::RWXO) | Mode::RWXO);
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let Some(metadata) = ignore_data_loss(entry.metadata())? else { continue };
+        let is_open = metadata.mode() & OTHERS_MASK != 0 && !metadata.is_symlink();
+        if is_open && metadata.uid() == geteuid().as_raw() {
+            let permissions = fs::Permissions::from_mode(metadata.mode() & !OTHERS_MASK);
+            fs::set_permissions(entry.path(), permissions)?;
+        }
+    }
+    Ok(())
 }
 
 fn create_directory(directory: &Path) -> Result<()> {
@@ -154,4 +177,22 @@ pub fn salvage_bytes(file: &impl FileExt, length: usize) -> io::Result<SalvagedB
         }
     }
     Ok(SalvagedBytes { bytes, is_complete })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restricting_entries_covers_existing_and_later_files() {
+        let directory = tempfile::tempdir().unwrap();
+        let [existing, later] = ["existing", "later"].map(|name| directory.path().join(name));
+        File::create(&existing)
+            .unwrap()
+            .set_permissions(fs::Permissions::from_mode(0o664))
+            .unwrap();
+        restrict_entries(directory.path()).unwrap();
+        assert_eq!(existing.metadata().unwrap().mode() & 0o777, 0o660);
+        assert_eq!(File::create(later).unwrap().metadata().unwrap().mode() & OTHERS_MASK, 0);
+    }
 }
