@@ -162,3 +162,49 @@ def test_no_token_goes_to_a_public_route_or_a_removed_node():
         chain.node_sets.append(NodeSet({}))
         with pytest.raises(NodeError, match="removed"):
             send_request(transport)
+
+
+def patch_lookups(look_up_name):
+    """Replaces the lookups of names under `.test`."""
+    getaddrinfo = socket.getaddrinfo
+
+    def look_up_host(host, port, *arguments, **options):
+        hosts = look_up_name() if host.endswith(".test") else [host]
+        return [entry for host in hosts for entry in getaddrinfo(host, port, *arguments, **options)]
+
+    return patch("socket.getaddrinfo", look_up_host)
+
+
+def test_the_last_addresses_of_a_name_are_used_while_its_lookup_fails_or_blocks():
+    is_released = threading.Event()
+
+    def fail_lookup():
+        raise socket.gaierror("SERVFAIL")
+
+    def block_lookup():
+        is_released.wait()
+        fail_lookup()
+
+    with start_server() as url:
+        url = url.replace("127.0.0.1", "cached.test")
+        with patch_lookups(fail_lookup), pytest.raises(NodeError, match=r"DNS lookup of cached\.test failed: SERVFAIL"):
+            send_request(create_transport(url))
+        # The server does not listen on the first address.
+        for look_up_name in (lambda: ["::1", "127.0.0.1"], fail_lookup, block_lookup):
+            with patch_lookups(look_up_name):
+                assert send_request(create_transport(url))["Host"] == url.removeprefix("http://")
+        is_released.set()
+
+
+def test_https_proxy_applies_except_to_loopback_and_no_proxy(tmp_path, monkeypatch):
+    with (
+        start_server() as proxy_url,
+        start_server(create_server_context(tmp_path / "server.pem")) as url,
+        patch_lookups(lambda: ["127.0.0.1"]),
+    ):
+        monkeypatch.setenv("https_proxy", proxy_url.replace("//", "//user:secret@"))
+        monkeypatch.setenv("no_proxy", "direct.test")
+        assert "Host" in send_request(create_transport(url))
+        assert "Host" in send_request(create_transport(url.replace("127.0.0.1", "direct.test")))
+        with pytest.raises(NodeError, match=r"501 .*through the proxy 127\.0\.0\.1:\d+ of HTTPS_PROXY"):
+            send_request(create_transport(url.replace("127.0.0.1", "proxied.test")))

@@ -10,15 +10,22 @@ import ssl
 import threading
 import time
 from contextlib import suppress
+from ipaddress import ip_address
 from typing import Any
+from urllib.parse import unquote_to_bytes, urlsplit
+from urllib.request import getproxies, proxy_bypass
 from weakref import WeakKeyDictionary
 
 import httpcore
+
+from hinterland.resolver import demote_address, resolve_host
 
 # A request makes progress whenever this much of its response's body has arrived.
 PROGRESS_BYTES = 4 << 10
 # By how much the headers and the chunk framing of a response may exceed its body.
 _MAX_OVERHEAD_BYTES = 256 << 10
+# The connect timeout for an address of a host that has further ones.
+_ATTEMPT_TIMEOUT_S = 1.5
 
 # The id of the process that created each pool.
 _pool_owners = WeakKeyDictionary[httpcore.ConnectionPool, int]()
@@ -47,11 +54,11 @@ class Exchange:
         """Lets reads fail after `timeout_s` without progress."""
         self._timeout_s = timeout_s * self._copy_count
         self._overhead_bytes = 0
-        self._record_progress()
+        self.record_progress()
 
     def record_body_bytes(self, byte_count: int) -> None:
         if self.byte_count % PROGRESS_BYTES + byte_count >= PROGRESS_BYTES:
-            self._record_progress()
+            self.record_progress()
         self.byte_count += byte_count
         self._overhead_bytes -= 2 * byte_count
 
@@ -65,7 +72,7 @@ class Exchange:
         self._overhead_bytes += len(data)
         return data
 
-    def _record_progress(self) -> None:
+    def record_progress(self) -> None:
         self.blocked_since = time.monotonic()
         self._deadline = self.blocked_since + self._timeout_s
 
@@ -114,13 +121,25 @@ class _DeadlineStream(httpcore.NetworkStream):
 
 
 class _DeadlineBackend(httpcore.SyncBackend):
-    def connect_tcp(self, *arguments: Any, **options: Any) -> httpcore.NetworkStream:
+    def connect_tcp(
+        self, host: str, port: int, timeout: float | None = None, *arguments: Any, **options: Any
+    ) -> httpcore.NetworkStream:
         try:
-            return _DeadlineStream(super().connect_tcp(*arguments, **options))
+            *first_addresses, last_address = resolve_host(host)
+            for address in first_addresses:
+                try:
+                    stream = super().connect_tcp(address, port, _ATTEMPT_TIMEOUT_S, *arguments, **options)
+                    break
+                except (httpcore.ConnectError, httpcore.ConnectTimeout):
+                    demote_address(host, address)
+            else:
+                stream = super().connect_tcp(last_address, port, timeout, *arguments, **options)
         except httpcore.ConnectError as error:
             if getattr(error.__cause__, "errno", None) in (errno.EMFILE, errno.ENFILE):
                 _close_idle_connections()
             raise
+        thread_state.exchange.record_progress()
+        return _DeadlineStream(stream)
 
 
 def _close_idle_connections() -> None:
@@ -132,23 +151,50 @@ def _close_idle_connections() -> None:
                     connection.close()
 
 
+def find_proxy_url(url: str) -> str | None:
+    """Returns `HTTPS_PROXY` if it applies. A proxy could read the tokens in plain HTTP, and has another loopback."""
+    parts = urlsplit(url)
+    host = parts.hostname or ""
+    with suppress(ValueError):
+        if host == "localhost" or ip_address(host).is_loopback:
+            return None
+    proxy_url = getproxies().get("https") if parts.scheme == "https" else None
+    if not proxy_url or proxy_bypass(host):
+        return None
+    return proxy_url if "://" in proxy_url else f"http://{proxy_url}"
+
+
+def _create_proxy(proxy_url: str) -> httpcore.Proxy:
+    parts = urlsplit(proxy_url)
+    if parts.scheme != "http":
+        raise httpcore.ProxyError("the URL of the proxy must start with http://")
+    credentials = (unquote_to_bytes(parts.username), unquote_to_bytes(parts.password or "")) if parts.username else None
+    return httpcore.Proxy(proxy_url, credentials)
+
+
 class ProcessPools:
-    """One pool per process, because processes that share a connection after `fork` read each other's responses."""
+    """Pools per process, because processes that share a connection after `fork` read each other's responses."""
 
     def __init__(self, ssl_context: ssl.SSLContext | None) -> None:
         self._ssl_context = ssl_context or httpcore.default_ssl_context()
-        self._pools: dict[int, httpcore.ConnectionPool] = {}
+        self._pools: dict[tuple[int, str | None], httpcore.ConnectionPool] = {}
 
-    def get_pool(self) -> httpcore.ConnectionPool:
-        process_id = os.getpid()
-        if process_id not in self._pools:
+    def get_pool(self, proxy_url: str | None) -> httpcore.ConnectionPool:
+        key = (os.getpid(), proxy_url)
+        if key not in self._pools:
             pool = httpcore.ConnectionPool(
                 ssl_context=self._ssl_context,
+                proxy=_create_proxy(proxy_url) if proxy_url else None,
                 max_connections=None,
                 max_keepalive_connections=20,
                 keepalive_expiry=5,
                 network_backend=_DeadlineBackend(),
             )
-            _pool_owners[pool] = process_id
-            self._pools.setdefault(process_id, pool)
-        return self._pools[process_id]
+            _pool_owners[pool] = os.getpid()
+            self._pools.setdefault(key, pool)
+        return self._pools[key]
+
+    def close(self) -> None:
+        for (process_id, _), pool in list(self._pools.items()):
+            if process_id == os.getpid():
+                pool.close()

@@ -9,7 +9,7 @@ from urllib.parse import urlencode, urlsplit
 import httpcore
 
 from hinterland.chain import Chain
-from hinterland.connections import ProcessPools, thread_state
+from hinterland.connections import ProcessPools, find_proxy_url, thread_state
 from hinterland.encoding import Json
 from hinterland.limits import MAX_SMALL_BODY_BYTES
 from hinterland.signing import Signer
@@ -22,7 +22,13 @@ TOKEN_LIFETIME_S = 300
 _READ_TIMEOUT_S = 4
 # A client learns from these routes whether a node has been removed.
 _PUBLIC_PATHS = ("/v1/status", "/v1/blocks/", "/v1/epochs")
-_HTTP_ERRORS = (httpcore.TimeoutException, httpcore.NetworkError, httpcore.ProtocolError, httpcore.UnsupportedProtocol)
+_HTTP_ERRORS = (
+    httpcore.TimeoutException,
+    httpcore.NetworkError,
+    httpcore.ProtocolError,
+    httpcore.UnsupportedProtocol,
+    httpcore.ProxyError,
+)
 
 
 class NodeError(Exception):
@@ -54,7 +60,7 @@ class Transport:
         """The validators' time minus the local time."""
 
     def close(self) -> None:
-        self._pools.get_pool().close()
+        self._pools.close()
 
     def get_time_s(self) -> float:
         """Returns the validators' Unix time."""
@@ -121,9 +127,10 @@ class Transport:
         if exchange.is_cancelled:
             raise NodeTimeoutError("no response before the timeout")
         content = bytearray()
-        pool = self._pools.get_pool()
+        proxy_url = find_proxy_url(url)
         exchange.start_timer(timeout_s)
         try:
+            pool = self._pools.get_pool(proxy_url)
             with pool.stream(method, url, headers=header_list, content=body, extensions=extensions) as response:
                 is_success = 200 <= response.status < 300
                 if not is_success:
@@ -142,7 +149,9 @@ class Transport:
                         raise NodeError(f"the response exceeds {max_bytes} bytes")
         except _HTTP_ERRORS as error:
             error_type = NodeTimeoutError if isinstance(error, httpcore.TimeoutException) else NodeError
-            raise error_type(f"{type(error).__name__}: {error}") from error
+            proxy = proxy_url and urlsplit(proxy_url).netloc.rpartition("@")[2]
+            route = f" (through the proxy {proxy} of HTTPS_PROXY)" if proxy else ""
+            raise error_type(f"{type(error).__name__}: {error}{route}") from error
         finally:
             exchange.blocked_since = None
         if not is_success:
