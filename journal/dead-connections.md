@@ -1,5 +1,7 @@
 # Detecting dead peer connections
 
+[Dead lanes](dead-lanes.md) adds detection by the application to the design below.
+
 ## Problem
 
 A partition or a power loss closes no socket. TCP then doubles its retransmission timeout, so after a partition of 8 s a

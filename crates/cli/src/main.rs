@@ -88,6 +88,10 @@ fn main() -> ExitCode {
     // If this fails, the inherited limit stays, and an operation that exceeds it reports the error.
     hinterland_devnet::raise_open_file_limit().ok();
     hinterland_client::set_trust_warning_handler(|error| eprintln!("warning: {error}"));
+    // A node has its own handlers.
+    if !matches!(command, Command::Run(_)) {
+        terminal::handle_termination_as_process_1().expect("the signals can be caught");
+    }
     let result = match command {
         Command::Demo(args) => commands::demo::run(args),
         Command::Devnet(args) => commands::devnet::run(args),
@@ -119,6 +123,9 @@ fn main() -> ExitCode {
     };
     hinterland_client::flush_trust_files();
     let Err(error) = result else { return ExitCode::SUCCESS };
+    for failure in hinterland_client::list_connection_failures() {
+        eprintln!("warning: {failure}");
+    }
     eprintln!("error: {error:#}");
     ExitCode::from(if error.is::<commands::UsageError>() { 2 } else { 1 })
 }

@@ -2,8 +2,8 @@
 
 use std::fmt::Display;
 use std::io::{self, BufWriter, ErrorKind, StdoutLock, Write};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -73,13 +73,31 @@ pub fn create_progress_bar(length: u64) -> ProgressBar {
     ProgressBar::new(length).with_style(style.expect("the template is valid"))
 }
 
+static SHOULD_EXIT_ON_SIGNAL: LazyLock<Arc<AtomicBool>> = LazyLock::new(|| Arc::new(true.into()));
+
+/// Makes the termination signals end process 1 too, for which the kernel has no default action.
+pub fn handle_termination_as_process_1() -> io::Result<()> {
+    if std::process::id() == 1 {
+        for signal in list_termination_signals() {
+            let condition = SHOULD_EXIT_ON_SIGNAL.clone();
+            signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, condition)?;
+        }
+    }
+    Ok(())
+}
+
 /// Makes the termination signals set the returned flag instead of ending the process.
 pub fn intercept_termination() -> io::Result<Arc<AtomicBool>> {
     let is_interrupted = Arc::default();
-    for signal in [SIGINT, SIGTERM].into_iter().chain((!is_hangup_ignored()).then_some(SIGHUP)) {
+    for signal in list_termination_signals() {
         signal_hook::flag::register(signal, Arc::clone(&is_interrupted))?;
     }
+    SHOULD_EXIT_ON_SIGNAL.store(false, Ordering::SeqCst);
     Ok(is_interrupted)
+}
+
+fn list_termination_signals() -> impl Iterator<Item = i32> {
+    [SIGINT, SIGTERM].into_iter().chain((!is_hangup_ignored()).then_some(SIGHUP))
 }
 
 /// Returns whether the process inherited an ignored SIGHUP, as it does under `nohup`.

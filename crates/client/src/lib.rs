@@ -6,6 +6,7 @@
 mod administration;
 mod awaiting;
 mod client;
+mod connector;
 mod delivery;
 mod descriptors;
 mod driver;
@@ -30,6 +31,7 @@ mod trust_store;
 
 pub use administration::SimilarReference;
 pub use client::*;
+pub use connector::list_connection_failures;
 pub use delivery::Updates;
 pub use descriptors::has_reached_descriptor_limit;
 pub use error::*;

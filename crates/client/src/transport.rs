@@ -1,4 +1,4 @@
-//! HTTP requests to the nodes. No redirect is followed and no proxy is used.
+//! HTTP requests to the nodes. No redirect is followed.
 
 #[cfg(test)]
 mod limit_tests;
@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use hinterland_api_types::{BINARY_MEDIA_TYPE, CursorMismatch, ErrorCode, ErrorResponse};
 use hinterland_client_core::limits::{JsonResponse, MAX_SMALL_BODY_BYTES};
 use hinterland_trust::Contradiction;
@@ -17,11 +18,12 @@ use hyper::body::Incoming;
 use hyper::header::{ACCEPT, AUTHORIZATION, CONNECTION, CONTENT_TYPE};
 use hyper::{Method, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::{Client, connect::HttpConnector};
+use hyper_util::client::legacy::Client;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use rustls::RootCertStore;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 
+use crate::connector::{Connector, describe_causes};
 use crate::descriptors::{DescriptorShare, record_connection_error};
 use crate::received_bytes::record_received_bytes;
 use crate::{ClientOptions, ConfigError};
@@ -69,9 +71,7 @@ pub(crate) enum NodeError {
 
 impl NodeError {
     pub fn from_transport(error: impl Into<Box<dyn std::error::Error>>) -> Self {
-        let error = error.into();
-        let causes = std::iter::successors(Some(&*error), |cause| cause.source());
-        Self::Transport(causes.map(ToString::to_string).collect::<Vec<_>>().join(": "))
+        Self::Transport(describe_causes(&*error.into()))
     }
 
     pub fn from_malformed(error: impl ToString) -> Self {
@@ -110,7 +110,8 @@ pub(crate) enum Payload {
 }
 
 pub(crate) struct Transport {
-    client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    client: Client<HttpsConnector<Connector>, Full<Bytes>>,
+    connector: Connector,
     epochs: EpochRegistry,
     /// Replaces the `api_url` of a node.
     endpoints: BTreeMap<NodeId, String>,
@@ -139,17 +140,17 @@ impl Transport {
             .expect("ring supports the default versions")
             .with_root_certificates(load_roots(options.tls_roots_pem.as_deref())?)
             .with_no_client_auth();
-        let mut connector = HttpConnector::new();
-        connector.enforce_http(false);
-        connector.set_nodelay(true);
+        let connector = Connector::from_environment();
         let builder = HttpsConnectorBuilder::new().with_tls_config(tls_config);
-        let connector = builder.https_or_http().enable_http1().wrap_connector(connector);
+        let tls_connector =
+            builder.https_or_http().enable_http1().wrap_connector(connector.clone());
         let client = Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_TIMEOUT)
-            .build(connector);
+            .build(tls_connector);
         Ok(Self {
             client,
+            connector,
             epochs,
             endpoints: options.endpoints.clone(),
             descriptors: DescriptorShare::new(),
@@ -177,6 +178,11 @@ impl Transport {
             urls.extend(nodes.filter_map(|node| normalize_url(&chain.get_node(node)?.api_url)));
         }
         urls
+    }
+
+    pub async fn wait_for_lookups(&self) {
+        let urls = self.list_known_urls().into_iter().filter_map(|url| url.parse().ok());
+        join_all(urls.map(|url| self.connector.wait_for_lookup(url))).await;
     }
 
     /// Lists the nodes of the latest epoch that have an endpoint, role by role. Each role starts at the index `offset`.

@@ -20,6 +20,8 @@ pub(crate) enum ConnectionError {
     FrameTooLarge { lane: Lane, length: u32, limit: u32 },
     #[error("an outbound frame exceeded max_frame_bytes or send_queue_bytes")]
     SendLimitExceeded,
+    #[error("the {0:?} lane delivers no bytes")]
+    DeadLane(Lane),
     #[error("the peer opened a newer session")]
     Replaced,
     #[error("the network is shutting down")]

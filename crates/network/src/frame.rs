@@ -1,15 +1,18 @@
-//! Reads and writes frames: a little-endian `u32` length, then that many bytes.
+//! Reads and writes frames: a little-endian `u32` length, then that many bytes. A length above
+//! every limit marks a [`Probe`] instead.
 
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::sync::Arc;
 use std::time::Duration;
 
+use hinterland_types::encode;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::error::ConnectionError;
+use crate::liveness::{Liveness, Probe};
 use crate::outbox::FrameQueue;
 use crate::{Lane, LaneLimits};
 
@@ -24,6 +27,8 @@ const MAX_ORDINARY_FRAME_BYTES: u32 = 8 << 20;
 pub(crate) const LARGE_FRAME_PERMIT_COUNT: usize = 2;
 /// A peer that sends such a frame more slowly loses its session, and so the permit.
 const MIN_LARGE_FRAME_BYTES_PER_S: u32 = 250_000;
+/// A `u8` length and an encoded [`Probe`] follow it.
+const PROBE_HEADER: u32 = u32::MAX;
 
 /// A part of a peer's receive window. Hold it until the event has been processed: the peer's
 /// connection is not read while its window is full.
@@ -63,6 +68,7 @@ impl ReceiveWindow {
     pub async fn read_frames(
         &self,
         mut reader: impl AsyncRead + Unpin,
+        liveness: &Liveness,
         admit_frame: impl Fn(u32) -> bool,
         handle_frame: impl Fn(Vec<u8>, Credit),
     ) -> Result<Infallible, ConnectionError> {
@@ -70,15 +76,24 @@ impl ReceiveWindow {
         let limit = self.limits.max_frame_bytes;
         loop {
             let length = reader.read_u32_le().await?;
+            if lane == Lane::Control && length == PROBE_HEADER {
+                liveness.record_probe(&read_probe(&mut reader).await?);
+                // A probe needs no credit, so this keeps a flood of them from delaying other peers.
+                tokio::task::yield_now().await;
+                continue;
+            }
             if length > limit {
                 return Err(ConnectionError::FrameTooLarge { lane, length, limit });
             }
             if !admit_frame(length) {
                 let mut body = (&mut reader).take(length.into());
                 tokio::io::copy(&mut body, &mut tokio::io::sink()).await?;
+                liveness.record_frame(lane);
                 continue;
             }
+            liveness.set_blocked(lane, true);
             let credit = self.acquire_credit(length).await;
+            liveness.set_blocked(lane, false);
             let reading = read_body(&mut reader, length as usize);
             let body = if length > MAX_ORDINARY_FRAME_BYTES {
                 timeout(Duration::from_secs((length / MIN_LARGE_FRAME_BYTES_PER_S).into()), reading)
@@ -86,9 +101,21 @@ impl ReceiveWindow {
             } else {
                 reading.await
             };
-            handle_frame(body?, credit);
+            let body = body?;
+            liveness.record_frame(lane);
+            handle_frame(body, credit);
         }
     }
+}
+
+async fn read_probe(mut reader: impl AsyncRead + Unpin) -> io::Result<Probe> {
+    let length = reader.read_u8().await?;
+    borsh::from_slice(&read_body(reader, length.into()).await?)
+}
+
+fn encode_probe(probe: Probe) -> Vec<u8> {
+    let body = encode(&probe);
+    [encode(&(PROBE_HEADER, body.len() as u8)), body].concat()
 }
 
 /// Allocates in proportion to the bytes that have arrived, not to the claimed `length`.
@@ -110,11 +137,18 @@ async fn read_body(reader: impl AsyncRead + Unpin, length: usize) -> io::Result<
 pub(crate) async fn write_frames(
     mut writer: impl AsyncWrite + Unpin,
     mut queue: FrameQueue,
+    lane: Lane,
+    liveness: &Liveness,
 ) -> Result<Infallible, ConnectionError> {
     let mut frames = Vec::new();
-    while queue.take_turns(&mut frames).await {
+    while tokio::select! {
+        biased;
+        is_open = queue.take_turns(&mut frames) => is_open,
+        () = liveness.wait_for_probe(lane) => true,
+    } {
+        let probe = liveness.prepare_write(lane, frames.len()).map(encode_probe);
         let parts = frames.iter().flat_map(|frame| [&frame.header[..], &frame.body]);
-        let mut slices: Vec<_> = parts.map(IoSlice::new).collect();
+        let mut slices: Vec<_> = parts.chain(probe.as_deref()).map(IoSlice::new).collect();
         let mut unwritten = &mut slices[..];
         while !unwritten.is_empty() {
             match writer.write_vectored(unwritten).await? {
@@ -150,7 +184,10 @@ mod tests {
             let window = ReceiveWindow::new(Lane::Bulk, limits, permits.clone());
             let frames = frames.clone();
             let handle_frame = move |frame: Vec<u8>, _| frames.send(frame.len() as u32).unwrap();
-            tokio::spawn(async move { window.read_frames(reader, |_| true, handle_frame).await });
+            let liveness = Liveness::new(Default::default(), Duration::ZERO, false);
+            tokio::spawn(async move {
+                window.read_frames(reader, &liveness, |_| true, handle_frame).await
+            });
             tokio::spawn(async move {
                 writer.write_u32_le(length).await.unwrap();
                 writer.write_all(&vec![0; sent_length as usize]).await.unwrap();

@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_resolver::resolve_address;
 use hinterland_types::{
     Chain, ChainId, Epoch, GenesisNode, MAX_INDEX_IN_ROLE, NodeId, PublicKey, Role, Topology,
     encode,
@@ -16,6 +18,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use crate::counted_socket::CountedSocket;
 use crate::epoch_push::PushReceiver;
 use crate::error::ConnectionError;
 use crate::key_query::KeyQueryServer;
@@ -32,7 +35,7 @@ const STREAM_READ_BUFFER_BYTES: usize = 16 * 1024;
 const UNBUFFERED: usize = 1;
 
 /// Boxed, because the TLS state has over 1 KiB and passes through channels and futures.
-pub(crate) type Stream = Box<TlsStream<BufReader<TcpStream>>>;
+pub(crate) type Stream = Box<TlsStream<BufReader<CountedSocket>>>;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Hello {
@@ -137,9 +140,11 @@ impl Endpoint {
         peer: NodeId,
         connector: &TlsConnector,
     ) -> Result<Lanes<Stream>, ConnectionError> {
+        let addresses = resolve_address(&self.links[&peer].address).await?;
         let session_id = rand::random();
-        let dial_lane =
-            |lane| self.limit_duration(self.dial_lane(peer, connector, lane, session_id));
+        let dial_lane = |lane| {
+            self.limit_duration(self.dial_lane(peer, &addresses, connector, lane, session_id))
+        };
         let (control, stream, bulk) = tokio::try_join!(
             dial_lane(Lane::Control),
             dial_lane(Lane::Stream),
@@ -151,12 +156,12 @@ impl Endpoint {
     async fn dial_lane(
         &self,
         peer: NodeId,
+        addresses: &[SocketAddr],
         connector: &TlsConnector,
         lane: Lane,
         session_id: u64,
     ) -> Result<Stream, ConnectionError> {
-        let address = &self.links[&peer].address;
-        let socket = socket::connect_host(address, self.get_network_delay()).await?;
+        let socket = socket::connect_addresses(addresses, self.get_network_delay()).await?;
         let server_name = socket.peer_addr()?.ip().into();
         let stream = connector.connect(server_name, prepare_socket(socket)?).await?;
         let mut stream = Stream::new(stream.into());
@@ -237,13 +242,18 @@ impl Endpoint {
     fn adopt_stream(&self, mut stream: Stream, peer: NodeId, lane: Lane) -> io::Result<Stream> {
         let (reader, _) = stream.get_mut();
         let runtime = &self.config.runtimes[lane];
-        let socket =
-            socket::adopt_stream(reader.get_ref(), lane, self.get_network_delay(), runtime)?;
+        let CountedSocket { socket, counts } = reader.get_ref();
+        let counts = counts.clone();
+        let socket = socket::adopt_stream(socket, lane, self.get_network_delay(), runtime)?;
         if let Some(byte_count) = self.get_in_flight_limit(peer).filter(|_| lane == Lane::Stream) {
             SockRef::from(&socket).set_send_buffer_size(byte_count)?;
         }
+        // The probes of one end refresh a firewall's state in both directions.
+        if lane != Lane::Control && !self.links[&peer].is_inbound {
+            socket::enable_idle_keepalive(&socket)?;
+        }
         let capacity = if lane == Lane::Stream { STREAM_READ_BUFFER_BYTES } else { UNBUFFERED };
-        *reader = BufReader::with_capacity(capacity, socket);
+        *reader = BufReader::with_capacity(capacity, CountedSocket { socket, counts });
         Ok(stream)
     }
 
@@ -258,7 +268,7 @@ impl Endpoint {
         (group_size >= MIN_GROUP_SIZE).then_some(byte_count)
     }
 
-    fn get_network_delay(&self) -> Duration {
+    pub fn get_network_delay(&self) -> Duration {
         self.config.chain.parameters().network_delay()
     }
 }
@@ -278,9 +288,9 @@ fn list_previous_machines(epochs: &[Chain]) -> Vec<(NodeId, NodeId, &GenesisNode
 }
 
 /// The reader has no buffer, so [`Endpoint::adopt_stream`] loses no bytes when it replaces it.
-fn prepare_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+fn prepare_socket(socket: TcpStream) -> io::Result<BufReader<CountedSocket>> {
     socket.set_nodelay(true)?;
-    Ok(BufReader::with_capacity(UNBUFFERED, socket))
+    Ok(BufReader::with_capacity(UNBUFFERED, CountedSocket { socket, counts: Arc::default() }))
 }
 
 async fn read_hello(stream: &mut Stream) -> io::Result<Hello> {

@@ -41,9 +41,10 @@ enum Refusal {
 
 /// Succeeds if `node` of `chain` runs at the address of `entry`, holds its keys, and is in an epoch of `chain`.
 pub async fn check_node_keys(chain: &Chain, node: NodeId, entry: &GenesisNode) -> io::Result<()> {
+    let addresses = hinterland_resolver::resolve_address(&entry.address).await?;
     let exchange = async {
         let mut socket =
-            socket::connect_host(&entry.address, chain.parameters().network_delay()).await?;
+            socket::connect_addresses(&addresses, chain.parameters().network_delay()).await?;
         socket.write_all(&encode(&(REQUEST_TAG, encode(&(chain.id(), node, &entry.keys))))).await?;
         let mut response = Vec::new();
         socket.take(MAX_REQUEST_BYTES as u64).read_to_end(&mut response).await?;

@@ -5,6 +5,7 @@
 //! loss while the session lasts. Any failure ends the whole session, so that the [`Handler`] learns
 //! of every loss there.
 
+mod counted_socket;
 mod epoch_push;
 mod epoch_query;
 mod error;
@@ -12,6 +13,7 @@ mod frame;
 mod handshake;
 mod key_query;
 mod listener;
+mod liveness;
 mod outbox;
 mod session;
 mod socket;
@@ -25,6 +27,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use bytes::Bytes;
+pub use hinterland_resolver::describe_lookup_failures;
 use hinterland_types::{Chain, EpochProof, NodeId, NodePublicKeys, Regions, SigningKey};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};

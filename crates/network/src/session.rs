@@ -13,6 +13,7 @@ use tokio::time::timeout;
 use crate::error::ConnectionError;
 use crate::frame::{ReceiveWindow, write_frames};
 use crate::handshake::{Connection, Endpoint, Link, Stream};
+use crate::liveness::Liveness;
 use crate::outbox::{FrameQueue, Outbox};
 use crate::{Handler, Lane, Lanes};
 
@@ -121,24 +122,29 @@ impl Peer {
         tracing::debug!(%peer, "connected");
         self.handler.handle_connection(peer, credit);
 
+        let counts = Lanes::from_fn(|lane| streams[lane].get_ref().0.get_ref().counts.clone());
+        let network_delay = self.endpoint.borrow().get_network_delay();
+        let liveness = Arc::new(Liveness::new(counts, network_delay, link.is_inbound));
+        let serve_lane =
+            |lane, stream, queue| self.serve_lane(lane, stream, queue, liveness.clone());
         let mut data_tasks = JoinSet::new();
-        let stream_lane = self.serve_lane(Lane::Stream, streams.stream, queues.stream);
+        let stream_lane = serve_lane(Lane::Stream, streams.stream, queues.stream);
         data_tasks.spawn_on(stream_lane, &self.runtimes.stream);
-        let bulk_lane = self.serve_lane(Lane::Bulk, streams.bulk, queues.bulk);
+        let bulk_lane = serve_lane(Lane::Bulk, streams.bulk, queues.bulk);
         data_tasks.spawn_on(bulk_lane, &self.runtimes.bulk);
         let error = tokio::select! {
             biased;
             Some(result) = data_tasks.join_next() => result.unwrap_or(ConnectionError::Shutdown),
             _ = queues_closed => ConnectionError::SendLimitExceeded,
             () = replaced => ConnectionError::Replaced,
-            error = self.serve_lane(Lane::Control, streams.control, queues.control) => error,
+            error = serve_lane(Lane::Control, streams.control, queues.control) => error,
             // It follows the control lane, so that a queued epoch proof is written first.
             () = self.wait_for_expiry(link) => ConnectionError::Replaced,
         };
         self.outbox.close_queues();
         // No frame may follow the disconnection event.
         data_tasks.shutdown().await;
-        if error.is_protocol_violation() {
+        if error.is_protocol_violation() || matches!(error, ConnectionError::DeadLane(_)) {
             tracing::warn!(%peer, %error, "disconnected");
         } else {
             tracing::debug!(%peer, %error, "disconnected");
@@ -151,6 +157,7 @@ impl Peer {
         lane: Lane,
         stream: Stream,
         queue: FrameQueue,
+        liveness: Arc<Liveness>,
     ) -> impl Future<Output = ConnectionError> + use<> {
         let peer = self.id;
         let window = self.windows[lane].clone();
@@ -160,8 +167,9 @@ impl Peer {
             let admit_frame = |length| handler.admit_frame(peer, length);
             let handle_frame = |frame, credit| handler.handle_frame(peer, lane, frame, credit);
             let Err(error) = tokio::select! {
-                result = write_frames(writer, queue) => result,
-                result = window.read_frames(reader, admit_frame, handle_frame) => result,
+                result = write_frames(writer, queue, lane, &liveness) => result,
+                result = window.read_frames(reader, &liveness, admit_frame, handle_frame) => result,
+                () = liveness.wait_until_dead(lane) => Err(ConnectionError::DeadLane(lane)),
             };
             error
         }

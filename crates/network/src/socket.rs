@@ -1,17 +1,17 @@
 //! TCP options.
 //!
-//! The kernel detects dead connections, not the application: a peer's kernel acknowledges data and
-//! keepalive probes while its process is busy or paused, and an idle connection wakes no thread.
+//! The kernel detects a partition sooner than `liveness` can, because a peer's kernel acknowledges
+//! data and keepalive probes while its process is busy or paused.
 
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use hinterland_resolver::{connect_any, resolve_address};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::AsyncReadExt;
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::time::timeout;
 
 use crate::Lane;
 
@@ -21,6 +21,8 @@ const LISTEN_BACKLOG: i32 = 4096;
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 /// The least that the kernel supports.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a stream or bulk connection stays without a packet.
+const IDLE_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// How long control data may stay unacknowledged. It allows for two keepalive probes or three
 /// retransmissions, and ends the session before their backoff exceeds 1.3 s. See
 /// `journal/dead-connections.md`.
@@ -44,22 +46,14 @@ pub fn register_listener(
 
 /// Connects to the first address of `host:port` that answers.
 pub(crate) async fn connect_host(address: &str, network_delay: Duration) -> io::Result<TcpStream> {
-    let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
-    for address in lookup_host(address).await? {
-        result = connect_address(address, network_delay).await;
-        if result.is_ok() {
-            break;
-        }
-    }
-    result
+    connect_addresses(&resolve_address(address).await?, network_delay).await
 }
 
-async fn connect_address(address: SocketAddr, network_delay: Duration) -> io::Result<TcpStream> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    // The local port may be the listening port of a stopped node on this host, which can bind it
-    // again only if both sockets have SO_REUSEADDR.
-    socket.set_reuseaddr(true)?;
-    timeout(CONNECT_TIMEOUT + DELAY_ALLOWANCE * network_delay, socket.connect(address)).await?
+pub(crate) async fn connect_addresses(
+    addresses: &[SocketAddr],
+    network_delay: Duration,
+) -> io::Result<TcpStream> {
+    connect_any(addresses, CONNECT_TIMEOUT + DELAY_ALLOWANCE * network_delay).await
 }
 
 /// Returns whether the first byte of `socket` is `expected`, and consumes it if so.
@@ -93,6 +87,12 @@ pub(crate) fn adopt_stream(
     set_user_timeout(&socket, user_timeout + DELAY_ALLOWANCE * network_delay)?;
     let _context = runtime.enter();
     TcpStream::from_std(socket.into())
+}
+
+/// Keeps a firewall or NAT from discarding the state of the idle `stream`.
+pub(crate) fn enable_idle_keepalive(stream: &TcpStream) -> io::Result<()> {
+    let keepalive = TcpKeepalive::new().with_time(IDLE_KEEPALIVE_INTERVAL);
+    SockRef::from(stream).set_tcp_keepalive(&keepalive.with_interval(KEEPALIVE_INTERVAL))
 }
 
 #[cfg(target_os = "linux")]

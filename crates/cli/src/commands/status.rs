@@ -161,6 +161,7 @@ pub fn run(args: Args) -> Result<()> {
 
 /// Returns the first report that has no failure or ends after `deadline`.
 async fn poll_nodes(reader: &ChainReader, max_lag: u64, deadline: Instant) -> Report {
+    reader.wait_for_lookups().await;
     loop {
         let chain = fetch_latest_epoch(reader).await;
         let rows = fetch_rows(reader, &chain).await;

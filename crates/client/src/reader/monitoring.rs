@@ -47,6 +47,11 @@ impl ChainReader {
         convert_answer(PATH, (node, self.transport().get_json(node, PATH, None).await))
     }
 
+    /// Waits up to 12 s for the DNS lookups of all nodes, so that those use up no request's timeout.
+    pub async fn wait_for_lookups(&self) {
+        self.transport().wait_for_lookups().await;
+    }
+
     /// Asks `node` once what is wrong with the network. The answer has no proof.
     pub async fn get_diagnosis(&self, node: NodeId) -> Result<Diagnosis, ReadError> {
         const PATH: &str = "/v1/diagnosis";

@@ -1,6 +1,7 @@
 //! Sessions over real loopback sockets.
 
 mod authentication;
+mod dead_lanes;
 mod delivery;
 mod epochs;
 mod harness;

@@ -93,7 +93,9 @@ impl Findings<'_> {
                 format!("{name} has no usable keys of epoch {epoch}: {cause}"),
             )
         } else if self.connected_peer_count == 0 {
-            (ProblemKind::Isolated, format!("{name} is connected to no other node"))
+            let cause = hinterland_network::describe_lookup_failures();
+            let cause = cause.map(|cause| format!("; {cause}")).unwrap_or_default();
+            (ProblemKind::Isolated, format!("{name} is connected to no other node{cause}"))
         } else {
             return None;
         };
