@@ -28,6 +28,9 @@ struct Arguments {
     /// Restores the network in every seed without a market or a single target.
     #[arg(long)]
     restores: bool,
+    /// Neither prunes nor restores the network in any seed.
+    #[arg(long, conflicts_with = "restores")]
+    keep_all_blocks: bool,
     /// The number of threads. By default, one per core.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -82,13 +85,15 @@ fn print_coverage(totals: &[Totals]) {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, validators, restores, threads, trace } = Arguments::parse();
+    let Arguments { seed, count, validators, restores, keep_all_blocks, threads, trace } =
+        Arguments::parse();
     if trace {
         tracing_subscriber::fmt().with_env_filter("debug").without_time().with_ansi(false).init();
     }
     let options = ScheduleOptions {
         validator_count: validators,
         prefers_restores: restores,
+        keeps_all_blocks: keep_all_blocks,
         prints_trace: trace,
     };
     let thread_count = threads.or(thread::available_parallelism().ok()).map_or(1, usize::from);

@@ -40,7 +40,21 @@ pub struct ScheduleOptions {
     pub validator_count: Option<u16>,
     /// Whether every seed that can restore the network does, and not only some.
     pub prefers_restores: bool,
+    /// Whether no seed prunes or restores the network. It overrides `prefers_restores`.
+    pub keeps_all_blocks: bool,
     pub prints_trace: bool,
+}
+
+impl ScheduleOptions {
+    /// Returns whether the schedule of `seed` may prune or restore the network.
+    pub fn may_remove_blocks(&self, seed: u64) -> bool {
+        self.has_restores(seed) || (!self.keeps_all_blocks && seed % PRUNING_SEED_PERIOD == 6)
+    }
+
+    fn has_restores(&self, seed: u64) -> bool {
+        !self.keeps_all_blocks
+            && (self.prefers_restores || RESTORE_SEED_REMAINDERS.contains(&(seed % 19)))
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -158,9 +172,9 @@ fn create_plan(random: &mut Random, seed: u64, options: ScheduleOptions) -> (Clu
             u64::from(ClusterConfig::default().block_interval_ms / config.block_interval_ms);
         config.snapshot_threshold = config.snapshot_threshold.map(|threshold| threshold * factor);
     }
-    let has_restores = options.prefers_restores || RESTORE_SEED_REMAINDERS.contains(&(seed % 19));
+    let has_restores = options.has_restores(seed);
     // A restore of pruning nodes can leave blocks on no node, which only the operators can resolve.
-    if seed % PRUNING_SEED_PERIOD == 6 && !has_restores {
+    if options.may_remove_blocks(seed) && !has_restores {
         config.archive_count = 2;
         config.retention_blocks =
             config.snapshot_threshold.map(|threshold| threshold * (1 + seed % 2));

@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hinterland_types::{
-    Amount, Block, BlockRef, FinalizedBlock, Name, NodeId, Outcome, Role, encode,
-};
+use hinterland_types::{Amount, Block, FinalizedBlock, Name, NodeId, Outcome, Role, encode};
 
 use super::{Checker, Violation};
 use crate::host::Host;
@@ -51,12 +49,16 @@ impl Checker {
         if self.is_abandoned_unknowingly(host, finalized.block.header()) {
             return Ok(());
         }
-        let BlockRef { height, id, .. } = finalized.block.to_ref();
-        let reference = self.reference_blocks.get(height.0 as usize - 1);
-        match reference.is_some_and(|(reference, _)| reference.block.id() == id) {
+        let height = finalized.block.header().height;
+        match self.is_reference_block(&finalized.block) {
             true => Ok(()),
             false => Err(Violation::OtherBranchServed { node: host.id.node, height }),
         }
+    }
+
+    pub(super) fn is_reference_block(&self, block: &Block) -> bool {
+        let reference = self.reference_blocks.get(block.header().height.0 as usize - 1);
+        reference.is_some_and(|(reference, _)| reference.block.id() == block.id())
     }
 
     /// Returns `finalized` with the results of the reference ledger, or why it is invalid.

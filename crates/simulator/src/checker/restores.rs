@@ -7,8 +7,8 @@ use foldhash::{HashMap, HashSet};
 use hinterland_consensus::HistoryStore;
 use hinterland_ledger::{Ledger, MemoryIndex};
 use hinterland_types::{
-    BlockHeader, BlockId, BlockRef, Chain, Epoch, FinalityProof, Height, NodeId, ProofError,
-    QuorumCertificate, TradeId, View,
+    BlockHeader, BlockId, BlockRef, Chain, Epoch, FinalityProof, FinalizedBlock, Height, NodeId,
+    ProofError, QuorumCertificate, TradeId, View,
 };
 
 use super::{Checker, Violation};
@@ -120,11 +120,13 @@ impl Checker {
         Ok(abandoned_trades.into_iter().collect())
     }
 
-    /// No node answers reads from a block that a restore has abandoned.
+    /// No node answers reads from a block that a restore has abandoned. The reference chain also
+    /// shows a block that the certificate fails to exclude.
     pub fn check_readable_block(&self, host: &Host, height: Height) -> Result<(), Violation> {
-        let header = host.disk.finalized.get(&height).map(|stored| stored.block.header());
         if self.chain.get_restore_epoch() > Epoch(0)
-            && header.is_some_and(|h| is_abandoned(&self.chain, h))
+            && let Some(FinalizedBlock { block, .. }) =
+                host.disk.finalized.get(&height).map(Arc::as_ref)
+            && (is_abandoned(&self.chain, block.header()) || !self.is_reference_block(block))
         {
             return Err(Violation::AbandonedBlockRead { node: host.id.node, height });
         }

@@ -4,22 +4,28 @@ use rayon::prelude::*;
 
 use crate::support::*;
 
+/// A seed that prunes or restores the network runs again without either, which gives it other faults.
+fn check_seed(seed: u64, validator_count: Option<u16>) {
+    let validators =
+        validator_count.map_or(String::new(), |count| format!(" --validators {count}"));
+    let command = format!("simulate{validators} --seed {seed} --trace");
+    let options = ScheduleOptions { validator_count, ..Default::default() };
+    assert_eq!(run_schedule(seed, options).result, Ok(()), "replay with `{command}`");
+    if options.may_remove_blocks(seed) {
+        let result =
+            run_schedule(seed, ScheduleOptions { keeps_all_blocks: true, ..options }).result;
+        assert_eq!(result, Ok(()), "replay with `{command} --keep-all-blocks`");
+    }
+}
+
 #[test]
 fn random_schedules_keep_every_promise() {
-    let seeds = (0..200).into_par_iter();
-    seeds.for_each(|seed| {
-        let report = run_schedule(seed, ScheduleOptions::default());
-        assert_eq!(report.result, Ok(()), "replay with `simulate --seed {seed} --trace`");
-    });
+    (0..200).into_par_iter().for_each(|seed| check_seed(seed, None));
 }
 
 #[test]
 fn random_schedules_with_100_validators_keep_every_promise() {
-    let options = ScheduleOptions { validator_count: Some(100), ..Default::default() };
-    for seed in 0..4 {
-        let result = run_schedule(seed, options).result;
-        assert_eq!(result, Ok(()), "replay with `simulate --validators 100 --seed {seed} --trace`");
-    }
+    (0..4).for_each(|seed| check_seed(seed, Some(100)));
 }
 
 #[test]
