@@ -13,6 +13,10 @@ def list_trades(blocks):
     return [result.trade for block in blocks for result in block.results]
 
 
+def read_common_height(devnet):
+    return devnet.read_json("trust.json")["epoch_proofs"][-1]["restore"]["common_height"]
+
+
 @pytest.mark.parametrize("is_certified", [True, False])
 def test_cursor_of_a_block_that_a_restore_has_removed_is_refused(is_certified, tmp_path):
     kept, lost, new = (create_trade() for _ in range(3))
@@ -21,7 +25,6 @@ def test_cursor_of_a_block_that_a_restore_has_removed_is_refused(is_certified, t
         with Client(chain, devnet.load_signer("exchange")) as client:
             client.submit([kept])
             kept_block = list(client.read_feed())[-1]
-            next(block for block in client.read_feed(follow=True) if block.height > kept_block.height + 5)
             devnet.back_up()
             client.submit([lost])
             open_feed = client.read_feed(after_cursor=kept_block.cursor, follow=True)
@@ -30,7 +33,12 @@ def test_cursor_of_a_block_that_a_restore_has_removed_is_refused(is_certified, t
             with devnet.create_client("exchange") as new_client:
                 new_client.submit([new])
                 assert list_trades(new_client.read_feed(after_cursor=kept_block.cursor)) == [new]
-                assert list_trades(new_client.read_feed(kept_block.height)) == [new]
+                # A bare height cannot tell the start block of a restore from an abandoned sibling.
+                if is_certified and kept_block.height > read_common_height(devnet):
+                    with pytest.raises(CursorMismatchError, match="before a restore"):
+                        list(new_client.read_feed(kept_block.height))
+                else:
+                    assert list_trades(new_client.read_feed(kept_block.height)) == [new]
                 with pytest.raises(CursorMismatchError, match=lost_block.cursor):
                     list(new_client.read_feed(after_cursor=lost_block.cursor))
             with pytest.raises(CursorMismatchError):

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_api_types::{BlockResponse, StatusResponse};
+use hinterland_types::testing::Fixture;
 use hinterland_types::{
     Chain, FinalityProof, Height, NodeId, NodeState, NodeStatus, Role, Term, Timestamp,
 };
@@ -62,6 +63,30 @@ pub async fn connect_to_nodes(
     let endpoints = nodes.map(|node| (node, format!("{url}/{node}"))).collect();
     let options = ClientOptions { endpoints, ..options };
     ChainReader::new(chain, Credentials::Anonymous, &options).unwrap().skip_synchronization()
+}
+
+/// Returns a reader whose producers answer one request, with `chunk_bytes` zeros every 20 ms.
+pub async fn connect_to_slow_link(
+    chunk_bytes: usize,
+    chunk_count: usize,
+    options: ClientOptions,
+) -> ChainReader {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let chain = Fixture::default().chain;
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let endpoints = chain.iter_node_ids(Role::Producer).map(|node| (node, url.clone())).collect();
+    tokio::spawn(async move {
+        let (mut socket, _) = listener.accept().await?;
+        socket.read_buf(&mut Vec::with_capacity(4_096)).await?;
+        socket.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
+        for _ in 0..chunk_count {
+            socket.write_all(&vec![0; chunk_bytes]).await?;
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        socket.shutdown().await
+    });
+    ChainReader::new(chain, Credentials::Anonymous, &ClientOptions { endpoints, ..options })
+        .unwrap()
 }
 
 pub fn encode_status(chain: &Chain, height: Height) -> Vec<u8> {

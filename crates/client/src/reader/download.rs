@@ -185,31 +185,16 @@ impl ChainReader {
 #[cfg(test)]
 mod tests {
     use hinterland_types::testing::Fixture;
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    use tokio::net::TcpListener;
 
     use super::*;
-    use crate::{ClientOptions, Credentials};
+    use crate::ClientOptions;
+    use crate::mock_node::connect_to_slow_link;
 
     /// Returns a download that delivers one of `byte_count` bytes every 20 ms.
     async fn start_trickling_download(byte_count: usize) -> Download {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (chain, node) = (Fixture::default().chain, NodeId::new(Role::Producer, 0));
-        let url = format!("http://{}", listener.local_addr().unwrap());
-        let endpoints = chain.iter_node_ids(node.role).map(|node| (node, url.clone())).collect();
-        tokio::spawn(async move {
-            let (mut socket, _) = listener.accept().await?;
-            socket.read_buf(&mut Vec::with_capacity(4_096)).await?;
-            socket.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
-            for _ in 0..byte_count {
-                socket.write_all(b"x").await?;
-                sleep(Duration::from_millis(20)).await;
-            }
-            socket.shutdown().await
-        });
-        let options = ClientOptions { endpoints, ..Default::default() };
-        let reader = ChainReader::new(chain, Credentials::Anonymous, &options);
-        reader.unwrap().start_download(node, "/", Duration::from_secs(3)).await.unwrap()
+        let reader = connect_to_slow_link(1, byte_count, ClientOptions::default()).await;
+        let node = NodeId::new(Role::Producer, 0);
+        reader.start_download(node, "/", Duration::from_secs(3)).await.unwrap()
     }
 
     #[tokio::test]

@@ -125,9 +125,21 @@ fn former_node_obtains_no_later_block_or_snapshot() {
     }
 }
 
+/// A limit of the threat model: a quorum of retired keys signs the block. A finality proof lacks the
+/// headers between its block and the end of its epoch.
+#[test]
+#[should_panic(expected = "a block of another branch verifies")]
+fn block_of_another_branch_does_not_verify_below_the_end_of_its_epoch() {
+    let chain = FIXTURE.chain.with_epoch(&end_epoch_on_other_branch(3, 10)).unwrap();
+    assert!(
+        build_chain(1, 1)[0].proof.verify(&chain).is_err(),
+        "a block of another branch verifies"
+    );
+}
+
 /// The heights and slots of the two branches do not exclude each other.
 #[test]
-fn block_of_another_branch_does_not_verify_below_the_end_of_its_epoch() {
+fn abandoned_block_does_not_verify_below_the_start_block_of_a_restore() {
     let other_branch = build_chain(3, 10);
     let mut restore = FIXTURE.create_restore(other_branch[2].block.to_ref(), Epoch(1_000));
     restore.ancestors = vec![other_branch[0].block.to_ref(), other_branch[1].block.to_ref()];

@@ -111,46 +111,54 @@ fn a_lower_case_look_alike_is_a_duplicate_from_version_3() {
 
 #[test]
 fn no_block_has_a_payment_while_a_reference_of_version_1_is_unknown() {
-    let mut harness = create_harness();
-    harness.producer.set_build_version(RulesVersion::V1);
-    submit_payments(&mut harness, 1, &["Bank-7"]);
-    harness.producer.set_build_version(RulesVersion::V3);
-    for slot in [2, 3] {
-        assert_eq!(submit_payments(&mut harness, slot, &["BANK-7"]), []);
-    }
-    let payment = harness.wrap_actions(4, &[create_payment(0, FromParticipant, 1, "BANK-7")]);
-    let expected = InvalidBlock::UnrevealedReference { height: Height(1) };
-    assert_eq!(harness.reject_last_batch(4, &payment), expected);
-    let guess = [wrap_unsigned_reference(&harness, 4, "bank-7")];
-    assert_eq!(harness.reject_last_batch(4, &guess), InvalidBlock::NoUnrevealedReference);
+    for version in [RulesVersion::V3, RulesVersion::LATEST] {
+        let mut harness = Harness::default();
+        harness.producer.set_build_version(RulesVersion::V1);
+        submit_payments(&mut harness, 1, &["Bank-7"]);
+        harness.producer.set_build_version(version);
+        for slot in [2, 3] {
+            assert_eq!(submit_payments(&mut harness, slot, &["BANK-7"]), []);
+        }
+        let payment = harness.wrap_actions(4, &[create_payment(0, FromParticipant, 1, "BANK-7")]);
+        let expected = InvalidBlock::UnrevealedReference { height: Height(1) };
+        assert_eq!(harness.reject_last_batch(4, &payment), expected);
+        let guess = [wrap_unsigned_reference(&harness, 4, "bank-7")];
+        assert_eq!(harness.reject_last_batch(4, &guess), InvalidBlock::NoUnrevealedReference);
 
-    harness.append_block(4, &[wrap_unsigned_reference(&harness, 4, "Bank-7")]);
-    assert_eq!(
-        submit_payments(&mut harness, 5, &["BANK-7", "BANK-8"]),
-        [DuplicateReference, Applied]
-    );
-    let repetition = [wrap_unsigned_reference(&harness, 6, "Bank-7")];
-    assert_eq!(harness.reject_last_batch(6, &repetition), InvalidBlock::NoUnrevealedReference);
+        harness.append_block(4, &[wrap_unsigned_reference(&harness, 4, "Bank-7")]);
+        assert_eq!(
+            submit_payments(&mut harness, 5, &["BANK-7", "BANK-8"]),
+            [DuplicateReference, Applied]
+        );
+        let repetition = [wrap_unsigned_reference(&harness, 6, "Bank-7")];
+        assert_eq!(harness.reject_last_batch(6, &repetition), InvalidBlock::NoUnrevealedReference);
+    }
 }
 
 #[test]
 fn a_look_alike_of_a_reference_of_version_2_waits_until_that_is_revealed() {
-    let mut harness = create_harness();
-    harness.producer.set_build_version(RulesVersion::V2);
-    submit_payments(&mut harness, 1, &["in\u{3bd}-1"]);
-    harness.producer.set_build_version(RulesVersion::V3);
-    assert_eq!(submit_payments(&mut harness, 2, &["inv-1"]), []);
-    harness.append_block(3, &[wrap_unsigned_reference(&harness, 3, "in\u{3bd}-1")]);
-    assert_eq!(submit_payments(&mut harness, 4, &["inv-1"]), [DuplicateReference]);
-    assert_eq!(harness.get_view().iter_unrevealed_heights().next(), None);
+    for version in [RulesVersion::V3, RulesVersion::LATEST] {
+        let mut harness = Harness::default();
+        harness.producer.set_build_version(RulesVersion::V2);
+        submit_payments(&mut harness, 1, &["in\u{3bd}-1"]);
+        harness.producer.set_build_version(version);
+        assert_eq!(submit_payments(&mut harness, 2, &["inv-1"]), []);
+        harness.append_block(3, &[wrap_unsigned_reference(&harness, 3, "in\u{3bd}-1")]);
+        assert_eq!(submit_payments(&mut harness, 4, &["inv-1"]), [DuplicateReference]);
+        assert_eq!(harness.get_view().iter_unrevealed_heights().next(), None);
+    }
 }
 
 #[test]
 fn no_other_action_executes_without_signatures() {
-    let mut harness = create_harness();
-    let batch = wrap_unsigned_action(&harness, 1, create_payment(0, FromParticipant, 1, "P-1"));
-    let expected = BatchError::from(TransactionError::TooFewSignatures { count: 0, threshold: 2 });
-    assert_eq!(harness.reject_last_batch(1, &[batch]), expected.into());
+    for version in [RulesVersion::V3, RulesVersion::LATEST] {
+        let mut harness = Harness::default();
+        harness.producer.set_build_version(version);
+        let batch = wrap_unsigned_action(&harness, 1, create_payment(0, FromParticipant, 1, "P-1"));
+        let expected =
+            BatchError::from(TransactionError::TooFewSignatures { count: 0, threshold: 2 });
+        assert_eq!(harness.reject_last_batch(1, &[batch]), expected.into());
+    }
 }
 
 pub fn wrap_unsigned_reference(harness: &Harness, slot: u64, reference: &str) -> Arc<Batch> {

@@ -89,6 +89,17 @@ fn snapshot_keeps_its_version_and_a_manifest_of_format_3_has_version_1() {
     assert_eq!(result.err(), Some(SnapshotError::MalformedManifest));
 }
 
+#[test]
+fn manifest_of_version_3_that_is_cut_to_format_3_has_a_wrong_state_root() {
+    let (mut harness, _) = start_version_1_chain();
+    harness.producer.set_build_version(RulesVersion::V3);
+    let Finalization { block, view, .. } = harness.append_block(2, &[]);
+    let mut snapshot = export_snapshot(&harness, (&view, block.header()), Height(0));
+    [4, 3].into_iter().for_each(|version| convert_manifest(&mut snapshot[0], version));
+    let result = import_snapshot(&harness, block.header(), &snapshot);
+    assert!(matches!(result, Err(SnapshotError::WrongStateRoot { .. })));
+}
+
 /// Removes the empty fields that the format after `format_version` appends.
 fn convert_manifest(manifest: &mut Vec<u8>, format_version: u8) {
     let empty_list = Vec::<u8>::new;

@@ -10,7 +10,7 @@ use hinterland_types::{FinalityProof, NodeId, ProducerIndex, Slot, encode};
 
 use super::*;
 use crate::ClientOptions;
-use crate::mock_node::{connect_to_nodes, encode_block};
+use crate::mock_node::{connect_to_nodes, connect_to_slow_link, encode_block};
 
 type Response = (u16, Vec<u8>);
 
@@ -161,4 +161,25 @@ async fn download_continues_within_a_block_and_after_an_overload() {
     };
     let (trades, failures) = history.read_trades(None, create_page).await;
     assert_eq!((trades.unwrap(), failures), (history.list_trades(), Vec::new()));
+}
+
+#[tokio::test]
+async fn a_later_attempt_accepts_a_slow_link() {
+    let History { heads, proofs, .. } = History::new();
+    let participant = parse_name("utility-000");
+    let deliveries = QuarterHour(0)..QuarterHour(0);
+    let query = SettlementQuery { participant, deliveries, height: None, identity: None };
+    let download =
+        pages::PageDownload { participant, heads: &heads.proof.heads, heads_height: heads.height };
+    // At 30 kB/s the whole page arrives only in the later attempt, and its zeros do not decode.
+    for (timeout_count, expected) in [(0, "timed out"), (2, "Not all bytes read")] {
+        let options = ClientOptions { read_timeout: Duration::from_secs(2), ..Default::default() };
+        let reader = connect_to_slow_link(600, 200, options).await;
+        let header = proofs[2].header().clone();
+        let mut buffer = TradeBuffer::new(&query, header, Cursor::new(Vec::new())).unwrap();
+        let result =
+            download.run(&reader, ProducerIndex(0).into(), timeout_count, &mut buffer).await;
+        let error = result.unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
 }
