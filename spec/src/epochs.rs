@@ -92,7 +92,7 @@ impl Model for EpochState {
         let voter_count = config.quorum_threshold().saturating_sub(config.byzantine_count);
         let mut steps = Vec::new();
         for epoch @ &Epoch { start_block, .. } in &self.epochs {
-            // The epoch floor keeps a restored validator out of an epoch whose end it has seen.
+            // The watermark keeps a restored validator out of an epoch whose end it has seen.
             if epoch.is_restored && !config.has_mutation(Mutation::SkipEpochFloor) {
                 continue;
             }
