@@ -49,6 +49,9 @@ The first 600 schedules with restores had 5 failures. None was in the consensus 
 The next 10,000 had 5 more. Two lost a certified block after four or five restores in a row: its lock was of an epoch that the node had since abandoned, and was verified only under that node's own epochs.
 The other three were errors of the checker. It verified a node's evidence under the wrong branch, and expected the block of an abandoned branch to win a tie in the slot.
 
+After those fixes, 8,000 ordinary schedules passed, and 10,000 with `--restores` had one failure in 12,920 restores. It is a missed slot, 18 s after the restore, and is not fixed (`--restores --seed 20033245`).
+A primary that takes 635 ms delivered its block just before the leader would have asked a backup. Two validators could not replay it at once, another was down, and a fallback block took the slot.
+
 ## What a tester found
 
 A plan that was installed on one host, and never ran, hid a newer backup from the next plan, because its empty epoch outranked every block. Its commit vote did too, with the highest term there is. Neither says how

@@ -73,7 +73,7 @@ pub enum Mutation {
     /// Epochs: a set is active once its block is certified, before that is final.
     ActivateOnCertificate,
     /// Epochs: a validator that loses its data forgets that its epoch has ended.
-    SkipEpochFloor,
+    SkipEpochWatermark,
     /// Restores: a rolled-back validator signs statuses before it has recovered.
     SignStatusAfterRollback,
     /// Restores: a validator that has signed a plan still signs in the earlier epochs.

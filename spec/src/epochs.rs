@@ -93,7 +93,7 @@ impl Model for EpochState {
         let mut steps = Vec::new();
         for epoch @ &Epoch { start_block, .. } in &self.epochs {
             // The watermark keeps a restored validator out of an epoch whose end it has seen.
-            if epoch.is_restored && !config.has_mutation(Mutation::SkipEpochFloor) {
+            if epoch.is_restored && !config.has_mutation(Mutation::SkipEpochWatermark) {
                 continue;
             }
             let is_later = |other: &Epoch| {

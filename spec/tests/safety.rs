@@ -121,10 +121,10 @@ fn forks_without_rule_6_or_if_a_set_is_active_before_its_block_is_final() {
 }
 
 #[test]
-fn restoring_the_validators_of_an_ended_epoch_forks_only_without_the_epoch_floor() {
+fn restoring_the_validators_of_an_ended_epoch_forks_only_without_the_watermark() {
     let bounds = "--epochs --byzantine 1 --rounds 3 --max-height 2 --max-losses 1";
     assert_safe(bounds);
-    assert_fork_for_each(bounds, &["skip-epoch-floor"]);
+    assert_fork_for_each(bounds, &["skip-epoch-watermark"]);
 }
 
 const RESTORE_BOUNDS: &str = "--byzantine 1 --max-restores 2 --max-losses 2 --rounds 2";

@@ -474,7 +474,7 @@ fn wiped_validator_is_not_active_while_its_lost_vote_can_finalize_a_block() -> T
     Ok(())
 }
 
-/// A simulated host has no epoch floor, so the wiped nodes start in epoch 0.
+/// A simulated watermark has no epoch proofs, so the wiped nodes start in epoch 0.
 #[test]
 fn wiped_validator_does_not_resume_an_epoch_in_which_it_was_the_only_one() -> TestResult {
     let mut cluster = Cluster::new(ClusterConfig {
