@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Contradiction, TrustState, TrustedBlock};
 
+/// The name of the trust file in a devnet's directory.
+pub const DEVNET_TRUST_FILE: &str = "trust.json";
 const FORMAT_VERSION: u32 = 1;
 /// A paused process may hold the lock.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -47,7 +49,7 @@ struct Content {
 pub fn find_trust_file(genesis_file: &Path, chain_id: ChainId) -> Option<PathBuf> {
     let genesis_file = std::path::absolute(genesis_file).ok()?;
     if genesis_file.with_file_name("devnet.json").exists() {
-        return Some(genesis_file.with_file_name("trust.json"));
+        return Some(genesis_file.with_file_name(DEVNET_TRUST_FILE));
     }
     let state_home = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from);
     let state_home = state_home.filter(|path| path.is_absolute());
@@ -166,6 +168,11 @@ impl TrustFile {
             return Ok(());
         }
         write_state(&self.path, state).map_err(|error| self.create_io_error("write", error))
+    }
+
+    /// Returns once no other process writes the file, or fails after `LOCK_TIMEOUT`.
+    pub fn wait_for_writers(&self) -> Result<(), TrustError> {
+        self.acquire_lock().map(drop)
     }
 
     /// The lock lasts until the returned file is closed.

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
 use hinterland_devnet::{Devnet, DevnetOptions, Fault, Health};
+use hinterland_trust::{DEVNET_TRUST_FILE, TrustFile};
 use hinterland_types::{Amount, NodeId, Parameters};
 
 use super::UsageError;
@@ -132,6 +133,11 @@ pub fn run(args: Args) -> Result<()> {
         Command::Status(directory) => print_status(&Devnet::open(&directory.dir)?),
         Command::Down(directory) => {
             Devnet::open(&directory.dir)?.stop_nodes()?;
+            // The caller may delete the directory next, while a client writes in the background.
+            let trust_file = TrustFile::new(directory.dir.join(DEVNET_TRUST_FILE));
+            if let Err(error) = trust_file.wait_for_writers() {
+                eprintln!("warning: a client may still be writing: {error}");
+            }
             print_line("All nodes are stopped.")
         }
     }

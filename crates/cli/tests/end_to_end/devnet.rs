@@ -33,6 +33,18 @@ fn up_returns_with_a_final_block_and_down_stops_paused_nodes() {
 }
 
 #[test]
+fn down_waits_for_a_client_that_writes_the_trust_file() {
+    let workspace = Workspace::with_devnet("");
+    let lock = fs::File::create(workspace.resolve_path("net/trust.json.lock")).unwrap();
+    lock.lock().unwrap();
+    let output = workspace.run_command("devnet down --dir net", 0);
+    assert!(output.stderr.contains("a client may still be writing"), "{output:?}");
+    assert_eq!(workspace.list_running_nodes(), []);
+    lock.unlock().unwrap();
+    assert_eq!(workspace.run_command("devnet down --dir net", 0).stderr, "");
+}
+
+#[test]
 fn concurrent_starts_record_every_pid_and_fault() {
     let workspace = Workspace::with_devnet("--fault producer-1=censor");
     let names = ["producer-1", "producer-2", "validator-0", "leader-1"];
