@@ -22,7 +22,7 @@ use crate::identity::{ConnectionArgs, DIRECTORY_TIMEOUT, Identity, IdentityArgs}
 use crate::mismatch_report::MismatchReporter;
 use crate::receipt_bundle::BundleWriter;
 use crate::receipt_files::ReceiptVerifier;
-use crate::reused_ids::find_reused_ids;
+use crate::reused_ids::find_refused_trades;
 use crate::terminal::{
     create_progress_bar, intercept_termination, open_standard_output, print_json_lines,
     wait_until_interrupted,
@@ -188,23 +188,23 @@ async fn submit_file(
     let preparation = async {
         let client = Client::connect(chain, name, key, options).await?;
         let checked_trades = if args.allow_id_reuse { &[] } else { trades };
-        let reused_trades = find_reused_ids(client.reader(), name, checked_trades).await?;
-        anyhow::Ok((client, reused_trades))
+        let refused_trades = find_refused_trades(client.reader(), name, checked_trades).await?;
+        anyhow::Ok((client, refused_trades))
     };
-    let (client, reused_trades) = tokio::select! {
+    let (client, refused_trades) = tokio::select! {
         result = preparation => result?,
         () = wait_until_interrupted(is_interrupted) => {
             return Ok((vec![TradeStatus::default(); trades.len()], None));
         }
     };
     let mut sent_trades = trades.to_vec();
-    sent_trades.retain(|trade| !reused_trades.contains(trade));
+    sent_trades.retain(|trade| !refused_trades.contains_key(trade));
     let (statuses, write_error) =
         submit_trades(args, &client, name, &sent_trades, output, is_interrupted).await?;
     let mut statuses = statuses.into_iter();
-    let select_status = |trade| match reused_trades.contains(trade) {
-        true => TradeStatus { outcome: Some(Outcome::Conflict), ..TradeStatus::default() },
-        false => statuses.next().expect("each sent trade has a status"),
+    let select_status = |trade| match refused_trades.get(trade) {
+        Some(&outcome) => TradeStatus { outcome: Some(outcome), ..TradeStatus::default() },
+        None => statuses.next().expect("each sent trade has a status"),
     };
     Ok((trades.iter().map(select_status).collect(), write_error))
 }

@@ -1,5 +1,8 @@
 //! Old rows whose `trade_id` is free again.
 
+use std::thread;
+use std::time::Duration;
+
 use hinterland_devnet::Signal;
 use hinterland_types::{QuarterHour, Timestamp};
 
@@ -120,6 +123,38 @@ fn corrected_row_that_was_never_sent_does_not_settle_on_a_chain_without_archives
 #[test]
 fn corrected_row_that_was_never_sent_does_not_settle_on_a_chain_with_archives() {
     check_corrected_row_that_was_never_sent(2, ["archive-0", "archive-1"]);
+}
+
+#[test]
+fn old_row_does_not_settle_if_its_agent_is_authorised_again_during_the_lookup() {
+    let chain = OldChain::start(2);
+    let workspace = &chain.workspace;
+    chain.write_rows("corrected.csv", [("a", -8)]);
+    chain.run_in_past(&format!("{SUBMIT} exchange corrected.csv"), 0);
+    chain.free_old_ids();
+    let start = QuarterHour(chain.now.0 + 96);
+    let rows = ["a,utility-000,utility-001", "b,utility-002,utility-003"]
+        .map(|identity| format!("{identity},zone-0,{start},15,2,50\n"));
+    workspace.write_file("old.csv", &format!("{HEADER}{}", rows.concat()));
+
+    let balance = chain.read_buyer_balance();
+    workspace.apply_action("revoke-agent utility-000 exchange");
+    let signal_archives =
+        |signal| ["archive-0", "archive-1"].map(|node| workspace.signal_node(node, signal));
+    signal_archives(Signal::SIGSTOP);
+    let output = thread::scope(|scope| {
+        let submission = scope.spawn(|| chain.submit("exchange --timeout-s 120 old.csv", 1));
+        // If the command reads the directory only after this delay, it finds the conflict.
+        thread::sleep(Duration::from_secs(3));
+        workspace
+            .run_command("transaction apply --dir net authorise-agent utility-000 exchange", 0);
+        signal_archives(Signal::SIGCONT);
+        submission.join().unwrap()
+    });
+    let results = output.list_results();
+    assert!(matches!(results[..], ["unauthorised" | "conflict", "settled"]), "{output:?}");
+    assert_eq!(chain.submit("exchange old.csv", 1).list_results(), ["conflict", "settled"]);
+    assert_eq!(chain.read_buyer_balance(), balance);
 }
 
 #[test]
