@@ -199,6 +199,16 @@ impl PartialTree {
         self.root
     }
 
+    /// Returns whether `digest` is that of the leaf at `index`, if that leaf is known.
+    pub fn has_leaf(&self, index: u32, digest: Hash) -> bool {
+        // A last node without a sibling is stored at the first level at which it has one.
+        let stored_digest = self.levels.iter().enumerate().find_map(|(level_index, level)| {
+            let position = level.binary_search_by_key(&(index >> level_index), |node| node.0);
+            Some(level[position.ok()?].1)
+        });
+        stored_digest.unwrap_or(self.root) == digest
+    }
+
     /// Returns the Merkle path of the proven leaf at `index`.
     pub fn get_path(&self, index: u32) -> Vec<Hash> {
         self.prove_leaves(vec![index])

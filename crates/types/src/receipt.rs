@@ -103,25 +103,30 @@ impl ProvenResults {
         }
         let tree = PartialTree::new(header.leaf_count, leaves, &self.siblings)?;
         ProofError::check_root("results_root", tree.root(), header.results_root)?;
-        Ok(VerifiedResults {
+        let proof = Arc::new(SharedProof {
             chain_id: chain.id(),
             epoch_proofs: chain.list_epoch_proofs(self.finality_proof.get_epoch()),
             block_id: header.compute_id(),
-            summary: self.summary.map(|proven| proven.summary),
-            results: self.results,
             finality_proof: self.finality_proof,
             tree,
-        })
+        });
+        let summary = self.summary.map(|proven| proven.summary);
+        Ok(VerifiedResults { summary, results: self.results, proof })
     }
 }
 
 /// The output of [`ProvenResults::verify`], from which receipts are cut on demand.
 #[derive(Debug)]
 pub struct VerifiedResults {
-    chain_id: ChainId,
-    block_id: BlockId,
     summary: Option<ParticipantSummary>,
     results: Vec<ProvenResult>,
+    proof: Arc<SharedProof>,
+}
+
+#[derive(Debug)]
+struct SharedProof {
+    chain_id: ChainId,
+    block_id: BlockId,
     finality_proof: FinalityProof,
     epoch_proofs: Vec<Arc<EpochProof>>,
     tree: PartialTree,
@@ -129,11 +134,11 @@ pub struct VerifiedResults {
 
 impl VerifiedResults {
     pub fn header(&self) -> &BlockHeader {
-        self.finality_proof.header()
+        self.proof.finality_proof.header()
     }
 
     pub fn block_id(&self) -> BlockId {
-        self.block_id
+        self.proof.block_id
     }
 
     pub fn summary(&self) -> Option<&ParticipantSummary> {
@@ -146,7 +151,7 @@ impl VerifiedResults {
 
     /// The proofs that lead from the genesis file to the epoch of the block.
     pub fn epoch_proofs(&self) -> &[Arc<EpochProof>] {
-        &self.epoch_proofs
+        &self.proof.epoch_proofs
     }
 
     /// Proves the items of `self.results()` at `result_indexes`, and reveals no other.
@@ -154,13 +159,19 @@ impl VerifiedResults {
         result_indexes.sort_unstable();
         result_indexes.dedup();
         let results = Vec::from_iter(result_indexes.into_iter().map(|i| self.results[i].clone()));
-        let siblings = self.tree.prove_leaves(results.iter().map(|r| r.leaf_index).collect());
+        let siblings = self.proof.tree.prove_leaves(results.iter().map(|r| r.leaf_index).collect());
         ProvenResults {
             summary: None,
             results,
             siblings,
-            finality_proof: self.finality_proof.clone(),
+            finality_proof: self.proof.finality_proof.clone(),
         }
+    }
+
+    /// Returns the proof of `self.results()[result_index]`, which keeps no result in memory.
+    pub fn detach_proof(&self, result_index: usize) -> DetachedProof {
+        let ProvenResult { leaf_index, salt, .. } = self.results[result_index];
+        DetachedProof { leaf_index, salt, proof: self.proof.clone() }
     }
 
     /// Returns the receipt of `self.results()[result_index]`.
@@ -169,18 +180,42 @@ impl VerifiedResults {
             self.results[result_index].clone();
         Receipt {
             format_version: RECEIPT_FORMAT_VERSION,
-            chain_id: self.chain_id,
+            chain_id: self.proof.chain_id,
             trade,
             result: outcome,
             submitter,
             height: self.header().height,
-            block_id: self.block_id,
+            block_id: self.proof.block_id,
             leaf_index,
             salt,
-            merkle_path: self.tree.get_path(leaf_index),
-            finality_proof: self.finality_proof.clone(),
-            epoch_proofs: self.epoch_proofs.clone(),
+            merkle_path: self.proof.tree.get_path(leaf_index),
+            finality_proof: self.proof.finality_proof.clone(),
+            epoch_proofs: self.proof.epoch_proofs.clone(),
         }
+    }
+}
+
+/// The proof of one result, for a caller that knows the result's content.
+#[derive(Debug)]
+pub struct DetachedProof {
+    leaf_index: u32,
+    salt: Salt,
+    proof: Arc<SharedProof>,
+}
+
+impl DetachedProof {
+    /// Returns the result with this content, or `None` if the proof is that of another.
+    pub fn attach_result(
+        self,
+        submitter: Name,
+        outcome: Outcome,
+        trade: Trade,
+    ) -> Option<VerifiedResults> {
+        let Self { leaf_index, salt, proof } = self;
+        let result = ProvenResult { leaf_index, salt, submitter, outcome, trade };
+        let digest = hash_results([(salt, result.as_result())].into_iter())[0];
+        let is_proven = proof.tree.has_leaf(leaf_index, digest);
+        is_proven.then(|| VerifiedResults { summary: None, results: vec![result], proof })
     }
 }
 

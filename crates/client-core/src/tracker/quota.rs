@@ -5,9 +5,10 @@
 //! this client can release quota, or no retry has succeeded within the timeout.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_types::{Height, Trade};
+use hinterland_types::{DetachedProof, Height, Outcome, Trade};
 
 use super::{State, Tracker};
 use crate::resolution::{Resolution, ResultHandle};
@@ -23,8 +24,9 @@ pub(super) struct QuotaRetries {
     /// Zero disables the retries.
     timeout: Duration,
     block_interval: Duration,
-    /// The refused submissions by their sequence number.
-    waiting: BTreeMap<u64, (EntryKey, ResultHandle)>,
+    /// The refused submissions by their sequence number. A `ResultHandle` would keep all results of
+    /// its block in memory.
+    waiting: BTreeMap<u64, (EntryKey, DetachedProof)>,
     /// The retries whose outcome is not known yet.
     retried: Vec<EntryKey>,
     /// The waiting submissions that a later one has corrected or withdrawn.
@@ -111,7 +113,8 @@ impl<R> Tracker<R> {
         entry.state = State::OverQuota;
         updates.add_over_quota(&entry.queued.recipient);
         self.quota.first_refusal_height.get_or_insert(result.height());
-        self.quota.waiting.insert(entry.sequence, (key, result));
+        let (block, index) = result.get_source();
+        self.quota.waiting.insert(entry.sequence, (key, block.detach_proof(index)));
         if std::mem::take(&mut entry.has_unused_match) {
             self.retry_entry(key);
         }
@@ -205,14 +208,28 @@ impl<R> Tracker<R> {
 
     fn refuse_if_waiting(&mut self, key: EntryKey, updates: &mut impl UpdateSink<R>) {
         let waiting = self.entries.get(key).and_then(|e| self.quota.waiting.remove(&e.sequence));
-        if let Some((key, result)) = waiting {
-            updates.add_resolution(self.remove_entry(key), Resolution::Refused(result));
+        if let Some((key, proof)) = waiting {
+            self.report_refusal(key, proof, updates);
         }
     }
 
     fn refuse_waiting(&mut self, updates: &mut impl UpdateSink<R>) {
-        for (key, result) in std::mem::take(&mut self.quota.waiting).into_values() {
-            updates.add_resolution(self.remove_entry(key), Resolution::Refused(result));
+        for (key, proof) in std::mem::take(&mut self.quota.waiting).into_values() {
+            self.report_refusal(key, proof, updates);
         }
+    }
+
+    fn report_refusal(
+        &mut self,
+        key: EntryKey,
+        proof: DetachedProof,
+        updates: &mut impl UpdateSink<R>,
+    ) {
+        let queued = self.remove_entry(key);
+        let results = proof
+            .attach_result(self.signer, Outcome::QuotaExceeded, queued.trade.clone())
+            .expect("the refusal has the signer and the terms of its submission");
+        let result = ResultHandle::new(Arc::new(results), 0);
+        updates.add_resolution(queued, Resolution::Refused(result));
     }
 }

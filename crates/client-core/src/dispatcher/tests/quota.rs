@@ -67,6 +67,29 @@ fn the_refusal_is_reported_after_the_timeout_and_a_read_of_the_open_items() {
 }
 
 #[test]
+fn a_refusal_that_has_waited_holds_no_other_result_and_has_a_valid_receipt() {
+    // The last leaf has no sibling at none, one or several levels.
+    for trade_count in 2..20 {
+        let mut harness = exceed_quota(trade_count);
+        let mut updates = TaggedUpdates::default();
+        harness.dispatcher.tracker.stop_quota_retries(&mut updates);
+        assert_eq!(updates.resolutions.len() as u64, trade_count - 1);
+        for (tag, resolution) in updates.resolutions {
+            let (source, index) = resolution.result().get_source();
+            assert_eq!(source.results().len(), 1);
+            let receipt = resolution.result().create_receipt();
+            receipt.verify(&harness.fixture.chain).unwrap();
+            assert_eq!(
+                (&receipt.trade, receipt.result),
+                (&get_trade(&harness, tag), QuotaExceeded)
+            );
+            let proof = source.detach_proof(index);
+            assert!(proof.attach_result(receipt.submitter, Settled, receipt.trade).is_none());
+        }
+    }
+}
+
+#[test]
 fn matches_that_release_no_quota_do_not_hide_the_refusal() {
     for trade_count in [2, 10] {
         let mut harness = exceed_quota(trade_count);
