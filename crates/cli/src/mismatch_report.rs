@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use hinterland_client::ChainReader;
+use hinterland_client::Client;
 use hinterland_types::{Name, OpenItem, TermDifference, Trade};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -17,15 +17,15 @@ const LAST_READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Prints each explanation once, on standard error.
 pub struct MismatchReporter<'a> {
-    reader: &'a ChainReader,
+    client: &'a Client,
     name: Name,
     is_replacement: bool,
     printed: HashSet<String>,
 }
 
 impl<'a> MismatchReporter<'a> {
-    pub fn new(reader: &'a ChainReader, name: Name, is_replacement: bool) -> Self {
-        Self { reader, name, is_replacement, printed: HashSet::new() }
+    pub fn new(client: &'a Client, name: Name, is_replacement: bool) -> Self {
+        Self { client, name, is_replacement, printed: HashSet::new() }
     }
 
     /// Reports the other parties' mismatches with those of `trades` that are pending, until dropped.
@@ -39,7 +39,7 @@ impl<'a> MismatchReporter<'a> {
         loop {
             let started_at = Instant::now();
             // `report_unsettled` reads again, and reports a failure.
-            let items = timeout(POLL_TIMEOUT, self.reader.list_open_items(self.name)).await;
+            let items = timeout(POLL_TIMEOUT, self.client.list_open_items()).await;
             for item in items.ok().and_then(Result::ok).unwrap_or_default() {
                 if item.submitter == self.name && own_trades.contains(&item.trade) {
                     self.print_explanation(&item.trade, &item);
@@ -57,7 +57,7 @@ impl<'a> MismatchReporter<'a> {
             return replaced;
         }
         let Ok(Ok(items)) =
-            timeout(LAST_READ_TIMEOUT, self.reader.list_open_items(self.name)).await
+            timeout(LAST_READ_TIMEOUT, self.client.reader().list_open_items(self.name)).await
         else {
             eprintln!("warning: no node listed the open items; run `hinterland open-items`");
             return replaced;

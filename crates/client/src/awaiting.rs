@@ -9,6 +9,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::ChainReader;
+use crate::open_items::OwnOpenItems;
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_LIST_ATTEMPTS: usize = 3;
@@ -75,9 +76,9 @@ async fn follow_awaiting(
 
 /// Returns the terms of the open items. A counterparty can make the list fail, which must not hide a
 /// refusal, so the result is empty after `MAX_LIST_ATTEMPTS` failures.
-pub(crate) async fn list_open_trades(reader: ChainReader, participant: Name) -> Vec<Trade> {
+pub(crate) async fn list_open_trades(open_items: OwnOpenItems) -> Vec<Trade> {
     for _ in 0..MAX_LIST_ATTEMPTS {
-        if let Ok(items) = reader.list_open_items(participant).await {
+        if let Ok(items) = open_items.list_items().await {
             return items.into_iter().map(|item| item.trade).collect();
         }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hinterland_client_core::dispatcher::{Dispatcher, DispatcherOptions};
 use hinterland_types::{
-    Chain, Directory, Intent, MAX_BATCH_CONFIRMATIONS, Name, SigningKey, Trade,
+    Chain, Directory, Intent, MAX_BATCH_CONFIRMATIONS, Name, OpenItem, SigningKey, Trade,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::AbortHandle;
@@ -17,9 +17,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::delivery::{QueuedTrade, Recipient, UpdateSender};
 use crate::driver::run_driver;
 use crate::inbox::Inbox;
+use crate::open_items::OwnOpenItems;
 use crate::{
-    ChainReader, ClientClosed, ClientOptions, ConfigError, Credentials, Resolution, SubmitError,
-    Updates,
+    ChainReader, ClientClosed, ClientOptions, ConfigError, Credentials, ReadError, Resolution,
+    SubmitError, Updates,
 };
 
 /// A feed that is this long and a block interval behind the chain is current.
@@ -34,6 +35,7 @@ pub struct Client(Arc<ClientState>);
 struct ClientState {
     name: Name,
     reader: ChainReader,
+    open_items: OwnOpenItems,
     /// The directory at the start, which accepts most trades without a lock.
     directory: Arc<Directory>,
     inbox: Arc<Inbox>,
@@ -100,13 +102,22 @@ impl Client {
         let inbox = Arc::<Inbox>::default();
         let (ready_sender, is_ready) = watch::channel(false);
         let (quota_stop_sender, quota_stops) = mpsc::unbounded_channel();
-        let driver =
-            run_driver(dispatcher, name, reader.clone(), inbox.clone(), ready_sender, quota_stops);
+        let open_items = OwnOpenItems::new(reader.clone(), name);
+        let driver = run_driver(
+            dispatcher,
+            name,
+            reader.clone(),
+            open_items.clone(),
+            inbox.clone(),
+            ready_sender,
+            quota_stops,
+        );
         let driver = tokio::spawn(driver).abort_handle();
         let max_queued_bytes = options.max_queued_bytes;
         Ok(Self(Arc::new(ClientState {
             name,
             reader,
+            open_items,
             directory,
             inbox,
             max_queued_bytes,
@@ -144,6 +155,12 @@ impl Client {
         while reader.feed_progress().is_approaching(time, reader.read_timeout()) {
             sleep(FEED_POLL_INTERVAL).await;
         }
+    }
+
+    /// Like [`ChainReader::list_open_items`] for this participant, but never at the same time as
+    /// the read for the quota retries, which would double the memory of a long list.
+    pub async fn list_open_items(&self) -> Result<Vec<OpenItem>, ReadError> {
+        self.0.open_items.list_items().await
     }
 
     /// Resolves the submissions that wait for quota as `Refused`, and retries no later refusal.

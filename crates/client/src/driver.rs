@@ -20,6 +20,7 @@ use crate::awaiting::{AwaitingFeed, list_open_trades};
 use crate::delivery::{Delivery, Recipient};
 use crate::feed::Feed;
 use crate::inbox::Inbox;
+use crate::open_items::OwnOpenItems;
 use crate::originals::OriginalFetcher;
 use crate::probe::probe_node;
 use crate::refusals::check_refusals;
@@ -33,6 +34,7 @@ pub(crate) async fn run_driver(
     mut dispatcher: Dispatcher<Recipient>,
     participant: Name,
     reader: ChainReader,
+    open_items: OwnOpenItems,
     inbox: Arc<Inbox>,
     is_ready: watch::Sender<bool>,
     mut quota_stops: mpsc::UnboundedReceiver<oneshot::Sender<()>>,
@@ -73,7 +75,7 @@ pub(crate) async fn run_driver(
         originals.spawn_fetches(reads.duplicates, &mut tasks);
         originals.spawn_searches(reads.searches, &mut tasks);
         if reads.needs_open_items {
-            open_item_read.spawn(list_open_trades(reader.clone(), participant));
+            open_item_read.spawn(list_open_trades(open_items.clone()));
         }
         awaiting.set_from_height(dispatcher.tracker.find_awaiting_height());
         refusals.extend(reads.refusals);

@@ -139,6 +139,26 @@ impl ChainReader {
     }
 }
 
+/// Lists the open items of a client's participant for one caller at a time, because a read needs
+/// about 1 kB of memory per item.
+#[derive(Clone)]
+pub(crate) struct OwnOpenItems {
+    reader: ChainReader,
+    participant: Name,
+    read_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl OwnOpenItems {
+    pub fn new(reader: ChainReader, participant: Name) -> Self {
+        Self { reader, participant, read_lock: Arc::default() }
+    }
+
+    pub async fn list_items(&self) -> Result<Vec<OpenItem>, ReadError> {
+        let _guard = self.read_lock.lock().await;
+        self.reader.list_open_items(self.participant).await
+    }
+}
+
 /// One round of `list_open_items`, which asks each validator at most once.
 struct OpenItemRead<'a> {
     reader: &'a ChainReader,

@@ -230,7 +230,7 @@ async fn submit_trades(
     progress_bar.enable_steady_tick(Duration::from_millis(200));
     let mut deadline = tokio::time::Instant::now() + timeout;
     let mut write_error = None;
-    let mut reporter = MismatchReporter::new(client.reader(), name, args.replace);
+    let mut reporter = MismatchReporter::new(client, name, args.replace);
     let mut watch = Box::pin(reporter.watch_pending(trades));
     // The open items must not compete for the link with the batches and the original results.
     let mut has_all_answers = false;

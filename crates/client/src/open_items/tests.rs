@@ -45,6 +45,19 @@ async fn one_faulty_validator_cannot_hide_invent_alter_or_prolong_the_open_items
 }
 
 #[tokio::test]
+async fn a_client_reads_one_list_of_its_own_open_items_at_a_time() {
+    let chain = Fixture::default().chain;
+    let reader = connect_to_mock(chain, Duration::ZERO, |_| encode_page(&[], None)).await;
+    let open_items = OwnOpenItems::new(reader, create_item(None).submitter);
+    let mut first_read = Box::pin(open_items.list_items());
+    assert!(futures_util::FutureExt::now_or_never(&mut first_read).is_none());
+    // The first read is not polled, so it stays in progress.
+    assert!(timeout(Duration::from_secs(1), open_items.clone().list_items()).await.is_err());
+    drop(first_read);
+    assert_eq!(open_items.list_items().await.unwrap(), []);
+}
+
+#[tokio::test]
 async fn the_list_of_a_single_node_is_not_accepted() {
     let respond = |node: NodeId, _: &str| match node == NodeId::new(Role::Validator, 0) {
         true => (200, encode_page(&[], None)),
