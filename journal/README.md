@@ -37,6 +37,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Catching up across regions](catch-up.md)
 - [The peer transport: TCP or QUIC](transport.md)
 - [Detecting dead peer connections](dead-connections.md)
+- [Detecting a connection that the kernel believes alive](dead-lanes.md)
+- [Name resolution and proxies](name-resolution.md)
 
 ## Ledger
 
@@ -86,6 +88,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Reads that belong together have one height](reads-at-one-height.md)
 - [One client core without I/O](client-core.md)
 - [One receipt file per run](receipt-file.md)
+- [Process 1, and volumes of another user](containers.md)
 - [Starting 110 nodes on two cores](few-cores.md)
 
 ## Targets and baselines

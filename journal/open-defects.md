@@ -8,6 +8,7 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 
 | Defect | Test |
 |---|---|
+| A quorum of retired keys signs a block of another branch, which is a [limit of safety](../docs/promises.md#limits-of-safety) | `block_of_another_branch_does_not_verify…` |
 | A change to nodes that do not run | `validators_refuse_a_change_whose_quorum…` |
 | Gaps, missed slots and waiting trades | See [limits of P5](../docs/promises.md#limits-of-p5) |
 | Other missed slots, and a term that an isolated producer ends | `slots_are_filled_while_a_faulty_node_leads`, `leader_fills_the_slots_that_passed…`, `no_slot_of_100_ms_is_skipped…`, `no_slot_is_skipped_when_six_producers…`, `backup_fills_the_slot_of_a_withholding_primary…`, `isolated_producer_ends_no_term…` |
@@ -33,6 +34,7 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 | Faulty nodes that keep a timeout certificate from a time when the honest standby was unresponsive can skip it once more | [Reasoning](bug-leaders-time-out-in-turn.md) |
 | With the CPU as the limit, twice the peak load settles 66% of the peak, because a third of the confirmations stay pending | [20 nodes on four cores](late-blocks.md#with-the-cpu-as-the-limit), one run |
 | `load-step` with 20 nodes on two cores has gaps of 3.4 to 3.6 s and leaves trades without a result. Stalls, lost heartbeats and the complaints of producers whose slots were skipped end terms | [Loopback](late-blocks.md#with-the-cpu-as-the-limit) |
+| A fallback block takes one slot when a primary takes 635 ms, one validator is down and two cannot replay at once | [One of 10,000 schedules with restores](restore-certificates.md) |
 | A leader that restarts with its clock set back to exactly the millisecond of its first round repeats a view. That is evidence against it, and no threat to safety | [Reasoning](simulation-findings.md#remaining-risk) |
 | With six mute producers and one of 750 ms, which P6 does not cover, 16 blocks in 33 s are fallback blocks, and p99 is 28 s | Simulator: `slow_producer_gets_regular_blocks_…` with that time |
 
