@@ -14,6 +14,7 @@ first 3,000 trades after a quiet period took 31 s, the user timeout of the other
 | The sender announces its written bytes on the control lane, and the receiver watches them arrive | Chosen. Bytes are counted below TLS, so a part of a record is progress |
 
 The control lane has acknowledgements, which share a packet with the next frame if one follows within 2 s. A reader that waits for its handler judges nothing.
+Behind a firewall that forgets a connection after 5 s, which is too soon for the keepalive, detection and reconnection let the trades settle in 4.3 s.
 
 ## What failed
 
