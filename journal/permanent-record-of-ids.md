@@ -26,11 +26,19 @@ builds one too, because its own index lacks even the old ids of blocks that it h
 | The node | Effect |
 |---|---|
 | Lags behind the chain | It must reach the client's verified height. In a stall that height may be old, so a node also refuses once its own latest block is 30 min old. The ledger still retains any later result, and answers `conflict` itself |
-| Is backfilling | Its record stops at the gap, and it answers 503 once that is 30 min behind. Until then its trade index has the rest |
+| Is backfilling | Its record stops at the gap, and it answers 503 once that is 30 min behind. Until then its trade index has the rest. After a start on a chain older than 30 min, it answers only once the record has caught up |
 | Lacks blocks that are declared lost | It skips them. Their ids are forgotten |
 | Invents a result | The proof fails, and its answer is discarded |
 | Shows the first use of an id that was reused | The other node's later result is proven too, and wins. A first design returned only earlier results, which would have let one node turn a settled row into `conflict` |
 | Hides a result | The other node shows it |
+
+The lag was first measured between block times, on the assumption that a result is retained for 1 h after its block. A tester disproved that: a confirmation that expires after
+a long outage is past its retention at once, so a checkpoint dropped it while the record was only seconds behind. The lag is now measured between expiry slots, which a hold
+keeps at the start of the outage. A step at each start would have left the same loss through a flush of the trade index. The log does not show a block's hold, so the record
+takes the slot from the view that it has caught up with. The cost is a 503 until that has happened, normally for under 0.5 s.
+
+A revoked agent may not look a row up. `submit` first sent such rows for the ledger to refuse, and one settled when the agent was authorised again in between. It now reports them
+as `unauthorised` itself.
 
 A member's own pending confirmation hides the old result from it. Otherwise a rerun without the option would report `conflict` for a row that is about to settle.
 

@@ -11,21 +11,26 @@ use std::time::Duration;
 use hinterland_api_types::ErrorCode;
 use hinterland_ledger::LedgerView;
 use hinterland_storage::IdentityRecord;
-use hinterland_types::{IdentityDigest, IndexEntry, MIN_ARCHIVE_COUNT, NodeState, Role, Slot};
+use hinterland_types::{
+    Height, IdentityDigest, IndexEntry, MIN_ARCHIVE_COUNT, NodeState, Role, Slot,
+};
 
 pub use self::recorder::IdentityRecorder;
 use crate::error::{ApiError, ApiResult};
 use crate::state::ServerState;
 
-/// The ledger retains a result for at least 1 h after its block. An [`IdentityRecord`] that lags by
-/// less than this therefore lacks no result that the trade index has dropped. The ledger also refuses
-/// the identities that a node with this lag has not seen yet.
+/// The ledger retains a result for at least 1 h after the expiry slot of the block before it. An
+/// [`IdentityRecord`] whose expiry slot lags by less than this therefore lacks no result that the trade
+/// index has dropped. The ledger also refuses the identities that a node with this lag has not seen yet.
 const MAX_LAG: Duration = Duration::from_mins(30);
 
-/// An [`IdentityRecord`] that matches the log, with the slot of its last block.
+/// An [`IdentityRecord`] that matches the log.
 pub struct OpenRecord {
     record: IdentityRecord,
-    last_slot: Slot,
+    /// The expiry slot of a recorded block, or 0 while none is known. The log does not show it.
+    expiry_slot: Slot,
+    /// The height and the expiry slot of the view that the record is catching up with.
+    target: Option<(Height, Slot)>,
 }
 
 impl ServerState {
@@ -37,6 +42,12 @@ impl ServerState {
             }
             _ => false,
         }
+    }
+
+    fn measure_lag(&self, recorded_slot: Slot, current_slot: Slot) -> Duration {
+        let [recorded, current] =
+            [recorded_slot, current_slot].map(|s| self.chain.get_slot_start(s));
+        Duration::from_millis(current.0.saturating_sub(recorded.0))
     }
 
     /// Returns the latest entry of each of `identities` that has one in `view`, by its index in them.
@@ -55,8 +66,8 @@ impl ServerState {
         let mut entries = Vec::new();
         if self.needs_identity_record() {
             let open_record = self.identity_record.read();
-            let last_slot = open_record.as_ref().map_or(Slot(0), |open| open.last_slot);
-            if view_time > self.chain.get_slot_start(last_slot) + MAX_LAG {
+            let recorded_slot = open_record.as_ref().map_or(Slot(0), |open| open.expiry_slot);
+            if self.measure_lag(recorded_slot, view.get_expiry_slot()) > MAX_LAG {
                 let height = open_record.as_ref().map(|open| open.record.get_height());
                 let message = format_args!(
                     "{name} has recorded the identities of the blocks only up to height {}",

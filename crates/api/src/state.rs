@@ -10,7 +10,7 @@ use hinterland_ledger::LedgerView;
 use hinterland_storage::StoreReader;
 use hinterland_types::{
     Batch, Chain, Directory, EpochRegistry, FinalizedBlock, Height, Name, NodeState, NodeStatus,
-    ResultTree, SubmissionError, Timestamp,
+    ResultTree, Slot, SubmissionError, Timestamp,
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
@@ -133,6 +133,11 @@ impl ServerState {
     /// Returns `None` before [`Self::restore`].
     pub fn get_published_height(&self) -> Option<Height> {
         get_height(&self.view.borrow())
+    }
+
+    /// Returns the height and the expiry slot of the published view, or `None` before [`Self::restore`].
+    pub fn get_expiry_position(&self) -> Option<(Height, Slot)> {
+        self.view.borrow().as_ref().map(|view| (view.block().height, view.get_expiry_slot()))
     }
 
     pub fn has_open_feed(&self) -> bool {

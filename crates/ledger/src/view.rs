@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hinterland_types::{
     Account, AccountLeaf, AccountProof, Amount, BlockRef, Chain, Confirmation, Directory,
     DirectoryProof, Height, IdentityDigest, IndexEntry, Name, Position, ResultLocation,
-    RulesVersion, SettingsProof, TradeIdentity, TradeIndex, TransactionId,
+    RulesVersion, SettingsProof, Slot, TradeIdentity, TradeIndex, TransactionId,
 };
 
 use crate::records::get_transaction_key;
@@ -35,6 +35,11 @@ impl LedgerView {
 
     pub fn block(&self) -> BlockRef {
         self.block
+    }
+
+    /// Returns the slot that decided expiry and retention in the block. In a hold it precedes the outage.
+    pub fn get_expiry_slot(&self) -> Slot {
+        self.state.expiry_hold.map_or(self.block.slot, |hold| hold.slot)
     }
 
     /// The directory under which the next block executes.

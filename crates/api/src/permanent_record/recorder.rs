@@ -32,11 +32,11 @@ impl IdentityRecorder {
 
     /// Returns false if there is nothing to do at present. It deletes a record that is not needed.
     pub fn run_step(&self) -> Result<bool, StorageError> {
-        let Some(published_height) = self.state.get_published_height() else { return Ok(false) };
+        let Some(published) = self.state.get_expiry_position() else { return Ok(false) };
         let is_open = self.state.identity_record.read().is_some();
         let result = match (self.state.needs_identity_record(), is_open) {
-            (true, true) => self.append_blocks(published_height),
-            (true, false) => self.open_record(published_height),
+            (true, true) => self.advance_record(published),
+            (true, false) => self.open_record(published.0),
             (false, _) => self.remove_record().map(|()| false),
         };
         // The record keeps new entries in memory after a failed write, until it is opened again.
@@ -46,31 +46,44 @@ impl IdentityRecorder {
     /// A restore may have abandoned the record's last block, and then the record starts again.
     fn open_record(&self, published_height: Height) -> Result<bool, StorageError> {
         let record = IdentityRecord::open(&self.directory, published_height)?;
-        let mut last_slot = Slot(0);
         if record.get_height() > Height(0) {
             let last_block = self.read_block(record.get_height())?.map(|last| last.block.to_ref());
             let is_last =
-                |&block: &BlockRef| contain_panic(|| record.ends_with(block)).unwrap_or(false);
-            match last_block.filter(is_last) {
-                Some(block) => last_slot = block.slot,
-                None => {
-                    drop(record);
-                    return self.remove_record().map(|()| true);
-                }
+                |block: BlockRef| contain_panic(|| record.ends_with(block)).unwrap_or(false);
+            if !last_block.is_some_and(is_last) {
+                drop(record);
+                return self.remove_record().map(|()| true);
             }
         }
-        *self.state.identity_record.write() = Some(OpenRecord { record, last_slot });
+        *self.state.identity_record.write() =
+            Some(OpenRecord { record, expiry_slot: Slot(0), target: None });
         Ok(true)
     }
 
-    fn append_blocks(&self, published_height: Height) -> Result<bool, StorageError> {
+    /// `published` has the height and the expiry slot of the current view.
+    fn advance_record(&self, published: (Height, Slot)) -> Result<bool, StorageError> {
         let guard = self.state.identity_record.read();
-        let OpenRecord { record, last_slot } = guard.as_ref().expect("only this thread closes it");
-        if self.state.get_block_timestamp()
-            < self.state.chain.get_slot_start(*last_slot) + STEP_INTERVAL
-        {
+        let open_record = guard.as_ref().expect("only this thread closes it");
+        if self.state.measure_lag(open_record.expiry_slot, published.1) < STEP_INTERVAL {
             return Ok(false);
         }
+        let has_appended = self.append_blocks(&open_record.record, published.0)?;
+        drop(guard);
+        let mut guard = self.state.identity_record.write();
+        let open_record = guard.as_mut().expect("only this thread closes it");
+        let (target_height, target_slot) = *open_record.target.get_or_insert(published);
+        let has_reached_target = open_record.record.get_height() >= target_height;
+        if has_reached_target {
+            (open_record.expiry_slot, open_record.target) = (target_slot, None);
+        }
+        Ok(has_appended || has_reached_target)
+    }
+
+    fn append_blocks(
+        &self,
+        record: &IdentityRecord,
+        published_height: Height,
+    ) -> Result<bool, StorageError> {
         let (mut entries, mut last_block) = (Vec::new(), None);
         let heights = (record.get_height().0 + 1..=published_height.0).map(Height);
         let blocks = self.state.blocks.get_store().get_block_map();
@@ -85,9 +98,6 @@ impl IdentityRecorder {
         }
         let Some(last_block) = last_block else { return Ok(false) };
         record.append_blocks(entries, last_block)?;
-        drop(guard);
-        self.state.identity_record.write().as_mut().expect("it is open").last_slot =
-            last_block.slot;
         Ok(true)
     }
 

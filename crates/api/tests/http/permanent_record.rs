@@ -80,6 +80,28 @@ async fn producer_answers_for_results_of_any_age_only_once_it_has_recorded_them(
 }
 
 #[tokio::test]
+async fn result_that_expires_after_an_outage_is_recorded_before_the_next_answer() {
+    let fixture = Fixture::new(&FixtureConfig { archive_count: 0, ..Default::default() });
+    let mut server = TestServer::start_on_fixture(fixture, create_config(|_| {})).await;
+    server.restore();
+    let directory = tempfile::tempdir().unwrap();
+    let recorder = server.api.create_recorder(directory.path());
+    server.confirm_trade("utility-000", "late");
+    pass_retention(&mut server, "late");
+    let hold_block_count = server.fixture.chain.count_expiry_hold_blocks();
+    for _ in 0..hold_block_count {
+        run_recorder(&recorder);
+        assert_eq!(list_heights(&server, "exchange", &["late"]).await, [0; 0]);
+        server.finalize_block(&[]);
+    }
+    // The result is past its retention in its own block, so the trade index may drop it at once.
+    let answer = look_up(&server, "exchange", &["late"]).await;
+    answer.assert_error(503, "storage_unavailable", "only up to height");
+    run_recorder(&recorder);
+    assert_eq!(list_heights(&server, "exchange", &["late"]).await, [hold_block_count + 2]);
+}
+
+#[tokio::test]
 async fn record_does_not_skip_a_block_that_is_still_missing() {
     let mut server = start_server(0).await;
     let batch = server.sign_batch("exchange", vec![server.fixture.create_trade("a", 0, 1)]);
