@@ -64,6 +64,7 @@ const VOID_VALUES: &[&str] = &[
     "cxl",
     "delete",
     "deleted",
+    "deletion",
     "draft",
     "inactive",
     "invalid",
@@ -208,7 +209,9 @@ impl ColumnKind {
                 // A trader's initials can spell the other units of power.
                 let is_unit = text == "MW" || (!text.contains(' ') && ends_with_foreign_unit(text));
                 ensure!(!is_unit, "the unit {text:?} is not MWh");
+                let first_word = text.split(|c: char| !c.is_alphabetic()).next().unwrap_or("");
                 !is_in(VOID_VALUES)
+                    && !VOID_PARTICIPLES.iter().any(|word| word.eq_ignore_ascii_case(first_word))
             }
         };
         ensure!(is_live, "{text:?} does not plainly mean a trade that is to be settled");

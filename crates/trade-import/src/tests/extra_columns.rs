@@ -46,6 +46,8 @@ fn refuses_a_value_that_changes_the_meaning_of_its_row_unless_the_column_is_igno
         ("TRADESTATUS", "tradestatus", "NEW", "PENDING"),
         ("STATUSCODE", "statuscode", "NEW", "PENDING"),
         ("TRADECCY", "tradeccy", "EUR", "ISK"),
+        ("deletion_flag", "deletion_flag", "", "X"),
+        ("type", "type", "Spot", "Cancelled by trader"),
         ("remark", "remark", "not cancelled", "Void"),
         ("\"\",trader", "9", "", "storniert"),
     ] {
