@@ -33,8 +33,22 @@ A retry could also reverse a later withdrawal or replacement, which a file canno
 
 `submit` waits for quota as long as for results. It stops the retries before it prints, because a row that it reports as `quota_exceeded` must not execute afterwards. `bench` disables the retries, so it still counts each refusal.
 
-**Cost.** A library user learns of the refusal up to 10 s later while other trades are pending. A waiting trade holds the proof of its block. With 1,000,000 rows in opposite order, `submit` peaked at 1.9 GB instead of 0.9 GB, and the run took 49 s instead of 45 s, once each. In the same order both
+**Cost.** A library user learns of the refusal up to 10 s later while other trades are pending. At first a waiting trade held all results of its block. With 1,000,000 rows in opposite order, `submit` peaked at 1.9 GB instead of 0.9 GB, and the run took 49 s instead of 45 s, once each. In the same order both
 peaked at 1.0 GB. Keeping only the refusal's location would avoid that, but reporting it would then need a read, which can fail. That was not built.
+
+That comparison was partly chance: the peak depends on whether one party gets far enough ahead to fill its quota of 500,000. A second measurement therefore started the second party
+after the first had sent its rows. Each figure is the greater `VmHWM` of the two commands in one run, on 3 cores with 7 nodes and a loaded machine. The new builds had no LTO.
+
+| Build | Peak | Duration |
+|---|---|---|
+| `d178784` | 1,216 and 1,339 MB | 48 and 45 s |
+| A waiting trade holds its block's results | 1,418 MB | 47 s |
+| It holds only the Merkle tree (`DetachedProof`) | 1,361 MB | 62 s, beside other tests |
+| The client also reads one list of open items at a time | 1,279 and 1,334 MB | 53 and 59 s |
+
+The guess that the results were the whole cause was wrong. `submit`'s mismatch report and the quota retries each read all open items, where one read had served both. Neither gain by itself
+exceeds the spread between runs. With a simultaneous start, `d178784` peaked at 909, 928 and 938 MB in 30 to 36 s, and the last build at 846 and 1,299 MB in 38 and 44 s. The lookup of reused ids
+takes a different time in each command, which probably makes a lead of one party more frequent.
 
 ## The simulator
 

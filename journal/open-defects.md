@@ -79,5 +79,5 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 | A node that waits for a change of the nodes dials its peers four times a second. Six raised each member's CPU use from 2% to 11% of a core | One run by a tester (a model) |
 | The CPU time of a search is not charged to its member | Reading |
 | The day heads add about 5 µs per trade with 9,000 members and small blocks, and 60 bytes per member and trading day to every checkpoint | [Replay benchmark](day-heads.md) |
-| `submit` of 1,000,000 rows takes 22 s, against 16 s in `d178784`. If the parties submit in opposite order, it peaks at 1.9 GB, against 0.9 GB | [The lookup](permanent-record-of-ids.md), [the quota retries](client-core.md) |
+| `submit` of 1,000,000 rows takes 22 s, against 16 s in `d178784`. If the parties submit in opposite order, it takes 38 to 44 s, against 30 to 33 s, and peaks at 1.3 GB if one party gets 500,000 rows ahead, as `d178784` does | [The lookup](permanent-record-of-ids.md), [the quota retries](client-core.md) |
 | Each validator verifies every report of a restore, which takes 49 CPU seconds in all with 100 validators and grows with the square | [Loopback](watermark.md) |

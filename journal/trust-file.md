@@ -47,3 +47,9 @@ The height is therefore the certificate's `common_height`. Above it, only a curs
 
 The error then named that height as a cursor to continue from, which was wrong too. If no report shows the other branch of a fork, the certificate cannot know where it began.
 A tester followed the advice, kept a void trade and missed a settled one. The member knows more than the certificate, so the error now asks for its latest stored cursor at or below the height, whose block id is checked.
+
+## A write that outlasts its devnet
+
+A Python client that is not closed writes in the background just after a call, and twice a test's deletion of its devnet failed for that reason. With `fsync` delayed by 0.8 s,
+`trust.json.tmp` still existed after `devnet down`. That command now waits up to 2 s for the file's lock, and warns if it is still held. Waiting at the end of each call would
+put two `fsync`s on the path of every receipt, and closing the clients in our tests would not help users' scripts. A second write that is queued behind a slow one can still follow the command.
