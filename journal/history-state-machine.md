@@ -22,7 +22,7 @@
 
 **Wrong guesses.**
 
-- The first version let an archive's statement pass over lost blocks and said nothing else. A node that returned with the only copy of a wrongly declared block would have pruned it within seconds. The statement now also names the last lost height that the archive lacks, and a node keeps its copies up to there. At first it kept only linked ones, and a tester (a model) showed that the snapshot, which such a node always needs, unlinks them first. A statement from before a corrected declaration would then have released the copy, so a statement carries a digest of the declared heights, and counts only if the node has the same. Keeping them unconditionally would let one mistaken declaration stop pruning for ever.
+- The first version let an archive's statement pass over lost blocks and said nothing else. A node that returned with the only copy of a wrongly declared block would have pruned it within seconds. The statement now also names the last lost height that the archive lacks, and a node keeps its copies up to there. At first it kept only linked ones, and a tester (a model) showed that the snapshot, which such a node always needs, unlinks them first. A statement from before a corrected declaration would then have released the copy, so a statement carries a digest of the declared heights, and counts only if the node has the same. With that one height, a later gap also held the copies of a range that had returned, so the statement has a bit for each declared range too. Keeping them unconditionally would let one mistaken declaration stop pruning for ever.
 - The final block was at first always a source of links. Between a snapshot's mark and its publication, the old final block would have linked the old branch again. It counts only at the end of the log, and a link that was decided before a snapshot is void.
 - The thread at first polled right after it had verified an answer, before the blocks were stored, and so waited a further interval. A node on an empty disk took 51 to 78 s to become ready on a chain of 10 ms blocks, and 21 to 41 s once the poll followed the write. Each is one run on a busy machine, with the shorter chain in the second.
 - With the decision on another thread, `status` could have passed between the removal of an archive and the node's reaction. The API therefore counts pruned blocks as missing whenever the epoch has fewer than two archives.

@@ -144,8 +144,7 @@ impl History {
         };
         let archived = self.statements.take_archived_heights(&archives, blocks, observation.now)?;
         // A declaration can be wrong, so the node keeps its copy until the archives have fetched it.
-        let last_copy =
-            blocks.find_stored_lost_height().filter(|&height| height <= archived.last_lost_height);
+        let last_copy = blocks.find_last_copy(archived);
         self.holds_lost_blocks = last_copy.is_some();
         let below_copy = last_copy.map(|height| Height(height.0 - 1));
         let archived_height = below_copy.unwrap_or(archived.last_height).min(archived.last_height);

@@ -87,6 +87,11 @@ impl BlockMap {
             }
             archived.last_height = *heights.end();
         }
+        for (index, range) in self.lost.iter().enumerate() {
+            let is_lacking =
+                self.stored.gaps(range).next().is_some() || self.unlinked.overlaps(range);
+            archived.lost_range_mask |= u64::from(is_lacking) << (index % 64);
+        }
         archived.lost_digest =
             (archived.last_lost_height > Height(0)).then(|| self.compute_lost_digest());
         archived
@@ -99,9 +104,17 @@ impl BlockMap {
         )
     }
 
-    /// Returns the least stored height that is declared lost. A snapshot may have unlinked it.
-    pub(crate) fn find_stored_lost_height(&self) -> Option<Height> {
-        self.stored.intersection(&self.lost).next().map(|range| Height(range.start))
+    /// Returns the least stored height that is declared lost and that the archives may lack. A snapshot
+    /// may have unlinked it.
+    pub(crate) fn find_last_copy(&self, archived: ArchivedHeights) -> Option<Height> {
+        let ranges = self.lost.iter().enumerate();
+        let mut lacking =
+            ranges.filter(|(index, _)| archived.lost_range_mask >> (index % 64) & 1 == 1);
+        let height = lacking.find_map(|(_, range)| {
+            self.find_next_height(Height(range.start - 1))
+                .filter(|height| range.contains(&height.0))
+        });
+        height.filter(|&height| height <= archived.last_lost_height)
     }
 
     /// Makes the stored blocks that are declared lost appear as unlinked, for a report of what is stored.

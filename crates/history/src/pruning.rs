@@ -74,6 +74,7 @@ impl Statements {
         Some(ArchivedHeights {
             last_height: stated.iter().map(|heights| heights.last_height).min()?,
             last_lost_height: stated.iter().map(|heights| heights.last_lost_height).max()?,
+            lost_range_mask: stated.iter().fold(0, |mask, heights| mask | heights.lost_range_mask),
             lost_digest: stated.iter().find_map(|heights| heights.lost_digest),
         })
     }

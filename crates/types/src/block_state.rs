@@ -38,6 +38,8 @@ pub struct ArchivedHeights {
     pub last_height: Height,
     /// The greatest height that is declared lost and that it lacks, or 0.
     pub last_lost_height: Height,
+    /// Bit `i % 64` is set if it lacks a block of the `i`-th range of heights that are declared lost.
+    pub lost_range_mask: u64,
     /// The digest of the heights that it knows to be declared lost, or `None` if it lacks none of those.
     pub lost_digest: Option<Hash>,
 }

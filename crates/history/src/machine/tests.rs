@@ -303,6 +303,30 @@ fn copy_that_a_snapshot_has_unlinked_is_kept_until_the_archives_know_the_correct
 }
 
 #[test]
+fn range_that_the_archives_have_recovered_is_pruned_although_a_later_one_is_lost() {
+    let mut node = Node::after_snapshot(&CHAIN[..99], Some(10));
+    node.run_polls(1, |_| false).unwrap();
+    node.remove_blocks(Height(51)..=Height(60));
+    node.lost_blocks = Vec::from([(21, 30), (51, 60)].map(|(first, last)| LostBlocks {
+        first_height: Height(first),
+        last_height: Height(last),
+        previous_block_id: CHAIN[first as usize - 2].block.id(),
+    }));
+    node.blocks.set_lost_blocks(&node.lost_blocks);
+    let complete = node.blocks.clone();
+    let mut incomplete = complete.clone();
+    incomplete.remove_blocks(Height(21)..=Height(21));
+    for (second_archive, expected_height) in [(&incomplete, 20), (&complete, 90)] {
+        for (index, blocks) in [(0, &complete), (1, second_archive)] {
+            let archive = NodeId::new(Role::Archive, index);
+            node.history.record_statement(archive, blocks.get_archived_heights(), node.now);
+        }
+        node.run_polls(1, |_| false).unwrap();
+        assert_eq!(node.blocks.pruned_height, Height(expected_height));
+    }
+}
+
+#[test]
 fn unlinked_blocks_are_pruned_only_once_a_child_confirms_them() {
     for (old_blocks, expected) in
         [(&CHAIN, Ok(())), (&OTHER_BRANCH, Err(Fork { height: Height(20) }))]
