@@ -18,7 +18,7 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 | A silent statement | `slow_statement_shows_progress…` |
 | A delayed error in Python | `test_two_nodes_that_send_endless_responses…` |
 | Open items under constant replacement | `the_list_ends_while_a_counterparty_keeps_replacing`, `test_list_ends_while_a_counterparty…` |
-| An archive's memory | `filter_of_an_archive_does_not_grow…`. [The soak](baseline-0.1.0.md#long-operation) reached 542 MiB with 37 GiB of data |
+| An archive's memory | `filter_of_an_archive_does_not_grow…`. [The soak](measurements/baseline-0.1.0.md#long-operation) reached 542 MiB with 37 GiB of data |
 | Connection buffers | `the_connections_of_one_client_fit_in_its_memory_budget` |
 | Keys, agents and tokens from before rules version 3 | Three in `retired_keys.rs` |
 | A token for a removed node | `a_removed_node_gets_no_token_before…` |
@@ -30,12 +30,12 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 
 | Defect | Evidence |
 |---|---|
-| A producer that sends headers without batches delays each of its slots by 650 ms | [Reasoning](late-blocks.md#options-that-failed) |
-| Faulty nodes that keep a timeout certificate from a time when the honest standby was unresponsive can skip it once more | [Reasoning](bug-leaders-time-out-in-turn.md) |
-| With the CPU as the limit, twice the peak load settles 66% of the peak, because a third of the confirmations stay pending | [20 nodes on four cores](late-blocks.md#with-the-cpu-as-the-limit), one run |
-| `load-step` with 20 nodes on two cores has gaps of 3.4 to 3.6 s and leaves trades without a result. Stalls, lost heartbeats and the complaints of producers whose slots were skipped end terms | [Loopback](late-blocks.md#with-the-cpu-as-the-limit) |
-| A fallback block takes one slot when a primary takes 635 ms, one validator is down and two cannot replay at once | [One of 10,000 schedules with restores](restore-certificates.md) |
-| A leader that restarts with its clock set back to exactly the millisecond of its first round repeats a view. That is evidence against it, and no threat to safety | [Reasoning](simulation-findings.md#remaining-risk) |
+| A producer that sends headers without batches delays each of its slots by 650 ms | [Reasoning](protocol/late-blocks.md#options-that-failed) |
+| Faulty nodes that keep a timeout certificate from a time when the honest standby was unresponsive can skip it once more | [Reasoning](bugs/leaders-time-out-in-turn.md) |
+| With the CPU as the limit, twice the peak load settles 66% of the peak, because a third of the confirmations stay pending | [20 nodes on four cores](protocol/late-blocks.md#with-the-cpu-as-the-limit), one run |
+| `load-step` with 20 nodes on two cores has gaps of 3.4 to 3.6 s and leaves trades without a result. Stalls, lost heartbeats and the complaints of producers whose slots were skipped end terms | [Loopback](protocol/late-blocks.md#with-the-cpu-as-the-limit) |
+| A fallback block takes one slot when a primary takes 635 ms, one validator is down and two cannot replay at once | [One of 10,000 schedules with restores](protocol/restore-certificates.md) |
+| A leader that restarts with its clock set back to exactly the millisecond of its first round repeats a view. That is evidence against it, and no threat to safety | [Reasoning](reviews/simulation-findings.md#remaining-risk) |
 | With six mute producers and one of 750 ms, which P6 does not cover, 16 blocks in 33 s are fallback blocks, and p99 is 28 s | Simulator: `slow_producer_gets_regular_blocks_…` with that time |
 
 ## Tests
@@ -43,41 +43,41 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 | Defect | Evidence |
 |---|---|
 | With 25 validators on six cores and `ordinary`, `producers-slow` and `load-step` are violated, and `validators-invalid` misses its latency target | [One run each](../docs/performance.md#fault-scenarios) |
-| CI skips the four `long_full_size` tests, and checks gaps and slots on real processes only while the host does not stall. The simulator does not check P6 while a faulty node leads, and allows skipped slots after its term, with short blocks or with several late producers | [Reasons](bug-checkers-excuse-time-promises.md), and the expected failures above |
+| CI skips the four `long_full_size` tests, and checks gaps and slots on real processes only while the host does not stall. The simulator does not check P6 while a faulty node leads, and allows skipped slots after its term, with short blocks or with several late producers | [Reasons](bugs/checkers-excuse-time-promises.md), and the expected failures above |
 | The simulator's scripted scenarios and the `data_path` fuzzer's producer do not compress their streams | Reading. Half of the random schedules do |
-| With the client core in place of the model client, `backups_of_an_overdue_slot_omit_a_stream…` misses a slot, and `f_relays_that_forward_after_the_repair…` has a p99 of 1,501 ms. Neither is diagnosed | [Simulator](client-core.md#the-simulator) |
-| The simulator has no declarations of lost blocks and no disk limit, and never combines pruning with a restore | [Reading](history-state-machine.md) |
+| With the client core in place of the model client, `backups_of_an_overdue_slot_omit_a_stream…` misses a slot, and `f_relays_that_forward_after_the_repair…` has a p99 of 1,501 ms. Neither is diagnosed | [Simulator](clients/client-core.md#the-simulator) |
+| The simulator has no declarations of lost blocks and no disk limit, and never combines pruning with a restore | [Reading](storage/history-state-machine.md) |
 
 ## Data path
 
 | Defect | Evidence |
 |---|---|
-| 130,000 trades/s on the `ordinary` network caused a term change in one run | [Simulator and emulated network](saturation.md#what-remains) |
-| With packet loss, a backup takes 1 of 1,860 slots from a live producer | [Simulator](bug-retransmission-costs-slot-or-attempt.md) |
-| A resubmission of 200,000 trades on the `ordinary` network takes 6.6 s or more, against a target of 5.9 s | [32 validators](bursts.md#on-an-idle-machine) |
-| With one-core validators at 30,000 trades/s, the loss of 33 raises p99 to 3.2 s, and a region that was cut off takes over 30 s to catch up | [Separate machines](one-core-validators.md#faults) |
+| 130,000 trades/s on the `ordinary` network caused a term change in one run | [Simulator and emulated network](data-path/saturation.md#what-remains) |
+| With packet loss, a backup takes 1 of 1,860 slots from a live producer | [Simulator](bugs/retransmission-costs-slot-or-attempt.md) |
+| A resubmission of 200,000 trades on the `ordinary` network takes 6.6 s or more, against a target of 5.9 s | [32 validators](data-path/bursts.md#on-an-idle-machine) |
+| With one-core validators at 30,000 trades/s, the loss of 33 raises p99 to 3.2 s, and a region that was cut off takes over 30 s to catch up | [Separate machines](data-path/one-core-validators.md#faults) |
 | Offered 325,000 trades/s, 32 validators settle 42,000/s and change the term. At 130,000, small signers have a p99 of 2.0 s | [Emulated network](../docs/performance.md#latency-and-throughput) |
-| Offered 65,000 trades/s, one-core validators settle 23,000/s, and 3% of the trades get `quota_exceeded` | [Separate machines](one-core-validators.md#overload) |
-| With 1,000 validators on 986 machines, 30,000 trades/s collapse, and 3,000 have a p99 of up to 1.8 s. The return of a region has not been run since its two fixes | [Separate machines](thousand-validators.md#one-validator-per-machine) |
-| 60,000 trades/s collapse on one-core validators whose memory is touched for the first time | [Separate machines](slow-relays.md#a-confounder) |
-| 30,000 trades/s from one region have a p99 of 1.01 to 1.03 s on the `poor` network, and of up to 3.9 s in the first 2 s after an idle period | [56 validators](one-region-load.md#what-remains) |
-| At 30,000 trades/s a validator uses about 1.5 times the CPU of release 0.1.0 | [Loopback](validator-cpu.md#100-validators) |
-| On a link far below 1 MB/s within a region or 250 kB/s between regions, copies of a block compete: at 60 kB/s a burst of 10,000 trades took 284 s to fetch | [Simulator](bug-lost-answer-delays-catch-up.md) |
+| Offered 65,000 trades/s, one-core validators settle 23,000/s, and 3% of the trades get `quota_exceeded` | [Separate machines](data-path/one-core-validators.md#overload) |
+| With 1,000 validators on 986 machines, 30,000 trades/s collapse, and 3,000 have a p99 of up to 1.8 s. The return of a region has not been run since its two fixes | [Separate machines](data-path/thousand-validators.md#one-validator-per-machine) |
+| 60,000 trades/s collapse on one-core validators whose memory is touched for the first time | [Separate machines](data-path/slow-relays.md#a-confounder) |
+| 30,000 trades/s from one region have a p99 of 1.01 to 1.03 s on the `poor` network, and of up to 3.9 s in the first 2 s after an idle period | [56 validators](data-path/one-region-load.md#what-remains) |
+| At 30,000 trades/s a validator uses about 1.5 times the CPU of release 0.1.0 | [Loopback](data-path/validator-cpu.md#100-validators) |
+| On a link far below 1 MB/s within a region or 250 kB/s between regions, copies of a block compete: at 60 kB/s a burst of 10,000 trades took 284 s to fetch | [Simulator](bugs/lost-answer-delays-catch-up.md) |
 | The send buffers of 32 and 64 KiB may not be the best | They were compared with unlimited ones only on an overloaded host |
-| 2,000 clients that start together get their receipts up to 17 s late, for up to 24 s | [Separate machines](where-the-time-goes.md#beyond-the-limit) |
-| At 40,000 trades/s, a validator on 100 Mbit/s that fell 20 blocks behind did not catch up | [Separate machines](where-the-time-goes.md#why-the-last-ones-were-last) |
+| 2,000 clients that start together get their receipts up to 17 s late, for up to 24 s | [Separate machines](measurements/where-the-time-goes.md#beyond-the-limit) |
+| At 40,000 trades/s, a validator on 100 Mbit/s that fell 20 blocks behind did not catch up | [Separate machines](measurements/where-the-time-goes.md#why-the-last-ones-were-last) |
 
 ## Members and storage
 
 | Defect | Evidence |
 |---|---|
-| The first read of a block that the member index has not reached is as slow as a scan | [Loopback](member-index.md#costs) |
-| A copy-on-write file system or flash storage keeps overwritten keys | [Reading](assumption-audit.md#remaining-limits) |
-| In the soak, 8 of 22 segments without a fault had a p99 between 0.9 and 1.6 s, for no known cause | [Release 0.1.0](soak.md#what-the-soak-found) |
-| `audit export` took 151 s for 118 MB on the `ordinary` network, for no known cause | [Separate machines](promise-audit.md) |
-| An emptied archive that is 150 ms from the other fetches 5 blocks/s at 3,000 trades/s, so it may not catch up at a much higher load | [One run](bug-archive-asks-pruned-peers.md) |
+| The first read of a block that the member index has not reached is as slow as a scan | [Loopback](storage/member-index.md#costs) |
+| A copy-on-write file system or flash storage keeps overwritten keys | [Reading](reviews/assumption-audit.md#remaining-limits) |
+| In the soak, 8 of 22 segments without a fault had a p99 between 0.9 and 1.6 s, for no known cause | [Release 0.1.0](storage/soak.md#what-the-soak-found) |
+| `audit export` took 151 s for 118 MB on the `ordinary` network, for no known cause | [Separate machines](reviews/promise-audit.md) |
+| An emptied archive that is 150 ms from the other fetches 5 blocks/s at 3,000 trades/s, so it may not catch up at a much higher load | [One run](bugs/archive-asks-pruned-peers.md) |
 | A node that waits for a change of the nodes dials its peers four times a second. Six raised each member's CPU use from 2% to 11% of a core | One run by a tester (a model) |
 | The CPU time of a search is not charged to its member | Reading |
-| The day heads add about 5 µs per trade with 9,000 members and small blocks, and 60 bytes per member and trading day to every checkpoint | [Replay benchmark](day-heads.md) |
-| `submit` of 1,000,000 rows takes 22 s, against 16 s in `d178784`. If the parties submit in opposite order, it takes 38 to 44 s, against 30 to 33 s, and peaks at 1.3 GB if one party gets 500,000 rows ahead, as `d178784` does | [The lookup](permanent-record-of-ids.md), [the quota retries](client-core.md) |
-| Each validator verifies every report of a restore, which takes 49 CPU seconds in all with 100 validators and grows with the square | [Loopback](watermark.md) |
+| The day heads add about 5 µs per trade with 9,000 members and small blocks, and 60 bytes per member and trading day to every checkpoint | [Replay benchmark](ledger/day-heads.md) |
+| `submit` of 1,000,000 rows takes 22 s, against 16 s in `d178784`. If the parties submit in opposite order, it takes 38 to 44 s, against 30 to 33 s, and peaks at 1.3 GB if one party gets 500,000 rows ahead, as `d178784` does | [The lookup](clients/permanent-record-of-ids.md), [the quota retries](clients/client-core.md) |
+| Each validator verifies every report of a restore, which takes 49 CPU seconds in all with 100 validators and grows with the square | [Loopback](protocol/watermark.md) |

@@ -13,7 +13,7 @@ pub struct ClientOptions {
     /// The PEM certificates that `https` endpoints must chain to. If absent, the Mozilla roots.
     pub tls_roots_pem: Option<Vec<u8>>,
     /// Signs and sends every confirmation alone. It is off because every validator then verifies
-    /// one signature per confirmation (`journal/client-batching.md`). Turn it on when each trade
+    /// one signature per confirmation (`journal/clients/client-batching.md`). Turn it on when each trade
     /// needs its own signature.
     pub sign_each_confirmation: bool,
     /// The limit on the memory of unresolved submissions.

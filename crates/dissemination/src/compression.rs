@@ -1,5 +1,5 @@
 //! The compression of runs. It halves the bytes, packets and chunks per trade, and every node pays
-//! for those, while only the producer compresses. See `journal/validator-cpu.md`.
+//! for those, while only the producer compresses. See `journal/data-path/validator-cpu.md`.
 
 use std::cell::RefCell;
 

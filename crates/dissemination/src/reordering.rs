@@ -2,7 +2,7 @@
 //!
 //! A relay's copy is *late* if the node already knew that the chunk exists, and its *lateness* is the time
 //! since then. Queues delay most relays, whereas retransmissions and faults affect a minority, so the
-//! repair delay follows the median relay. `journal/repair-delay.md` has the measurements.
+//! repair delay follows the median relay. `journal/data-path/repair-delay.md` has the measurements.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -4,7 +4,7 @@ use std::sync::mpsc;
 use std::thread;
 
 /// Threads nearly halve the wall time of a block, for 3 to 5% more of a node's CPU time. They are used
-/// from the size at which one thread takes about 50 ms. See `journal/trade-path.md`.
+/// from the size at which one thread takes about 50 ms. See `journal/ledger/trade-path.md`.
 const MIN_PARALLEL_CONFIRMATION_COUNT: usize = 1 << 17;
 
 #[derive(Clone, Copy)]

@@ -5,7 +5,7 @@
 //! do not arrive while pings show that the link is not congested. An idle session sends nothing.
 //!
 //! Time is counted in steps of the observing task, so that a node's own pause counts as one step.
-//! See `journal/dead-lanes.md`.
+//! See `journal/data-path/dead-lanes.md`.
 
 mod schedule;
 #[cfg(test)]

@@ -25,7 +25,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// How long control data may stay unacknowledged. It allows for two keepalive probes or three
 /// retransmissions, and ends the session before their backoff exceeds 1.3 s. See
-/// `journal/dead-connections.md`.
+/// `journal/data-path/dead-connections.md`.
 const CONTROL_USER_TIMEOUT: Duration = Duration::from_millis(2_300);
 /// The timeout also runs while the receive window is closed, which is normal on the other lanes of a
 /// busy peer. A partition ends the session through the control lane.

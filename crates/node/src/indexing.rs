@@ -14,7 +14,7 @@ use crate::health::LocalHealth;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 /// The share of the time in which the thread works while no read has requested a block. Its waits for
-/// a processor count, so it takes less from a busy machine. See `journal/member-index.md`.
+/// a processor count, so it takes less from a busy machine. See `journal/storage/member-index.md`.
 const TIME_SHARE: f64 = 0.03;
 const ARCHIVE_TIME_SHARE: f64 = 0.5;
 

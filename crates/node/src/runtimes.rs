@@ -12,7 +12,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 const MAX_WORKERS: usize = 4;
 
 /// From this many validators, a leader's heartbeats alone would take a quarter of the protocol thread.
-/// See `journal/thousand-validators.md`.
+/// See `journal/data-path/thousand-validators.md`.
 const MIN_POOLED_VALIDATOR_COUNT: usize = 400;
 
 pub(crate) struct Runtimes {

@@ -1,4 +1,4 @@
-//! Name resolution and TCP connection attempts, for nodes and clients. See `journal/name-resolution.md`.
+//! Name resolution and TCP connection attempts, for nodes and clients. See `journal/data-path/name-resolution.md`.
 
 mod cache;
 mod connect;

@@ -29,7 +29,7 @@ use crate::terminal::{
 };
 
 /// The file system creates one file at a time in a directory, and further threads only spin on
-/// its lock (`journal/read-paths.md`).
+/// its lock (`journal/clients/read-paths.md`).
 const WRITER_THREAD_COUNT: usize = 4;
 
 /// Confirms the trades in a CSV file, waits for their results and saves the receipts.

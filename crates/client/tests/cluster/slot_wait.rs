@@ -1,4 +1,4 @@
-//! The time from submission to the start of the executing slot, for `journal/client-batching.md`.
+//! The time from submission to the start of the executing slot, for `journal/clients/client-batching.md`.
 
 use std::time::{Duration, Instant};
 

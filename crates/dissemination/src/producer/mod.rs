@@ -46,7 +46,7 @@ const BACKLOG_BLOCK_COUNT: usize = 3;
 /// They hold of one signer at most twice what the final blocks of this period have executed.
 const SIGNER_BACKLOG_PERIOD_MS: u64 = 1_000;
 /// One signer gets this fraction of what a quorum replays in time, because all others in the block wait
-/// for its build and its replay (`journal/bursts.md`).
+/// for its build and its replay (`journal/data-path/bursts.md`).
 const SIGNER_SHARE_DIVISOR: u32 = 4;
 /// A batch is not sent while another stream's unacknowledged copy is younger than this.
 const COPY_TIMEOUT: Duration = Duration::from_millis(500);
@@ -350,7 +350,7 @@ impl Producer {
     }
 
     /// Without this limit the nodes would receive and verify a whole burst at once, ahead of the other
-    /// signers' batches (`journal/bursts.md`).
+    /// signers' batches (`journal/data-path/bursts.md`).
     fn get_signer_backlog_limit(&self, context: &Context) -> usize {
         let parameters = context.chain.parameters();
         let block_count = (SIGNER_BACKLOG_PERIOD_MS / parameters.block_interval_ms).max(2) as usize;

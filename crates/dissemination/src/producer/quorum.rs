@@ -214,7 +214,7 @@ impl QuorumTracker {
     ///
     /// Every stream has the window of the fastest, so saturated streams have equal shares. Their windows
     /// add up to 1.1 round trips of the links' capacity and one base window, which bounds the queues for
-    /// any capacity and any number of streams. See `journal/saturation.md`.
+    /// any capacity and any number of streams. See `journal/data-path/saturation.md`.
     pub fn get_window_bytes(&self, context: &Context, id: StreamId) -> usize {
         let max_rate = self.iter_rates().max().unwrap_or(0);
         let total_rate: usize = self.iter_rates().sum();

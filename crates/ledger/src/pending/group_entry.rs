@@ -11,7 +11,7 @@ use super::group::{BatchOrigin, PendingGroup};
 use crate::trie::Entry;
 
 /// A group with at most this many pending trades stays encoded. Decoding adds about 1 KB to a
-/// group, and a larger group divides that among its trades. See `journal/pending-memory.md`.
+/// group, and a larger group divides that among its trades. See `journal/ledger/pending-memory.md`.
 const MAX_ENCODED_PENDING_COUNT: usize = 4;
 
 #[derive(Clone)]

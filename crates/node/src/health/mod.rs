@@ -2,7 +2,7 @@
 //!
 //! Leaders and producers connect to every node, so they are the *observers*. Each node sends each
 //! observer a heartbeat every second, and the reply carries that observer's survey of all nodes. A
-//! node diagnoses the network from the median of the surveys. See `journal/diagnosis.md`.
+//! node diagnoses the network from the median of the surveys. See `journal/protocol/diagnosis.md`.
 
 mod clock;
 mod heartbeat;

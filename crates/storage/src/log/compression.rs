@@ -7,7 +7,7 @@ use lz4_flex::block::{compress_into, get_maximum_output_size};
 use super::record::RecordKey;
 
 /// Compression delays the vote for a block of this length by about 10 ms, part of which overlaps its
-/// replay. For longer blocks it costs more than it saves. See `journal/log.md`.
+/// replay. For longer blocks it costs more than it saves. See `journal/storage/log.md`.
 const MAX_LENGTH: usize = 2 << 20;
 
 /// Reuses its buffers, because new ones of this size cost a page fault per 4 KiB.

@@ -1,4 +1,4 @@
-//! The CPU time per trade, for `journal/client-batching.md`.
+//! The CPU time per trade, for `journal/clients/client-batching.md`.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
