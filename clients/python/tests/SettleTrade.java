@@ -19,7 +19,7 @@ public class SettleTrade {
         }
         var height = api.getStatus(null).getFinalizedHeight();
         api.getBlock(height, null);
-        api.getAccount("exchange", null);
+        api.getAccount("exchange", null, null);
         api.getDirectory(null);
         api.getFeedPage(height, null, null, null);
         api.getDiagnosis(null);
