@@ -30,6 +30,8 @@ export class Devnet {
     this.runCommand("down");
     for (const { name, data_directory } of this.listNodes()) {
       rmSync(data_directory, { recursive: true });
+      // A watermark would show that the keys have voted, so the validator would count as rolled back.
+      rmSync(join(this.directory, `keys/${name}.epochs`), { force: true });
       execFileSync(binary, ["init", "--config", join(this.directory, `config/${name}.toml`)], { stdio: "pipe" });
     }
   }
