@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 
@@ -28,10 +28,11 @@ export class Devnet {
   createBeforeGenesis(options) {
     this.start(options, { LD_PRELOAD: this.compileFaultyHost(), CLOCK_OFFSET_MS: "3600000" });
     this.runCommand("down");
+    // A watermark would show that the keys have voted, so the validators would count as rolled back.
+    const keyDirectory = join(this.directory, "keys");
+    for (const name of readdirSync(keyDirectory)) if (name.endsWith(".epochs")) rmSync(join(keyDirectory, name));
     for (const { name, data_directory } of this.listNodes()) {
       rmSync(data_directory, { recursive: true });
-      // A watermark would show that the keys have voted, so the validator would count as rolled back.
-      rmSync(join(this.directory, `keys/${name}.epochs`), { force: true });
       execFileSync(binary, ["init", "--config", join(this.directory, `config/${name}.toml`)], { stdio: "pipe" });
     }
   }
