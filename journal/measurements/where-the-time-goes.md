@@ -86,3 +86,16 @@ five to six times the floor. In order of size:
 
 - The first runs had a warm-up of 8 s, as with 40 members. They showed a p99 of 4 to 12 s, which looked like a collapse at 40,000 trades/s and was the clients' start.
 - The links and the disk were suspects. Neither is near its limit, except on the validator that was catching up.
+
+## The cost of rules version 4 and the restore work
+
+`d178784` and `17f606c` ran alternately, three times each, on one otherwise idle AMD EPYC machine with 32 vCPU, on loopback. Each run is `hinterland bench` for 15 s on a new devnet, and settled every trade.
+
+| Case | Figure | `d178784` | `17f606c` |
+|---|---|---|---|
+| 100 validators, 40 members, 3,000 trades/s, 3 s of warm-up | p99 (ms) | 561, 559, 548 | 557, 555, 552 |
+| 4 validators, 3 producers, 2 archives, 2,000 members, 40,000 trades/s with random UUIDs, 6 s of warm-up | p99 (ms) | 920, 874, 834 | 909, 856, 839 |
+| | Mean replay (ms) | 53, 50, 45 | 58, 56, 54 |
+| | One validator's CPU time (s) | 14.2, 13.6, 13.9 | 14.9, 14.5, 13.4 |
+
+Latency is unchanged within the spread. Replay takes about 7 ms more per block of 20,000 trades, which fits the [day heads](../ledger/day-heads.md) at 0.35 µs per trade. The table above therefore still describes the main job.
