@@ -66,3 +66,9 @@ An absence has no proof. A row can still settle a second trade if the ledger has
 - The earlier trade becomes final after the lookup, and the row executes over 1 h after that trade's gate.
 
 The price is availability. If no node with the record answers, `submit` sends nothing unless the option is passed.
+
+## A claim whose proof did not arrive
+
+The first version accepted a lookup once any node's claims were proven, and an empty list needs no proof. A tester (a model) let one archive hide a result and closed one connection to the other, and the row settled a second trade.
+Failing on every unproven claim would let one liar stop all submissions by inventing one. Both libraries therefore repeat the request for 3 s, the time that a second answer gets. A node that lets it pass gets no second wait in that lookup,
+so a liar costs 3 s per file.

@@ -48,6 +48,21 @@ def test_one_faulty_node_neither_hides_nor_invents_a_result(create_client, proxy
         assert list(create_client("utility-000", endpoints=proxy.endpoints).find_earlier_results(trades)) == trades[:1]
 
 
+def test_failed_request_for_a_proof_does_not_let_the_other_node_hide_the_result(create_client, proxy, settled_trade):
+    failures = [(502, {})] * 3
+
+    def intercept(node, path, forward):
+        status, body = forward()
+        if path.startswith("/v1/results/lookup"):
+            return status, body if node == "producer-0" else body | {"results": []}
+        return failures.pop() if path.startswith("/v1/results") and failures else (status, body)
+
+    proxy.intercept = intercept
+    trades = [delay_delivery(settled_trade)]
+    assert list(create_client("utility-000", endpoints=proxy.endpoints).find_earlier_results(trades)) == trades
+    assert not failures
+
+
 def test_lookup_fails_without_a_node_that_keeps_the_record(create_client, proxy):
     proxy.intercept = lambda node, path, forward: (502, {}) if node.startswith("producer") else forward()
     with pytest.raises(UnavailableError):

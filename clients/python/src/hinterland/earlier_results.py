@@ -21,6 +21,7 @@ from hinterland.trade import Trade
 MAX_LOOKUP_TRADES = 500
 # How long the first answer waits for a second one, with which one faulty node cannot hide a result.
 _GRACE_PERIOD_S = 3
+_PROOF_RETRY_DELAY_S = 0.2
 
 
 @dataclass(frozen=True)
@@ -47,6 +48,7 @@ class IdentityLookup:
         self._fetch_results = fetch_results
         self._claims: dict[str, list[_Claim]] = {}
         self._proven: list[tuple[int, FinalResult]] = []
+        self._unproven_nodes: set[str] = set()
 
     def query_node(self, node: str) -> str:
         """Proves the claims of `node` about each trade for which any node has shown an earlier result.
@@ -62,11 +64,16 @@ class IdentityLookup:
             self._prove_claims(node, claims)
         except Exception:
             self._claims.pop(node, None)
+            self._unproven_nodes.add(node)
             raise
+        self._unproven_nodes.discard(node)
         return node
 
     def query_second_node(self, first_node: str, nodes: list[str]) -> bool:
-        """Asks the other `nodes` until one answers. Returns false if the grace period passes."""
+        """Asks the other `nodes` until one answers, and again while one has an unproven claim.
+
+        Returns false if the grace period passes.
+        """
 
         def request(node: str) -> None:
             self.query_node(node)
@@ -74,8 +81,13 @@ class IdentityLookup:
 
         other_nodes = [node for node in nodes if node != first_node]
         deadline = time.monotonic() + _GRACE_PERIOD_S
-        with closing(query_nodes(other_nodes, request, deadline)) as answers:
-            return any(answer.result is None for answer in answers) or time.monotonic() < deadline
+        while True:
+            with closing(query_nodes(other_nodes, request, deadline)) as answers:
+                has_answer = any(answer.result is None for answer in answers)
+            other_nodes = list(self._unproven_nodes.copy())
+            if not other_nodes or time.monotonic() >= deadline:
+                return has_answer or time.monotonic() < deadline
+            time.sleep(_PROOF_RETRY_DELAY_S)
 
     def list_earlier_results(self) -> dict[Trade, FinalResult]:
         latest = dict(sorted(self._proven.copy(), key=lambda item: item[1].height))

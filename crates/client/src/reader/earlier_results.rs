@@ -16,9 +16,9 @@ use hinterland_api_types::{
     RecordedResult, ResultsRequest,
 };
 use hinterland_types::{Height, NodeId, ProofError, Trade};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use self::record_nodes::RecordNodes;
+use self::record_nodes::{GRACE_PERIOD, RecordNodes};
 use super::{ChainReader, check_min_height, convert_answer};
 use crate::failover::Answer;
 use crate::transport::{NodeError, Payload};
@@ -31,6 +31,7 @@ const TARGET_DURATION: Duration = Duration::from_millis(500);
 /// Keeps a request below the nodes' limit on a body.
 const MAX_REQUEST_BYTES: usize = 900_000;
 const MAX_GROUP_BYTES: usize = 128;
+const PROOF_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// The latest proven result of each trade of a request, by its index.
 type ProvenIndexes = BTreeMap<usize, ResultHandle>;
@@ -68,7 +69,8 @@ impl ChainReader {
         Ok(results)
     }
 
-    /// Repeats `request` until the claims of at least one node are proven.
+    /// Repeats `request` until the claims of at least one node are proven, and for a grace period while
+    /// another node has not proven its own.
     async fn look_up_part(
         &self,
         nodes: &mut RecordNodes<'_>,
@@ -78,6 +80,8 @@ impl ChainReader {
         let json = bytes::Bytes::from(serde_json::to_vec(request).expect("the request is JSON"));
         let mut proven = ProvenIndexes::new();
         let mut deadline = Instant::now() + self.read_timeout();
+        let (mut verified_node, mut unproven_nodes) = (None, BTreeSet::new());
+        let mut grace_deadline = None;
         loop {
             let min_height = self.refresh_height().await;
             let query = |node| self.fetch_claims(node, json.clone(), trades.len(), min_height);
@@ -87,17 +91,30 @@ impl ChainReader {
             let claims = answers.iter().flat_map(|(_, claims)| claims);
             let suspected = BTreeSet::from_iter(claims.filter(is_earlier).map(|claim| claim.index));
             let proven_count = proven.len();
-            let mut verified_node = None;
             // A node may show an old result of a reused identity, so another's later one is proven too.
             for (node, mut claims) in answers {
                 claims.retain(|claim| suspected.contains(&claim.index));
                 match self.prove_claims(node, claims, trades, &mut proven).await {
-                    Ok(()) => verified_node = Some(node),
-                    Err(error) => nodes.record_failure(node, error),
+                    Ok(()) => {
+                        verified_node = Some(node);
+                        unproven_nodes.remove(&node);
+                    }
+                    Err(error) => {
+                        nodes.record_failure(node, error);
+                        unproven_nodes.insert(node);
+                    }
                 }
             }
             if let Some(node) = verified_node {
-                return (node, Ok(proven));
+                let grace_deadline = *grace_deadline.get_or_insert(Instant::now() + GRACE_PERIOD);
+                if Instant::now() >= grace_deadline {
+                    nodes.overdue_provers.extend(&unproven_nodes);
+                }
+                if unproven_nodes.is_subset(&nodes.overdue_provers) {
+                    return (node, Ok(proven));
+                }
+                sleep(PROOF_RETRY_DELAY).await;
+                continue;
             }
             if proven.len() > proven_count {
                 deadline = Instant::now() + self.read_timeout();

@@ -18,7 +18,7 @@ const ANSWER_COUNT: usize = 2;
 /// After this time without an answer, a further node is asked.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The least time for which the first answer waits for the second.
-const GRACE_PERIOD: Duration = Duration::from_secs(3);
+pub const GRACE_PERIOD: Duration = Duration::from_secs(3);
 
 pub struct RecordNodes<'a> {
     reader: &'a ChainReader,
@@ -27,14 +27,23 @@ pub struct RecordNodes<'a> {
     failed_nodes: BTreeSet<NodeId>,
     /// These have let a grace period pass, and get no other.
     silent_nodes: BTreeSet<NodeId>,
+    /// These have not proven a claim within a grace period, and get no other.
+    pub overdue_provers: BTreeSet<NodeId>,
     last_failure: Option<(NodeId, NodeError)>,
 }
 
 impl<'a> RecordNodes<'a> {
     pub fn new(reader: &'a ChainReader) -> Self {
-        let (failed_nodes, silent_nodes) = Default::default();
+        let (failed_nodes, silent_nodes, overdue_provers) = Default::default();
         let first_index = rand::random::<u16>().into();
-        Self { reader, first_index, failed_nodes, silent_nodes, last_failure: None }
+        Self {
+            reader,
+            first_index,
+            failed_nodes,
+            silent_nodes,
+            overdue_provers,
+            last_failure: None,
+        }
     }
 
     /// Asks each node at most once, and returns up to two answers.

@@ -1,3 +1,5 @@
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use hinterland_api_types::ErrorCode;
 use hinterland_client_core::testing::create_ledger;
 use hinterland_ledger::BlockTemplate;
@@ -13,6 +15,8 @@ enum Reply {
     Absent,
     /// Shows and proves this result of [`settle_trades`].
     Shows(usize),
+    /// Likewise, but the first two requests for the proof fail.
+    ProvesLate(usize),
     /// Claims a later result than all, which it cannot prove.
     Invents,
     Fails,
@@ -51,6 +55,7 @@ async fn look_up(replies: &[Reply]) -> Result<Option<u64>, ReadError> {
     let proofs = settle_trades(&fixture);
     let trade = proofs[SECOND_USE].results[0].trade.clone();
     let replies = replies.to_vec();
+    let proof_request_count = Arc::new(AtomicUsize::new(0));
     let respond = move |node: NodeId, path: &str| {
         let create_claim = |proof: &ProvenResults| RecordedResult {
             index: 0,
@@ -62,11 +67,17 @@ async fn look_up(replies: &[Reply]) -> Result<Option<u64>, ReadError> {
             if node.role == Role::Archive { replies[usize::from(node.index)] } else { Fails };
         let results = match (reply, path.starts_with(PATH)) {
             (Absent, true) => Vec::new(),
-            (Shows(index), true) => vec![create_claim(&proofs[index])],
+            (Shows(index) | ProvesLate(index), true) => vec![create_claim(&proofs[index])],
             (Invents, true) => {
                 vec![RecordedResult { height: Height(9), ..create_claim(&proofs[SECOND_USE]) }]
             }
             (Shows(index), false) if path == "/v1/results" => return (200, encode(&proofs[index])),
+            (ProvesLate(index), false)
+                if path == "/v1/results"
+                    && proof_request_count.fetch_add(1, Ordering::Relaxed) >= 2 =>
+            {
+                return (200, encode(&proofs[index]));
+            }
             _ => return (ErrorCode::StorageUnavailable.get_http_status(), Vec::new()),
         };
         (200, serde_json::to_vec(&LookupResponse { height: Height(9), results }).unwrap())
@@ -87,6 +98,11 @@ async fn one_faulty_archive_neither_hides_nor_invents_an_earlier_result() {
         }
     }
     assert_eq!(look_up(&[Absent, Shows(OTHER_IDENTITY)]).await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn failed_request_for_a_proof_does_not_let_the_other_archive_hide_the_result() {
+    assert_eq!(look_up(&[Absent, ProvesLate(FIRST_USE)]).await.unwrap(), Some(1));
 }
 
 #[tokio::test]
