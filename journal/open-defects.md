@@ -35,6 +35,8 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 | With the CPU as the limit, twice the peak load settles 66% of the peak, because a third of the confirmations stay pending | [20 nodes on four cores](protocol/late-blocks.md#with-the-cpu-as-the-limit), one run |
 | `load-step` with 20 nodes on two cores has gaps of 3.4 to 3.6 s and leaves trades without a result. Stalls, lost heartbeats and the complaints of producers whose slots were skipped end terms | [Loopback](protocol/late-blocks.md#with-the-cpu-as-the-limit) |
 | A fallback block takes one slot when a primary takes 635 ms, one validator is down and two cannot replay at once | [One of 10,000 schedules with restores](protocol/restore-certificates.md) |
+| After three restores, a validator whose replay takes 96 s had caught up but not finished its backfill at the deadline. The blocks had arrived 0.1 s earlier | `simulate --seed 20200236`, one of two failures in 100,000 schedules. It has no scripted test |
+| Two trades stay unsettled after a restore that restarts a producer's retired twin, which then receives the client's batches. The other producers are mute or censor. The cause is probably in the simulator, and is not confirmed | `simulate --seed 20248150`. It has no scripted test |
 | A leader that restarts with its clock set back to exactly the millisecond of its first round repeats a view. That is evidence against it, and no threat to safety | [Reasoning](reviews/simulation-findings.md#remaining-risk) |
 | With six mute producers and one of 750 ms, which P6 does not cover, 16 blocks in 33 s are fallback blocks, and p99 is 28 s | Simulator: `slow_producer_gets_regular_blocks_…` with that time |
 
