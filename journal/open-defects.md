@@ -66,6 +66,7 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 | At 30,000 trades/s a validator uses about 1.5 times the CPU of release 0.1.0 | [Loopback](data-path/validator-cpu.md#100-validators) |
 | On a link far below 1 MB/s within a region or 250 kB/s between regions, copies of a block compete: at 60 kB/s a burst of 10,000 trades took 284 s to fetch | [Simulator](bugs/lost-answer-delays-catch-up.md) |
 | The send buffers of 32 and 64 KiB may not be the best | They were compared with unlimited ones only on an overloaded host |
+| With 22 validators on one core at 5,000 trades/s, the first node is active 26 to over 40 s after a pause of 12 s, against 9 to 28 s in `d178784`. The [loss of its sessions](data-path/dead-lanes.md) is the likely cause | Runs by a tester (a model) |
 | 2,000 clients that start together get their receipts up to 17 s late, for up to 24 s | [Separate machines](measurements/where-the-time-goes.md#beyond-the-limit) |
 | At 40,000 trades/s, a validator on 100 Mbit/s that fell 20 blocks behind did not catch up | [Separate machines](measurements/where-the-time-goes.md#why-the-last-ones-were-last) |
 
