@@ -6,6 +6,7 @@ use hinterland_types::{
     Chain, Name, Price, Quantity, QuarterHour, Settings, Timestamp, Trade, TradeId,
 };
 use rand::distr::weighted::WeightedIndex;
+use rand::distr::{Alphanumeric, SampleString};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -18,7 +19,6 @@ const NEGATIVE_PRICE_PERIOD: usize = 12;
 /// Clusters grow with the rate, so that traffic is uneven from block to block at any rate.
 const MAX_CLUSTERS_PER_S: f64 = 500.0;
 const MIN_MEAN_CLUSTER_SIZE: f64 = 4.0;
-const TRADE_ID_ALPHABET: &[u8; 32] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 
 /// A product in one zone.
 struct Contract {
@@ -30,8 +30,8 @@ struct Contract {
 
 pub(crate) struct Generator {
     rng: ChaCha8Rng,
-    /// Starts every trade id. It is not derived from the seed, so that runs do not collide.
-    run_id: u64,
+    /// Draws the trade ids. It is not derived from the seed, so that runs do not collide.
+    id_rng: ChaCha8Rng,
     parties: Vec<Name>,
     party_distribution: WeightedIndex<f64>,
     contracts: Vec<Contract>,
@@ -64,7 +64,7 @@ impl Generator {
         let rate = trade_count as f64 / duration.as_secs_f64();
         Self {
             rng,
-            run_id: rand::random(),
+            id_rng: ChaCha8Rng::from_seed(rand::random()),
             parties: parties.to_vec(),
             party_distribution: create_zipf_distribution(parties.len()),
             contract_distribution: create_zipf_distribution(contracts.len()),
@@ -109,22 +109,9 @@ impl Generator {
         }
     }
 
-    /// Returns 20 to 52 characters: the run, the row and a random suffix.
-    fn create_trade_id(&mut self) -> TradeId {
-        let suffix_length = self.rng.random_range(0..=32);
-        let mut text = String::with_capacity(20 + suffix_length);
-        push_base32(&mut text, self.run_id, 10);
-        text.push('-');
-        push_base32(&mut text, self.next_row_index, 9);
-        for start in (0..suffix_length).step_by(12) {
-            push_base32(&mut text, self.rng.random(), (suffix_length - start).min(12));
-        }
-        text.try_into().expect("20 to 52 ASCII characters are a valid trade_id")
-    }
-
     fn create_trade(&mut self) -> Trade {
         let [buyer, seller] = self.draw_parties();
-        let trade_id = self.create_trade_id();
+        let trade_id = draw_trade_id(&mut self.id_rng);
         let contract = &self.contracts[self.rng.sample(&self.contract_distribution)];
         let price = contract.mid_price.0 + self.rng.random_range(-500..=500);
         // Lots of 0.1 MWh up to 25 MWh, mostly small ones.
@@ -190,8 +177,15 @@ fn create_zipf_distribution(count: usize) -> WeightedIndex<f64> {
     WeightedIndex::new((1..=count).map(|rank| 1.0 / rank as f64)).expect("count is positive")
 }
 
-/// Appends the lowest `digit_count` base-32 digits of `value`, at most 12.
-fn push_base32(text: &mut String, value: u64, digit_count: usize) {
-    let get_digit = |index: usize| TRADE_ID_ALPHABET[(value >> (5 * index)) as usize % 32] as char;
-    text.extend((0..digit_count).rev().map(get_digit));
+/// Draws a version 4 UUID or, as often, a unique transaction identifier (UTI) of the form that REMIT
+/// reports use: 42 characters of a hash and a running number of three digits.
+fn draw_trade_id(rng: &mut ChaCha8Rng) -> TradeId {
+    let text = if rng.random() {
+        uuid::Builder::from_random_bytes(rng.random()).into_uuid().to_string()
+    } else {
+        let mut text = String::with_capacity(45);
+        Alphanumeric.append_string(rng, &mut text, 42);
+        text + "001"
+    };
+    text.try_into().expect("36 or 45 ASCII characters are a valid trade_id")
 }

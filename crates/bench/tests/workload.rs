@@ -73,7 +73,9 @@ fn generates_valid_and_varied_trades_whose_gates_stay_open() {
         assert!(trade.delivery_start.start() > END + gate_closure);
     }
     let id_lengths: BTreeSet<_> = rows.iter().map(|r| r.trade.trade_id.as_str().len()).collect();
-    assert_eq!(id_lengths, (20..=52).collect());
+    assert_eq!(id_lengths, [36, 45].into());
+    let id_prefix_counts = count_by_key(&rows, |row| row.trade.trade_id.as_str()[..8].to_owned());
+    assert!(id_prefix_counts.len() > rows.len() - 10, "ids share their first 8 characters");
     assert_eq!(count_by_key(&rows, |row| row.trade.duration_min).len(), 3);
     assert_eq!(count_by_key(&rows, |row| row.trade.price_per_mwh.0 < 0).len(), 2);
 }
