@@ -25,6 +25,16 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// The number of final blocks that a validator keeps in memory for its clients.
 const CACHED_BLOCK_COUNT: usize = 3;
 
+/// The number of participants, of trades per block, and of blocks.
+const SCENARIO_SIZES: [(u16, usize, u64); 6] = [
+    (100, 1_500, 200),
+    (100, 100_000, 10),
+    (100, 250_000, 6),
+    (2_000, 1_500, 60),
+    (2_000, 20_000, 40),
+    (9_000, 1_500, 60),
+];
+
 struct EncodedBlock {
     header: SignedHeader,
     batches: Vec<u8>,
@@ -33,18 +43,18 @@ struct EncodedBlock {
 fn main() {
     let filter = std::env::args().nth(1).unwrap_or_default();
     let validator_count = std::env::args().nth(2).map_or(1, |text| text.parse().unwrap());
-    let parameters = Parameters { base_block_size: 500_000, ..Parameters::default() };
-    let fixture =
-        Fixture::new(&FixtureConfig { participant_count: 100, parameters, ..Default::default() });
-    println!("µs per trade        decode  verify  replay  finalize   total  wire bytes");
-    for (trade_count, block_count) in [(1_500, 200), (100_000, 10), (250_000, 6)] {
+    println!("µs per trade             decode  verify  replay  finalize   total  wire bytes");
+    for (participant_count, trade_count, block_count) in SCENARIO_SIZES {
         for signing in [Signing::Agent, Signing::TwoSided, Signing::Delayed] {
-            let name = format!("{signing:?}/{trade_count}");
+            let name = format!("{signing:?}/{participant_count}/{trade_count}");
             // Delayed blocks vary in size, and some would exceed `max_block_size`.
             let is_too_large = signing == Signing::Delayed && trade_count == 250_000;
             if is_too_large || !name.contains(&filter) {
                 continue;
             }
+            let parameters = Parameters { base_block_size: 500_000, ..Parameters::default() };
+            let config = FixtureConfig { participant_count, parameters, ..Default::default() };
+            let fixture = Fixture::new(&config);
             let blocks = build_blocks(&fixture, signing, trade_count, block_count);
             let total_count: u32 = blocks.iter().map(|b| b.header.header.trade_count).sum();
             let [decode, verify, replay, finalize, total] =
@@ -52,7 +62,7 @@ fn main() {
                     .map(|time_us| time_us / f64::from(total_count) / validator_count as f64);
             let byte_count: usize = blocks.iter().map(|block| block.batches.len()).sum();
             println!(
-                "{name:<18}{decode:>8.3}{verify:>8.3}{replay:>8.3}{finalize:>10.3}{total:>8.3}{:>12}",
+                "{name:<23}{decode:>8.3}{verify:>8.3}{replay:>8.3}{finalize:>10.3}{total:>8.3}{:>12}",
                 byte_count / total_count as usize
             );
         }
