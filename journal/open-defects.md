@@ -74,8 +74,6 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 
 | Defect | Evidence |
 |---|---|
-| The quota retry of one `submit --replace` can overwrite the correction of a concurrent one, because it is signed with a later `expiry_slot`. It has no test yet | Two runs by a tester (a model) |
-| `submit --replace` reports `superseded` for the `mismatch` of a confirmation whose gate closed in an outage. The cause is inferred from the heights, and it has no test yet | One recorded run under faults |
 | The first read of a block that the member index has not reached is as slow as a scan | [Loopback](storage/member-index.md#costs) |
 | A copy-on-write file system or flash storage keeps overwritten keys | [Reading](reviews/assumption-audit.md#remaining-limits) |
 | In the soak, 8 of 22 segments without a fault had a p99 between 0.9 and 1.6 s, for no known cause | [Release 0.1.0](storage/soak.md#what-the-soak-found) |

@@ -114,6 +114,16 @@ def test_replacement_that_a_later_one_overtakes_is_superseded(submitter, expecte
     assert apply_block(submission, reader, create_leaves(["mismatch"]), ["own", "foreign", "foreign"]) == [expected]
 
 
+@pytest.mark.parametrize("outcomes", [["mismatch"], ["quota_exceeded", "settled"]])
+def test_repetition_of_a_replacement_does_not_replace_a_later_correction(outcomes):
+    submission, reader, _ = start_submission([TRADE], intent=Intent.REPLACE)
+    apply_block(submission, reader)
+    apply_block(submission, reader, create_leaves(outcomes), ["foreign", "own"])
+    apply_block(submission, reader)
+    suffixes = [call.args[1].encoding[-1:] for call in submission._signer.sign_batch.call_args_list]
+    assert suffixes == [Intent.REPLACE.value, Intent.REPEAT.value]
+
+
 def test_validators_that_lack_the_start_of_their_epoch_do_not_give_the_current_height():
     chain = Chain(GENESIS)
     chain.add_epoch_proof(RECEIPTS["valid"]["epoch_2"]["epoch_proofs"][0])

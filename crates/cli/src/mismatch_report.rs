@@ -42,16 +42,20 @@ impl<'a> MismatchReporter<'a> {
             let items = timeout(POLL_TIMEOUT, self.client.list_open_items()).await;
             for item in items.ok().and_then(Result::ok).unwrap_or_default() {
                 if item.submitter == self.name && own_trades.contains(&item.trade) {
-                    self.print_explanation(&item.trade, &item);
+                    self.print_explanation(&item.trade, false, &item);
                 }
             }
             sleep(MIN_POLL_PAUSE.max(started_at.elapsed() * POLL_PAUSE_FACTOR)).await;
         }
     }
 
-    /// Explains `trades`, whose outcome is `pending` or `mismatch`. Returns those in whose place the
-    /// member has other terms pending, since the feed does not show a replacement by another process.
-    pub async fn report_unsettled<'t>(&mut self, trades: Vec<&'t Trade>) -> HashSet<&'t Trade> {
+    /// Explains `trades`, whose outcome is `pending` or `mismatch`, each with whether it may be
+    /// superseded. Returns those in whose place the member has other terms pending, since the feed does
+    /// not show a replacement by another process.
+    pub async fn report_unsettled<'t>(
+        &mut self,
+        trades: Vec<(&'t Trade, bool)>,
+    ) -> HashSet<&'t Trade> {
         let mut replaced = HashSet::new();
         if trades.is_empty() {
             return replaced;
@@ -64,9 +68,9 @@ impl<'a> MismatchReporter<'a> {
         };
         let items: HashMap<_, _> =
             items.iter().map(|item| (item.trade.to_identity(), item)).collect();
-        for trade in trades {
+        for (trade, may_be_superseded) in trades {
             if let Some(item) = items.get(&trade.to_identity()) {
-                self.print_explanation(trade, item);
+                self.print_explanation(trade, may_be_superseded, item);
                 replaced
                     .extend((item.submitter == self.name && item.trade != *trade).then_some(trade));
             }
@@ -74,9 +78,13 @@ impl<'a> MismatchReporter<'a> {
         replaced
     }
 
-    fn print_explanation(&mut self, submitted: &Trade, item: &OpenItem) {
-        let Some(explanation) = explain_item(self.name, self.is_replacement, submitted, item)
-        else {
+    fn print_explanation(&mut self, submitted: &Trade, may_be_superseded: bool, item: &OpenItem) {
+        let advice = match (self.is_replacement, may_be_superseded) {
+            (true, true) => "A later replacement has superseded the row",
+            (true, false) => "The ledger did not replace it, as when its gate has closed",
+            (false, _) => "If the file is right, submit it with --replace",
+        };
+        let Some(explanation) = explain_item(self.name, advice, submitted, item) else {
             return;
         };
         let line = format!("trade {}: {explanation}", submitted.to_identity());
@@ -87,21 +95,13 @@ impl<'a> MismatchReporter<'a> {
 }
 
 /// Returns `None` if the confirmation of `name` is pending and the other party has not answered it.
-fn explain_item(
-    name: Name,
-    is_replacement: bool,
-    submitted: &Trade,
-    item: &OpenItem,
-) -> Option<String> {
+/// `advice` is for the case that it has other terms than `submitted`.
+fn explain_item(name: Name, advice: &str, submitted: &Trade, item: &OpenItem) -> Option<String> {
     let first = item.submitter;
     let second = item.trade.get_other_party(item.submitter);
     if first == name && item.trade != *submitted {
         let differences =
             format_differences([&item.trade, submitted], ["on the ledger", "in the file"]);
-        let advice = match is_replacement {
-            true => "A later replacement has superseded the row",
-            false => "If the file is right, submit it with --replace",
-        };
         return Some(format!(
             "the pending confirmation of {name} has other terms: {differences}. {advice}"
         ));

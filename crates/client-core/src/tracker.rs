@@ -43,12 +43,24 @@ struct Entry<R> {
     state: State,
     /// Whether the submission was repeated after a `Mismatch` that may have been another process's.
     has_repeated_mismatch: bool,
+    /// The intent of its next batch.
+    intent: Intent,
     /// Whether a later submission of the identity has other terms or another intent.
     is_corrected: bool,
     /// Whether a node's feed has reported the other party's confirmation.
     has_reported_match: bool,
     /// Whether such a confirmation is known, and has not caused a retry yet.
     has_unused_match: bool,
+}
+
+impl<R> Entry<R> {
+    /// Handles `quota_exceeded` or `mismatch` for the terms. Other terms that are pending afterwards
+    /// may be a later correction, which a batch with a new expiry would replace.
+    fn stop_replacing(&mut self) {
+        if self.intent == Intent::Replace {
+            self.intent = Intent::Repeat;
+        }
+    }
 }
 
 /// A submission that the ledger answered with the location of its original result.
@@ -126,6 +138,7 @@ impl<R> Tracker<R> {
         let sequence = self.next_sequence;
         self.next_sequence += 1;
         let entry = Entry {
+            intent: queued.intent,
             queued,
             identity_hash,
             sequence,
@@ -155,10 +168,10 @@ impl<R> Tracker<R> {
         while keys.len() < max_count
             && let Some(&key) = self.unsigned.front()
         {
-            if let Some(Entry { queued, .. }) = self.entries.get(key) {
+            if let Some(entry @ Entry { queued, .. }) = self.entries.get(key) {
                 byte_count += borsh::object_length(&queued.trade).expect("a trade is small");
                 if byte_count > MAX_BATCH_BYTES
-                    || *intent.get_or_insert(queued.intent) != queued.intent
+                    || *intent.get_or_insert(entry.intent) != entry.intent
                 {
                     break;
                 }
@@ -341,6 +354,9 @@ impl<R> Tracker<R> {
         for (key, outcome) in ambiguous {
             let entry = &mut self.entries[key];
             entry.has_repeated_mismatch |= outcome == Outcome::Mismatch;
+            if matches!(outcome, Outcome::Mismatch | Outcome::QuotaExceeded) {
+                entry.stop_replacing();
+            }
             if std::mem::replace(&mut entry.state, State::Unexecuted) == State::Executed {
                 self.unsigned.push_back(key);
             }
@@ -373,9 +389,11 @@ impl<R> Tracker<R> {
             let Some((key, entry)) = candidates.min_by_key(|(_, entry)| entry.sequence) else {
                 continue;
             };
-            let may_be_foreign = has_foreign_batch && result.outcome == Outcome::Mismatch;
-            let may_be_pending = entry.queued.intent != Intent::Withdraw
-                && (may_be_foreign || may_hide_pending(result, self.signer));
+            // A `Mismatch` may be another process's, or be caused by its later replacement.
+            let may_have_other_cause = result.outcome == Outcome::Mismatch
+                && (has_foreign_batch || entry.queued.intent == Intent::Replace);
+            let needs_pending_terms = entry.queued.intent != Intent::Withdraw
+                && (may_have_other_cause || may_hide_pending(result, self.signer));
             let result = ResultHandle::new(block.clone(), index);
             match result.outcome() {
                 Outcome::Duplicate(location) => {
@@ -387,7 +405,7 @@ impl<R> Tracker<R> {
                     self.required_reads.searches.push((queued, Resolution::Conflict(result)));
                 }
                 Outcome::QuotaExceeded => self.wait_for_quota(key, result, updates),
-                _ if may_be_pending => {
+                _ if needs_pending_terms => {
                     let intent = entry.queued.intent;
                     self.entries[key].state = State::Refused;
                     self.required_reads.refusals.push(Refusal { key, intent, result });

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hinterland_types::{
-    Batch, Block, BlockHeader, Chain, IdentityDigest, IndexEntry, Outcome, ResultTree,
+    Batch, Block, BlockHeader, Chain, IdentityDigest, IndexEntry, Intent, Outcome, ResultTree,
     RulesVersion, compute_payload_root, iter_transactions,
 };
 
@@ -97,7 +97,12 @@ pub(crate) fn execute_block(
         return Err(InvalidBlock::WrongWriteSet { field: "the length of outcomes" });
     }
     let rules = rules_version.get_rules();
-    if !rules.has_intents && batches.iter().any(|batch| !batch.intent().is_confirm()) {
+    let is_supported = |intent| match intent {
+        Intent::Confirm => true,
+        Intent::Replace | Intent::Withdraw => rules.has_intents,
+        Intent::Repeat => rules.has_repeat_intent,
+    };
+    if !batches.iter().all(|batch| is_supported(batch.intent())) {
         return Err(InvalidBlock::UnsupportedIntent { rules_version });
     }
     for transaction in iter_transactions(batches) {

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hinterland_types::{
-    Batch, BatchError, Chain, Hash, IdentityDigest, IndexEntry, Intent, ResolvedTrades,
-    TradeIndexes, TradeRef,
+    Batch, BatchError, Chain, Hash, IdentityDigest, IndexEntry, ResolvedTrades, TradeIndexes,
+    TradeRef,
 };
 
 use crate::corrections::get_overflow_key;
@@ -110,7 +110,7 @@ impl<'a> ResolvedBatch<'a> {
             let TradeIndexes { buyer, seller, .. } = self.trades.get_indexes(trade_index);
             if [self.submitter, buyer, seller].iter().any(|i| signers.binary_search(i).is_ok()) {
                 keys.push(get_overflow_key(trade_digest, true));
-                if self.batch.intent() != Intent::Replace {
+                if !self.batch.intent().is_correction() {
                     keys.push(get_overflow_key(trade_digest, false));
                 }
                 trade_indexes.resize(keys.len(), trade_index);

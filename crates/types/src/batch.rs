@@ -54,11 +54,18 @@ pub enum Intent {
     Replace,
     /// Withdraws the signer's pending confirmation of the terms, permanently.
     Withdraw,
+    /// Repeats a replacement that has had an answer. It acts as `Replace`, except that it leaves a
+    /// pending confirmation with other terms, which may be a later correction.
+    Repeat,
 }
 
 impl Intent {
     pub fn is_confirm(&self) -> bool {
         *self == Self::Confirm
+    }
+
+    pub fn is_correction(self) -> bool {
+        matches!(self, Self::Replace | Self::Repeat)
     }
 
     /// Returns false if `refusal` can only be the outcome of another intent.
@@ -78,11 +85,12 @@ impl Intent {
             Self::Confirm => &[],
             Self::Replace => &[1],
             Self::Withdraw => &[2],
+            Self::Repeat => &[3],
         }
     }
 
     fn from_suffix(suffix: &[u8]) -> Option<Self> {
-        [Self::Confirm, Self::Replace, Self::Withdraw]
+        [Self::Confirm, Self::Replace, Self::Withdraw, Self::Repeat]
             .into_iter()
             .find(|i| i.get_suffix() == suffix)
     }

@@ -29,6 +29,7 @@ class Intent(Enum):
     CONFIRM = b""
     REPLACE = b"\x01"
     WITHDRAW = b"\x02"
+    REPEAT = b"\x03"
 
 
 @dataclass(frozen=True)

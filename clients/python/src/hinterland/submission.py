@@ -131,6 +131,9 @@ class Submission:
         )
         # The trades that were confirmed again after a `mismatch` that may have been for another submission.
         self._repeated_mismatches: set[Identity] = set()
+        # The replacements that got `quota_exceeded` or `mismatch`. Other terms that are pending afterwards may be a
+        # later correction, which a batch with a new expiry would replace.
+        self._answered_replacements: set[Identity] = set()
         # The trades that got `quota_exceeded`, and the height until which they wait for a release.
         self._over_quota: dict[Identity, Trade] = {}
         self._quota_end_height = 0
@@ -233,7 +236,11 @@ class Submission:
             self._retry_over_quota(awaiting)
 
     def _queue_trades(self, trades: list[Trade]) -> None:
-        self._batches += map(_OutstandingBatch, pack_trades(self._drop_superseded(trades), self.intent))
+        groups: dict[Intent, list[Trade]] = defaultdict(list)
+        for trade in self._drop_superseded(trades):
+            groups[Intent.REPEAT if trade.identity in self._answered_replacements else self.intent].append(trade)
+        for intent, group in groups.items():
+            self._batches += map(_OutstandingBatch, pack_trades(group, intent))
 
     def _drop_superseded(self, trades: list[Trade]) -> list[Trade]:
         """Resolves the superseded ones of `trades`, which no batch can execute, and returns the others."""
@@ -302,6 +309,10 @@ class Submission:
             if was_pending or has_executed or self._unresolved.get(identity) == result.trade:
                 self._resolve_final(result)
         leaves = [leaf for leaf in block.leaves if not self._is_for_other_intent(leaf)]
+        if self.intent is Intent.REPLACE:
+            refused = (leaf.trade for leaf in leaves if leaf.outcome in ("quota_exceeded", "mismatch"))
+            own_trades = (trade for trade in refused if executed_trades.get(trade.identity) == trade)
+            self._answered_replacements.update(trade.identity for trade in own_trades)
         ambiguous = self._find_ambiguous(leaves, executed_trades, is_foreign != sorted(is_foreign))
         retried_trades = [executed_trades.pop(identity) for identity in ambiguous]
         self._apply_leaves(leaves, executed_trades, has_foreign_batch=any(is_foreign))

@@ -299,12 +299,16 @@ async fn submit_trades(
         }
     }
     let is_open = |s: &TradeStatus| matches!(s.outcome, Some(Outcome::Pending | Outcome::Mismatch));
+    // A `mismatch` that the client has checked has another cause, such as a closed gate.
+    let may_be_superseded =
+        |s: &TradeStatus| s.is_superseded || s.outcome == Some(Outcome::Pending);
     let open_trades = trades.iter().zip(&statuses).filter(|(_, status)| is_open(status));
-    let replaced = reporter.report_unsettled(open_trades.map(|(&trade, _)| trade).collect()).await;
+    let open_trades = open_trades.map(|(&trade, status)| (trade, may_be_superseded(status)));
+    let replaced = reporter.report_unsettled(open_trades.collect()).await;
     for (trade, status) in trades.iter().zip(&mut statuses) {
         if replaced.contains(trade) {
+            status.is_superseded = args.replace && may_be_superseded(status);
             status.outcome = Some(Outcome::Mismatch);
-            status.is_superseded = args.replace;
         }
     }
     Ok((statuses, write_error))

@@ -216,6 +216,35 @@ fn waiting_replacement_that_a_later_one_overtakes_is_superseded() {
 }
 
 #[test]
+fn replacement_of_terms_whose_gate_closed_in_an_outage_is_not_superseded() {
+    let workspace = Workspace::new();
+    compile_library(&workspace, "faulty_host");
+    let run_one_hour_ago = |arguments: &str| {
+        let mut command = workspace.create_command(arguments);
+        command.env("LD_PRELOAD", workspace.resolve_path("faulty_host.so"));
+        command.env("CLOCK_OFFSET_MS", "-3600000").output().unwrap()
+    };
+    assert!(run_one_hour_ago(&format!("devnet up --dir net {SMALL_CLUSTER}")).status.success());
+    workspace.write_trades("new.csv", &[("a", "50")]);
+    let text = std::fs::read_to_string(workspace.resolve_path("new.csv")).unwrap();
+    let old_delivery = QuarterHour(QuarterHour::containing(Timestamp::now()).0 - 1).to_string();
+    workspace.write_file("old.csv", &text.replace(text.rsplit(',').nth(3).unwrap(), &old_delivery));
+    let output = run_one_hour_ago(&format!("{SUBMIT} utility-000 --timeout-s 4 old.csv"));
+    assert!(output.stdout.starts_with(b"a\tpending"), "{output:?}");
+    let nodes =
+        Vec::from_iter(workspace.list_running_nodes().iter().map(ToString::to_string)).join(" ");
+    workspace.run_command("devnet down --dir net", 0);
+    workspace.run_command(&format!("devnet start --dir net {nodes}"), 0);
+
+    let arguments = format!("{SUBMIT} utility-000 --replace --allow-id-reuse new.csv");
+    let output = workspace.run_command(&arguments, 1);
+    // The old terms expire after the hold of 20 blocks, which a slow machine may reach first.
+    let result = output.stdout.split('\t').nth(1).unwrap();
+    assert!(["mismatch", "conflict"].contains(&result), "{}", output.stdout);
+    assert!(!output.stderr.contains("superseded"), "{}", output.stderr);
+}
+
+#[test]
 fn in_a_stall_reads_need_a_height_and_withdraw_has_one_timeout() {
     let workspace = Workspace::with_devnet("");
     workspace.submit_as_agent("out", &[("a", "50")], 0);

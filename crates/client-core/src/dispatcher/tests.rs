@@ -1,5 +1,6 @@
 //! The dispatcher and the tracker in virtual time, against the real ledger.
 
+mod corrections;
 mod cost;
 mod epochs;
 mod flushes;

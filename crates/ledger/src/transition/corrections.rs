@@ -33,14 +33,14 @@ impl Transition<'_> {
         request.has_indexed_tombstone
             || tombstone.is_some_and(|found| {
                 found.is_active
-                    && (found.refuses_replace() || request.batch.intent() != Intent::Replace)
+                    && (found.refuses_replace() || !request.batch.intent().is_correction())
             })
     }
 
     /// Precedes the other effects of the outcome `Pending`.
     #[inline]
     pub(super) fn record_correction(&mut self, request: &Request) {
-        if !self.rules.has_tombstones || request.batch.intent() != Intent::Replace {
+        if !self.rules.has_tombstones || !request.batch.intent().is_correction() {
             return;
         }
         self.record_replaced_terms(request);
@@ -97,7 +97,7 @@ impl Transition<'_> {
         let last_delivery = self.cutoffs.last_open.0.saturating_add(TOMBSTONE_HORIZON_MARGIN);
         let replace_refusal = match request.batch.intent() {
             Intent::Confirm => ReplaceRefusal::Never,
-            Intent::Replace => ReplaceRefusal::Always,
+            Intent::Replace | Intent::Repeat => ReplaceRefusal::Always,
             Intent::Withdraw => return,
         };
         if !matches!(outcome, Outcome::Duplicate(_) | Outcome::Unauthorised)

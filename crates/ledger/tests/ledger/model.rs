@@ -124,7 +124,7 @@ impl Model {
         }
         let is_held = pending.is_some_and(|pending| now >= get_gate_closure(&pending.trade));
         let is_overtaken = self.corrections.get(&identity).is_some_and(|&c| expiry_slot < c);
-        if is_held || ((intent == Intent::Confirm || is_overtaken) && differs_from_own) {
+        if is_held || ((intent != Intent::Replace || is_overtaken) && differs_from_own) {
             if own.is_none() && trade.has_party(submitter) {
                 self.refused.insert(identity, trade.clone());
             }
@@ -204,7 +204,8 @@ impl Model {
                 "{trade:?}"
             );
             let trade = trade.to_trade();
-            if (outcome, batch.intent()) == (Outcome::Pending, Intent::Replace) {
+            let is_correction = matches!(batch.intent(), Intent::Replace | Intent::Repeat);
+            if outcome == Outcome::Pending && is_correction {
                 let expiry = self.corrections.entry(trade.to_identity()).or_insert(Slot(0));
                 *expiry = batch.expiry_slot().max(*expiry);
             }
@@ -217,14 +218,11 @@ impl Model {
                 | Outcome::Mismatch
                 | Outcome::OutsideWindow
                 | Outcome::QuotaExceeded => {
-                    let refuses_replace =
-                        outcome == Outcome::Pending || batch.intent() == Intent::Replace;
+                    let refuses_replace = outcome == Outcome::Pending || is_correction;
                     let candidates = self.candidates.entry(trade.to_identity()).or_default();
                     *candidates.entry(trade).or_default() |= refuses_replace;
                 }
-                Outcome::Conflict => {
-                    *self.superseded.entry(trade).or_default() |= batch.intent() == Intent::Replace
-                }
+                Outcome::Conflict => *self.superseded.entry(trade).or_default() |= is_correction,
                 _ => {}
             }
             location.leaf_index += u32::from(outcome != Outcome::Pending);
@@ -377,6 +375,7 @@ pub fn run_traffic(
                 Intent::Replace,
                 Intent::Confirm,
                 Intent::Withdraw,
+                Intent::Repeat,
             ];
             let entry = (signer, intents[history.len() % intents.len()], &trade);
             batches.push(harness.sign_intent(slot + random.random_range(0..=120), entry));

@@ -194,13 +194,17 @@ impl Harness {
             self.open_item_read_count += 1;
             tracker.apply_open_items(&self.open_trades, updates);
         }
-        let (pending, absent) = reads.refusals.into_iter().partition(|refusal| {
-            let trade = refusal.result.trade().clone();
-            view.find_trade(&trade.to_identity())
-                == TradeStatus::Pending(Confirmation { submitter: get_utility_name(0), trade })
-        });
-        let height = view.block().height;
-        tracker.apply_checked_refusals(CheckedRefusals { pending, absent, height }, updates);
+        let pending_trades = Vec::from_iter(reads.refusals.iter().filter_map(|refusal| {
+            match view.find_trade(&refusal.result.trade().to_identity()) {
+                TradeStatus::Pending(own) if own.submitter == get_utility_name(0) => {
+                    Some(own.trade)
+                }
+                _ => None,
+            }
+        }));
+        let (chain, height) = (&self.fixture.chain, view.block().height);
+        let refusals = CheckedRefusals::new(chain, reads.refusals, &pending_trades, height);
+        tracker.apply_checked_refusals(refusals, updates);
         let checked = tracker.take_required_reads().searches;
         for (queued, resolution) in reads.searches.into_iter().chain(checked) {
             updates.add_resolution(queued, resolution);

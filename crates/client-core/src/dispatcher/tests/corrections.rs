@@ -1,0 +1,73 @@
+//! A replacement beside the later correction of another process with the same key.
+
+use std::sync::Arc;
+
+use hinterland_types::Outcome::Mismatch;
+use hinterland_types::testing::FixtureConfig;
+use hinterland_types::{Batch, BatchContent, Intent, Nonce, Parameters, Slot};
+
+use super::harness::Harness;
+
+const REPLACEMENT_TAG: u64 = 1;
+
+/// Returns a harness with a quota of 1, whose client may sign replacements.
+fn create_harness() -> Harness {
+    let parameters = Parameters { pending_quota: 1, ..Default::default() };
+    let config = FixtureConfig { parameters, ..Default::default() };
+    let mut harness = Harness::with_config(config, Default::default());
+    harness.finalize_block(2, &[]);
+    harness
+}
+
+fn submit_replacement(harness: &mut Harness) {
+    harness.submit_with_intent(harness.create_trade("x", 50), Intent::Replace, REPLACEMENT_TAG);
+}
+
+/// Returns the correction, which expires one slot after the client's replacement.
+fn sign_later_correction(harness: &mut Harness) -> Arc<Batch> {
+    harness.run_until(1_500);
+    let expiry_slot = Slot::next(harness.sent[0].batch.expiry_slot());
+    let trade = harness.create_trade("x", 60);
+    let signer = trade.buyer;
+    let content = BatchContent { signer, nonce: Nonce::ZERO, expiry_slot, trades: vec![trade] };
+    let key = &harness.fixture.member_keys[&signer];
+    Arc::new(Batch::sign_with_intent(&harness.fixture.chain, key, content, Intent::Replace))
+}
+
+fn assert_superseded(harness: &Harness) {
+    let resolution = &harness.resolutions[&REPLACEMENT_TAG];
+    assert_eq!((resolution.outcome(), resolution.is_superseded()), (Mismatch, true));
+}
+
+#[test]
+fn a_retry_after_quota_exceeded_leaves_the_correction() {
+    let mut harness = create_harness();
+    let other = harness.create_trade("other", 100);
+    harness.submit_trade(other.clone(), 0);
+    submit_replacement(&mut harness);
+    let correction = sign_later_correction(&mut harness);
+    harness.execute_sent_batches(3, &[]);
+    harness.finalize_block(8, &[harness.sign_as_seller(other), correction]);
+    harness.execute_sent_batches(9, &[]);
+    assert_superseded(&harness);
+}
+
+#[test]
+fn a_repetition_after_an_ambiguous_mismatch_leaves_the_correction() {
+    let mut harness = create_harness();
+    submit_replacement(&mut harness);
+    let correction = sign_later_correction(&mut harness);
+    harness.execute_sent_batches(8, &[correction]);
+    harness.execute_sent_batches(9, &[]);
+    assert_superseded(&harness);
+}
+
+#[test]
+fn a_correction_in_an_earlier_block_supersedes_the_replacement() {
+    let mut harness = create_harness();
+    submit_replacement(&mut harness);
+    let correction = sign_later_correction(&mut harness);
+    harness.finalize_block(3, &[correction]);
+    harness.execute_sent_batches(4, &[]);
+    assert_superseded(&harness);
+}

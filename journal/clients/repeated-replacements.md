@@ -1,0 +1,33 @@
+# Sending a replacement again
+
+## Problem
+
+The ledger orders the replacements of one pending confirmation by their `expiry_slot`. A client that signs a replacement again gives it a greater one,
+so the repetition outranks every correction that was made in between.
+
+A tester (a model) showed it on real processes, in two of two runs. A `submit --replace` had a row at 50.00 that waited for quota. A second command made
+the row pending at 60.00 and exited. The first command then retried, the trade settled at 50.00, and neither command said so.
+
+Reading the code showed a second trigger that needs no quota. If the later correction and the replacement execute in one block, in that order, the client
+cannot tell whose `mismatch` it sees. It repeats the replacement once, which undid the correction.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Retry with the intent `confirm` | Our first guess. A `confirm` does not pass the tombstone of a reused id, so that row would get `conflict`. It also records no `replacement_expiry`, so an older replacement that is still on its way would win |
+| Keep the first `expiry_slot` | Exact, but the batch cannot execute after 30 s. A large file that exceeds the quota waits longer |
+| Read the pending terms before each retry | Leaves a window of a block or two, and costs f + 1 reads per row |
+| A batch names the slot of its first signature, which orders it | Also orders batches that expire in an outage. But the retry would still replace a later plain `confirm`, and retries could share a batch only if they were first signed together |
+| **A fourth intent, `repeat`** | It is `replace` without the power to replace pending terms. `quota_exceeded` proves that nothing was pending, and `mismatch` that the replacement has had its turn, so the repetition never needs that power |
+
+`repeat` costs one suffix byte and one entry of the `Rules` table. It records its `replacement_expiry`. A correction that is in flight at that moment can
+therefore lose, and is then reported as `superseded`. Without the record, an older batch could win and nobody would be told.
+
+Two commands that overlap before either has executed, as during an outage of over 30 s, still have no defined order.
+
+## A wrong label
+
+`submit --replace` printed `superseded` for every row whose member had other terms pending at the end. In the hold after an outage, those can be the old terms,
+whose gate has closed. The library knew the difference, but checked a `mismatch` only if the block had another process's batch. It now checks each `mismatch` of a
+replacement, and the command relabels only the rows that were pending.
