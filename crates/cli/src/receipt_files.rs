@@ -1,20 +1,18 @@
 //! Receipt files: their names, their storage, and verification of many at a time.
 
-use std::collections::HashMap;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use hinterland_provisioning::files::SECRET_MODE;
 use hinterland_storage::sync_parent;
 use hinterland_trust::{Contradiction, TrustState, read_trust_state};
 use hinterland_types::{
-    BlockHeader, Chain, CompressedSignature, EpochProof, EpochRegistry, FinalityProof, Hash,
-    ProofError, Receipt, Signature, SignatureClaim, SignatureScheme, SignatureShare, SigningKey,
-    Trade, TransactionReceipt, ValidatorIndex, VotingKey, VotingPublicKey, parse_json_file,
+    BlockHeader, Chain, EpochProof, EpochRegistry, FinalityProof, Hash, ProofError, Receipt, Trade,
+    TransactionReceipt, parse_json_file,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -63,14 +61,7 @@ pub struct ReceiptVerifier {
 
 impl ReceiptVerifier {
     pub fn new(chain: Arc<Chain>) -> Result<Self> {
-        let genesis = chain.genesis().clone();
-        let keys: Vec<_> = genesis.validators.iter().map(|node| node.keys.voting_key).collect();
-        let scheme = chain.scheme().with_voting_keys(&keys).context("a voting_key is malformed")?;
-        let scheme = CachingScheme { scheme, verdicts: Mutex::default() };
-        let mut cached = Chain::with_scheme(genesis, Box::new(scheme))?;
-        if let Some(path) = chain.trust_file() {
-            cached = cached.with_trust_file(path.into());
-        }
+        let cached = chain.to_genesis().with_certificate_cache(usize::MAX);
         let trust = read_trust_state(&Arc::new(cached))?;
         Ok(Self { epochs: EpochRegistry::new(trust.chain.clone()), trust })
     }
@@ -216,54 +207,4 @@ pub fn keep_abandoned_receipt(path: &Path) -> io::Result<()> {
 /// NFS grants an exclusive lock only on a descriptor for writing. A receipt may be read-only.
 fn open_for_locking(path: &Path) -> io::Result<File> {
     File::options().write(true).open(path).or_else(|_| File::open(path))
-}
-
-/// Every input of [`SignatureScheme::verify_aggregate`].
-type AggregateClaim = (Vec<ValidatorIndex>, Hash, CompressedSignature);
-
-/// A scheme with a cache of its verdicts on aggregate signatures.
-struct CachingScheme {
-    scheme: Box<dyn SignatureScheme>,
-    verdicts: Mutex<HashMap<AggregateClaim, Arc<OnceLock<bool>>>>,
-}
-
-impl SignatureScheme for CachingScheme {
-    fn with_voting_keys(
-        &self,
-        keys: &[Option<VotingPublicKey>],
-    ) -> Option<Box<dyn SignatureScheme>> {
-        Some(Box::new(Self {
-            scheme: self.scheme.with_voting_keys(keys)?,
-            verdicts: Mutex::default(),
-        }))
-    }
-
-    fn sign(&self, key: &SigningKey, digest: &Hash) -> Signature {
-        self.scheme.sign(key, digest)
-    }
-
-    fn verify_all(&self, claims: &[SignatureClaim]) -> bool {
-        self.scheme.verify_all(claims)
-    }
-
-    fn sign_share(&self, key: &VotingKey, digest: &Hash) -> SignatureShare {
-        self.scheme.sign_share(key, digest)
-    }
-
-    fn aggregate_shares(&self, shares: &[SignatureShare]) -> Option<CompressedSignature> {
-        self.scheme.aggregate_shares(shares)
-    }
-
-    fn verify_aggregate(
-        &self,
-        signers: &[ValidatorIndex],
-        digest: &Hash,
-        signature: &CompressedSignature,
-    ) -> bool {
-        let claim = (signers.to_vec(), *digest, *signature);
-        let mut verdicts = self.verdicts.lock().expect("no thread panics with the lock");
-        let verdict = Arc::clone(verdicts.entry(claim).or_default());
-        drop(verdicts);
-        *verdict.get_or_init(|| self.scheme.verify_aggregate(signers, digest, signature))
-    }
 }

@@ -8,6 +8,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use crate::certificate_cache::{CertificateCache, DEFAULT_CERTIFICATE_COUNT};
 use crate::epoch::EpochState;
 use crate::genesis_validation::check_network_delay;
 use crate::{
@@ -27,6 +28,7 @@ pub struct Chain {
     pub(crate) current: Arc<EpochState>,
     /// Ordered by epoch. The entries after `current` belong to a later chain that shares the list.
     pub(crate) epochs: Arc<[Arc<EpochState>]>,
+    pub(crate) certificates: Arc<CertificateCache>,
 }
 
 impl fmt::Debug for Chain {
@@ -81,6 +83,7 @@ impl Chain {
             directory,
             current,
             epochs,
+            certificates: CertificateCache::new(DEFAULT_CERTIFICATE_COUNT),
         })
     }
 
@@ -105,6 +108,12 @@ impl Chain {
     /// Returns this chain with the file in which its clients keep their epochs and their latest block.
     pub fn with_trust_file(self, path: PathBuf) -> Self {
         Self { trust_file: Some(path.into()), ..self }
+    }
+
+    /// Returns this chain with a new cache for the verdicts on `capacity` finality certificates. The
+    /// clones and later epochs of a chain share its cache, so they verify each certificate once.
+    pub fn with_certificate_cache(self, capacity: usize) -> Self {
+        Self { certificates: CertificateCache::new(capacity), ..self }
     }
 
     pub fn trust_file(&self) -> Option<&Path> {

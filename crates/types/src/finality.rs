@@ -96,7 +96,8 @@ impl FinalityProof {
     /// Returns the header of the proven block if that block is final on `chain`.
     pub fn verify(&self, chain: &Chain) -> Result<&BlockHeader, ProofError> {
         let header = self.verify_headers()?;
-        self.certificate.verify(&chain.get_epoch(self.get_epoch())?)?;
+        let signing_chain = chain.get_epoch(self.get_epoch())?;
+        chain.certificates.verify_certificate(&signing_chain, &self.certificate)?;
         self.check_epoch_end(chain)?;
         Ok(header)
     }

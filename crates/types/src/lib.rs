@@ -8,6 +8,7 @@ mod block;
 mod block_state;
 mod bulk_hash;
 mod certificate;
+mod certificate_cache;
 mod chain;
 pub mod clock;
 mod compact_results;

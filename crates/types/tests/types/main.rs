@@ -1,6 +1,7 @@
 //! Tests of the shared types through their public interface.
 
 mod batches;
+mod certificate_cache;
 mod certificates;
 mod compact_results;
 mod epochs;
