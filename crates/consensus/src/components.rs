@@ -1,11 +1,13 @@
-//! Routes each event and message to the replica and the roles of one node.
+//! Routes each event to the replica and the roles of one node.
+
+mod messages;
 
 use std::sync::Arc;
 
 use hinterland_dissemination::{self as data};
-use hinterland_types::{Block, EpochProof, NodeId, Role, SubmissionError};
+use hinterland_types::{Block, EpochProof, NodeId, SubmissionError};
 
-use crate::context::{Context, PeerError};
+use crate::context::Context;
 use crate::epochs::RestoreMonitor;
 use crate::fallback::Fallback;
 use crate::leader::Leader;
@@ -89,161 +91,6 @@ impl Components {
         }
     }
 
-    /// Ignores a message that the role of `sender` does not send, or that no role here receives.
-    fn handle_message(
-        &mut self,
-        context: &mut Context,
-        sender: NodeId,
-        message: Message,
-    ) -> Result<(), PeerError> {
-        if !epochs::filter_message(context, sender, &message)? {
-            return Ok(());
-        }
-        let Self { replica, archives, restores, fallback, validator, leader, producer } = self;
-        let is_from_leader = sender.role.can_lead();
-        let validator = validator.as_mut().filter(|_| is_from_leader);
-        let signer = sender.as_validator();
-        if let Some(Leader { proposer: Some(proposer), .. }) = leader
-            && let Some(header) = message.find_block_header().filter(|header| !header.is_fallback())
-            && sender == header.producer.into()
-        {
-            proposer.scheduler.handle_header(header);
-        }
-        if is_from_leader
-            && (matches!(message, Message::Progress(_) | Message::Proposal(_))
-                || message.find_block_header().is_some())
-        {
-            fallback.responsiveness.record_response(context, sender);
-        }
-        match message {
-            Message::Data(message) => {
-                let find_block = |key| Some(replica.tree().get_entry(key)?.block.clone());
-                context.data.handle_message(sender, message, find_block)?
-            }
-            Message::Block(block) => replica.handle_block(context, sender, block)?,
-            Message::FallbackBlock(signed) => {
-                if is_from_leader
-                    && let Some(block) = fallback.blocks.verify_block(context, &signed)?
-                {
-                    if sender == block.header().producer.into() {
-                        fallback.blocks.insert_block(block);
-                    } else if replica.is_missing(&block) {
-                        replica.handle_block(context, sender, block)?;
-                    }
-                }
-            }
-            Message::Item(item) => {
-                fallback.handle_item(context, replica.certificates_mut(), &item)?
-            }
-            Message::Resume => {
-                if sender.role == Role::Producer && fallback.attempt().is_some() {
-                    fallback.resume.handle_request(context, sender, replica.certificates().term());
-                }
-            }
-            Message::BuildRequest(request) => {
-                if let Some(producer) = producer {
-                    producer.handle_build_request(context, replica, sender, request);
-                }
-            }
-            Message::Proposal(proposal) => {
-                // The leader's signature does not cover `justify`.
-                if context.chain.is_leader(sender, proposal.signed.data.view.term) {
-                    if let Some(validator) = validator {
-                        validator.handle_proposal(context, replica, &proposal);
-                    }
-                    replica.handle_proposal(context, &proposal)?;
-                }
-            }
-            Message::ProposedBlock { view, block } => {
-                replica.handle_proposed_block(context, sender, view, block);
-            }
-            Message::Vote(vote) => {
-                if let (Some(Leader { votes, suspects, .. }), Some(signer)) = (leader, signer)
-                    && let Some(evidence) =
-                        votes.handle_vote(context, replica.certificates(), suspects, signer, vote)
-                {
-                    replica.report_evidence(context, evidence)?;
-                }
-            }
-            Message::Lock(lock) => {
-                if let (Some(Leader { proposer: Some(proposer), .. }), Some(_)) = (leader, signer) {
-                    proposer.handle_lock(context, replica.certificates_mut(), &lock)?;
-                }
-            }
-            Message::Progress(progress) => {
-                replica.certificates_mut().merge(context.chain, &progress)?;
-                fallback.forwarder.handle_progress(sender, &progress);
-                fallback.resume.handle_progress(sender);
-            }
-            Message::ProgressRequest { finalized_height } => {
-                if replica.certificates().final_block().height > finalized_height {
-                    context.send(sender, replica.certificates().create_message());
-                }
-                fallback.blocks.repeat_own_block(context, sender);
-            }
-            Message::Heartbeat | Message::BulkHeartbeat => {
-                if let Some(leader) = leader.as_mut().filter(|_| is_from_leader) {
-                    leader.detector.handle_heartbeat(context, sender);
-                }
-            }
-            Message::LeaderHeartbeat { term, handback_term } => {
-                if let Some(validator) = validator {
-                    validator.monitor.handle_heartbeat(context, sender, term, handback_term);
-                }
-            }
-            Message::Timeout(timeout) => {
-                if let (Some(Leader { timeouts, suspects, .. }), Some(signer)) = (leader, signer) {
-                    let certificates = replica.certificates_mut();
-                    timeouts.handle_timeout(context, certificates, suspects, signer, &timeout)?;
-                }
-            }
-            Message::TimeoutJoin(certificate) => {
-                if let Some(validator) = validator {
-                    validator.pacemaker.handle_join(context, replica, &certificate)?;
-                }
-            }
-            Message::Complaint => {
-                if let (Some(validator), Some(index)) = (validator, sender.as_producer()) {
-                    validator.monitor.suspicion.handle_complaint(context, replica, index);
-                }
-            }
-            Message::RecoveryRequest(nonce) => {
-                if let Some(leader) = leader {
-                    leader.statuses.handle_request(sender, nonce);
-                }
-            }
-            Message::StatusRequest { nonce_root, high_view } => {
-                if let Some(validator) = validator {
-                    validator
-                        .handle_status_request(context, replica, sender, nonce_root, high_view);
-                }
-            }
-            Message::Status(status) => {
-                if let (Some(Leader { statuses, suspects, .. }), Some(signer)) = (leader, signer) {
-                    let certificates = replica.certificates_mut();
-                    statuses.handle_status(context, certificates, suspects, signer, &status)?;
-                }
-            }
-            Message::RecoveryCertificate(certificate) => {
-                replica.handle_recovery_certificate(context, &certificate)?;
-            }
-            Message::SyncRequest { .. }
-            | Message::SnapshotRequest(_)
-            | Message::SyncProgress(..)
-            | Message::SyncStatus(_)
-            | Message::FinalizedBlocks(_)
-            | Message::Snapshot { .. } => replica.handle_sync_message(context, sender, message),
-            Message::ArchiveStatus(status, signature) => {
-                archives.handle_status(context, status, signature)?;
-            }
-            Message::Evidence(evidence) => replica.handle_evidence(context, &evidence)?,
-            Message::EpochProof(proof) => restores.handle_proof(context.chain, &proof)?,
-            // `epochs::filter_message` has handled it.
-            Message::EpochRequest(_) => {}
-        }
-        Ok(())
-    }
-
     /// Returns whether the data path has delivered a block.
     pub fn handle_data_outputs(&mut self, context: &mut Context) -> bool {
         let mut has_block = false;
@@ -304,7 +151,7 @@ impl Components {
             leader.advance(context, replica, fallback, &mut demand);
         }
         if let Some(producer) = producer {
-            producer.advance(context, replica, &mut demand);
+            producer.build_requested_block(context, replica, &mut demand);
         }
         if let Some(validator) = validator {
             validator.advance(context, replica, fallback);

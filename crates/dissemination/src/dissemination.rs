@@ -328,7 +328,7 @@ impl Dissemination {
         let Self { context, store, .. } = self;
         let now = context.now();
         if let Some(producer) = &mut self.producer {
-            producer.advance(context, store);
+            producer.send_due_chunks(context, store);
         }
         if now >= self.cleanup_at {
             self.cleanup_at = now + CLEANUP_INTERVAL;

@@ -101,7 +101,12 @@ impl Producer {
     }
 
     /// Builds the requested block once its slot has started and its parent is executed.
-    pub fn advance(&mut self, context: &mut Context, replica: &Replica, demand: &mut Demand) {
+    pub fn build_requested_block(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        demand: &mut Demand,
+    ) {
         self.complain_if_omitted(context, replica);
         self.request = self.request.or_else(|| self.predict_request(context, replica));
         self.requested_slot = self.request.map_or(self.requested_slot, |request| request.slot);

@@ -21,7 +21,7 @@ const MAX_RESTRICTED_BLOCKS: u32 = 8;
 
 /// How much of the other producers' streams a block may include.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Reliance {
+pub(super) enum InclusionLimit {
     /// Up to the inclusion window beyond each quorum position.
     Window,
     QuorumPosition,
@@ -75,11 +75,13 @@ impl Outcomes {
         self.size_limit
     }
 
-    pub fn get_reliance(&self, now: Instant) -> Reliance {
+    pub fn get_inclusion_limit(&self, now: Instant) -> InclusionLimit {
         match self.restriction {
-            _ if self.remaining_restricted_count > 0 => Reliance::None,
-            Some((started_at, _)) if now < started_at + CAUTION_TIME => Reliance::QuorumPosition,
-            _ => Reliance::Window,
+            _ if self.remaining_restricted_count > 0 => InclusionLimit::None,
+            Some((started_at, _)) if now < started_at + CAUTION_TIME => {
+                InclusionLimit::QuorumPosition
+            }
+            _ => InclusionLimit::Window,
         }
     }
 

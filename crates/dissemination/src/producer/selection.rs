@@ -1,16 +1,108 @@
-//! Selects the batches of a block from its candidates, and describes them as ranges of chunks.
+//! Selects the batches of a block from the candidates in the pool.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use hinterland_types::{Block, MAX_BLOCK_BYTES, Name};
+use hinterland_types::{Batch, Block, MAX_BLOCK_BYTES, Name, RECENT_SIZE_COUNT, Role, Slot};
 
+use super::Producer;
+use super::outcomes::InclusionLimit;
 use super::pool::{Candidate, Location, get_size};
-use crate::{ChunkRange, Manifest};
+use crate::acknowledgement::MIN_SIZE_LIMIT;
+use crate::context::Context;
+use crate::manifest::get_batch_key;
+use crate::store::{ChunkStore, Stream};
+use crate::verification::Verifier;
+use crate::{SlotStatus, StreamId};
 
-/// Keeps a manifest within the size of a control message.
-const MAX_MANIFEST_BYTES: usize = 200_000;
+/// One signer gets this fraction of what a quorum replays in time, because all others in the block wait
+/// for its build and its replay (`journal/data-path/bursts.md`).
+const SIGNER_SHARE_DIVISOR: u32 = 4;
 
 pub(super) type Selection = Vec<(Location, Candidate)>;
+
+impl Producer {
+    pub fn select_batches(
+        &mut self,
+        context: &mut Context,
+        store: &mut ChunkStore,
+        verifier: &Verifier,
+        slot: Slot,
+        ancestors: &[&Block],
+        SlotStatus { is_overdue, is_limited }: SlotStatus,
+    ) -> Vec<Arc<Batch>> {
+        self.send_queued_batches(context, store, 1);
+        let included = ancestors.iter().flat_map(|block| block.batches());
+        let included: BTreeSet<_> = included.map(|batch| batch.id()).collect();
+        let mut candidates = Selection::new();
+        let mut selected_keys = BTreeSet::new();
+        // The own stream comes first, so that the block takes its copy of a batch.
+        let mut streams: Vec<_> = store.streams.iter().collect();
+        streams.sort_by_key(|&(&id, _)| id != self.stream.id);
+        for (&id, stream) in streams {
+            let mut end_index = self.get_end_index(context, slot, id, stream);
+            if is_overdue && self.quorum.is_withheld(context, id, stream) {
+                end_index = end_index.min(self.quorum.get_position(id));
+            }
+            let is_suspect = verifier.is_suspect(context.now(), id.producer);
+            let runs = self.pool.iter_stream(id, stream.first_needed);
+            for (&location, candidate) in runs.take_while(|(_, c)| c.run_indexes.end <= end_index) {
+                if (candidate.is_verified || !is_suspect)
+                    && !included.contains(&candidate.batch.id())
+                    && candidate.batch.check_expiry(&context.chain, slot).is_ok()
+                    && selected_keys.insert(get_batch_key(&candidate.batch))
+                {
+                    candidates.push((location, candidate.clone()));
+                }
+            }
+        }
+        let base_block_size = context.chain.parameters().base_block_size;
+        let capacity = self.quorum.replay_capacity().unwrap_or(base_block_size);
+        let signer_limit = (capacity / SIGNER_SHARE_DIVISOR).max(base_block_size);
+        let mut size_limit = self.get_size_limit(context, ancestors);
+        if is_limited {
+            let share = capacity as usize / context.chain.count_nodes(Role::Producer);
+            size_limit = size_limit.min(share.max(MIN_SIZE_LIMIT as usize));
+        }
+        let is_full = reduce_to_limits(&mut candidates, size_limit, signer_limit as usize);
+        // The first stream rotates by slot, so that no producer's clients always execute first.
+        candidates.sort_by_cached_key(|((id, _), _)| {
+            context.chain.get_producer_rank(slot, id.stream.producer)
+        });
+        self.selection = (candidates, is_full && !is_limited);
+        self.selection.0.iter().map(|(_, candidate)| candidate.batch.clone()).collect()
+    }
+
+    /// Returns the least of what a quorum replays in time, what this producer's late blocks allow, and
+    /// what the ledger accepts after the unfinalized `ancestors`.
+    pub(super) fn get_size_limit(&self, context: &Context, ancestors: &[&Block]) -> usize {
+        let parameters = context.chain.parameters();
+        let sizes = ancestors.iter().map(|block| block.header().confirmation_count);
+        let sizes = sizes.chain(self.recent_sizes.iter().copied()).take(RECENT_SIZE_COUNT);
+        let replay_capacity = self.quorum.replay_capacity().unwrap_or(parameters.base_block_size);
+        let limit = parameters.get_block_size_limit(sizes).min(replay_capacity.max(MIN_SIZE_LIMIT));
+        (limit as usize).min(self.outcomes.size_limit().unwrap_or(usize::MAX))
+    }
+
+    /// Returns the index from which a block may include no run of the stream `id`.
+    fn get_end_index(&self, context: &Context, slot: Slot, id: StreamId, stream: &Stream) -> u64 {
+        let own_limit = (id == self.stream.id).then_some(InclusionLimit::Window);
+        let mut remaining_bytes =
+            match own_limit.unwrap_or(self.outcomes.get_inclusion_limit(context.now())) {
+                InclusionLimit::None => return 0,
+                InclusionLimit::QuorumPosition => 0,
+                InclusionLimit::Window if self.quorum.is_late(context, slot) => 0,
+                InclusionLimit::Window => self.quorum.get_inclusion_bytes(context, id, stream),
+            };
+        let first_excess =
+            stream.chunks.range(self.quorum.get_position(id)..).find(|(_, stored)| {
+                let is_excess = remaining_bytes == 0;
+                remaining_bytes = remaining_bytes.saturating_sub(stored.chunk.payload.len());
+                is_excess
+            });
+        first_excess.map_or(u64::MAX, |(&index, _)| index).min(self.get_sent_count(id))
+    }
+}
 
 /// Reduces `candidates` to `size_limit`, and keeps their order. Returns whether it has omitted any.
 ///
@@ -19,11 +111,7 @@ pub(super) type Selection = Vec<(Location, Candidate)>;
 /// batches, because the two sides of a trade arrive together and a block that splits them has to
 /// store one as pending. A signer stops at `signer_limit` if another has less waiting, and would be
 /// delayed by the replay of the rest.
-pub(super) fn reduce_to_limits(
-    candidates: &mut Selection,
-    size_limit: usize,
-    signer_limit: usize,
-) -> bool {
+fn reduce_to_limits(candidates: &mut Selection, size_limit: usize, signer_limit: usize) -> bool {
     let mut signer_sizes = BTreeMap::<Name, usize>::new();
     for (_, Candidate { batch, .. }) in candidates.iter() {
         *signer_sizes.entry(batch.signer()).or_default() += get_size(batch);
@@ -65,50 +153,12 @@ pub(super) fn reduce_to_limits(
     is_selected.contains(&false)
 }
 
-/// Returns `None` unless the batches of `block` are a subsequence of `selection`.
-pub(super) fn create_manifest(selection: &Selection, block: &Block) -> Option<Manifest> {
-    let mut ranges = Vec::<ChunkRange>::new();
-    let mut selection = selection.iter();
-    // The number of batches in the last range before its last run, and in that run.
-    let mut run_offset = 0;
-    let mut last_run_length = 0;
-    for batch in block.batches() {
-        let ((id, batch_index), Candidate { run_indexes, run_digest, run_length, .. }) =
-            selection.find(|(_, candidate)| candidate.batch == *batch)?;
-        match ranges.last_mut().filter(|range| range.stream == id.stream) {
-            Some(range) if range.indexes.end == run_indexes.end => {}
-            Some(range) if range.indexes.end == run_indexes.start => {
-                range.indexes.end = run_indexes.end;
-                range.last_digest = *run_digest;
-                run_offset += last_run_length;
-            }
-            _ => {
-                ranges.push(ChunkRange {
-                    stream: id.stream,
-                    indexes: run_indexes.clone(),
-                    last_digest: *run_digest,
-                    inclusions: Vec::new(),
-                });
-                run_offset = 0;
-            }
-        }
-        last_run_length = *run_length;
-        ranges.last_mut()?.include_batch(run_offset + batch_index);
-    }
-    // Without its ranges the manifest fails, and the nodes fetch the payload index.
-    if borsh::object_length(&ranges).ok()? > MAX_MANIFEST_BYTES {
-        ranges.clear();
-    }
-    Some(Manifest { header: block.signed_header().clone(), ranges })
-}
-
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
     use std::time::Duration;
 
     use hinterland_types::testing::{Fixture, get_utility_name};
-    use hinterland_types::{Batch, BatchContent, Nonce, ProducerIndex, Slot};
+    use hinterland_types::{BatchContent, Nonce, ProducerIndex};
 
     use super::super::{Instant, OwnStream};
     use super::*;

@@ -1,6 +1,7 @@
 //! Admission, the order of the signers, and the limits on a block in an overload.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use hinterland_types::clock::Time;
 use hinterland_types::testing::{FIXTURE_GENESIS_TIME, Fixture, get_utility_name};
@@ -8,7 +9,11 @@ use hinterland_types::{
     BatchContent, BlockHeader, Nonce, Regions, SessionId, Topology, compute_payload_root,
 };
 
+use super::outcomes::InclusionLimit;
+use super::queue::QueuedBatch;
 use super::*;
+use crate::verification::Verifier;
+use crate::{Manifest, SlotStatus};
 
 static FIXTURE: LazyLock<Fixture> = LazyLock::new(Fixture::default);
 
@@ -319,18 +324,18 @@ fn batch_counts_as_omitted_only_from_when_it_has_left_the_queue() {
     let mut context = create_context();
     let mut store = ChunkStore::default();
     let mut producer = Producer::new(ProducerIndex(0), hinterland_types::Hash::ZERO.into(), false);
-    producer.advance(&mut context, &mut store);
+    producer.send_due_chunks(&mut context, &mut store);
     producer.submit_batch(&mut context, create_batch(0, 10, 9)).unwrap();
     assert_eq!(producer.find_omission_start(&store), None);
     context.time.monotonic = Instant(Duration::from_secs(8));
-    producer.advance(&mut context, &mut store);
+    producer.send_due_chunks(&mut context, &mut store);
     assert_eq!(producer.find_omission_start(&store), Some(context.now()));
 }
 
 #[test]
 fn abandoned_block_restricts_its_producer_only_if_it_had_a_slot_for_its_repairs() {
     let stream = OwnStream::new(ProducerIndex(1), hinterland_types::Hash::ZERO.into(), false).id;
-    for (delay_ms, expected) in [(500, Reliance::Window), (501, Reliance::None)] {
+    for (delay_ms, expected) in [(500, InclusionLimit::Window), (501, InclusionLimit::None)] {
         let mut context = create_context();
         let mut outcomes = Outcomes::default();
         let header = sign_block(1, 100, Vec::new()).signed_header().clone();
@@ -345,7 +350,7 @@ fn abandoned_block_restricts_its_producer_only_if_it_had_a_slot_for_its_repairs(
             .record_request(ProducerIndex(0), &Item::Chunk(crate::ChunkId { stream, index: 0 }));
         context.time.monotonic = Instant(Duration::from_millis(delay_ms));
         outcomes.handle_final_block(&mut context, &sign_block(1, 0, Vec::new()));
-        assert_eq!(outcomes.get_reliance(context.now()), expected);
+        assert_eq!(outcomes.get_inclusion_limit(context.now()), expected);
     }
 }
 
@@ -354,7 +359,7 @@ fn full_backlog_is_not_scanned_after_each_event_and_delays_no_eligible_batch() {
     let mut context = create_context();
     let mut store = ChunkStore::default();
     let mut producer = Producer::new(ProducerIndex(0), hinterland_types::Hash::ZERO.into(), false);
-    producer.advance(&mut context, &mut store);
+    producer.send_due_chunks(&mut context, &mut store);
     let batch_count = producer.get_signer_backlog_limit(&context).div_ceil(1_000) as u64;
     let backlog: Vec<_> = (0..batch_count).map(|index| create_batch(0, 1_000, 9 + index)).collect();
     for batch in &backlog {
@@ -371,19 +376,19 @@ fn full_backlog_is_not_scanned_after_each_event_and_delays_no_eligible_batch() {
     producer.submit_batch(&mut context, blocked.clone()).unwrap();
     context.time.monotonic = Instant(Duration::from_secs(1));
     for _ in 0..1_000 {
-        producer.advance(&mut context, &mut store);
+        producer.send_due_chunks(&mut context, &mut store);
     }
     assert!(producer.queue.contains_batch(&blocked));
     assert_eq!(producer.queue.scan_count.get(), 1, "1,000 events may scan the signers once");
 
     let eligible = create_batch(1, 1, NEW_EXPIRY);
     producer.submit_batch(&mut context, eligible.clone()).unwrap();
-    producer.advance(&mut context, &mut store);
+    producer.send_due_chunks(&mut context, &mut store);
     assert!(!producer.queue.contains_batch(&eligible));
 
-    producer.advance(&mut context, &mut store);
+    producer.send_due_chunks(&mut context, &mut store);
     assert!(producer.queue.contains_batch(&blocked));
     producer.handle_final_block(&mut context, &mut store, &sign_block(1, 0, backlog));
-    producer.advance(&mut context, &mut store);
+    producer.send_due_chunks(&mut context, &mut store);
     assert!(!producer.queue.contains_batch(&blocked));
 }

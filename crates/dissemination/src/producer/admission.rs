@@ -1,0 +1,67 @@
+//! Which of the clients' batches enter the queue, and how long the admitted ones have waited.
+
+use std::sync::Arc;
+
+use hinterland_types::clock::Instant;
+use hinterland_types::{Batch, BatchError, SubmissionError};
+
+use super::queue::QueuedBatch;
+use super::stream::get_flush_delay;
+use super::{BASE_WINDOW_BYTES, Producer};
+use crate::context::Context;
+use crate::store::ChunkStore;
+use crate::{MAX_CHUNK_BYTES, MAX_RUN_CHUNKS};
+
+impl Producer {
+    /// The queues hold about one second of the stream.
+    pub fn submit_batch(
+        &mut self,
+        context: &mut Context,
+        batch: Arc<Batch>,
+    ) -> Result<(), SubmissionError> {
+        let signer = batch.signer();
+        let length = batch.encoded_length();
+        if length > MAX_RUN_CHUNKS * MAX_CHUNK_BYTES {
+            return Err(BatchError::TooLarge { length }.into());
+        }
+        let is_streamed =
+            self.pool.iter_copies(&batch).any(|((id, _), _)| id.stream == self.stream.id);
+        if is_streamed || self.queue.contains_batch(&batch) || self.pool.is_executed(&batch) {
+            return Ok(());
+        }
+        let bytes_per_s = self.quorum.get_bytes_per_s(self.stream.id);
+        let capacity_bytes = BASE_WINDOW_BYTES + self.stream.estimate_batch_bytes(bytes_per_s);
+        if !self.queue.has_capacity(&batch, capacity_bytes) {
+            self.surpluses.record_refusal(context);
+            context.counters.refused_batch_count += 1;
+            return Err(SubmissionError::Overloaded {
+                signer,
+                queued_count: self.queue.count_confirmations(signer),
+            });
+        }
+        if self.queue.ready_bytes() == 0 {
+            self.flush_at = context.now() + get_flush_delay(context);
+        }
+        let queued = QueuedBatch { batch, admitted_at: context.now() };
+        self.queue.push_batch(queued);
+        if self.may_extend_backlog(context, signer, self.get_backlog_limit(context)) {
+            self.blocked_state = None;
+        }
+        Ok(())
+    }
+
+    pub fn find_omission_start(&self, store: &ChunkStore) -> Option<Instant> {
+        let oldest = store.streams.keys().filter_map(|&id| self.pool.iter_stream(id, 0).next());
+        let streamed_at = oldest.map(|(_, candidate)| candidate.arrived_at).min()?;
+        Some(self.get_oldest_admission()?.max(streamed_at))
+    }
+
+    pub(super) fn get_oldest_admission(&self) -> Option<Instant> {
+        let streamed = self.pool.iter_stream(self.stream.id, 0).next();
+        streamed
+            .map(|(_, oldest)| oldest.arrived_at)
+            .into_iter()
+            .chain(self.queue.get_oldest_admission())
+            .min()
+    }
+}

@@ -1,0 +1,181 @@
+//! When a queued batch enters the stream.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hinterland_types::clock::Instant;
+use hinterland_types::{Authority, Batch, Name, Role};
+
+use super::outcomes::InclusionLimit;
+use super::stream::Relays;
+use super::{Producer, get_authority};
+use crate::context::Context;
+use crate::store::{ChunkStore, Stream};
+use crate::{MAX_CHUNK_BYTES, StreamId};
+
+/// The streams together hold this many blocks of unexecuted batches.
+const BACKLOG_BLOCK_COUNT: usize = 3;
+/// They hold of one signer at most twice what the final blocks of this period have executed.
+const SIGNER_BACKLOG_PERIOD_MS: u64 = 1_000;
+/// A batch is not sent while another stream's unacknowledged copy is younger than this.
+const COPY_TIMEOUT: Duration = Duration::from_millis(500);
+const DEFERRAL_TIME: Duration = Duration::from_millis(50);
+
+/// While this is unchanged, `may_extend_backlog` cannot become true for any signer.
+#[derive(PartialEq)]
+pub(super) struct BacklogState {
+    removal_count: u64,
+    backlog_limit: usize,
+    signer_limit: usize,
+}
+
+impl Producer {
+    /// Returns when to call `send_due_chunks`. A queue that is due waits for an acknowledgement or a block.
+    pub fn get_deadline(&self, now: Instant) -> Instant {
+        let flush_at = Some(self.flush_at).filter(|&at| at > now && self.queue.ready_bytes() > 0);
+        let resume_at = self.queue.has_deferred().then_some(self.resume_at);
+        let deadlines = [flush_at, resume_at, self.quorum.get_deadline()];
+        deadlines.into_iter().flatten().fold(self.stream.next_status_at, Instant::min)
+    }
+
+    pub fn send_due_chunks(&mut self, context: &mut Context, store: &mut ChunkStore) {
+        self.stream.send_status_if_due(context, store);
+        self.quorum.update_if_due(context, store);
+        if context.now() >= self.resume_at {
+            self.resume_at = context.now() + DEFERRAL_TIME;
+            self.queue.resume_deferred();
+            self.blocked_state = None;
+        }
+        let run_bytes = self.stream.estimate_batch_bytes(MAX_CHUNK_BYTES);
+        let min_bytes = if context.now() >= self.flush_at { 1 } else { run_bytes };
+        self.send_queued_batches(context, store, min_bytes);
+    }
+
+    /// Sends chunks while the window has room, and begins a new run if the queue holds `min_bytes`.
+    pub(super) fn send_queued_batches(
+        &mut self,
+        context: &mut Context,
+        store: &mut ChunkStore,
+        min_bytes: usize,
+    ) {
+        if self.queue.ready_bytes() < min_bytes && !self.stream.has_unsent_chunk() {
+            return;
+        }
+        let id = self.stream.id;
+        let (mut unacknowledged_bytes, window_bytes) =
+            self.get_flow(context, id, &store.streams[&id]);
+        let mut relays = None;
+        while unacknowledged_bytes < window_bytes {
+            if !self.stream.has_unsent_chunk() {
+                if self.queue.ready_bytes() < min_bytes {
+                    return;
+                }
+                let batches = self.take_run(context);
+                if batches.is_empty() {
+                    return;
+                }
+                let run = self.stream.write_run(context, store, batches);
+                self.pool.insert_run(context.now(), &run, true);
+                run.batches.iter().for_each(|batch| self.surpluses.record_batch(context, batch));
+            }
+            let relays = relays.get_or_insert_with(|| {
+                Relays::select(context, &self.quorum, id, &store.streams[&id])
+            });
+            unacknowledged_bytes += self.stream.send_chunk(context, store, relays);
+        }
+    }
+
+    /// Takes the next batches that fit into one chunk, or one larger batch.
+    fn take_run(&mut self, context: &Context) -> Vec<Arc<Batch>> {
+        let mut batches = Vec::<Arc<Batch>>::new();
+        let mut byte_count = 0;
+        let run_bytes = self.stream.estimate_batch_bytes(MAX_CHUNK_BYTES);
+        let backlog_limit = self.get_backlog_limit(context);
+        let state = Some(BacklogState {
+            removal_count: self.pool.removal_count(),
+            backlog_limit,
+            signer_limit: self.get_signer_backlog_limit(context),
+        });
+        if self.blocked_state == state {
+            return batches;
+        }
+        while let Some((turn, next)) = self.queue.peek_batch(|batch| {
+            self.may_extend_backlog(context, batch.signer(), backlog_limit)
+                .then(|| self.surpluses.get_excess(context, batch))
+        }) && (batches.is_empty() || byte_count + next.encoded_length() <= run_bytes)
+        {
+            let queued = self.queue.take_batch(turn);
+            if self.must_defer(context, &queued.batch, &batches) {
+                self.queue.defer_batch(queued);
+            } else {
+                self.queue.release_batch(&queued.batch);
+                byte_count += queued.batch.encoded_length();
+                batches.push(queued.batch);
+            }
+        }
+        self.blocked_state = state.filter(|_| batches.is_empty());
+        batches
+    }
+
+    pub(super) fn get_backlog_limit(&self, context: &Context) -> usize {
+        let max_block_size = context.chain.parameters().max_block_size as usize;
+        (BACKLOG_BLOCK_COUNT * self.get_size_limit(context, &[])).min(2 * max_block_size)
+    }
+
+    /// Without this limit the nodes would receive and verify a whole burst at once, ahead of the other
+    /// signers' batches (`journal/data-path/bursts.md`).
+    pub(super) fn get_signer_backlog_limit(&self, context: &Context) -> usize {
+        let parameters = context.chain.parameters();
+        let block_count = (SIGNER_BACKLOG_PERIOD_MS / parameters.block_interval_ms).max(2) as usize;
+        let sizes = self.recent_sizes.iter().take(block_count).map(|&size| size as usize);
+        (2 * sizes.sum::<usize>()).max(BACKLOG_BLOCK_COUNT * parameters.base_block_size as usize)
+    }
+
+    /// A full backlog holds back neither a stream nor a signer that has less than an equal share of it.
+    pub(super) fn may_extend_backlog(
+        &self,
+        context: &Context,
+        signer: Name,
+        backlog_limit: usize,
+    ) -> bool {
+        let producer_count = context.chain.count_nodes(Role::Producer);
+        let own_size = self.pool.get_producer_size(self.stream.id.producer);
+        let signer_share = backlog_limit / 2 / (self.pool.count_signers() + 1);
+        let signer_size = self.pool.get_signer_size(signer);
+        let has_space = self.pool.size() < backlog_limit
+            || own_size < backlog_limit / producer_count
+            || (own_size < 2 * backlog_limit && signer_size < signer_share);
+        // Other streams may hold forgeries in the signer's name, so they never stop it entirely.
+        let signer_limit = self.get_signer_backlog_limit(context);
+        let own_signer_size = self.pool.get_streamed_size(self.stream.id.producer, signer);
+        has_space && (signer_size < signer_limit || own_signer_size < signer_limit / producer_count)
+    }
+
+    /// Returns whether another stream is delivering `batch`, or it is a participant's transaction that
+    /// would wait in the stream behind another. A block executes only one of those.
+    fn must_defer(&self, context: &Context, batch: &Batch, run: &[Arc<Batch>]) -> bool {
+        let now = context.now();
+        let has_copy = self.outcomes.get_inclusion_limit(now) != InclusionLimit::None
+            && self.pool.iter_copies(batch).any(|((id, _), copy)| {
+                now < copy.arrived_at + COPY_TIMEOUT
+                    || id.index < self.quorum.get_position(id.stream)
+            });
+        let has_predecessor = matches!(get_authority(batch), Some(Authority::Participant(_))) && {
+            let streamed =
+                self.pool.iter_stream(self.stream.id, 0).map(|(_, candidate)| &candidate.batch);
+            streamed.chain(run).any(|other| get_authority(other) == get_authority(batch))
+        };
+        has_copy || has_predecessor
+    }
+
+    /// Returns the bytes of `stream` beyond its quorum position, and its window.
+    pub fn get_flow(&self, context: &Context, id: StreamId, stream: &Stream) -> (usize, usize) {
+        let indexes = self.quorum.get_position(id)..self.get_sent_count(id);
+        (stream.count_bytes(indexes), self.quorum.get_window_bytes(context, id))
+    }
+
+    /// Returns the index from which the chunks of the stream `id` are known to be unsent.
+    pub(super) fn get_sent_count(&self, id: StreamId) -> u64 {
+        if id == self.stream.id { self.stream.count_sent_chunks() } else { u64::MAX }
+    }
+}
