@@ -48,7 +48,8 @@ impl FeedPageBlock {
     pub fn count_entries(&self) -> usize {
         let ProvenResults { summary, results, finality_proof, .. } = &self.proven_results;
         let summary = summary.as_ref().map(|proven| &proven.summary);
-        let summary_count = summary.map_or(0, |s| s.batch_ids.len() + s.transactions.len());
+        let summary_count =
+            summary.map_or(0, |s| s.batch_ids.len() + s.transactions.len() + s.entries.len());
         results.len() + self.awaiting.len() + summary_count + finality_proof.headers.len()
     }
 }

@@ -26,6 +26,8 @@ pub enum InvalidBlock {
     RepeatedTransaction { transaction_id: TransactionId },
     #[error("the block has more than {limit} transactions of {authority}")]
     TooManyTransactions { authority: Authority, limit: usize },
+    #[error("the block's transactions count as {row_count} rows; the limit is {limit}")]
+    TooManyRows { row_count: usize, limit: usize },
     #[error("a batch has an intent, which rules version {rules_version} does not support")]
     UnsupportedIntent { rules_version: RulesVersion },
     #[error("a transaction has an action that rules version {rules_version} does not support")]

@@ -6,6 +6,7 @@
 //! `legacy` holds the frozen rules that only stored blocks and their records need.
 
 mod administration;
+mod clearing;
 mod corrections;
 mod cutoffs;
 mod day_heads;

@@ -1,13 +1,16 @@
 //! The applied payments, which a new one may repeat or resemble.
 //!
-//! The state holds each payment under its location, with one record under its normalized reference
-//! and one under its terms. No rule reads the second record, which only serves [`LedgerView`].
+//! The state holds each payment under its normalized reference, with a record under its terms. No
+//! rule reads that record, which only serves [`LedgerView`].
 
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::{LeafHasher, LeafKind};
-use hinterland_types::{EarlierPayment, Hash, PaymentReference, PaymentTerms, ResultLocation};
+use hinterland_types::{
+    Amount, EarlierPayment, Hash, Height, PaymentReference, PaymentRow, PaymentTerms,
+    ResultLocation,
+};
 
 use crate::LedgerView;
 use crate::legacy::{FormCache, list_resembling_payments};
@@ -23,21 +26,27 @@ const LOOK_ALIKES: [(&str, &str); 7] =
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PaymentEntry {
-    pub location: ResultLocation,
-    pub terms: PaymentTerms,
-    pub reference: PaymentReference,
+    pub height: Height,
+    pub row: PaymentRow,
+    /// The part of the amount that has paid the obligation of `row.cycle`.
+    pub obligation_amount: Amount,
+    pub is_reversed: bool,
 }
 
 impl PaymentEntry {
-    pub fn list_records(&self) -> [Record; 2] {
-        let reference_key = get_reference_key(&self.reference);
-        let terms_key = get_terms_keys(self.terms).start() | reference_key & REFERENCE_MASK;
-        [reference_key, terms_key].map(|key| Record::create_permanent(key, self.location))
+    pub fn get_cash_change(&self) -> Amount {
+        self.row.direction.get_cash_change(Amount(self.row.amount.0 - self.obligation_amount.0))
+    }
+
+    /// The low half of the record's key is the high half of the payment's.
+    pub fn create_terms_record(&self, location: ResultLocation) -> Record {
+        let key = get_terms_keys(self.row.get_terms()).start() | self.get_key() >> u64::BITS;
+        Record::create_permanent(key, location)
     }
 
     fn to_earlier_payment(&self) -> EarlierPayment {
-        let reference = self.reference.to_string();
-        EarlierPayment { height: self.location.height(), reference, terms: Some(self.terms) }
+        let reference = self.row.reference.to_string();
+        EarlierPayment { height: self.height, reference, terms: Some(self.row.get_terms()) }
     }
 }
 
@@ -45,7 +54,7 @@ impl Entry for PaymentEntry {
     const BUCKET_SIZE: usize = 8;
 
     fn get_key(&self) -> u128 {
-        self.location.to_key()
+        get_reference_key(&self.row.reference)
     }
 
     fn hash_bucket(hasher: &mut LeafHasher, entries: &[Self]) -> Hash {
@@ -62,7 +71,7 @@ fn merge_look_alikes(reference: &PaymentReference) -> String {
     LOOK_ALIKES.iter().fold(normalized, |text, (from, to)| text.replace(from, to))
 }
 
-fn get_reference_key(reference: &PaymentReference) -> u128 {
+pub(crate) fn get_reference_key(reference: &PaymentReference) -> u128 {
     let normalized = normalize_reference(reference.as_str());
     Hash::of_value("hinterland/payment-reference", &normalized).truncate()
 }
@@ -80,8 +89,8 @@ pub(crate) fn find_duplicated_payment(
     forms: &mut FormCache,
     reference: &PaymentReference,
 ) -> Option<EarlierPayment> {
-    if let Some(record) = records.find_entry(get_reference_key(reference)) {
-        return payments.find_entry(record.location.to_key()).map(PaymentEntry::to_earlier_payment);
+    if let Some(entry) = payments.find_entry(get_reference_key(reference)) {
+        return Some(entry.to_earlier_payment());
     }
     let normalized = normalize_reference(reference.as_str());
     let resembling = list_resembling_payments(records, forms, reference).into_iter();
@@ -114,8 +123,9 @@ impl LedgerView {
         let merged = merge_look_alikes(reference);
         let similar = records
             .iter_range(get_terms_keys(terms))
-            .filter_map(|record| self.state.payments.find_entry(record.location.to_key()))
-            .find(|entry| entry.terms == terms && merge_look_alikes(&entry.reference) == merged);
+            .filter_map(|record| self.state.payments.find_first_entry(record.key << u64::BITS))
+            .filter(|entry| entry.row.get_terms() == terms && !entry.is_reversed)
+            .find(|entry| merge_look_alikes(&entry.row.reference) == merged);
         similar.map(PaymentEntry::to_earlier_payment).or_else(|| {
             list_resembling_payments(&records, &mut FormCache::default(), reference).pop()
         })

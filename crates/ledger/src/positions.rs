@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hinterland_types::merkle::LeafHasher;
 use hinterland_types::{
-    Amount, ChangeHasher, Hash, PositionChange, PositionRecord, sum_position_changes,
+    Amount, ChangeHasher, Hash, PositionChange, PositionRecord, QuarterHour, sum_position_changes,
 };
 
 use crate::trie::{Entry, Trie, sort_changes};
@@ -58,6 +58,16 @@ impl Positions {
         let mut blocks: Vec<_> = self.iter_recent_blocks().collect();
         blocks.reverse();
         blocks.concat()
+    }
+
+    /// Iterates over records whose sums per key are the positions from `first_delivery`.
+    pub fn iter_summands(
+        &self,
+        first_delivery: QuarterHour,
+    ) -> impl Iterator<Item = PositionRecord> {
+        let merged = self.trie.iter_from(u128::from(first_delivery.0) << u16::BITS).copied();
+        let recent = self.iter_recent_blocks().flatten().flat_map(PositionChange::iter_shares);
+        merged.chain(recent.filter(move |share| share.delivery_start >= first_delivery))
     }
 
     /// Returns the nonzero net positions.

@@ -1,6 +1,6 @@
 //! The settlement rules. They decide the outcome of one confirmation and change nothing.
 
-use hinterland_types::{Amount, Intent, Outcome};
+use hinterland_types::{Amount, Intent, Outcome, TradeIndexes, TradeRef};
 
 use crate::request::Request;
 use crate::transition::Transition;
@@ -96,16 +96,37 @@ pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outc
     }
 }
 
-/// 8. The payer, who is the seller at a negative price, stays within its credit limit.
+/// 8. No party's exposure rises above its credit limit plus its collateral.
 fn check_credit(transition: &Transition, request: &Request) -> Outcome {
-    let Amount(amount) = request.trade.compute_amount();
-    let payer = if amount < 0 { request.indexes.seller } else { request.indexes.buyer };
-    if amount.abs() <= transition.accounts.get_available_credit(payer).0 {
-        Outcome::Settled
-    } else if transition.is_credit_limit_unset(payer) {
+    match find_overexposed_party(transition, &request.trade, request.indexes) {
+        None => Outcome::Settled,
         // The trade may be within the limit that the operators are about to set.
-        Outcome::Suspended
-    } else {
-        Outcome::CreditRejected
+        Some(party) if transition.is_credit_limit_unset(party) => Outcome::Suspended,
+        Some(_) => Outcome::CreditRejected,
     }
+}
+
+/// Returns the index of the first party whose headroom does not cover `trade`.
+#[inline]
+fn find_overexposed_party(
+    transition: &Transition,
+    trade: &TradeRef,
+    TradeIndexes { buyer, seller, zone }: TradeIndexes,
+) -> Option<usize> {
+    let Amount(amount) = trade.compute_amount();
+    let Some(risk_price) = transition.clearing.find_risk_price(zone) else {
+        let payer = if amount < 0 { seller } else { buyer };
+        return (amount.abs() > transition.get_headroom(payer).0).then_some(payer);
+    };
+    let [purchase, sale] = trade.list_position_changes(zone);
+    let max_short_increase = i128::from(trade.quantity_mwh.0) * i128::from(risk_price.0);
+    let sides = [(buyer, amount, purchase, 0), (seller, -amount, sale, max_short_increase)];
+    sides.into_iter().find_map(|(party, payment, change, max_short_increase)| {
+        let max_increase = transition.get_headroom(party).0.max(0);
+        // The bound spares a party that is far from its limit the lookup of its positions.
+        let is_covered = payment + max_short_increase <= max_increase
+            || payment + transition.clearing.predict_exposure_change(party, &change).0
+                <= max_increase;
+        (!is_covered).then_some(party)
+    })
 }

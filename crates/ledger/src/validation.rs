@@ -3,7 +3,7 @@
 use foldhash::{HashMap, HashSet};
 use hinterland_types::{
     AdminAction, Authority, Batch, BatchError, BlockHeader, BlockResults, Chain, MAX_BLOCK_BYTES,
-    ProducerIndex, ReferenceMatching, Rules, RulesVersion, Slot, Transaction,
+    MAX_ROW_COUNT, ProducerIndex, ReferenceMatching, Rules, RulesVersion, Slot, Transaction,
     check_payment_reference,
 };
 
@@ -13,6 +13,8 @@ use crate::trie::Entry;
 use crate::{InvalidBlock, LedgerView};
 
 const MAX_OPERATOR_TRANSACTIONS_PER_BLOCK: usize = 100;
+/// It bounds the time that a block's transactions take, and the length of one summary.
+const MAX_ROWS_PER_BLOCK: usize = 2 * MAX_ROW_COUNT;
 const MAX_TRANSACTIONS_PER_PARTICIPANT_AND_BLOCK: usize = 1;
 
 /// Admits the batches of one block, one at a time.
@@ -23,6 +25,7 @@ pub(crate) struct PayloadValidator<'a> {
     size_limit: usize,
     confirmation_count: usize,
     byte_count: usize,
+    row_count: usize,
     batch_keys: HashSet<u128>,
     transaction_keys: HashMap<Authority, Vec<u128>>,
 }
@@ -51,6 +54,7 @@ impl<'a> PayloadValidator<'a> {
             size_limit,
             confirmation_count: 0,
             byte_count: 0,
+            row_count: 0,
             batch_keys: HashSet::default(),
             transaction_keys: HashMap::default(),
         })
@@ -100,8 +104,21 @@ impl<'a> PayloadValidator<'a> {
         if admitted_keys.len() == limit {
             return Err(InvalidBlock::TooManyTransactions { authority, limit });
         }
+        let row_count = self.row_count + count_rows(&transaction.action);
+        if row_count > MAX_ROWS_PER_BLOCK {
+            return Err(InvalidBlock::TooManyRows { row_count, limit: MAX_ROWS_PER_BLOCK });
+        }
+        self.row_count = row_count;
         admitted_keys.push(key);
         Ok(())
+    }
+}
+
+/// A block closes at most one cycle, because that counts as more than half of its rows.
+fn count_rows(action: &AdminAction) -> usize {
+    match action {
+        AdminAction::CloseCycle { .. } => MAX_ROW_COUNT + 1,
+        _ => action.get_payment_rows().len(),
     }
 }
 
@@ -115,6 +132,7 @@ impl State {
     ) -> Result<(), InvalidBlock> {
         let is_supported = match action {
             AdminAction::DeclareLostBlocks(_) => rules.has_lost_blocks,
+            _ if action.is_clearing() => rules.has_clearing,
             _ => rules.has_settings || !action.changes_settings(),
         };
         if !is_supported {
@@ -173,6 +191,7 @@ pub(crate) fn check_write_set(
     require("salt_seed", actual.salt_seed == expected.salt_seed)?;
     require("expired", actual.expired == expected.expired)?;
     require("participant_count", actual.participant_count == expected.participant_count)?;
+    require("clearing", actual.clearing == expected.clearing)?;
     require("transaction_outcomes", actual.transaction_outcomes == expected.transaction_outcomes)
 }
 

@@ -309,6 +309,10 @@ impl Batch {
         self.verdict.get().is_some_and(|v| (v.chain_id, v.directory_digest) == expected)
     }
 
+    pub fn signed_transaction(&self) -> Option<&SignedTransaction> {
+        self.transaction.as_deref()
+    }
+
     pub fn transaction(&self) -> Option<&Transaction> {
         self.transaction.as_ref().map(|signed| &signed.transaction)
     }

@@ -104,10 +104,15 @@ pub struct HeadCoverage {
 }
 
 impl HeadCoverage {
+    /// `members_root` is the root of all participants' leaves.
+    pub fn compute_heads_root(&self, members_root: Hash) -> Hash {
+        hash_leaf(LeafKind::HeadCoverage, &(self, members_root))
+    }
+
     /// Returns the state's `secret_digest`, given the root of all participants' leaves and the digest
     /// of the state that no client reads.
     pub fn compute_secret_digest(&self, members_root: Hash, hidden_digest: Hash) -> Hash {
-        hash_node(&hash_leaf(LeafKind::HeadCoverage, &(self, members_root)), &hidden_digest)
+        hash_node(&self.compute_heads_root(members_root), &hidden_digest)
     }
 }
 

@@ -55,6 +55,10 @@ pub(crate) fn check_price_limit(price_limit: Price) -> Result<(), GenesisError> 
     check_range("price_limit in hundredths", price_limit.0, 0..=10i128.pow(12))
 }
 
+pub(crate) fn check_risk_price(risk_price: Price) -> Result<(), GenesisError> {
+    check_range("risk_price in hundredths", risk_price.0, 0..=10i128.pow(12))
+}
+
 pub(crate) fn check_quantity_limit(quantity_limit: Quantity) -> Result<(), GenesisError> {
     check_range("quantity_limit in kWh", quantity_limit.0, 1..=10i128.pow(10))
 }

@@ -35,6 +35,10 @@ pub enum LeafKind {
     DayHeads = 12,
     MemberHeads = 13,
     HeadCoverage = 14,
+    Clearing = 15,
+    Book = 16,
+    Obligations = 17,
+    Cycles = 18,
 }
 
 /// Hashes leaves through one reused buffer.

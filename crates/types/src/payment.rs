@@ -3,23 +3,44 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::{AdminAction, Amount, Height, Name, TradeId, TransactionError};
+use crate::{AdminAction, Amount, Height, MAX_PAYMENT_AMOUNT, Name, TradeId, TransactionError};
 
 /// Identifies a payment outside the ledger. It has the syntax of a trade id, and that of a new payment
 /// also passes [`check_payment_reference`].
 pub type PaymentReference = TradeId;
 
 #[derive(
-    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+    Debug,
+    Display,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
 )]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
 pub enum PaymentDirection {
     /// The participant has paid the clearing house, so its cash balance rises.
     FromParticipant,
     ToParticipant,
+}
+
+impl PaymentDirection {
+    /// Returns the change of the participant's cash balance by a payment of `amount`.
+    pub fn get_cash_change(self, amount: Amount) -> Amount {
+        match self {
+            Self::FromParticipant => amount,
+            Self::ToParticipant => Amount(-amount.0),
+        }
+    }
 }
 
 /// A payment without its reference.
@@ -68,6 +89,17 @@ impl AdminAction {
             _ => None,
         }
     }
+
+    /// Iterates over the payments of `record_payment` and `record_payments`.
+    pub fn iter_payments(&self) -> impl Iterator<Item = (PaymentTerms, &PaymentReference)> {
+        let rows = self.get_payment_rows().iter().map(|row| (row.get_terms(), &row.reference));
+        self.as_payment().into_iter().chain(rows)
+    }
+}
+
+pub(crate) fn check_payment_amount(amount: Amount) -> Result<(), TransactionError> {
+    let is_valid = (Amount(1)..=MAX_PAYMENT_AMOUNT).contains(&amount);
+    is_valid.then_some(()).ok_or(TransactionError::InvalidAmount { amount })
 }
 
 /// Checks the reference of a new payment. Stored blocks before rules version 4 hold others too.

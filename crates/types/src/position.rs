@@ -12,7 +12,7 @@ use sha2::{Digest, Sha256};
 
 use crate::merkle::{LeafHasher, LeafKind, TrieEntry, compute_trie_root, hash_node};
 use crate::varint::{append_varint, encode_zigzag};
-use crate::{Amount, Hash, Name, Quantity, QuarterHour, append_encoding};
+use crate::{Amount, Hash, Name, Quantity, QuarterHour, TradeRef, append_encoding};
 
 /// The number of units of a position in one unit of a quantity. It is divisible by 4.
 const POSITION_UNITS_PER_QUANTITY_UNIT: u32 = 100;
@@ -73,25 +73,49 @@ pub struct PositionChange {
     pub quantity_mwh: Quantity,
 }
 
+impl PositionChange {
+    /// Iterates over the equal shares of the change's quarter-hours.
+    #[inline]
+    pub fn iter_shares(&self) -> impl Iterator<Item = PositionRecord> + use<> {
+        let &Self { zone_index, delivery_start, duration_min, quantity_mwh } = self;
+        let period_count = u32::from(duration_min / 15).max(1);
+        let unit_count = POSITION_UNITS_PER_QUANTITY_UNIT / period_count;
+        let net_quantity_mwh = Amount(i128::from(quantity_mwh.0) * i128::from(unit_count));
+        (0..period_count).map(move |offset| PositionRecord {
+            zone_index,
+            delivery_start: QuarterHour(delivery_start.0.saturating_add(offset)),
+            net_quantity_mwh,
+        })
+    }
+}
+
 /// Spreads `changes` over their quarter-hours, and returns the sum for each in any order.
 pub fn sum_position_changes<'a>(
     changes: impl Iterator<Item = &'a PositionChange>,
 ) -> impl Iterator<Item = PositionRecord> {
     let mut sums = HashMap::<_, i128>::with_capacity(EXPECTED_POSITION_COUNT);
-    changes.for_each(|change| {
-        let period_count = u32::from(change.duration_min / 15).max(1);
-        let unit_count = POSITION_UNITS_PER_QUANTITY_UNIT / period_count;
-        let share = i128::from(change.quantity_mwh.0) * i128::from(unit_count);
-        for offset in 0..period_count {
-            let period = QuarterHour(change.delivery_start.0.saturating_add(offset));
-            *sums.entry((change.zone_index, period)).or_default() += share;
-        }
+    changes.flat_map(PositionChange::iter_shares).for_each(|share| {
+        *sums.entry((share.zone_index, share.delivery_start)).or_default() +=
+            share.net_quantity_mwh.0;
     });
     sums.into_iter().map(|((zone_index, delivery_start), sum)| PositionRecord {
         zone_index,
         delivery_start,
         net_quantity_mwh: Amount(sum),
     })
+}
+
+impl TradeRef<'_> {
+    /// Returns the changes of the buyer's and the seller's positions.
+    #[inline]
+    pub fn list_position_changes(&self, zone_index: usize) -> [PositionChange; 2] {
+        [self.quantity_mwh, Quantity(-self.quantity_mwh.0)].map(|quantity_mwh| PositionChange {
+            zone_index: zone_index as u16,
+            delivery_start: self.delivery_start,
+            duration_min: self.duration_min,
+            quantity_mwh,
+        })
+    }
 }
 
 /// The digest of an account's recent changes, which can be extended without reading them again.

@@ -7,10 +7,11 @@ use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
 use crate::bulk_hash::hash_values;
+use crate::extension::{flag_count, read_extension, write_extension};
 use crate::merkle::{LeafHasher, LeafKind};
 use crate::{
-    BatchId, Hash, Height, MAX_BLOCK_CONFIRMATIONS, Name, Salt, Trade, TradeDigests, TradeRef,
-    Transaction, TransactionOutcome,
+    BatchId, ClearingEntry, ClearingResults, Hash, Height, MAX_BLOCK_CONFIRMATIONS, Name, Salt,
+    Trade, TradeDigests, TradeRef, Transaction, TransactionOutcome,
 };
 
 /// The leaf that holds a final result.
@@ -127,19 +128,41 @@ pub struct Confirmation {
 
 /// Every decision that execution made in a block. With the block it is the write set: applying
 /// it needs no signature check, no rule and no index lookup.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct BlockResults {
     /// The secret from which the salts of the leaves are derived.
     pub salt_seed: Hash,
     /// The confirmations that expired before the block's batches executed.
     pub expired: Vec<Confirmation>,
     /// One outcome per confirmation of the block, in order.
-    #[borsh(deserialize_with = "read_outcomes")]
     pub outcomes: Vec<Outcome>,
     /// The number of participants before the block, each of which has a summary.
     pub participant_count: u32,
     /// One outcome per transaction of the block, in order.
     pub transaction_outcomes: Vec<TransactionOutcome>,
+    pub clearing: ClearingResults,
+}
+
+impl BorshSerialize for BlockResults {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { salt_seed, expired, outcomes, transaction_outcomes, clearing, .. } = self;
+        let count = flag_count(self.participant_count, clearing);
+        borsh::to_writer(
+            &mut *writer,
+            &(salt_seed, expired, outcomes, count, transaction_outcomes),
+        )?;
+        write_extension(clearing, writer)
+    }
+}
+
+impl BorshDeserialize for BlockResults {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (salt_seed, expired) = BorshDeserialize::deserialize_reader(reader)?;
+        let outcomes = read_outcomes(reader)?;
+        let (count, transaction_outcomes) = BorshDeserialize::deserialize_reader(reader)?;
+        let (participant_count, clearing) = read_extension(count, reader)?;
+        Ok(Self { salt_seed, expired, outcomes, participant_count, transaction_outcomes, clearing })
+    }
 }
 
 /// Checks the length first, because an outcome takes 1 byte in a message and 16 in memory.
@@ -214,7 +237,7 @@ impl Confirmation {
 }
 
 /// What a block did for one participant.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct ParticipantSummary {
@@ -225,15 +248,45 @@ pub struct ParticipantSummary {
     pub batch_ids: Vec<BatchId>,
     /// The transactions that the block applied to the participant, such as its payments.
     pub transactions: Vec<Transaction>,
+    /// What the block's clearing actions did to the participant, in order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub entries: Vec<ClearingEntry>,
+}
+
+impl BorshSerialize for ParticipantSummary {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { participant, result_count, batch_ids, transactions, entries } = self;
+        let count = flag_count(*result_count, entries);
+        borsh::to_writer(&mut *writer, &(participant, count, batch_ids, transactions))?;
+        write_extension(entries, writer)
+    }
+}
+
+impl BorshDeserialize for ParticipantSummary {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (participant, count, batch_ids, transactions) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (result_count, entries) = read_extension(count, reader)?;
+        Ok(Self { participant, result_count, batch_ids, transactions, entries })
+    }
 }
 
 impl ParticipantSummary {
     pub fn create_empty(participant: Name) -> Self {
-        Self { participant, result_count: 0, batch_ids: Vec::new(), transactions: Vec::new() }
+        Self {
+            participant,
+            result_count: 0,
+            batch_ids: Vec::new(),
+            transactions: Vec::new(),
+            entries: Vec::new(),
+        }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.result_count == 0 && self.batch_ids.is_empty() && self.transactions.is_empty()
+        self.result_count == 0
+            && self.batch_ids.is_empty()
+            && self.transactions.is_empty()
+            && self.entries.is_empty()
     }
 
     pub(crate) fn hash_leaf(&self, hasher: &mut LeafHasher, salt: Salt) -> Hash {

@@ -57,6 +57,7 @@ impl RulesVersion {
             hold_supersedes_nothing: from_v4,
             has_day_heads: from_v4,
             has_lost_blocks: from_v4,
+            has_clearing: from_v4,
             min_quota_pool_units: match self {
                 Self::V1 => None,
                 Self::V2 => Some(750_000),
@@ -108,6 +109,8 @@ pub struct Rules {
     pub has_day_heads: bool,
     /// The operators can declare blocks lost.
     pub has_lost_blocks: bool,
+    /// The state has a book per participant and the settlement cycles, and blocks hold clearing actions.
+    pub has_clearing: bool,
     /// The least size of the common pool of pending confirmations. `None` leaves `pending_quota` as
     /// the only limit.
     pub min_quota_pool_units: Option<u64>,

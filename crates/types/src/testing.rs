@@ -185,6 +185,7 @@ impl Fixture {
             outcomes,
             participant_count: self.chain.genesis().participants.len() as u32,
             transaction_outcomes: Vec::new(),
+            clearing: Default::default(),
         }
     }
 

@@ -10,11 +10,12 @@ use serde::{Deserialize, Serialize};
 use crate::genesis_validation::{
     check_network_delay, check_pending_quota, check_price_limit, check_quantity_limit,
 };
+use crate::payment::check_payment_amount;
 use crate::{
-    Amount, Chain, ChainId, DateTime, Directory, GateExtension, GenesisError, Hash, Height,
-    LostBlocks, MAX_CREDIT_LIMIT, MAX_OPERATOR_COUNT, Name, NodeChange, Nonce, PaymentDirection,
-    PaymentReference, Price, PublicKey, Quantity, Signable, Signature, SignatureClaim, SigningKey,
-    Timestamp,
+    Amount, Chain, ChainId, Currency, DateTime, DeliveryDay, Directory, GateExtension,
+    GenesisError, Hash, Height, LostBlocks, MAX_ACTION_BYTES, MAX_CREDIT_LIMIT, MAX_OPERATOR_COUNT,
+    MAX_ROW_COUNT, Name, NodeChange, Nonce, PaymentDirection, PaymentReference, PaymentRow, Price,
+    PublicKey, Quantity, RiskPrice, Signable, Signature, SignatureClaim, SigningKey, Timestamp,
 };
 
 /// How far `expires_at` of a participant's transaction may be after the block that executes it.
@@ -123,6 +124,30 @@ pub enum AdminAction {
     },
     /// Replaces each earlier declaration that it overlaps.
     DeclareLostBlocks(LostBlocks),
+    SetCollateral {
+        participant: Name,
+        collateral: Amount,
+    },
+    SetRiskPrice(RiskPrice),
+    SetCurrency {
+        currency: Currency,
+    },
+    /// Moves each participant's cash balance into an obligation.
+    CloseCycle {
+        cycle: Name,
+        value_date: DeliveryDay,
+    },
+    /// Each payment has its own outcome.
+    RecordPayments {
+        payments: Vec<PaymentRow>,
+    },
+    /// Undoes the payment with these fields, whatever the credit. Its reference stays used.
+    ReversePayment {
+        participant: Name,
+        direction: PaymentDirection,
+        amount: Amount,
+        reference: PaymentReference,
+    },
 }
 
 /// Who signs an action.
@@ -145,7 +170,7 @@ impl AdminAction {
         }
     }
 
-    /// Returns the participant whose account or directory entry the action changes.
+    /// Returns the participant whose summary lists the transaction. A clearing action has none.
     pub fn get_participant(&self) -> Option<Name> {
         match *self {
             Self::AdmitParticipant { participant, .. }
@@ -195,11 +220,7 @@ impl AdminAction {
             {
                 Err(Error::ExtensionTooLong { closes_at })
             }
-            Self::RecordPayment { amount, .. }
-                if !(Amount(1)..=MAX_PAYMENT_AMOUNT).contains(&amount) =>
-            {
-                Err(Error::InvalidAmount { amount })
-            }
+            Self::RecordPayment { amount, .. } => check_payment_amount(amount),
             Self::SetOperatorThreshold { operator_threshold: 0 } => Err(Error::ZeroThreshold),
             Self::AuthoriseAgent { participant, agent } if participant == agent => {
                 Err(Error::OwnAgent { agent })
@@ -220,7 +241,7 @@ impl AdminAction {
             Self::SetNetworkDelay { network_delay_ms } => {
                 Ok(check_network_delay(network_delay_ms)?)
             }
-            _ => Ok(()),
+            _ => self.check_clearing_values(),
         }
     }
 }
@@ -329,6 +350,16 @@ pub enum TransactionError {
     NonAsciiReference { character: char },
     #[error("reference has only spaces")]
     BlankReference,
+    #[error("collateral {collateral} must be from 0 to {MAX_CREDIT_LIMIT}")]
+    InvalidCollateral { collateral: Amount },
+    #[error("value_date {value_date} is after the year 9999")]
+    InvalidValueDate { value_date: DeliveryDay },
+    #[error(
+        "the action has {row_count} rows in {length} bytes; expected 1 to {MAX_ROW_COUNT} rows in at most {MAX_ACTION_BYTES} bytes"
+    )]
+    InvalidRowCount { row_count: usize, length: usize },
+    #[error("row {row_number}: {cause}")]
+    InvalidRow { row_number: usize, cause: Box<Self> },
     #[error(transparent)]
     InvalidSetting(Box<GenesisError>),
     #[error("the batch of a transaction has trades, a nonce, a signature or another signer")]
@@ -429,7 +460,7 @@ impl SignedTransaction {
 pub enum TransactionOutcome {
     Applied,
     UnknownParticipant,
-    /// A participant, an auditor or an operator has the name, or the zone to add exists.
+    /// A participant, an auditor or an operator has the name, or the zone or the cycle exists.
     NameInUse,
     /// A participant, an auditor or an operator has the key.
     KeyInUse,
@@ -438,9 +469,10 @@ pub enum TransactionOutcome {
     LimitReached,
     /// A payment with the reference, apart from letter case and spaces, has been recorded.
     DuplicateReference,
-    /// The payment would take the participant beyond its credit limit.
+    /// The payment exceeds the participant's headroom.
     CreditExceeded,
-    /// `closes_at` has passed, or the results of `first_delivery` are no longer retained.
+    /// `closes_at` has passed, or the results of `first_delivery` are no longer retained, or
+    /// a cycle has fixed the currency.
     TooLate,
     /// The participant has never authorised the agent.
     UnknownAgent,
@@ -453,4 +485,13 @@ pub enum TransactionOutcome {
     UnknownZone,
     /// The `last_height` of the lost blocks is not below the height of the transaction's block.
     InvalidHeightRange,
+    /// The same payment has been recorded under the reference, so the row is a repetition.
+    AlreadyRecorded,
+    /// The participant has no obligation with the payment's direction in the cycle.
+    UnknownObligation,
+    /// The amount exceeds what is unpaid of the obligation.
+    ObligationExceeded,
+    /// No payment of rules version 4 has the reference, the participant, the direction and the amount.
+    UnknownPayment,
+    AlreadyReversed,
 }

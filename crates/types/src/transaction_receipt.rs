@@ -6,16 +6,42 @@ use serde::{Deserialize, Serialize};
 
 use crate::merkle::{LeafKind, compute_root_from_path, hash_leaf};
 use crate::{
-    BlockHeader, Chain, EpochProof, FinalityProof, Hash, ProofError, RECEIPT_FORMAT_VERSION, Salt,
-    Transaction, TransactionId, TransactionOutcome,
+    Batch, BlockHeader, BlockResults, Chain, EpochProof, FinalityProof, Hash, ProofError,
+    RECEIPT_FORMAT_VERSION, Salt, Transaction, TransactionDetails, TransactionId,
+    TransactionOutcome,
 };
 
 pub(crate) fn hash_transaction_leaf(
     salt: Salt,
     transaction_id: TransactionId,
     outcome: TransactionOutcome,
+    details: Option<&TransactionDetails>,
 ) -> Hash {
-    hash_leaf(LeafKind::TransactionResult, &(salt, transaction_id, outcome))
+    let content = (salt, transaction_id, outcome);
+    match details {
+        Some(details) => hash_leaf(LeafKind::TransactionResult, &(content, details)),
+        None => hash_leaf(LeafKind::TransactionResult, &content),
+    }
+}
+
+impl BlockResults {
+    /// Iterates over the block's transactions, each with the content of its leaf.
+    pub fn iter_transaction_leaves<'a>(
+        &'a self,
+        batches: &'a [Arc<Batch>],
+    ) -> impl Iterator<Item = (&'a Transaction, TransactionOutcome, Option<TransactionDetails>)>
+    {
+        let mut row_outcomes = self.clearing.row_outcomes.iter().copied();
+        let transactions = batches.iter().filter_map(|batch| batch.signed_transaction());
+        transactions.zip(&self.transaction_outcomes).map(move |(signed, &outcome)| {
+            let action = &signed.transaction.action;
+            let details = action.is_clearing().then(|| TransactionDetails {
+                signers: signed.signatures.iter().map(|entry| entry.signer).collect(),
+                row_outcomes: row_outcomes.by_ref().take(action.get_payment_rows().len()).collect(),
+            });
+            (&signed.transaction, outcome, details)
+        })
+    }
 }
 
 /// The outcome of a transaction, with its path to `results_root`. It does not reveal the action.
@@ -24,6 +50,9 @@ pub(crate) fn hash_transaction_leaf(
 #[serde(deny_unknown_fields)]
 pub struct TransactionResult {
     pub outcome: TransactionOutcome,
+    /// Present exactly for a clearing action.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub details: Option<TransactionDetails>,
     pub leaf_index: u32,
     pub salt: Salt,
     pub merkle_path: Vec<Hash>,
@@ -38,7 +67,8 @@ impl TransactionResult {
         transaction_id: TransactionId,
     ) -> Result<&BlockHeader, ProofError> {
         let header = self.finality_proof.verify(chain)?;
-        let leaf = hash_transaction_leaf(self.salt, transaction_id, self.outcome);
+        let leaf =
+            hash_transaction_leaf(self.salt, transaction_id, self.outcome, self.details.as_ref());
         let root =
             compute_root_from_path(header.leaf_count, self.leaf_index, leaf, &self.merkle_path)?;
         ProofError::check_root("results_root", root, header.results_root)?;

@@ -80,6 +80,7 @@ async fn feed_proves_stored_then_new_heights_in_order() {
     for (height, result_count, batch_ids) in expected {
         let verified = feed.read_results().await.verify(&server.fixture.chain).unwrap();
         let summary = ParticipantSummary {
+            entries: Vec::new(),
             transactions: Vec::new(),
             participant: testing::get_utility_name(0),
             result_count,

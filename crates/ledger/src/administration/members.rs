@@ -27,6 +27,9 @@ impl Transition<'_> {
             Outcome::LimitReached,
         )?;
         let entry = DirectoryEntry::new(name, public_key, self.get_transaction_location().height);
+        if self.rules.has_clearing {
+            self.clearing.open_book(self.governance.directory.participants.len(), name);
+        }
         self.governance.directory.to_mut().participants.push(entry);
         self.accounts.open_account(credit_limit);
         Ok(())

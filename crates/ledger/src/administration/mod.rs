@@ -2,20 +2,24 @@
 //! so a change affects confirmations and signatures from the next block. Only a gate extension also
 //! covers its own block.
 
+mod collateral;
+mod cycles;
 mod governance;
 mod lost_blocks;
 mod members;
 mod payments;
 
 use hinterland_types::TransactionOutcome as Outcome;
-use hinterland_types::{AdminAction, GateExtension, PaymentTerms, Transaction};
+use hinterland_types::{
+    AdminAction, Amount, ClearingEntry, ClearingEvent, GateExtension, PaymentTerms, Transaction,
+};
 
 use self::governance::ReaderRole;
 use self::members::move_name;
 use crate::cutoffs::is_in_retention;
 use crate::markers::create_credit_limit_marker;
 use crate::records::Record;
-use crate::transition::Transition;
+use crate::transition::{CashAccount, Posting, Transition};
 
 /// An error is the outcome of an action that has changed nothing.
 pub(crate) type ActionResult<T = ()> = Result<T, Outcome>;
@@ -27,6 +31,7 @@ pub(crate) fn require(condition: bool, refusal: Outcome) -> ActionResult {
 impl Transition<'_> {
     /// Decides and applies the block's next transaction, which has been verified.
     pub fn execute_transaction(&mut self, transaction: &Transaction) {
+        self.transaction_id = transaction.compute_id();
         let outcome = self.execute_action(&transaction.action).err().unwrap_or(Outcome::Applied);
         self.records
             .insert_entry(Record::for_transaction(transaction, self.get_transaction_location()));
@@ -97,6 +102,16 @@ impl Transition<'_> {
                 references.iter().for_each(|reference| self.reveal_reference(reference));
             }
             AdminAction::DeclareLostBlocks(declared) => self.declare_lost_blocks(declared)?,
+            AdminAction::SetCollateral { participant, collateral } => {
+                self.set_collateral(participant, collateral)?;
+            }
+            AdminAction::SetRiskPrice(price) => self.set_risk_price(price)?,
+            AdminAction::SetCurrency { currency } => self.set_currency(currency)?,
+            AdminAction::CloseCycle { cycle, value_date } => self.close_cycle(cycle, value_date)?,
+            AdminAction::RecordPayments { ref payments } => self.record_payments(payments),
+            AdminAction::ReversePayment { participant, direction, amount, ref reference } => {
+                self.reverse_payment(PaymentTerms { participant, direction, amount }, reference)?;
+            }
             AdminAction::AddAuditor { auditor, public_key } => {
                 self.add_reader(ReaderRole::Auditor, auditor, public_key)?;
             }
@@ -113,6 +128,25 @@ impl Transition<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Moves `cash_change` from the clearing account to the participant.
+    fn post_cash(&mut self, participant_index: usize, cash_change: Amount) {
+        if cash_change != Amount(0) {
+            let credit = CashAccount::Participant(participant_index);
+            self.accounts.post(Posting {
+                debit: CashAccount::Clearing,
+                credit,
+                amount: cash_change,
+            });
+        }
+    }
+
+    /// Like `post_cash`, and adds an entry to the participant's summary.
+    fn post_entry(&mut self, participant_index: usize, cash_change: Amount, event: ClearingEvent) {
+        self.post_cash(participant_index, cash_change);
+        let entries = self.clearing.results.entries.entry(participant_index as u32).or_default();
+        entries.push(ClearingEntry { transaction_id: self.transaction_id, cash_change, event });
     }
 
     fn extend_gate(&mut self, extension: GateExtension) -> ActionResult {

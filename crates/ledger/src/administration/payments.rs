@@ -1,11 +1,14 @@
 //! The rules of the payments between the participants and the clearing house.
 
 use hinterland_types::TransactionOutcome as Outcome;
-use hinterland_types::{PaymentDirection, PaymentReference, PaymentTerms, ReferenceMatching};
+use hinterland_types::{
+    Amount, ClearingEvent, PaymentDirection, PaymentReference, PaymentRow, PaymentTerms,
+    ReferenceMatching,
+};
 
 use super::{ActionResult, require};
-use crate::payments::{PaymentEntry, find_duplicated_payment};
-use crate::transition::{CashAccount, Posting, Transition};
+use crate::payments::{PaymentEntry, find_duplicated_payment, get_reference_key};
+use crate::transition::Transition;
 
 impl Transition<'_> {
     pub(super) fn record_payment(
@@ -14,20 +17,91 @@ impl Transition<'_> {
         reference: &PaymentReference,
     ) -> ActionResult {
         let PaymentTerms { participant, direction, amount } = terms;
+        let row = PaymentRow {
+            participant,
+            direction,
+            amount,
+            reference: reference.clone(),
+            cycle: None,
+        };
+        let (index, cash_change) = self.register_payment(&row)?;
+        self.post_cash(index, cash_change);
+        Ok(())
+    }
+
+    pub(super) fn record_payments(&mut self, rows: &[PaymentRow]) {
+        for row in rows {
+            let outcome = self.record_payment_row(row).err().unwrap_or(Outcome::Applied);
+            self.clearing.results.row_outcomes.push(outcome);
+        }
+    }
+
+    fn record_payment_row(&mut self, row: &PaymentRow) -> ActionResult {
+        let earlier = self.payments.find_entry(get_reference_key(&row.reference));
+        let is_repetition = earlier.is_some_and(|earlier| {
+            (earlier.row.get_terms(), earlier.row.cycle) == (row.get_terms(), row.cycle)
+        });
+        require(!is_repetition, Outcome::AlreadyRecorded)?;
+        let (index, cash_change) = self.register_payment(row)?;
+        let PaymentRow { direction, amount, reference, cycle, .. } = row.clone();
+        self.post_entry(
+            index,
+            cash_change,
+            ClearingEvent::Payment { direction, amount, reference, cycle },
+        );
+        Ok(())
+    }
+
+    /// Decides a payment, and stores it and its effect on an obligation. Returns the participant's
+    /// index and the change of its cash balance, which the caller posts.
+    fn register_payment(&mut self, row: &PaymentRow) -> ActionResult<(usize, Amount)> {
+        let &PaymentRow { participant, direction, amount, ref reference, cycle } = row;
         let index = self.find_participant_index(participant)?;
         require(!self.is_duplicate_reference(reference), Outcome::DuplicateReference)?;
-        let (debit, credit) = match direction {
-            PaymentDirection::FromParticipant => {
-                (CashAccount::Clearing, CashAccount::Participant(index))
-            }
-            PaymentDirection::ToParticipant => {
-                let available_credit = self.accounts.get_available_credit(index);
-                require(amount <= available_credit, Outcome::CreditExceeded)?;
-                (CashAccount::Participant(index), CashAccount::Clearing)
-            }
-        };
-        self.accounts.post(Posting { debit, credit, amount });
-        self.record_reference(terms, reference);
+        let is_receipt = direction == PaymentDirection::FromParticipant;
+        let mut obligation_amount = Amount(0);
+        if let Some(cycle) = cycle {
+            let obligation = self.find_obligation(index, cycle)?;
+            require(obligation.direction == direction, Outcome::UnknownObligation)?;
+            obligation_amount = amount.min(obligation.get_unpaid_amount());
+            // The bank already has a participant's excess, which therefore raises its balance.
+            require(is_receipt || obligation_amount == amount, Outcome::ObligationExceeded)?;
+            self.pay_obligation(index, obligation, obligation_amount);
+        } else {
+            require(is_receipt || amount <= self.get_headroom(index), Outcome::CreditExceeded)?;
+        }
+        let location = self.get_transaction_location();
+        let height = location.height;
+        let entry =
+            PaymentEntry { height, row: row.clone(), obligation_amount, is_reversed: false };
+        let cash_change = entry.get_cash_change();
+        if self.rules.reference_matching == ReferenceMatching::NormalizedAscii {
+            self.records.insert_entry(entry.create_terms_record(location));
+            self.payments.insert_entry(entry);
+        } else {
+            self.record_legacy_reference(reference, location);
+        }
+        Ok((index, cash_change))
+    }
+
+    pub(super) fn reverse_payment(
+        &mut self,
+        terms: PaymentTerms,
+        reference: &PaymentReference,
+    ) -> ActionResult {
+        let index = self.find_participant_index(terms.participant)?;
+        let entry = self.payments.find_entry(get_reference_key(reference));
+        let entry = entry.filter(|entry| entry.row.get_terms() == terms);
+        let entry = entry.ok_or(Outcome::UnknownPayment)?.clone();
+        require(!entry.is_reversed, Outcome::AlreadyReversed)?;
+        let PaymentRow { direction, amount, reference, cycle, .. } = entry.row.clone();
+        if let Some(cycle) = cycle {
+            let obligation = self.find_obligation(index, cycle)?;
+            self.pay_obligation(index, obligation, Amount(-entry.obligation_amount.0));
+        }
+        let event = ClearingEvent::PaymentReversal { direction, amount, reference, cycle };
+        self.post_entry(index, Amount(-entry.get_cash_change().0), event);
+        self.payments.insert_entry(PaymentEntry { is_reversed: true, ..entry });
         Ok(())
     }
 
@@ -37,15 +111,5 @@ impl Transition<'_> {
         }
         find_duplicated_payment(&self.records, &self.payments, &mut self.reference_forms, reference)
             .is_some()
-    }
-
-    fn record_reference(&mut self, terms: PaymentTerms, reference: &PaymentReference) {
-        let location = self.get_transaction_location();
-        if self.rules.reference_matching != ReferenceMatching::NormalizedAscii {
-            return self.record_legacy_reference(reference, location);
-        }
-        let entry = PaymentEntry { location, terms, reference: reference.clone() };
-        entry.list_records().into_iter().for_each(|record| self.records.insert_entry(record));
-        self.payments.insert_entry(entry);
     }
 }

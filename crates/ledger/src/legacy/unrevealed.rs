@@ -27,7 +27,7 @@ impl State {
         action: &AdminAction,
     ) -> Result<(), InvalidBlock> {
         match action {
-            AdminAction::RecordPayment { .. } => {
+            AdminAction::RecordPayment { .. } | AdminAction::RecordPayments { .. } => {
                 let kind = MarkerKind::UnrevealedPayment;
                 let new_markers = self.list_new_markers(chain, rules);
                 let new_marker =

@@ -19,8 +19,11 @@ const TRANSACTION_RECORDS_PER_CHUNK: usize = 25_000;
 const CORRECTIONS_PER_CHUNK: usize = 25_000;
 /// A head is encoded in 60 bytes. A participant's heads stay in one chunk, which holds 190 years.
 const HEADS_PER_CHUNK: usize = 20_000;
-/// A payment is encoded in at most 200 bytes.
+/// A payment is encoded in at most 240 bytes, and so is a cycle.
 const PAYMENTS_PER_CHUNK: usize = 10_000;
+/// An obligation is encoded in at most 70 bytes. A participant's stay in one chunk, which holds
+/// `MAX_CYCLE_COUNT`.
+const OBLIGATIONS_PER_CHUNK: usize = 15_000;
 
 type ChunkWriter<'a, E> = dyn FnMut(Vec<u8>) -> Result<(), E> + 'a;
 
@@ -56,6 +59,9 @@ impl LedgerView {
             member_heads: export_trie(&self.state.member_heads, HEADS_PER_CHUNK, write_chunk)?,
             payments: export_trie(&self.state.payments, PAYMENTS_PER_CHUNK, write_chunk)?,
             lost_blocks: self.state.lost_blocks.to_vec(),
+            clearing_terms: (*self.state.clearing.terms).clone(),
+            books: export_trie(&self.state.clearing.books, OBLIGATIONS_PER_CHUNK, write_chunk)?,
+            cycles: export_trie(&self.state.clearing.cycles, PAYMENTS_PER_CHUNK, write_chunk)?,
         }))
     }
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 use hinterland_types::merkle::{LeafHasher, LeafKind, MerkleTree, compute_state_root};
 use hinterland_types::{
-    AccountLeaf, BlockHeader, BlockRef, Chain, Directory, Hash, Height, ResultLocation, TradeIndex,
+    AccountLeaf, BlockHeader, BlockRef, Chain, Directory, Hash, Height, QuarterHour,
+    ResultLocation, TradeIndex, compute_clearing_root,
 };
 
 use super::{ChunkId, ChunkRoots, IndexChunk, MAX_CHUNK_BYTES, Manifest, SnapshotError};
@@ -24,6 +25,8 @@ enum Destination {
     Corrections,
     MemberHeads,
     Payments,
+    Books,
+    Cycles,
 }
 
 /// Imports the state, and then each hash chain from its head backwards, beginning with the chain
@@ -97,7 +100,13 @@ impl SnapshotImporter {
             corrections: expect_chunks(Destination::Corrections, &manifest.corrections)?,
             member_heads: expect_chunks(Destination::MemberHeads, &manifest.member_heads)?,
             payments: expect_chunks(Destination::Payments, &manifest.payments)?,
+            clearing: compute_clearing_root(
+                &manifest.clearing_terms,
+                expect_chunks(Destination::Books, &manifest.books)?,
+                expect_chunks(Destination::Cycles, &manifest.cycles)?,
+            ),
         };
+        state.clearing.terms = manifest.clearing_terms.into();
         let internal_digest = state.compute_internal_digest(&roots);
         let actual = compute_state_root(&MerkleTree::new(leaves).root(), &internal_digest);
         if actual != header.state_root {
@@ -175,6 +184,12 @@ impl SnapshotImporter {
                 prepend_chunk(hasher, &mut self.state.corrections, root, bytes)
             }
             Destination::Payments => prepend_chunk(hasher, &mut self.state.payments, root, bytes),
+            Destination::Books => {
+                prepend_chunk(hasher, &mut self.state.clearing.books, root, bytes)
+            }
+            Destination::Cycles => {
+                prepend_chunk(hasher, &mut self.state.clearing.cycles, root, bytes)
+            }
             Destination::MemberHeads => {
                 prepend_chunk(hasher, &mut self.state.member_heads, root, bytes)
             }
@@ -206,6 +221,9 @@ impl SnapshotImporter {
         }
         self.state.accounts = Trie::from_sorted(&mut self.hasher, self.accounts);
         self.state.pending = PendingSet::new(self.pending);
+        let first_undelivered = QuarterHour::containing(self.chain.get_slot_start(self.block.slot));
+        let State { clearing, directory, accounts, .. } = &mut self.state;
+        clearing.restore_derived_values(directory, accounts, first_undelivered);
         let chain = self.chain;
         let block = self.block;
         let state = Arc::new(self.state);

@@ -8,8 +8,8 @@ mod import;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::hash_node;
 use hinterland_types::{
-    Amount, DirectoryState, Hash, HeadCoverage, LostBlocks, PositionChange, QuarterHour,
-    ResultLocation, RulesVersion, Salt, Setting, encode,
+    Amount, ClearingTerms, DirectoryState, Hash, HeadCoverage, LostBlocks, PositionChange,
+    QuarterHour, ResultLocation, RulesVersion, Salt, Setting, encode,
 };
 
 pub use chunk::IndexChunk;
@@ -43,7 +43,7 @@ pub enum SnapshotError {
 }
 
 /// The chunks of the state are the positions of each account, `pending`, `batches`, `records`,
-/// `corrections`, `member_heads` and `payments`.
+/// `corrections`, `member_heads`, `payments`, `books` and `cycles`.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Manifest {
     format_version: u32,
@@ -62,6 +62,9 @@ struct Manifest {
     member_heads: ChunkRoots,
     payments: ChunkRoots,
     lost_blocks: Vec<LostBlocks>,
+    clearing_terms: ClearingTerms,
+    books: ChunkRoots,
+    cycles: ChunkRoots,
 }
 
 impl Manifest {
@@ -78,6 +81,9 @@ impl Manifest {
             ChunkRoots::default(),
             ChunkRoots::default(),
             Vec::<LostBlocks>::new(),
+            ClearingTerms::default(),
+            ChunkRoots::default(),
+            ChunkRoots::default(),
         ));
         let format_version = u32::deserialize(&mut &*bytes).ok()?;
         let appended_fields = [format_4_fields, format_5_fields];
@@ -92,9 +98,13 @@ impl Manifest {
         let has_settings = !self.setting_overrides.is_empty()
             || self.expiry_hold.is_some()
             || !self.corrections.0.is_empty();
+        let has_clearing = self.clearing_terms != ClearingTerms::default()
+            || !self.books.0.is_empty()
+            || !self.cycles.0.is_empty();
         self.accounts.len() == self.directory.participants.len()
             && !self.accounts.is_empty()
             && (rules.has_settings || !has_settings)
+            && rules.has_clearing == has_clearing
             && rules.has_day_heads == self.head_coverage.is_some()
             && rules.has_day_heads != self.member_heads.0.is_empty()
             && (rules.has_lost_blocks

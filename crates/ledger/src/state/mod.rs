@@ -5,13 +5,14 @@ mod trie_entries;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_types::merkle::{LeafHasher, LeafKind, compute_state_root, hash_leaf};
+use hinterland_types::merkle::{LeafHasher, LeafKind, compute_state_root, hash_leaf, hash_node};
 use hinterland_types::{
     Amount, Chain, Directory, Epoch, Hash, HeadCoverage, Height, LostBlocks, RECENT_SIZE_COUNT,
     Rules, RulesVersion, Salt, Slot,
 };
 
 pub(crate) use self::trie_entries::{AccountEntry, Accumulator, BatchEntry};
+use crate::clearing::ClearingState;
 use crate::corrections::CorrectionEntry;
 use crate::day_heads::MemberHeads;
 use crate::expiry_hold::ExpiryHold;
@@ -44,6 +45,7 @@ pub(crate) struct State {
     pub lost_blocks: Arc<[LostBlocks]>,
     /// Those from rules version 4.
     pub payments: Trie<PaymentEntry>,
+    pub clearing: ClearingState,
 }
 
 /// The roots of the tries other than that of the accounts.
@@ -55,6 +57,7 @@ pub(crate) struct TrieRoots {
     pub corrections: Hash,
     pub member_heads: Hash,
     pub payments: Hash,
+    pub clearing: Hash,
 }
 
 /// The part of the state that has a fixed size.
@@ -66,7 +69,7 @@ pub(crate) struct FixedState {
     pub slot: Slot,
     /// The `confirmation_count` of the latest blocks, newest first.
     pub recent_sizes: [u32; RECENT_SIZE_COUNT],
-    /// The other side of every recorded payment. With it, the cash balances sum to zero.
+    /// The other side of every payment and obligation. With it, the cash balances sum to zero.
     pub clearing_balance: Amount,
     /// The epoch of the next block.
     pub epoch: Epoch,
@@ -99,6 +102,7 @@ impl State {
             member_heads: Trie::EMPTY,
             lost_blocks: Arc::default(),
             payments: Trie::EMPTY,
+            clearing: ClearingState::default(),
         }
     }
 
@@ -115,11 +119,12 @@ impl State {
             corrections: self.corrections.root(),
             member_heads: self.member_heads.root(),
             payments: self.payments.root(),
+            clearing: self.clearing.compute_root(),
         }
     }
 
     /// Returns the digest of the state that no client reads. It includes the salt seed.
-    pub fn compute_hidden_digest(&self, roots: &TrieRoots) -> Hash {
+    pub fn compute_core_digest(&self, roots: &TrieRoots) -> Hash {
         let content =
             (&self.fixed_state, [roots.pending, roots.batches, roots.accumulators, roots.records]);
         if !self.rules.has_settings {
@@ -130,6 +135,12 @@ impl State {
             return hash_leaf(LeafKind::InternalState, &content);
         }
         hash_leaf(LeafKind::InternalState, &(content, roots.payments, &*self.lost_blocks))
+    }
+
+    /// Returns the digest of the state that a proof of day heads does not open.
+    pub fn compute_hidden_digest(&self, roots: &TrieRoots) -> Hash {
+        let core_digest = self.compute_core_digest(roots);
+        if self.rules.has_clearing { hash_node(&roots.clearing, &core_digest) } else { core_digest }
     }
 
     /// Returns the digest of all state other than the accounts, the directory and the settings.

@@ -60,7 +60,14 @@ impl<'a> AccountDrafts<'a> {
         }
     }
 
-    /// Returns the greatest amount that the participant may pay.
+    pub fn get_cash_balance(&self, participant_index: usize) -> Amount {
+        match &self.drafts[participant_index] {
+            Some(draft) => draft.cash_balance,
+            None => self.parent.get_account(participant_index).account.cash_balance,
+        }
+    }
+
+    /// Returns the participant's cash balance plus its credit limit.
     pub fn get_available_credit(&self, participant_index: usize) -> Amount {
         if let Some(draft) = &self.drafts[participant_index] {
             return Amount(draft.cash_balance.0 + draft.credit_limit.0);

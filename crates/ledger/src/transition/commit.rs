@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use hinterland_types::merkle::LeafHasher;
-use hinterland_types::{Batch, BlockResults, Directory, Epoch, Hash, ResultTree, Slot};
+use hinterland_types::{Batch, BlockResults, Directory, Epoch, Hash, ResultTree, Settings, Slot};
 
 use super::{GovernanceDraft, Transition};
 use crate::entries::BlockEntries;
@@ -25,12 +25,14 @@ impl Transition<'_> {
         let GovernanceDraft { directory, setting_overrides, lost_blocks, .. } = self.governance;
         let FixedState { salt_seed, height, slot, .. } = fixed_state;
         let timestamp = chain.get_slot_start(slot);
+        let mut clearing = self.clearing;
         let results = Arc::new(BlockResults {
             salt_seed,
             expired: self.results.expired,
             outcomes: self.results.outcomes,
             participant_count: parent.directory.participants().len() as u32,
             transaction_outcomes: self.results.transaction_outcomes,
+            clearing: std::mem::take(&mut clearing.results),
         });
         let create_tree = || ResultTree::new(&parent.directory, batches, results);
         let commit_hash_chains = || {
@@ -45,9 +47,11 @@ impl Transition<'_> {
         };
         let commit_accounts = || {
             let accounts = accounts.commit(&directory, salt_seed, cutoffs.oldest_position);
-            (accounts, pending.commit(&mut LeafHasher::default(), height))
+            let list_zones = || Settings::new(chain.genesis(), &setting_overrides).zones;
+            let clearing = clearing.commit(&accounts, list_zones, salt_seed);
+            (accounts, clearing, pending.commit(&mut LeafHasher::default(), height))
         };
-        let ((tree, (member_heads, accumulators)), (accounts, pending)) = parallelism
+        let ((tree, (member_heads, accumulators)), (accounts, clearing, pending)) = parallelism
             .run_both(|| parallelism.run_both(create_tree, commit_hash_chains), commit_accounts);
         let state = State {
             rules,
@@ -72,6 +76,7 @@ impl Transition<'_> {
                 .or_else(|| rules.has_day_heads.then(|| parent.compute_head_coverage(chain))),
             member_heads,
             lost_blocks,
+            clearing,
             payments: self.payments.commit(timestamp.0),
         };
         (state, tree, entries)

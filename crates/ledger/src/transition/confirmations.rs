@@ -1,8 +1,7 @@
 //! Applies the outcomes of confirmations, and their expiry.
 
 use hinterland_types::{
-    Confirmation, DeliveryDay, HeadEvent, IdentityDigest, IndexEntry, Outcome, PositionChange,
-    Quantity, QuarterHour,
+    Confirmation, DeliveryDay, HeadEvent, IdentityDigest, IndexEntry, Outcome, QuarterHour,
 };
 
 use super::{CashAccount, Posting, Transition};
@@ -94,14 +93,10 @@ impl<'a> Transition<'a> {
             amount: trade.compute_amount(),
         });
         let day = DeliveryDay::containing(trade.delivery_start);
-        let Quantity(quantity) = trade.quantity_mwh;
-        for (party, quantity) in [(indexes.buyer, quantity), (indexes.seller, -quantity)] {
-            self.accounts.edit_account(party).position_changes.push(PositionChange {
-                zone_index: indexes.zone as u16,
-                delivery_start: trade.delivery_start,
-                duration_min: trade.duration_min,
-                quantity_mwh: Quantity(quantity),
-            });
+        let changes = trade.list_position_changes(indexes.zone);
+        for (party, change) in [indexes.buyer, indexes.seller].into_iter().zip(changes) {
+            self.accounts.edit_account(party).position_changes.push(change);
+            self.clearing.apply_position_change(party, &change);
             self.heads.add_event(party, day, HeadEvent::Settlement(*request.trade_digest));
         }
     }

@@ -13,13 +13,14 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use hinterland_types::{
-    AdminAction, Batch, Chain, Confirmation, DirectoryState, Hash, LostBlocks,
+    AdminAction, Amount, Batch, Chain, Confirmation, DirectoryState, Hash, LostBlocks,
     MAX_EXPIRIES_PER_BLOCK, Outcome, QuarterHour, ResultLocation, Rules, Setting, Slot,
-    TransactionOutcome, get_first_result_index, iter_transactions,
+    TransactionId, TransactionOutcome, get_first_result_index, iter_transactions,
 };
 
 use self::accounts::AccountDrafts;
 pub(crate) use self::accounts::{CashAccount, Posting};
+use crate::clearing::ClearingDraft;
 use crate::corrections::CorrectionDraft;
 use crate::cutoffs::Cutoffs;
 use crate::day_heads::HeadDrafts;
@@ -52,6 +53,9 @@ pub(crate) struct Transition<'a> {
     pub entries: BlockEntries,
     pub records: RecordDraft<'a>,
     pub payments: TrieDraft<'a, PaymentEntry>,
+    pub clearing: ClearingDraft<'a>,
+    /// That of the transaction that is executing.
+    pub transaction_id: TransactionId,
     pub governance: GovernanceDraft<'a>,
     pub reference_forms: FormCache,
     pub results: ResultDraft,
@@ -127,6 +131,8 @@ impl<'a> Transition<'a> {
             entries: BlockEntries::with_capacity(capacity),
             records: TrieDraft::new(&parent.records),
             payments: TrieDraft::new(&parent.payments),
+            clearing: ClearingDraft::new(chain, parent, slot, rules),
+            transaction_id: TransactionId::ZERO,
             governance: GovernanceDraft {
                 directory: Cow::Borrowed(parent.directory.state()),
                 setting_overrides: Cow::Borrowed(parent.directory.overrides()),
@@ -147,6 +153,13 @@ impl<'a> Transition<'a> {
         transition.corrections.remove_expired_tombstones(cutoffs.oldest_result);
         transition.expire_confirmations(expired);
         transition
+    }
+
+    /// Returns how far the participant's exposure may still rise.
+    #[inline]
+    pub fn get_headroom(&self, participant_index: usize) -> Amount {
+        let offset = self.clearing.get_headroom_offset(participant_index);
+        Amount(self.accounts.get_available_credit(participant_index).0 + offset.0)
     }
 
     /// Returns the location of the leaf of the block's next transaction.

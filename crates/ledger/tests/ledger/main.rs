@@ -2,6 +2,7 @@
 
 mod administration;
 mod blocks;
+mod clearing;
 mod corrections;
 mod day_heads;
 mod epochs;

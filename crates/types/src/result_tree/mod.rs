@@ -86,6 +86,7 @@ impl ResultTree {
         let actual = results.transaction_outcomes.len();
         let expected = iter_transactions(batches).count();
         ProofError::check_field("the number of transaction_outcomes", actual, expected)?;
+        results.clearing.check_shape(batches, count)?;
         ProofError::check_field("the presence of summaries", count > 0, true)?;
         let tree = Self::new(directory, batches, results.clone());
         ProofError::check_root("results_root", tree.root(), header.results_root)?;
@@ -144,9 +145,14 @@ fn consume_leaves<T>(
     let mut salts = iter_salts(results);
     let summaries = summaries.iter().zip(&mut salts);
     let mut leaves: Vec<_> = summaries.map(|(s, salt)| s.hash_leaf(&mut hasher, salt)).collect();
-    let transactions = iter_transactions(batches).zip(&results.transaction_outcomes);
-    for ((transaction, &outcome), salt) in transactions.zip(&mut salts) {
-        leaves.push(hash_transaction_leaf(salt, transaction.compute_id(), outcome));
+    let transactions = results.iter_transaction_leaves(batches);
+    for ((transaction, outcome, details), salt) in transactions.zip(&mut salts) {
+        leaves.push(hash_transaction_leaf(
+            salt,
+            transaction.compute_id(),
+            outcome,
+            details.as_ref(),
+        ));
     }
     let expired_digests =
         TradeDigests::new(results.expired.iter().map(|c| c.trade.to_ref())).trades;
@@ -226,6 +232,9 @@ fn create_summaries(
         {
             summaries[index].transactions.push(transaction.clone());
         }
+    }
+    for (&index, entries) in results.clearing.entries.range(..summary_count as u32) {
+        summaries[index as usize].entries.clone_from(entries);
     }
     summaries
 }

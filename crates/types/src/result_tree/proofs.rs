@@ -99,8 +99,11 @@ impl ResultTree {
         finality_proof: FinalityProof,
     ) -> Option<TransactionResult> {
         let index = leaf_index.checked_sub(self.results.participant_count)?;
+        let (_, outcome, details) =
+            self.results.iter_transaction_leaves(&self.batches).nth(index as usize)?;
         Some(TransactionResult {
-            outcome: *self.results.transaction_outcomes.get(index as usize)?,
+            outcome,
+            details,
             leaf_index,
             salt: self.get_proof_data().salts[leaf_index as usize],
             merkle_path: self.get_proof_data().tree.prove_leaves(&[leaf_index]),

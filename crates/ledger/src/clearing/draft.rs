@@ -1,0 +1,197 @@
+//! The clearing state during one block.
+
+use std::sync::Arc;
+
+use hinterland_types::merkle::LeafHasher;
+use hinterland_types::{
+    Amount, Chain, ClearingResults, ClearingTerms, Cycle, Hash, Name, PositionChange, Price,
+    QuarterHour, Rules, Slot,
+};
+
+use super::{BookEntry, ClearingState, ShortPositions, index_risk_prices};
+use crate::state::{AccountEntry, State, derive_salt};
+use crate::trie::{Entry, Trie};
+use crate::trie_draft::TrieDraft;
+
+pub(crate) struct ClearingDraft<'a> {
+    parent: &'a ClearingState,
+    /// A new risk price takes effect at the end of the block.
+    pub terms: Arc<ClearingTerms>,
+    /// The changed books by participant index. It is only as long as they need.
+    books: Vec<Option<Box<BookEntry>>>,
+    pub cycles: TrieDraft<'a, Cycle>,
+    pub cycle_count: u32,
+    /// The quarter-hour of the block's timestamp.
+    first_undelivered: QuarterHour,
+    pub results: ClearingResults,
+}
+
+impl<'a> ClearingDraft<'a> {
+    /// Starts the block of `slot`, in which the quarter-hours that have ended carry no exposure.
+    pub fn new(chain: &Chain, parent: &'a State, slot: Slot, rules: Rules) -> Self {
+        let clearing = &parent.clearing;
+        let get_quarter_hour = |slot| QuarterHour::containing(chain.get_slot_start(slot));
+        let mut draft = Self {
+            parent: clearing,
+            terms: clearing.terms.clone(),
+            books: Vec::new(),
+            cycles: TrieDraft::new(&clearing.cycles),
+            cycle_count: clearing.cycles.entry_count() as u32,
+            first_undelivered: get_quarter_hour(slot),
+            results: ClearingResults::default(),
+        };
+        if rules.has_clearing && !parent.rules.has_clearing {
+            let participants = parent.directory.participants().iter().enumerate();
+            participants.for_each(|(index, entry)| draft.open_book(index, entry.name));
+        }
+        let previous = get_quarter_hour(parent.fixed_state.slot);
+        if !clearing.risk_prices.is_empty() && previous < draft.first_undelivered {
+            draft.release_deliveries(parent, previous);
+        }
+        draft
+    }
+
+    fn release_deliveries(&mut self, parent: &'a State, previous: QuarterHour) {
+        let (prices, first_undelivered) = (&self.parent.risk_prices, self.first_undelivered);
+        let books = self.parent.books.iter_from(0).zip(parent.accounts.iter_from(0));
+        for (entry, account) in books.filter(|(entry, _)| entry.book.short_exposure != Amount(0)) {
+            self.edit_short_positions(entry.book.participant_index as usize, |positions| {
+                if previous.0 + 1 == first_undelivered.0 {
+                    positions.release_delivery(previous, prices);
+                } else {
+                    *positions = ShortPositions::new(&account.positions, prices, first_undelivered);
+                }
+            });
+        }
+    }
+
+    #[inline]
+    fn get_draft_slot(&mut self, participant_index: usize) -> &mut Option<Box<BookEntry>> {
+        if self.books.len() <= participant_index {
+            self.books.resize_with(participant_index + 1, || None);
+        }
+        &mut self.books[participant_index]
+    }
+
+    pub fn open_book(&mut self, participant_index: usize, participant: Name) {
+        let entry = BookEntry::new(participant_index, participant);
+        *self.get_draft_slot(participant_index) = Some(entry.into());
+    }
+
+    #[inline]
+    fn find_changed_book(&self, participant_index: usize) -> Option<&BookEntry> {
+        self.books.get(participant_index)?.as_deref()
+    }
+
+    pub fn get_book(&self, participant_index: usize) -> &BookEntry {
+        self.find_changed_book(participant_index)
+            .unwrap_or_else(|| self.parent.get_book(participant_index))
+    }
+
+    #[inline]
+    pub fn edit_book(&mut self, participant_index: usize) -> &mut BookEntry {
+        let parent = self.parent;
+        self.get_draft_slot(participant_index)
+            .get_or_insert_with(|| parent.get_book(participant_index).clone().into())
+    }
+
+    #[inline]
+    fn edit_short_positions(
+        &mut self,
+        participant_index: usize,
+        edit: impl FnOnce(&mut ShortPositions),
+    ) {
+        let entry = self.edit_book(participant_index);
+        edit(&mut entry.short_positions);
+        entry.book.short_exposure = entry.short_positions.get_exposure();
+    }
+
+    /// Returns the participant's headroom less its cash balance and its credit limit.
+    #[inline]
+    pub fn get_headroom_offset(&self, participant_index: usize) -> Amount {
+        match self.find_changed_book(participant_index) {
+            Some(entry) => entry.get_headroom_offset(),
+            None => *self.parent.headroom_offsets.get(participant_index).unwrap_or(&Amount(0)),
+        }
+    }
+
+    /// Returns `None` for a risk price of zero.
+    #[inline]
+    pub fn find_risk_price(&self, zone_index: usize) -> Option<Price> {
+        self.parent.risk_prices.get(zone_index).copied().filter(|price| price.0 != 0)
+    }
+
+    /// Returns by how much `change` would raise the participant's `short_exposure`.
+    pub fn predict_exposure_change(
+        &self,
+        participant_index: usize,
+        change: &PositionChange,
+    ) -> Amount {
+        let Some(price) = self.find_risk_price(change.zone_index.into()) else { return Amount(0) };
+        let entry = self.get_book(participant_index);
+        let exposure =
+            entry.short_positions.predict_exposure(change, price, self.first_undelivered);
+        Amount(exposure.0 - entry.book.short_exposure.0)
+    }
+
+    /// Accompanies every change of a participant's positions.
+    #[inline]
+    pub fn apply_position_change(&mut self, participant_index: usize, change: &PositionChange) {
+        if let Some(price) = self.find_risk_price(change.zone_index.into()) {
+            let first_undelivered = self.first_undelivered;
+            self.edit_short_positions(participant_index, |positions| {
+                positions.apply_change(change, price, first_undelivered);
+            });
+        }
+    }
+
+    /// Returns the state after the block, whose `accounts` are committed. `list_zones` is called only
+    /// if a risk price has changed.
+    pub fn commit(
+        mut self,
+        accounts: &Trie<AccountEntry>,
+        list_zones: impl FnOnce() -> Vec<Name>,
+        salt_seed: Hash,
+    ) -> ClearingState {
+        let (parent, first_undelivered) = (self.parent, self.first_undelivered);
+        let mut risk_prices = parent.risk_prices.clone();
+        if self.terms.risk_prices != parent.terms.risk_prices {
+            risk_prices = index_risk_prices(&self.terms, &list_zones());
+            for (index, account) in accounts.iter_from(0).enumerate() {
+                self.edit_short_positions(index, |positions| {
+                    *positions =
+                        ShortPositions::new(&account.positions, &risk_prices, first_undelivered);
+                });
+            }
+        }
+        let mut headroom_offsets = parent.headroom_offsets.clone();
+        let mut changes = Vec::new();
+        if !self.books.is_empty() {
+            let offsets = Arc::make_mut(&mut headroom_offsets);
+            offsets.resize(accounts.entry_count(), Amount(0));
+            for mut entry in self.books.into_iter().flatten() {
+                let key = entry.get_key();
+                if parent.books.find_entry(key).is_none_or(|old| old.book != entry.book) {
+                    entry.book.salt = derive_salt("hinterland/book-salt", salt_seed, key as usize);
+                }
+                entry.short_positions.merge_if_large(first_undelivered);
+                offsets[key as usize] = entry.get_headroom_offset();
+                changes.push((key, entry));
+            }
+        }
+        let hasher = &mut LeafHasher::default();
+        ClearingState {
+            terms: self.terms,
+            books: parent.books.update(hasher, &changes, &|_, entry| Some(BookEntry::clone(entry))),
+            cycles: self.cycles.commit(0),
+            risk_prices,
+            headroom_offsets,
+        }
+    }
+}
+
+impl ClearingState {
+    pub fn get_book(&self, participant_index: usize) -> &BookEntry {
+        self.books.find_entry(participant_index as u128).expect("a participant has a book")
+    }
+}

@@ -1,0 +1,89 @@
+//! The clearing house's part of the state: its terms, a book per participant, and the cycles.
+
+mod book;
+mod draft;
+mod short_positions;
+mod view;
+
+use std::sync::Arc;
+
+use hinterland_types::merkle::{LeafHasher, TrieEntry};
+use hinterland_types::{
+    Amount, ClearingTerms, Cycle, Directory, Hash, Name, Price, QuarterHour, compute_clearing_root,
+};
+
+pub(crate) use self::book::BookEntry;
+pub(crate) use self::draft::ClearingDraft;
+use self::short_positions::ShortPositions;
+use crate::state::AccountEntry;
+use crate::trie::{Entry, Trie};
+
+/// It is empty before rules version 4. A clone shares everything.
+#[derive(Clone)]
+pub(crate) struct ClearingState {
+    pub terms: Arc<ClearingTerms>,
+    pub books: Trie<BookEntry>,
+    pub cycles: Trie<Cycle>,
+    /// The risk prices of `terms` by zone index. It ends with the last one that is not zero.
+    risk_prices: Arc<[Price]>,
+    /// Each book's collateral less its base exposure, so that a credit check reads no book.
+    headroom_offsets: Arc<Vec<Amount>>,
+}
+
+impl Default for ClearingState {
+    fn default() -> Self {
+        Self {
+            terms: Arc::default(),
+            books: Trie::EMPTY,
+            cycles: Trie::EMPTY,
+            risk_prices: Arc::default(),
+            headroom_offsets: Arc::default(),
+        }
+    }
+}
+
+impl ClearingState {
+    pub fn compute_root(&self) -> Hash {
+        compute_clearing_root(&self.terms, self.books.root(), self.cycles.root())
+    }
+
+    /// Computes the values that a snapshot omits, because they follow from the rest of the state.
+    pub fn restore_derived_values(
+        &mut self,
+        directory: &Directory,
+        accounts: &Trie<AccountEntry>,
+        first_undelivered: QuarterHour,
+    ) {
+        self.risk_prices = index_risk_prices(&self.terms, directory.zones());
+        let mut books = self.books.list_entries();
+        for (entry, account) in books.iter_mut().zip(accounts.iter_from(0)) {
+            entry.short_positions =
+                ShortPositions::new(&account.positions, &self.risk_prices, first_undelivered);
+        }
+        self.headroom_offsets =
+            Arc::new(books.iter().map(BookEntry::get_headroom_offset).collect());
+        self.books = Trie::from_sorted(&mut LeafHasher::default(), books);
+    }
+}
+
+fn index_risk_prices(terms: &ClearingTerms, zones: &[Name]) -> Arc<[Price]> {
+    let find_price = |zone| {
+        let index = terms.risk_prices.binary_search_by_key(zone, |entry| entry.zone);
+        index.map_or(Price(0), |index| terms.risk_prices[index].risk_price)
+    };
+    let mut prices = Vec::from_iter(zones.iter().map(find_price));
+    while prices.pop_if(|price| *price == Price(0)).is_some() {}
+    prices.into()
+}
+
+impl Entry for Cycle {
+    const BUCKET_SIZE: usize = <Self as TrieEntry>::BUCKET_SIZE;
+
+    fn get_key(&self) -> u128 {
+        TrieEntry::get_key(self)
+    }
+
+    fn hash_bucket(hasher: &mut LeafHasher, entries: &[Self]) -> Hash {
+        TrieEntry::hash_bucket(hasher, entries)
+    }
+}

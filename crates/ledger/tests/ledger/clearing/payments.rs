@@ -1,0 +1,85 @@
+use hinterland_types::ObligationStatus::{Due, Paid, PartPaid};
+use hinterland_types::PaymentDirection::{FromParticipant, ToParticipant};
+use hinterland_types::TransactionOutcome::*;
+
+use super::*;
+use crate::administration::create_payment;
+
+/// Utility 0 owes 50 in the cycle `c`, and utility 1 gets 50.
+fn create_cycle_harness() -> Harness {
+    let mut harness = create_harness(50 * UNIT);
+    harness.submit_trade(0, 1, 1_000, 5_000);
+    harness.apply_action(close_cycle("c"));
+    harness
+}
+
+#[test]
+fn each_row_has_its_own_outcome() {
+    let mut harness = create_cycle_harness();
+    let cases = [
+        (create_row(0, FromParticipant, 20 * UNIT, "A", Some("c")), Applied),
+        (create_row(0, FromParticipant, 20 * UNIT, "a", Some("c")), AlreadyRecorded),
+        (create_row(0, FromParticipant, 21 * UNIT, "A", Some("c")), DuplicateReference),
+        (create_row(0, FromParticipant, 20 * UNIT, "A", None), DuplicateReference),
+        (create_row(9, FromParticipant, 1, "B", None), UnknownParticipant),
+        (create_row(2, FromParticipant, 1, "B", Some("c")), UnknownObligation),
+        (create_row(0, FromParticipant, 1, "B", Some("d")), UnknownObligation),
+        (create_row(0, ToParticipant, 1, "B", Some("c")), UnknownObligation),
+        (create_row(1, ToParticipant, 50 * UNIT + 1, "B", Some("c")), ObligationExceeded),
+        (create_row(0, ToParticipant, 20 * UNIT + 1, "B", None), CreditExceeded),
+        (create_row(2, ToParticipant, UNIT, "B", None), Applied),
+    ];
+    let (rows, expected): (Vec<_>, Vec<_>) = cases.into_iter().unzip();
+    assert_eq!(harness.record_rows(&rows), expected);
+    assert_eq!(
+        [0, 1].map(|utility| harness.list_obligations(utility)[0].get_status()),
+        [PartPaid, Due]
+    );
+    assert_eq!([0, 1, 2].map(|utility| harness.get_balance(utility)), [0, 0, -UNIT]);
+}
+
+#[test]
+fn excess_raises_the_balance_and_a_reversal_undoes_both_parts_whatever_the_credit() {
+    let mut harness = create_cycle_harness();
+    let row = create_row(0, FromParticipant, 80 * UNIT, "A", Some("c"));
+    harness.record_rows(std::slice::from_ref(&row));
+    assert_eq!(
+        (harness.list_obligations(0)[0].get_status(), harness.get_balance(0)),
+        (Paid, 30 * UNIT)
+    );
+    assert_eq!(harness.submit_trade(0, 1, 1_000, 8_000), Outcome::Settled);
+    let other_amount = PaymentRow { amount: Amount(1), ..row.clone() };
+    assert_eq!(harness.apply_action(reverse_payment(&other_amount)), UnknownPayment);
+    assert_eq!(harness.apply_action(reverse_payment(&row)), Applied);
+    assert_eq!(
+        (harness.list_obligations(0)[0].get_status(), harness.get_balance(0)),
+        (Due, -80 * UNIT)
+    );
+    assert_eq!(harness.get_headroom(0).headroom, Amount(-80 * UNIT));
+    assert_eq!(harness.apply_action(reverse_payment(&row)), AlreadyReversed);
+    assert_eq!(harness.record_rows(&[row]), [AlreadyRecorded]);
+}
+
+#[test]
+fn single_payment_shares_the_references_and_can_be_reversed() {
+    let mut harness = create_harness(0);
+    assert_eq!(harness.apply_action(create_payment(0, FromParticipant, 7, "A")), Applied);
+    let row = create_row(0, FromParticipant, 7, "A", None);
+    assert_eq!(harness.apply_action(reverse_payment(&row)), Applied);
+    assert_eq!((harness.record_rows(&[row]), harness.get_balance(0)), (vec![AlreadyRecorded], 0));
+}
+
+#[test]
+fn action_has_at_most_1000_valid_rows() {
+    let check_rows = |count, reference: &str| {
+        let payments = vec![create_row(0, FromParticipant, 1, reference, None); count];
+        AdminAction::RecordPayments { payments }.check_values().map_err(|error| error.to_string())
+    };
+    assert_eq!(check_rows(MAX_ROW_COUNT, "A"), Ok(()));
+    for (count, reference) in
+        [(0, "A"), (MAX_ROW_COUNT + 1, "A"), (MAX_ROW_COUNT, &"A".repeat(100))]
+    {
+        assert!(check_rows(count, reference).unwrap_err().contains("expected 1 to 1000 rows"));
+    }
+    assert_eq!(check_rows(1, " "), Err("row 1: reference has only spaces".into()));
+}

@@ -1,0 +1,18 @@
+//! The clearing house's part of the ledger, from rules version 4: collateral, exposure, settlement
+//! cycles and their obligations.
+
+mod actions;
+mod book;
+mod cycle;
+mod entry;
+mod obligation;
+mod proof;
+mod terms;
+
+pub use self::actions::*;
+pub use self::book::*;
+pub use self::cycle::*;
+pub use self::entry::*;
+pub use self::obligation::*;
+pub use self::proof::*;
+pub use self::terms::*;
