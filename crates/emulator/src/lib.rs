@@ -22,7 +22,7 @@ use self::forwarding::{Host, Network, spawn_workers};
 pub use self::link::Counters;
 use self::link::Link;
 use self::namespace::Namespace;
-pub use self::namespace::enter_private_namespace;
+pub use self::namespace::{LOOPBACK_PREFIX, enter_private_namespace};
 
 /// The addresses are in the loopback range, on which a node may serve its API without TLS.
 const NETWORK_PREFIX: [u8; 2] = [127, 201];

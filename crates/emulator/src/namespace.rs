@@ -14,16 +14,21 @@ use tun_rs::{DeviceBuilder, SyncDevice};
 
 use crate::NETWORK_PREFIX;
 
+/// The addresses of a private namespace that bypass the emulator.
+pub const LOOPBACK_PREFIX: [u8; 2] = [127, 200];
 const DEVICE_NAME: &str = "wan0";
 
-/// Moves this thread to a new namespace that has only `127.0.0.1`. The threads and processes that
-/// it starts afterwards inherit that, so a program calls this before it starts any.
+/// Moves this thread to a new namespace that has only `127.0.0.1` and [`LOOPBACK_PREFIX`]. The
+/// threads and processes that it starts afterwards inherit that, so a program calls this before it
+/// starts any.
 pub fn enter_private_namespace() -> Result<()> {
     unshare(CloneFlags::CLONE_NEWNET)
         .context("cannot create a network namespace; the emulated network requires root")?;
-    run_ip_commands(
-        "link set lo up\naddress delete 127.0.0.1/8 dev lo\naddress add 127.0.0.1/32 dev lo\n",
-    )
+    let [first, second] = LOOPBACK_PREFIX;
+    run_ip_commands(&format!(
+        "link set lo up\naddress delete 127.0.0.1/8 dev lo\naddress add 127.0.0.1/32 dev lo\n\
+         address add {first}.{second}.0.1/16 dev lo\n"
+    ))
 }
 
 pub(crate) struct Namespace(File);

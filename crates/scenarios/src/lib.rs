@@ -12,6 +12,7 @@ pub mod measure;
 pub mod network;
 mod process;
 pub mod record;
+mod resources;
 pub mod run;
 pub mod scenario;
 pub mod soak;

@@ -147,6 +147,11 @@ struct BenchmarkArgs {
 struct DeploymentArgs {
     #[arg(long, value_name = "N", default_value_t = 100, value_parser = value_parser!(u16).range(1..=10_000))]
     validators: u16,
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    archives: u16,
+    /// Gives each validator a core that no other process uses.
+    #[arg(long)]
+    pin_validators: bool,
     #[arg(long, value_name = "N", default_value_t = 40, value_parser = value_parser!(u16).range(2..))]
     participants: u16,
     /// Sets a genesis parameter.
@@ -288,6 +293,7 @@ impl DeploymentArgs {
             profile: Profile::Ordinary,
             devnet: DevnetOptions {
                 validator_count: self.validators,
+                archive_count: self.archives,
                 participant_count: self.participants,
                 ..DevnetOptions::default()
             },
@@ -295,6 +301,9 @@ impl DeploymentArgs {
             faults: BTreeMap::new(),
             events: Vec::new(),
             bench_arguments: Vec::new(),
+            load_phases: Vec::new(),
+            max_core_count: None,
+            pins_validators: self.pin_validators,
             side_load: None,
             is_interrupted: register_interrupt()?,
         })
@@ -409,7 +418,7 @@ fn run_scenarios(args: RunArgs) -> Result<ExitCode> {
     let options = Options {
         executable,
         devnet: DevnetOptions { validator_count: args.validators, ..DevnetOptions::default() },
-        network: args.network,
+        network: args.network.filter(Profile::is_emulated),
         rate: args.rate,
         duration_scale: f64::from(args.duration_percent) / 100.0,
         seed: args.seed,
@@ -419,7 +428,7 @@ fn run_scenarios(args: RunArgs) -> Result<ExitCode> {
     let scenarios = select_by_name(&catalog, &args.names, |scenario| &scenario.name, "list");
     let output_directory = args.output_directory.unwrap_or_else(env::temp_dir);
     create_directory(&output_directory)?;
-    if args.network.is_some() {
+    if options.network.is_some() {
         enter_private_namespace()?;
     }
 

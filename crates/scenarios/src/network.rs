@@ -20,6 +20,9 @@ const UNLIMITED_MBIT_S: u32 = 10_000;
 
 #[derive(Debug, Display, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Profile {
+    /// One region and no emulator.
+    #[display("loopback")]
+    Loopback,
     /// One region, and 10 Gbit/s for every node.
     #[display("one-site")]
     OneSite,
@@ -35,13 +38,17 @@ pub enum Profile {
 }
 
 impl Profile {
+    pub fn is_emulated(&self) -> bool {
+        *self != Self::Loopback
+    }
+
     /// Returns how far the latency targets of a scenario exceed those on loopback.
     pub fn get_latency_allowance_ms(self) -> u64 {
-        if self == Self::OneSite { 0 } else { 250 }
+        if matches!(self, Self::Loopback | Self::OneSite) { 0 } else { 250 }
     }
 
     pub fn get_region_index(self, node: NodeId) -> usize {
-        if self == Self::OneSite {
+        if matches!(self, Self::Loopback | Self::OneSite) {
             CLIENT_REGION_INDEX
         } else {
             usize::from(node.index) % REGION_COUNT
@@ -58,7 +65,7 @@ impl Profile {
 
     fn get_loss_percent(self) -> f64 {
         match self {
-            Self::OneSite | Self::Ideal => 0.0,
+            Self::Loopback | Self::OneSite | Self::Ideal => 0.0,
             Self::Ordinary => 0.1,
             Self::Poor => 0.5,
         }
@@ -66,7 +73,7 @@ impl Profile {
 
     fn get_mbit_s(self, role: Role) -> u32 {
         match (self, role) {
-            (Self::OneSite | Self::Ideal, _) => UNLIMITED_MBIT_S,
+            (Self::Loopback | Self::OneSite | Self::Ideal, _) => UNLIMITED_MBIT_S,
             (Self::Ordinary, Role::Leader | Role::Producer) => 1_000,
             (Self::Ordinary | Self::Poor, _) => 100,
         }

@@ -1,5 +1,7 @@
 //! The measurements that have limits. `docs/benchmarking.md` describes each of them.
 
+mod capacity;
+
 use std::fmt;
 use std::time::Duration;
 
@@ -12,6 +14,7 @@ use super::side_load::{SideLoad, format_load};
 use super::{MeasureOptions, Measurement};
 use crate::network::Profile::{self, OneSite, Ordinary, Poor};
 use crate::scenario::Nodes;
+use crate::workload::LoadPhase;
 
 const BASE_RATE: u32 = 3_000;
 const HIGH_RATE: u32 = 30_000;
@@ -19,7 +22,7 @@ const WARM_UP_S: u32 = 4;
 /// A kill or a burst precedes the end of the load by this much, and only that time is measured.
 const FAULT_WINDOW_S: u32 = 10;
 const ISOLATION_S: u32 = 15;
-const CATCH_UP_S: u32 = 30;
+const CATCH_UP_S: u32 = 20;
 
 #[derive(Clone)]
 pub struct Benchmark {
@@ -82,10 +85,13 @@ impl Benchmark {
 impl fmt::Display for Benchmark {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { name, options, limits, .. } = self;
+        let format_phase =
+            |phase: &LoadPhase| format!("{}/s for {} s, ", phase.rate, phase.duration_s);
         write!(
             formatter,
-            "{name:26} {:9} {} {limits:?}",
+            "{name:26} {:9} {}{} {limits:?}",
             options.profile.to_string(),
+            String::from_iter(options.load_phases.iter().map(format_phase)),
             options.bench_arguments.join(" ")
         )
     }
@@ -107,6 +113,7 @@ pub fn list_benchmarks(
         list_fault_benchmarks(&base, duration_s),
         list_overload_benchmarks(&base, peak_rate, duration_s),
         list_burst_benchmarks(&base, peak_rate, duration_s),
+        capacity::list_capacity_benchmarks(&base, duration_s),
     ]
     .concat()
 }
@@ -122,8 +129,13 @@ fn list_steady_benchmarks(base: &Benchmark, peak_rate: u32, duration_s: u32) -> 
         ),
         low.create_variant("base-rate-poor", Poor, &[P99(800)]),
         low.create_variant("base-rate-one-site", OneSite, &[P99(570)]),
-        high.create_variant("high-rate", Ordinary, &[P99(900), ValidatorIngress(38)]),
+        high.create_variant("high-rate", Ordinary, &[P99(780), ValidatorIngress(38)]),
         high.create_variant("high-rate-poor", Poor, &[P99(1_000)]),
+        base.with_load(2 * HIGH_RATE, duration_s, WARM_UP_S).create_variant(
+            "high-rate-doubled",
+            Ordinary,
+            &[P99(1_500)],
+        ),
         peak.create_variant("peak-rate", Ordinary, &[P99(1_500)]),
     ]
 }

@@ -3,26 +3,35 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::fs::{self, File};
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use hinterland_devnet::{Fault, Signal};
-use hinterland_types::NodeId;
+use hinterland_emulator::LOOPBACK_PREFIX;
+use hinterland_types::{NodeId, Role};
 use nix::sys::signal::kill;
 use nix::unistd::Pid;
 use rayon::prelude::*;
 
+use super::cores::CoreAllocation;
 use super::event::{Action, NodeAction};
+use super::usage::find_median;
 use super::{MeasureOptions, read_status};
 use crate::network::Network;
 use crate::process::Process;
+use crate::resources::{read_memory_mib, sum_file_sizes};
 use crate::scenario::{Blocked, Nodes};
+
+const TASKSET: &str = "taskset";
 
 /// Dropping this kills the nodes.
 pub struct Deployment<'a> {
     processes: BTreeMap<NodeId, Process>,
-    pub network: Network,
+    /// `None` on loopback.
+    pub network: Option<Network>,
+    cores: CoreAllocation,
     /// The result of the latest [`Action::CountLagging`].
     pub lagging_node_count: Option<usize>,
     executable: &'a Path,
@@ -37,17 +46,18 @@ impl<'a> Deployment<'a> {
         log_directory: &'a Path,
     ) -> Result<Self> {
         let MeasureOptions { executable, devnet, profile, faults, .. } = options;
-        let network = Network::start(*profile, devnet.list_nodes())?;
+        let network = profile.is_emulated().then(|| Network::start(*profile, devnet.list_nodes()));
         let mut deployment = Self {
             processes: BTreeMap::new(),
-            network,
+            network: network.transpose()?,
+            cores: CoreAllocation::new(options)?,
             lagging_node_count: None,
             executable,
             directory,
             log_directory,
         };
         let inventory_file = directory.join("inventory.toml");
-        fs::write(&inventory_file, deployment.format_inventory(&options.parameters)?)?;
+        fs::write(&inventory_file, deployment.format_inventory(options)?)?;
         run_command(
             Command::new(executable)
                 .args(["deploy", "--generate-test-keys"])
@@ -68,16 +78,21 @@ impl<'a> Deployment<'a> {
         Ok(deployment)
     }
 
-    fn format_inventory(&self, parameters: &[String]) -> Result<String> {
+    fn format_inventory(&self, options: &MeasureOptions) -> Result<String> {
         let mut text = format!(
             "[genesis]\ndevelopment = true\n[genesis.parameters]\n{}\n[installation]\ndata_root = {}\n",
-            parameters.join("\n"),
+            options.parameters.join("\n"),
             serde_json::to_string(&self.directory.join("data"))?
         );
-        for &node in self.network.nodes() {
-            let address = self.network.placement.get_address(node);
-            let region = self.network.profile.format_region(node);
+        for (node, host_index) in options.devnet.list_nodes().into_iter().zip(2u16..) {
+            let ([first, second], [third, fourth]) = (LOOPBACK_PREFIX, host_index.to_be_bytes());
+            let address = match &self.network {
+                Some(network) => network.placement.get_address(node),
+                None => Ipv4Addr::new(first, second, third, fourth),
+            };
+            let region = options.profile.format_region(node);
             writeln!(text, "[[hosts]]\nname = \"{node}\"\naddress = \"{address}\"")?;
+            writeln!(text, "listen_ip = \"{address}\"")?;
             writeln!(text, "region = \"{region}\"\n{}s = 1", node.role)?;
         }
         Ok(text)
@@ -88,12 +103,35 @@ impl<'a> Deployment<'a> {
         self.directory.join("deployment").join(name)
     }
 
+    fn get_data_directory(&self, node: NodeId) -> PathBuf {
+        self.directory.join("data").join(node.to_string())
+    }
+
+    fn get_network(&self) -> Result<&Network> {
+        self.network.as_ref().context("this event needs an emulated network")
+    }
+
+    pub fn iter_pids(&self) -> impl Iterator<Item = (NodeId, u32)> {
+        self.processes.iter().map(|(&node, process)| (node, process.0.id()))
+    }
+
+    /// Returns the medians of the running validators' peak memory in MiB and stored bytes.
+    pub fn measure_median_validator(&self) -> (u64, u64) {
+        let validators = self.iter_pids().filter(|(node, _)| node.role == Role::Validator);
+        let measure_node = |(node, pid)| {
+            Some((read_memory_mib(pid, "VmHWM:")?, sum_file_sizes(&self.get_data_directory(node))))
+        };
+        let (memory_mib, stored_bytes) = validators.filter_map(measure_node).unzip();
+        (find_median(memory_mib).unwrap_or(u64::MAX), find_median(stored_bytes).unwrap_or(u64::MAX))
+    }
+
     fn get_config_file(&self, node: NodeId) -> PathBuf {
         self.get_file(&format!("hosts/{node}/config/{node}.toml"))
     }
 
     pub fn create_client_command(&self, subcommand: &str) -> Command {
-        let mut command = Command::new(self.executable);
+        let mut command = Command::new(TASKSET);
+        command.args(["--cpu-list", &self.cores.format_list(None)]).arg(self.executable);
         command.args([subcommand, "--genesis"]).arg(self.get_file("genesis.json"));
         command.env("XDG_STATE_HOME", self.get_file("state"));
         command.arg("--tls-roots").arg(self.get_file("tls-root.pem"));
@@ -103,13 +141,19 @@ impl<'a> Deployment<'a> {
     fn start_node(&mut self, node: NodeId, fault: Option<Fault>) -> Result<()> {
         ensure!(!self.processes.contains_key(&node), "cannot start {node}, which is running");
         let log_file = self.log_directory.join(format!("{node}.log"));
-        let child = (self.network.placement.create_command(node, self.executable))
+        let mut command = match &self.network {
+            Some(network) => network.placement.create_command(node, TASKSET.as_ref()),
+            None => Command::new(TASKSET),
+        };
+        let child = command
+            .args(["--cpu-list", &self.cores.format_list(Some(node))])
+            .arg(self.executable)
             .args(["run", "--config"])
             .arg(self.get_config_file(node))
             .args(fault.map(|fault| format!("--fault={fault}")))
             .stderr(File::options().create(true).append(true).open(log_file)?)
             .spawn();
-        self.processes.insert(node, Process(child.context("cannot run nsenter")?));
+        self.processes.insert(node, Process(child.context("cannot run nsenter or taskset")?));
         Ok(())
     }
 
@@ -124,12 +168,12 @@ impl<'a> Deployment<'a> {
             Action::Nodes(nodes, action) => {
                 nodes.iter().try_for_each(|&node| self.apply_node_action(node, *action))?
             }
-            Action::SetLoss { percent } => self.network.set_loss(*percent),
-            Action::Isolate { region_index } => self.network.isolate_region(*region_index),
+            Action::SetLoss { percent } => self.get_network()?.set_loss(*percent),
+            Action::Isolate { region_index } => self.get_network()?.isolate_region(*region_index),
             Action::CountLagging => {
                 self.lagging_node_count = Some(read_status(self, 0)?.lagging_node_count)
             }
-            Action::Heal => self.network.set_partition(&[], Blocked::default()),
+            Action::Heal => self.get_network()?.set_partition(&[], Blocked::default()),
         }
         Ok(())
     }
@@ -142,12 +186,12 @@ impl<'a> Deployment<'a> {
                     !self.processes.contains_key(&node),
                     "cannot wipe {node}, which is running"
                 );
-                fs::remove_dir_all(self.directory.join("data").join(node.to_string()))?
+                fs::remove_dir_all(self.get_data_directory(node))?
             }
             NodeAction::Start => self.start_node(node, None)?,
             NodeAction::Pause => self.signal_node(node, Signal::SIGSTOP)?,
             NodeAction::Resume => self.signal_node(node, Signal::SIGCONT)?,
-            NodeAction::SetRate { mbit_s } => self.network.set_link_rate(node, mbit_s),
+            NodeAction::SetRate { mbit_s } => self.get_network()?.set_link_rate(node, mbit_s),
         }
         Ok(())
     }

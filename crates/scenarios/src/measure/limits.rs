@@ -2,7 +2,7 @@
 
 use super::Measurement;
 
-/// Times are in milliseconds, and traffic is in Mbit/s.
+/// Times are in milliseconds, traffic is in Mbit/s, and memory in MiB.
 #[derive(Debug, Clone, Copy)]
 pub enum Limit {
     P99(u32),
@@ -14,6 +14,10 @@ pub enum Limit {
     MinTradesPerSecond(u32),
     InterRegionTraffic(u32),
     ValidatorIngress(u32),
+    ValidatorMillicores(u32),
+    ValidatorMemory(u32),
+    ValidatorBytesPerTrade(u32),
+    NoQuotaExceeded,
     NoMissedSlot,
     NoTermChange,
     NoLaggingNode,
@@ -22,7 +26,7 @@ pub enum Limit {
 impl Limit {
     /// A figure that is infinite or was not measured is a miss.
     pub fn find_miss(self, measurement: &Measurement) -> Option<String> {
-        let Measurement { blocks, traffic, side_latency_ms, .. } = measurement;
+        let Measurement { blocks, traffic, side_latency_ms, usage, .. } = measurement;
         let (value, range) = match self {
             Self::P99(limit) => (measurement.latency_ms.p99, 0..=limit),
             Self::MaxLatency(limit) => (measurement.latency_ms.max, 0..=limit),
@@ -33,8 +37,16 @@ impl Limit {
             Self::MinTradesPerSecond(limit) => {
                 (Some(measurement.trades_per_s as f64), limit..=u32::MAX)
             }
-            Self::InterRegionTraffic(limit) => (Some(traffic.inter_region_mbit_s), 0..=limit),
-            Self::ValidatorIngress(limit) => (Some(traffic.validator_ingress_mbit_s), 0..=limit),
+            Self::InterRegionTraffic(limit) => (traffic.map(|t| t.inter_region_mbit_s), 0..=limit),
+            Self::ValidatorIngress(limit) => {
+                (traffic.map(|t| t.validator_ingress_mbit_s), 0..=limit)
+            }
+            Self::ValidatorMillicores(limit) => (Some(usage.validator_cores * 1e3), 0..=limit),
+            Self::ValidatorMemory(limit) => (Some(usage.validator_memory_mib as f64), 0..=limit),
+            Self::ValidatorBytesPerTrade(limit) => {
+                (Some(usage.validator_bytes_per_trade as f64), 0..=limit)
+            }
+            Self::NoQuotaExceeded => (Some(measurement.quota_exceeded_count as f64), 0..=0),
             Self::NoMissedSlot => (Some(blocks.missed_slot_count as f64), 0..=0),
             Self::NoTermChange => (Some(measurement.term_increase as f64), 0..=0),
             Self::NoLaggingNode => {

@@ -1,10 +1,12 @@
 //! One run of `hinterland bench` against a deployment on the emulated network, with timed events.
 
 pub mod benchmarks;
+mod cores;
 mod deployment;
 pub mod event;
 mod limits;
 pub mod side_load;
+mod usage;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -16,16 +18,18 @@ use anyhow::{Context, Result, ensure};
 use hinterland_bench::{BlockReport, Percentiles, Report};
 use hinterland_devnet::{DevnetOptions, Fault};
 use hinterland_provisioning::files::read_json;
-use hinterland_types::{NodeId, NodeState, NodeStatus, Term, Timestamp};
+use hinterland_types::{Chain, NodeId, NodeState, NodeStatus, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use self::deployment::Deployment;
 use self::event::Event;
 use self::side_load::SideLoad;
-use crate::history::BENCH_REPORT_FILE;
-use crate::network::{Profile, Traffic};
+use self::usage::{CpuSampler, Usage};
+use crate::history::{BENCH_REPORT_FILE, WORKLOAD_FILE};
+use crate::network::{Network, Profile, Traffic};
 use crate::process::{start_bench, wait_until};
 use crate::scenario::Nodes;
+use crate::workload::{LoadPhase, write_workload};
 
 const LAUNCH_TIMEOUT_S: u32 = 60;
 /// A faulty node may never become active.
@@ -47,7 +51,12 @@ pub struct MeasureOptions {
     pub faults: BTreeMap<NodeId, Fault>,
     pub events: Vec<Event>,
     pub bench_arguments: Vec<String>,
+    /// If there are any, `bench` gets them as its workload.
+    pub load_phases: Vec<LoadPhase>,
     pub side_load: Option<SideLoad>,
+    /// Limits the nodes and clients to that many of this process's cores.
+    pub max_core_count: Option<usize>,
+    pub pins_validators: bool,
     /// Setting this ends the run with an error, and stops its processes.
     pub is_interrupted: Arc<AtomicBool>,
 }
@@ -57,6 +66,7 @@ pub struct Measurement {
     pub trade_count: u64,
     pub missing_count: u64,
     pub trades_per_s: u64,
+    pub quota_exceeded_count: u64,
     pub latency_ms: Percentiles,
     pub seal_to_final_ms: Percentiles,
     #[serde(flatten)]
@@ -71,7 +81,9 @@ pub struct Measurement {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub side_latency_ms: Option<Percentiles>,
     #[serde(flatten)]
-    pub traffic: Traffic,
+    pub traffic: Option<Traffic>,
+    #[serde(flatten)]
+    pub usage: Usage,
     /// The nodes that have exited without an event.
     pub exited_nodes: Nodes,
     /// The checks of `bench` that failed.
@@ -111,23 +123,48 @@ pub fn measure_network(
     let mut command = deployment.create_client_command("bench");
     command.arg("--keys").arg(deployment.get_file("keys")).arg("--report").arg(&report_file);
     command.args(side_run.iter().map(|run| format!("--start-unix-ms={}", run.start.0)));
+    if !options.load_phases.is_empty() {
+        let chain = Chain::new(read_json(&deployment.get_file("genesis.json"))?)?;
+        let workload_file = directory.join(WORKLOAD_FILE);
+        write_workload(&workload_file, &chain, &options.load_phases, 0)?;
+        command.arg("--workload").arg(workload_file);
+    }
     let (mut bench, start) = start_bench(command.args(&options.bench_arguments), log_directory)?;
     wait_until(Duration::MAX, is_interrupted, || Ok(Timestamp::now() >= start))?;
-    let first_sample = deployment.network.sample_traffic();
+    let first_sample = deployment.network.as_ref().map(Network::sample_traffic);
+    let (mut sampler, bench_pid) = (CpuSampler::default(), bench.0.id());
+    let mut sample_cpu = |deployment: &Deployment| {
+        let nodes = deployment.iter_pids().map(|(node, pid)| (Some(node), pid));
+        sampler.poll(nodes.chain([(None, bench_pid)]))
+    };
     let mut events = Vec::from_iter(&options.events);
     events.sort_by_key(|event| event.offset);
     for Event { offset, action } in events {
-        wait_until(Duration::MAX, is_interrupted, || Ok(Timestamp::now() >= start + *offset))?;
+        wait_until(Duration::MAX, is_interrupted, || {
+            sample_cpu(&deployment);
+            Ok(Timestamp::now() >= start + *offset)
+        })?;
         deployment.apply_action(action)?;
     }
-    wait_until(Duration::MAX, is_interrupted, || bench.has_exited())?;
-    let traffic = deployment.network.compute_traffic_since(&first_sample);
+    wait_until(Duration::MAX, is_interrupted, || {
+        sample_cpu(&deployment);
+        bench.has_exited()
+    })?;
+    let traffic = (deployment.network.as_ref().zip(first_sample))
+        .map(|(network, sample)| network.compute_traffic_since(&sample));
 
     let mut report: Report = read_json(&report_file).context("bench has written no report")?;
     let status = read_status(&deployment, 0)?;
     let side_report = side_run.map(|run| run.wait_for_report(is_interrupted)).transpose()?;
     report.failures.extend(side_report.iter().flat_map(|side| side.failures.clone()));
+    let load_end = start + Duration::from_secs(report.seconds.len() as u64);
+    let (cores, validator_cores) =
+        sampler.compute_cores(start + Duration::from_secs_f64(report.warm_up_s)..load_end);
+    let (validator_memory_mib, stored_bytes) = deployment.measure_median_validator();
+    let validator_bytes_per_trade = stored_bytes / report.settled_count.max(1);
     Ok(Measurement {
+        usage: Usage { cores, validator_cores, validator_memory_mib, validator_bytes_per_trade },
+        quota_exceeded_count: report.result_counts.get("quota_exceeded").copied().unwrap_or(0),
         trade_count: report.trade_count,
         missing_count: report.missing_count,
         trades_per_s: report.trades_per_s.round() as u64,

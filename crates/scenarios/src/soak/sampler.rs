@@ -1,6 +1,5 @@
 //! Records each node's memory and disk during a soak.
 
-use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -10,6 +9,8 @@ use anyhow::Result;
 use hinterland_devnet::{Devnet, DevnetNode};
 use hinterland_types::NodeId;
 use serde::Serialize;
+
+use crate::resources::{read_memory_mib, sum_file_sizes};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -57,25 +58,13 @@ pub fn sample_nodes(
 }
 
 fn sample_node(node: &DevnetNode, elapsed_s: u64) -> Option<Sample> {
-    let status = fs::read_to_string(format!("/proc/{}/status", node.pid?)).ok()?;
-    let parse_mib = |field: &str| {
-        let kib = status.split_once(field)?.1.split_whitespace().next()?;
-        Some(kib.parse::<u64>().ok()? >> 10)
-    };
+    let read_mib = |field| read_memory_mib(node.pid?, field);
     Some(Sample {
         elapsed_s,
         node: node.name,
-        memory_mib: parse_mib("VmRSS:")?,
-        peak_memory_mib: parse_mib("VmHWM:")?,
+        memory_mib: read_mib("VmRSS:")?,
+        peak_memory_mib: read_mib("VmHWM:")?,
         disk_mib: sum_file_sizes(&node.data_directory) >> 20,
         state_mib: sum_file_sizes(&node.data_directory.join("state")) >> 20,
     })
-}
-
-/// A file that the node deletes meanwhile counts as empty.
-fn sum_file_sizes(path: &Path) -> u64 {
-    match path.read_dir() {
-        Ok(entries) => entries.flatten().map(|entry| sum_file_sizes(&entry.path())).sum(),
-        Err(_) => path.metadata().map_or(0, |metadata| metadata.len()),
-    }
 }
