@@ -2,11 +2,14 @@
 //!
 //! All keys of an identity differ only in their low bits, so that a final result searches one path.
 
+mod filter;
 mod record;
 mod tombstones;
 
 use hinterland_types::{IdentityDigest, QuarterHour, Slot, Trade};
 
+pub(crate) use self::filter::CorrectionFilter;
+use self::filter::IdentityFilter;
 pub(crate) use self::record::{CorrectionEntry, CorrectionHistory, ReplaceRefusal, Tombstone};
 use self::record::{CorrectionRecord, RefusedTerms};
 pub(crate) use self::tombstones::get_overflow_key;
@@ -38,20 +41,31 @@ impl State {
 }
 
 /// The correction records with the changes of one block. Each `submitter` is a participant index.
-pub(crate) struct CorrectionDraft<'a>(TrieDraft<'a, CorrectionEntry>);
+pub(crate) struct CorrectionDraft<'a> {
+    trie: TrieDraft<'a, CorrectionEntry>,
+    /// Covers the keys of `trie`.
+    filter: &'a IdentityFilter,
+}
 
 impl<'a> CorrectionDraft<'a> {
-    pub fn new(parent: &'a Trie<CorrectionEntry>) -> Self {
-        Self(TrieDraft::new(parent))
+    pub fn new(parent: &'a State) -> Self {
+        let filter = parent.correction_filter.get_or_build(&parent.corrections);
+        Self { trie: TrieDraft::new(&parent.corrections), filter }
     }
 
     #[inline]
     fn find_record(&self, key: u128) -> Option<CorrectionRecord> {
-        self.0.find_entry(key).map(|entry| entry.record)
+        self.find_entry(key).map(|entry| entry.record)
+    }
+
+    #[inline]
+    fn find_entry(&self, key: u128) -> Option<&CorrectionEntry> {
+        self.filter.may_contain_key(key).then(|| self.trie.find_entry(key)).flatten()
     }
 
     fn set_record(&mut self, key: u128, submitter: usize, record: CorrectionRecord) {
-        self.0.insert_entry(CorrectionEntry { key, submitter: submitter as u32, record });
+        self.filter.insert_key(key);
+        self.trie.insert_entry(CorrectionEntry { key, submitter: submitter as u32, record });
     }
 
     pub fn set_refused_terms(&mut self, request: &Request) {
@@ -90,23 +104,25 @@ impl<'a> CorrectionDraft<'a> {
     /// Removes the refused terms and the history, which end with the pending confirmation.
     #[inline]
     pub fn remove_identity(&mut self, identity: IdentityDigest) {
-        self.0.remove_entry(identity.0);
-        self.0.remove_entry(get_history_key(identity));
+        if self.filter.may_contain_key(identity.0) {
+            self.trie.remove_entry(identity.0);
+            self.trie.remove_entry(get_history_key(identity));
+        }
     }
 
     /// Removes the refused terms and the histories whose submitter satisfies `is_removed`.
     pub fn remove_submitters(&mut self, is_removed: impl Fn(usize) -> bool) {
-        let entries = self.0.iter_range(0..=u128::MAX).filter(|entry| {
+        let entries = self.trie.iter_range(0..=u128::MAX).filter(|entry| {
             matches!(entry.record, CorrectionRecord::RefusedTerms(_) | CorrectionRecord::History(_))
                 && is_removed(entry.submitter as usize)
         });
         for key in Vec::from_iter(entries.map(|entry| entry.key)) {
-            self.0.remove_entry(key);
+            self.trie.remove_entry(key);
         }
     }
 
     /// Expired tombstones stay, because each block removes only a limited number.
     pub fn commit(&self) -> Trie<CorrectionEntry> {
-        self.0.commit(0)
+        self.trie.commit(0)
     }
 }

@@ -11,7 +11,7 @@ use super::{CorrectionDraft, CorrectionEntry, CorrectionRecord, ReplaceRefusal, 
 use crate::state::State;
 
 /// The bits of a key that depend on the terms. The tombstones of one identity are thus adjacent.
-const TERMS_MASK: u128 = (1 << 40) - 1;
+pub(super) const TERMS_MASK: u128 = (1 << 40) - 1;
 /// The key of a signer's overflow marker is this plus its participant index. The marker is an active
 /// tombstone with the latest delivery of the signer's tombstones in the trade index.
 const FIRST_MARKER_KEY: u128 = 1 << u32::BITS;
@@ -59,7 +59,7 @@ impl CorrectionEntry {
 impl CorrectionDraft<'_> {
     #[inline]
     fn find_stored_tombstone(&self, key: u128) -> Option<(Tombstone, usize)> {
-        self.0.find_entry(key)?.to_tombstone()
+        self.find_entry(key)?.to_tombstone()
     }
 
     #[inline]
@@ -127,14 +127,14 @@ impl CorrectionDraft<'_> {
     pub fn resolve_tombstones(&mut self, identity: IdentityDigest, result_delivery: QuarterHour) {
         let first_key = get_first_key(identity);
         let range = first_key..=first_key | TERMS_MASK;
-        if self.0.may_have_range(&range) {
+        if self.filter.may_contain_key(first_key) && self.trie.may_have_range(&range) {
             self.resolve_key_range(range, result_delivery);
         }
     }
 
     #[cold]
     fn resolve_key_range(&mut self, range: RangeInclusive<u128>, result_delivery: QuarterHour) {
-        for entry in Vec::from_iter(self.0.iter_range(range).copied()) {
+        for entry in Vec::from_iter(self.trie.iter_range(range).copied()) {
             let Some((mut tombstone, submitter)) = entry.to_tombstone() else { continue };
             if tombstone.replace_refusal == ReplaceRefusal::FromNextResult {
                 tombstone.replace_refusal = ReplaceRefusal::Always;
@@ -152,13 +152,14 @@ impl CorrectionDraft<'_> {
 
     /// Removes tombstones whose gates can no longer open. It precedes all other changes.
     pub fn remove_expired_tombstones(&mut self, oldest_result: QuarterHour) {
-        for entry in self.0.parent().list_expired(oldest_result.0.into(), MAX_EXPIRIES_PER_BLOCK) {
+        for entry in self.trie.parent().list_expired(oldest_result.0.into(), MAX_EXPIRIES_PER_BLOCK)
+        {
             self.remove_tombstone(entry);
         }
     }
 
     fn remove_tombstone(&mut self, entry: &CorrectionEntry) {
-        self.0.remove_entry(entry.key);
+        self.trie.remove_entry(entry.key);
         self.change_tombstone_count(entry.submitter as usize, -1);
     }
 
@@ -172,7 +173,7 @@ impl CorrectionDraft<'_> {
     fn change_tombstone_count(&mut self, submitter: usize, difference: i64) {
         let key = submitter as u128;
         match self.count_tombstones(submitter) + difference {
-            0 => self.0.remove_entry(key),
+            0 => self.trie.remove_entry(key),
             count => self.set_record(key, submitter, CorrectionRecord::TombstoneCount(count)),
         }
     }

@@ -13,7 +13,7 @@ use hinterland_types::{
 
 pub(crate) use self::trie_entries::{AccountEntry, Accumulator, BatchEntry};
 use crate::clearing::ClearingState;
-use crate::corrections::CorrectionEntry;
+use crate::corrections::{CorrectionEntry, CorrectionFilter};
 use crate::day_heads::MemberHeads;
 use crate::expiry_hold::ExpiryHold;
 use crate::payments::PaymentEntry;
@@ -34,6 +34,7 @@ pub(crate) struct State {
     pub pending: PendingSet,
     /// Empty under rules version 1.
     pub corrections: Trie<CorrectionEntry>,
+    pub correction_filter: CorrectionFilter,
     pub batches: Trie<BatchEntry>,
     pub accumulators: Trie<Accumulator>,
     pub records: Trie<Record>,
@@ -95,6 +96,7 @@ impl State {
             accounts: Trie::from_sorted(&mut LeafHasher::default(), accounts.collect()),
             pending: PendingSet::new(Trie::EMPTY),
             corrections: Trie::EMPTY,
+            correction_filter: CorrectionFilter::default(),
             batches: Trie::EMPTY,
             accumulators: Trie::EMPTY,
             records: Trie::EMPTY,

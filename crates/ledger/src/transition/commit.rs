@@ -68,6 +68,7 @@ impl Transition<'_> {
             accounts,
             pending,
             corrections: self.corrections.commit(),
+            correction_filter: parent.correction_filter.derive_child_filter(),
             batches: commit_batches(&parent.batches, batches, slot),
             accumulators,
             records: self.records.commit(timestamp.0),

@@ -127,7 +127,7 @@ impl<'a> Transition<'a> {
             heads: HeadDrafts::new(participant_count),
             pending: PendingDraft::new(&parent.pending, capacity),
             quota: PendingQuota::new(parent, rules),
-            corrections: CorrectionDraft::new(&parent.corrections),
+            corrections: CorrectionDraft::new(parent),
             entries: BlockEntries::with_capacity(capacity),
             records: TrieDraft::new(&parent.records),
             payments: TrieDraft::new(&parent.payments),

@@ -1,0 +1,89 @@
+//! A Bloom filter of the identities that have any entry in the trie of corrections.
+//!
+//! Each confirmation looks up to five keys of its identity up in that trie, and each lookup takes
+//! dependent cache misses. The filter is outside the commitment. The versions of the state share it
+//! and only add to it, so it is a superset of the identities of each version.
+
+use std::hash::BuildHasher;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
+
+use foldhash::fast::RandomState;
+
+use super::CorrectionEntry;
+use super::tombstones::TERMS_MASK;
+use crate::trie::Trie;
+
+/// The keys of one identity differ only in this many low bits.
+const IDENTITY_SHIFT: u32 = TERMS_MASK.count_ones() + 1;
+/// The least number of identities that a filter holds, which takes 64 bytes.
+const MIN_CAPACITY: usize = 32;
+const BITS_PER_IDENTITY: usize = 16;
+const WORD_BITS: usize = u64::BITS as usize;
+
+pub(super) struct IdentityFilter {
+    /// The length is a power of two.
+    words: Vec<AtomicU64>,
+    identity_count: AtomicUsize,
+    /// The seed is random because participants can choose bits of a digest.
+    hasher: RandomState,
+}
+
+impl IdentityFilter {
+    fn from_trie(trie: &Trie<CorrectionEntry>) -> Self {
+        let capacity = (2 * trie.entry_count()).next_power_of_two().max(MIN_CAPACITY);
+        let word_count = capacity * BITS_PER_IDENTITY / WORD_BITS;
+        let filter = Self {
+            words: (0..word_count).map(|_| AtomicU64::new(0)).collect(),
+            identity_count: AtomicUsize::new(0),
+            hasher: RandomState::default(),
+        };
+        trie.iter_from(0).for_each(|entry| filter.insert_key(entry.key));
+        filter
+    }
+
+    /// Returns the word of the identity of `key`, and a mask of up to three bits in that word.
+    #[inline]
+    fn locate_key(&self, key: u128) -> (&AtomicU64, u64) {
+        let hash = self.hasher.hash_one(key >> IDENTITY_SHIFT);
+        let mask = [46, 52, 58].into_iter().fold(0, |mask, shift| mask | 1 << (hash >> shift & 63));
+        (&self.words[hash as usize & (self.words.len() - 1)], mask)
+    }
+
+    pub fn insert_key(&self, key: u128) {
+        let (word, mask) = self.locate_key(key);
+        if word.fetch_or(mask, Relaxed) & mask != mask {
+            self.identity_count.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Returns false only if no key of the identity of `key` has been inserted.
+    #[inline]
+    pub fn may_contain_key(&self, key: u128) -> bool {
+        self.identity_count.load(Relaxed) > 0 && {
+            let (word, mask) = self.locate_key(key);
+            word.load(Relaxed) & mask == mask
+        }
+    }
+
+    fn has_capacity(&self) -> bool {
+        self.identity_count.load(Relaxed) * BITS_PER_IDENTITY <= self.words.len() * WORD_BITS
+    }
+}
+
+/// The filter of one version of the state. An empty value is built from the trie at its first use.
+#[derive(Clone, Default)]
+pub(crate) struct CorrectionFilter(OnceLock<Arc<IdentityFilter>>);
+
+impl CorrectionFilter {
+    pub(super) fn get_or_build(&self, trie: &Trie<CorrectionEntry>) -> &IdentityFilter {
+        self.0.get_or_init(|| IdentityFilter::from_trie(trie).into())
+    }
+
+    /// Returns the filter of a child state, which is empty if this filter has exceeded its capacity.
+    pub fn derive_child_filter(&self) -> Self {
+        let filter = self.0.get().filter(|filter| filter.has_capacity());
+        filter.map(|filter| Self(filter.clone().into())).unwrap_or_default()
+    }
+}
