@@ -196,7 +196,7 @@ impl Batch {
         Self::from_encoded(encoded_content, Signature::ZERO).expect("a transaction decodes")
     }
 
-    fn from_encoded(encoded_content: Vec<u8>, signature: Signature) -> io::Result<Self> {
+    pub(crate) fn from_encoded(encoded_content: Vec<u8>, signature: Signature) -> io::Result<Self> {
         let mut input = &encoded_content[..];
         let (signer, nonce, expiry_slot) = BorshDeserialize::deserialize_reader(&mut input)?;
         let trades = PackedTrades::read(&encoded_content, &mut input)?;
@@ -272,6 +272,12 @@ impl Batch {
     #[inline]
     pub fn get_digests(&self) -> &TradeDigests {
         self.digests.get_or_init(|| TradeDigests::new(self.iter_trades()))
+    }
+
+    /// Returns the signed bytes after the signer, the nonce and `expiry_slot`.
+    pub(crate) fn get_encoded_body(&self) -> &[u8] {
+        let signer_length = 1 + usize::from(self.signer.length);
+        &self.encoded_content[signer_length + size_of::<Nonce>() + size_of::<Slot>()..]
     }
 
     pub(crate) fn packed_trades(&self) -> &PackedTrades {

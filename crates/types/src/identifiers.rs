@@ -213,11 +213,11 @@ impl Name {
     }
 
     #[inline]
-    fn as_bytes(&self) -> &[u8] {
+    pub(crate) fn as_bytes(&self) -> &[u8] {
         &self.padded_bytes[..self.length.into()]
     }
 
-    fn from_bytes(bytes: &[u8]) -> Result<Self, ParseError> {
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Result<Self, ParseError> {
         let is_allowed =
             |byte: &u8| byte.is_ascii_alphanumeric() | matches!(byte, b'-' | b'_' | b'.');
         if bytes.len() > Self::MAX_LENGTH

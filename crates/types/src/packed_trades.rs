@@ -7,7 +7,7 @@ use std::io;
 use borsh::BorshDeserialize;
 use foldhash::HashMap;
 
-use crate::varint::{append_varint, decode_zigzag, encode_zigzag, read_varint};
+use crate::varint::{VarintReader, append_varint, decode_zigzag, encode_zigzag};
 use crate::{
     Directory, Name, Price, Quantity, QuarterHour, Trade, TradeId, TradeIndexes, TradeRef,
     append_encoding,
@@ -21,6 +21,10 @@ const MIN_TRADE_BYTES: usize = 12;
 pub(crate) struct PackedTrades {
     pub names: Vec<Name>,
     pub records: Vec<TradeRecord>,
+    /// The length of the trades with their count.
+    pub encoded_length: usize,
+    /// Whether no integer is longer than its value needs.
+    pub has_minimal_varints: bool,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -39,37 +43,53 @@ pub(crate) fn append_packed_trades(output: &mut Vec<u8>, trades: &[Trade]) {
     let mut name_indexes = HashMap::default();
     append_encoding(output, &(trades.len() as u32));
     for trade in trades {
-        let trade_id = trade.trade_id.as_str().as_bytes();
-        append_varint(output, trade_id.len() as u128);
-        output.extend_from_slice(trade_id);
-        for name in [&trade.buyer, &trade.seller, &trade.zone] {
-            let next_index = name_indexes.len();
-            let index = *name_indexes.entry(name).or_insert(next_index);
-            append_varint(output, index as u128);
-            if index == next_index {
-                append_encoding(output, name);
-            }
-        }
-        append_encoding(output, &(trade.delivery_start, trade.duration_min));
-        append_varint(output, encode_zigzag(trade.quantity_mwh.0.into()));
-        append_varint(output, encode_zigzag(trade.price_per_mwh.0.into()));
+        let name_count = name_indexes.len() as u32;
+        let indexes = [&trade.buyer, &trade.seller, &trade.zone].map(|name| {
+            let next_index = name_indexes.len() as u32;
+            *name_indexes.entry(name).or_insert(next_index)
+        });
+        append_packed_trade(output, &trade.to_ref(), indexes, name_count);
     }
+}
+
+/// Appends `trade` to earlier trades that have `name_count` names.
+#[inline(always)]
+pub(crate) fn append_packed_trade(
+    output: &mut Vec<u8>,
+    trade: &TradeRef,
+    name_indexes: [u32; 3],
+    mut name_count: u32,
+) {
+    append_varint(output, trade.trade_id.len() as u128);
+    output.extend_from_slice(trade.trade_id);
+    for (name, index) in [trade.buyer, trade.seller, trade.zone].into_iter().zip(name_indexes) {
+        append_varint(output, index.into());
+        if index == name_count {
+            append_encoding(output, name);
+            name_count += 1;
+        }
+    }
+    append_encoding(output, &(trade.delivery_start, trade.duration_min));
+    append_varint(output, encode_zigzag(trade.quantity_mwh.0.into()));
+    append_varint(output, encode_zigzag(trade.price_per_mwh.0.into()));
 }
 
 impl PackedTrades {
     /// Reads the trades at the start of `input`, which is a suffix of `encoded`.
     pub fn read(encoded: &[u8], input: &mut &[u8]) -> io::Result<Self> {
+        let initial_length = input.len();
+        let mut varints = VarintReader::default();
         let trade_count = u32::deserialize_reader(input)? as usize;
         let capacity = trade_count.min(input.len() / MIN_TRADE_BYTES);
         let mut names = Vec::new();
         let mut records = Vec::with_capacity(capacity);
         for _ in 0..trade_count {
-            let trade_id_length = read_varint(input)?.try_into().unwrap_or(usize::MAX);
+            let trade_id_length = varints.read_varint(input)?.try_into().unwrap_or(usize::MAX);
             let trade_id_offset = (encoded.len() - input.len()) as u32;
             TradeId::check_bytes(read_bytes(input, trade_id_length)?)?;
             let mut name_indexes = [0; 3];
             for index in &mut name_indexes {
-                *index = read_name_index(input, &mut names)?;
+                *index = read_name(varints.read_varint(input)?, input, &mut names)?;
             }
             let (delivery_start, duration_min) = BorshDeserialize::deserialize_reader(input)?;
             records.push(TradeRecord {
@@ -78,11 +98,12 @@ impl PackedTrades {
                 name_indexes,
                 delivery_start,
                 duration_min,
-                quantity_mwh: Quantity(decode_zigzag(read_varint(input)?)),
-                price_per_mwh: Price(decode_zigzag(read_varint(input)?)),
+                quantity_mwh: Quantity(decode_zigzag(varints.read_varint(input)?)),
+                price_per_mwh: Price(decode_zigzag(varints.read_varint(input)?)),
             });
         }
-        Ok(Self { names, records })
+        let encoded_length = initial_length - input.len();
+        Ok(Self { names, records, encoded_length, has_minimal_varints: !varints.has_padding })
     }
 
     /// Returns the trade of `record`, given the bytes that it was read from.
@@ -131,14 +152,13 @@ impl<'a> ResolvedTrades<'a> {
     }
 }
 
-fn read_bytes<'a>(input: &mut &'a [u8], length: usize) -> io::Result<&'a [u8]> {
+pub(crate) fn read_bytes<'a>(input: &mut &'a [u8], length: usize) -> io::Result<&'a [u8]> {
     input.split_off(..length).ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
 }
 
-/// Reads a reference to one of `names`, or to a new name that follows the reference.
+/// Checks the `index` of one of `names`, or of a new name, which it reads from `input`.
 #[inline]
-fn read_name_index(input: &mut &[u8], names: &mut Vec<Name>) -> io::Result<u32> {
-    let index = read_varint(input)?;
+fn read_name(index: u64, input: &mut &[u8], names: &mut Vec<Name>) -> io::Result<u32> {
     let name_count = names.len() as u64;
     if index > name_count {
         return Err(io::Error::other(format!("name index {index} exceeds {name_count}")));

@@ -19,20 +19,34 @@ pub(crate) fn append_varint(output: &mut Vec<u8>, mut value: u128) {
     output.truncate(length);
 }
 
+#[derive(Default)]
+pub(crate) struct VarintReader {
+    /// Whether an integer has ended with a needless zero byte.
+    pub has_padding: bool,
+}
+
+impl VarintReader {
+    #[inline(always)]
+    pub fn read_varint(&mut self, input: &mut &[u8]) -> io::Result<u64> {
+        let mut value = 0;
+        for shift in (0..u64::BITS).step_by(7) {
+            let byte = *input.split_off_first().ok_or(io::ErrorKind::UnexpectedEof)?;
+            if shift == u64::BITS - 1 && byte > 1 {
+                break;
+            }
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                self.has_padding |= shift > 0 && byte == 0;
+                return Ok(value);
+            }
+        }
+        Err(io::Error::other("a varint exceeds 64 bits"))
+    }
+}
+
 #[inline(always)]
 pub(crate) fn read_varint(input: &mut &[u8]) -> io::Result<u64> {
-    let mut value = 0;
-    for shift in (0..u64::BITS).step_by(7) {
-        let byte = *input.split_off_first().ok_or(io::ErrorKind::UnexpectedEof)?;
-        if shift == u64::BITS - 1 && byte > 1 {
-            break;
-        }
-        value |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Ok(value);
-        }
-    }
-    Err(io::Error::other("a varint exceeds 64 bits"))
+    VarintReader::default().read_varint(input)
 }
 
 /// Maps 0, -1, 1, -2 and so on to 0, 1, 2, 3 and so on.

@@ -1,0 +1,67 @@
+//! The encoding of batches by column, for the streams and the log. See `docs/formats.md`.
+//!
+//! Decoding restores the bytes that each signer has signed, and parses them like any other batch. It
+//! uses only integer arithmetic, so every node gets the same result from any input.
+
+mod bits;
+mod decoder;
+mod encoder;
+mod integers;
+mod text;
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+pub use self::decoder::decode_columns;
+pub use self::encoder::append_columns;
+use crate::{Block, Price, Quantity, QuarterHour, SignedHeader};
+
+/// What the columns hold of a trade.
+#[derive(Clone, Copy)]
+enum TradeForm {
+    /// Only its distance from an equal, earlier trade, as the other party's confirmation is.
+    Repetition,
+    /// All but the buyer, which is the signer.
+    Purchase,
+    /// All but the seller, which is the signer.
+    Sale,
+    /// All fields.
+    Complete,
+}
+
+impl TradeForm {
+    const ALL: [Self; 4] = [Self::Repetition, Self::Purchase, Self::Sale, Self::Complete];
+}
+
+/// A trade without its id.
+#[derive(Clone, Copy, PartialEq)]
+struct Terms {
+    /// The indexes of the buyer, the seller and the zone among the names of all batches.
+    name_indexes: [u32; 3],
+    delivery_start: QuarterHour,
+    duration_min: u8,
+    quantity_mwh: Quantity,
+    price_per_mwh: Price,
+}
+
+/// A block whose batches are encoded by column.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PackedBlock {
+    pub signed_header: SignedHeader,
+    pub columns: Vec<u8>,
+}
+
+impl PackedBlock {
+    pub fn new(block: &Block) -> Self {
+        let mut columns = Vec::new();
+        append_columns(&mut columns, block.batches());
+        Self { signed_header: block.signed_header().clone(), columns }
+    }
+
+    /// Fails as soon as [`Block::count_payload_bytes`] would exceed `max_bytes`.
+    pub fn unpack_block(self, max_bytes: usize) -> io::Result<Block> {
+        let batches = decode_columns(&self.columns, max_bytes)?;
+        Block::new(self.signed_header, batches).map_err(io::Error::other)
+    }
+}
