@@ -11,7 +11,7 @@ use hinterland_fuzz::data_path::{Step, create_valid_steps};
 use hinterland_fuzz::{BLOCKS, FIXTURE, iter_compact_results, iter_proven_results};
 use hinterland_simulator::{Cluster, ClusterConfig, Partition};
 use hinterland_types::{
-    Epoch, NodeId, QuorumCertificate, Role, SessionId, Signature, Timestamp, View, encode,
+    Epoch, NodeId, PackedBlock, QuorumCertificate, Role, SessionId, Signature, Timestamp, View, encode,
 };
 
 fn write_seed(target: &str, name: &str, bytes: &[u8]) {
@@ -137,7 +137,16 @@ fn write_http_seeds() {
     }
 }
 
+fn write_column_seeds() {
+    for (index, (finalized, _)) in BLOCKS.iter().enumerate() {
+        let block = &finalized.block;
+        write_seed("column_decoder", &format!("columns-{index}"), &PackedBlock::new(block).columns);
+        write_seed("column_decoder", &format!("batches-{index}"), &encode(&block.batches()));
+    }
+}
+
 fn main() {
+    write_column_seeds();
     write_seed("data_path", "steps", &Vec::from_iter(create_valid_steps().iter().flat_map(encode)));
     write_http_seeds();
     write_result_seeds();

@@ -18,6 +18,7 @@ use crate::compression::{compress_run, decompress_run};
 pub const MAX_CHUNK_BYTES: usize = 12_000;
 /// Enough for the largest transaction, which is longer than a batch of trades.
 pub const MAX_RUN_CHUNKS: usize = 32;
+pub const MAX_RUN_BYTES: usize = MAX_RUN_CHUNKS * MAX_CHUNK_BYTES;
 
 /// A stream lasts as long as its producer's process. The producer names the key to each peer over
 /// their authenticated connection, so a relay can neither forge a stream nor revive an old one.
@@ -155,11 +156,16 @@ impl ChunkWriter {
 
     /// Returns the chunks of the run of `batches`, which are of about equal length.
     pub fn write_run(&mut self, chain: &Chain, batches: &[Arc<Batch>]) -> Vec<Chunk> {
-        let mut encoded_run = Vec::new();
-        batches.iter().for_each(|batch| append_encoding(&mut encoded_run, batch));
-        let compressed = self.compresses_runs.then(|| compress_run(&encoded_run)).flatten();
-        let payload = compressed.as_ref().unwrap_or(&encoded_run);
-        self.update_run_capacity(encoded_run.len(), payload.len());
+        let encoded_length = batches.iter().map(|batch| batch.encoded_length()).sum();
+        let compressed =
+            self.compresses_runs.then(|| compress_run(batches, encoded_length)).flatten();
+        let is_compressed = compressed.is_some();
+        let payload = compressed.unwrap_or_else(|| {
+            let mut encoded_run = Vec::with_capacity(encoded_length);
+            batches.iter().for_each(|batch| append_encoding(&mut encoded_run, batch));
+            encoded_run
+        });
+        self.update_run_capacity(encoded_length, payload.len());
         let count = payload.len().div_ceil(MAX_CHUNK_BYTES);
         let write_chunk = |(preceding_count, payload): (u8, &[u8])| {
             let header = ChunkHeader {
@@ -168,7 +174,7 @@ impl ChunkWriter {
                 first_needed: self.first_needed,
                 preceding_count,
                 following_count: count as u8 - 1 - preceding_count,
-                is_compressed: compressed.is_some(),
+                is_compressed,
                 payload_digest: compute_payload_digest(payload),
             };
             self.chunk_count += 1;
@@ -184,9 +190,11 @@ pub fn compute_payload_digest(payload: &[u8]) -> Hash {
     Hash(blake3::hash(payload).into())
 }
 
-/// Returns the batches at the start of `payload`, up to the first that is malformed.
-pub(crate) fn decode_run(payload: &[u8], is_compressed: bool) -> Vec<Arc<Batch>> {
-    let decompressed = is_compressed.then(|| decompress_run(payload).unwrap_or_default());
-    let mut input = decompressed.as_deref().unwrap_or(payload);
-    std::iter::from_fn(|| Batch::deserialize(&mut input).ok().map(Arc::new)).collect()
+/// Returns the batches at the start of `payload`, up to the first that is malformed. A compressed
+/// payload has all of its batches or none.
+pub(crate) fn decode_run(mut payload: &[u8], is_compressed: bool) -> Vec<Arc<Batch>> {
+    if is_compressed {
+        return decompress_run(payload).unwrap_or_default();
+    }
+    std::iter::from_fn(|| Batch::deserialize(&mut payload).ok().map(Arc::new)).collect()
 }

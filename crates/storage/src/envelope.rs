@@ -11,7 +11,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::ignore_data_loss;
 
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
+/// Version 4 adds encodings of blocks and journal chunks, and decodes every value of version 3.
+const OLDEST_FORMAT_VERSION: u32 = 3;
 
 /// Encodes `value` between the format version and a checksum of both.
 pub fn encode_envelope(value: &impl BorshSerialize) -> Vec<u8> {
@@ -36,7 +38,7 @@ pub fn decode_envelope<T: BorshDeserialize>(bytes: &[u8], path: &Path) -> Result
     let Some((version, value)) = content else { return Ok(None) };
     let actual = u32::from_le_bytes(*version);
     let expected = FORMAT_VERSION;
-    if actual != expected {
+    if !(OLDEST_FORMAT_VERSION..=expected).contains(&actual) {
         return Err(StorageError::UnsupportedVersion { path: path.into(), actual, expected });
     }
     Ok(borsh::from_slice(value).ok())
@@ -54,7 +56,7 @@ pub fn check_envelope_version(path: &Path) -> Result<()> {
     let mut version = [0; size_of::<u32>()];
     let result = File::open(path).and_then(|mut file| file.read_exact(&mut version));
     ignore_data_loss(result).context("read", path)?;
-    if version != FORMAT_VERSION.to_le_bytes() {
+    if !(OLDEST_FORMAT_VERSION..=FORMAT_VERSION).contains(&u32::from_le_bytes(version)) {
         read_envelope::<()>(path)?;
     }
     Ok(())

@@ -43,7 +43,7 @@ fn reopen_returns_every_record_across_segments() {
 
 #[test]
 fn only_short_blocks_are_compressed_and_both_kinds_are_read_back() {
-    for (batch_count, is_compressed) in [(1, true), (200, false)] {
+    for (batch_count, is_compressed) in [(1, true), (600, false)] {
         let directory = create_directory();
         let mut finalized = create_finalized(1, 1_000);
         let batches = vec![finalized.block.batches()[0].clone(); batch_count];
@@ -186,12 +186,12 @@ fn other_chain_node_or_version_is_refused_without_a_change() {
 
     let path = &list_files(&directory, "log")[0];
     let mut bytes = fs::read(path).unwrap();
-    bytes[0] = 4;
+    bytes[0] = 5;
     let checksum = xxh3_64(&bytes[..47]);
     bytes[47..55].copy_from_slice(&checksum.to_le_bytes());
     fs::write(path, bytes).unwrap();
     let error = get_open_error(get_chain_id(), NODE);
-    assert!(matches!(error, StorageError::UnsupportedVersion { actual: 4, expected: 3, .. }));
+    assert!(matches!(error, StorageError::UnsupportedVersion { actual: 5, expected: 4, .. }));
 }
 
 #[test]

@@ -196,10 +196,20 @@ impl Batch {
         Self::from_encoded(encoded_content, Signature::ZERO).expect("a transaction decodes")
     }
 
-    pub(crate) fn from_encoded(encoded_content: Vec<u8>, signature: Signature) -> io::Result<Self> {
+    fn from_encoded(encoded_content: Vec<u8>, signature: Signature) -> io::Result<Self> {
+        Self::from_parsed(encoded_content, None, signature)
+    }
+
+    /// `trades` must be what [`PackedTrades::read`] would return for `encoded_content`.
+    pub(crate) fn from_parsed(
+        encoded_content: Vec<u8>,
+        trades: Option<PackedTrades>,
+        signature: Signature,
+    ) -> io::Result<Self> {
         let mut input = &encoded_content[..];
         let (signer, nonce, expiry_slot) = BorshDeserialize::deserialize_reader(&mut input)?;
-        let trades = PackedTrades::read(&encoded_content, &mut input)?;
+        let trades = trades.map_or_else(|| PackedTrades::read(&encoded_content, input), Ok)?;
+        let input = &input[trades.encoded_length..];
         let intent = Intent::from_suffix(input);
         Ok(Self {
             id: BatchId(blake3::hash(&encoded_content).into()),
@@ -272,6 +282,10 @@ impl Batch {
     #[inline]
     pub fn get_digests(&self) -> &TradeDigests {
         self.digests.get_or_init(|| TradeDigests::new(self.iter_trades()))
+    }
+
+    pub(crate) fn get_signer_ref(&self) -> &Name {
+        &self.signer
     }
 
     /// Returns the signed bytes after the signer, the nonce and `expiry_slot`.

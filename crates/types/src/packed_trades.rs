@@ -14,10 +14,10 @@ use crate::{
 };
 
 /// A trade with a one-byte `trade_id` is encoded in this many bytes or more.
-const MIN_TRADE_BYTES: usize = 12;
+pub(crate) const MIN_TRADE_BYTES: usize = 12;
 
 /// A table of contents of encoded trades.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, PartialEq)]
 pub(crate) struct PackedTrades {
     pub names: Vec<Name>,
     pub records: Vec<TradeRecord>,
@@ -27,7 +27,7 @@ pub(crate) struct PackedTrades {
     pub has_minimal_varints: bool,
 }
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq)]
 pub(crate) struct TradeRecord {
     trade_id_offset: u32,
     trade_id_length: u16,
@@ -52,31 +52,56 @@ pub(crate) fn append_packed_trades(output: &mut Vec<u8>, trades: &[Trade]) {
     }
 }
 
-/// Appends `trade` to earlier trades that have `name_count` names.
+/// Appends `trade` to earlier trades that have `name_count` names. Returns its record if `output` starts
+/// with the batch's content.
 #[inline(always)]
 pub(crate) fn append_packed_trade(
     output: &mut Vec<u8>,
     trade: &TradeRef,
     name_indexes: [u32; 3],
     mut name_count: u32,
-) {
-    append_varint(output, trade.trade_id.len() as u128);
-    output.extend_from_slice(trade.trade_id);
-    for (name, index) in [trade.buyer, trade.seller, trade.zone].into_iter().zip(name_indexes) {
-        append_varint(output, index.into());
-        if index == name_count {
-            append_encoding(output, name);
+) -> TradeRecord {
+    let &TradeRef { trade_id, delivery_start, duration_min, quantity_mwh, price_per_mwh, .. } =
+        trade;
+    append_short_varint(output, trade_id.len() as u32);
+    let trade_id_offset = output.len() as u32;
+    output.extend_from_slice(trade_id);
+    for (field, name) in [trade.buyer, trade.seller, trade.zone].iter().enumerate() {
+        append_short_varint(output, name_indexes[field]);
+        if name_indexes[field] == name_count {
+            // A copy of a constant length needs no call.
+            output.push(name.length);
+            let end = output.len() + usize::from(name.length);
+            output.extend_from_slice(&name.padded_bytes);
+            output.truncate(end);
             name_count += 1;
         }
     }
-    append_encoding(output, &(trade.delivery_start, trade.duration_min));
-    append_varint(output, encode_zigzag(trade.quantity_mwh.0.into()));
-    append_varint(output, encode_zigzag(trade.price_per_mwh.0.into()));
+    output.extend_from_slice(&delivery_start.0.to_le_bytes());
+    output.push(duration_min);
+    append_varint(output, encode_zigzag(quantity_mwh.0.into()));
+    append_varint(output, encode_zigzag(price_per_mwh.0.into()));
+    TradeRecord {
+        trade_id_offset,
+        trade_id_length: trade_id.len() as u16,
+        name_indexes,
+        delivery_start,
+        duration_min,
+        quantity_mwh,
+        price_per_mwh,
+    }
+}
+
+/// Appends a `value` that is usually below 128.
+#[inline(always)]
+fn append_short_varint(output: &mut Vec<u8>, value: u32) {
+    if value < 0x80 { output.push(value as u8) } else { append_varint(output, value.into()) }
 }
 
 impl PackedTrades {
     /// Reads the trades at the start of `input`, which is a suffix of `encoded`.
-    pub fn read(encoded: &[u8], input: &mut &[u8]) -> io::Result<Self> {
+    pub fn read(encoded: &[u8], mut input: &[u8]) -> io::Result<Self> {
+        let input = &mut input;
         let initial_length = input.len();
         let mut varints = VarintReader::default();
         let trade_count = u32::deserialize_reader(input)? as usize;
@@ -152,6 +177,7 @@ impl<'a> ResolvedTrades<'a> {
     }
 }
 
+#[inline(always)]
 pub(crate) fn read_bytes<'a>(input: &mut &'a [u8], length: usize) -> io::Result<&'a [u8]> {
     input.split_off(..length).ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
 }

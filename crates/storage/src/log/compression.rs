@@ -1,47 +1,42 @@
-//! The compression of block records. Both confirmations of a trade repeat its terms.
+//! The encodings of block records. See `journal/data-path/column-encoding.md`.
 
-use borsh::BorshDeserialize;
-use hinterland_types::{Block, append_encoding};
-use lz4_flex::block::{compress_into, get_maximum_output_size};
+use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_types::{Block, PackedBlock};
 
-use super::record::RecordKey;
+use super::record::{MAX_PAYLOAD_LENGTH, RecordKey};
 
-/// Compression delays the vote for a block of this length by about 10 ms, part of which overlaps its
-/// replay. For longer blocks it costs more than it saves. See `journal/storage/log.md`.
-const MAX_LENGTH: usize = 2 << 20;
+/// Encoding a block of this length takes about 25 ms. The tables for a longer one miss the processor's
+/// caches, at a rate at which the processor is the limit.
+const MAX_PACKED_LENGTH: usize = 8 << 20;
+/// No release has compressed a longer block with LZ4.
+const MAX_LZ4_LENGTH: usize = 2 << 20;
 
-/// Reuses its buffers, because new ones of this size cost a page fault per 4 KiB.
-#[derive(Default)]
-pub struct BlockCompressor {
-    encoded: Vec<u8>,
-    compressed: Vec<u8>,
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum BlockEncoding {
+    Plain,
+    /// Only earlier releases write it.
+    Lz4,
+    /// A [`PackedBlock`].
+    Columns,
 }
 
-impl BlockCompressor {
-    /// Returns the encoded length and the compressed bytes, or `None` if `block` is too long.
-    pub fn compress_block(&mut self, block: &Block) -> Option<(u32, &[u8])> {
-        let Self { encoded, compressed } = self;
-        // This comparison avoids encoding a long block twice.
-        if block.count_payload_bytes() > MAX_LENGTH {
-            return None;
+/// Returns `None` if `block` is too long.
+pub fn pack_block(block: &Block) -> Option<PackedBlock> {
+    (block.count_payload_bytes() <= MAX_PACKED_LENGTH).then(|| PackedBlock::new(block))
+}
+
+/// Returns `None` unless the record with `key` and `payload` is a block.
+pub fn decode_block(key: RecordKey, payload: &[u8]) -> Option<Block> {
+    let RecordKey::Block { encoding, .. } = key else { return None };
+    match encoding {
+        BlockEncoding::Plain => borsh::from_slice(payload).ok(),
+        BlockEncoding::Lz4 => {
+            let (length, compressed): (u32, Vec<u8>) = borsh::from_slice(payload).ok()?;
+            let length = Some(length as usize).filter(|&length| length <= MAX_LZ4_LENGTH)?;
+            borsh::from_slice(&lz4_flex::block::decompress(&compressed, length).ok()?).ok()
         }
-        encoded.clear();
-        append_encoding(encoded, block);
-        (encoded.len() <= MAX_LENGTH).then(|| {
-            compressed.resize(compressed.len().max(get_maximum_output_size(encoded.len())), 0);
-            let length =
-                compress_into(encoded, compressed).expect("the buffer has the maximum size");
-            (encoded.len() as u32, &compressed[..length])
-        })
+        BlockEncoding::Columns => {
+            borsh::from_slice::<PackedBlock>(payload).ok()?.unpack_block(MAX_PAYLOAD_LENGTH).ok()
+        }
     }
-}
-
-/// Decodes the start of the `payload` of a record with `key`.
-pub fn decode_payload<T: BorshDeserialize>(key: RecordKey, mut payload: &[u8]) -> Option<T> {
-    let RecordKey::Block { is_compressed: true, .. } = key else {
-        return T::deserialize(&mut payload).ok();
-    };
-    let (length, compressed): (u32, Vec<u8>) = borsh::from_slice(payload).ok()?;
-    let length = Some(length as usize).filter(|&length| length <= MAX_LENGTH)?;
-    borsh::from_slice(&lz4_flex::block::decompress(&compressed, length).ok()?).ok()
 }

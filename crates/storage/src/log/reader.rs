@@ -6,10 +6,10 @@ use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use borsh::BorshDeserialize;
 use hinterland_history::BlockMap;
-use hinterland_types::{BlockState, FinalityProof, FinalizedBlock, Height, LostBlocks};
+use hinterland_types::{Block, BlockState, FinalityProof, FinalizedBlock, Height, LostBlocks};
 
 use super::catalog::Catalog;
-use super::compression::decode_payload;
+use super::compression::decode_block;
 use super::record::{Position, RecordKey};
 use super::segment::Segment;
 use crate::error::{Result, StorageError};
@@ -35,7 +35,7 @@ impl StoreReader {
             else {
                 return Ok(None);
             };
-            Ok(self.read_value(block)?.map(|block| FinalizedBlock { block, results, proof }))
+            Ok(self.read_block(block)?.map(|block| FinalizedBlock { block, results, proof }))
         })
     }
 
@@ -129,6 +129,11 @@ impl StoreReader {
         Ok(value)
     }
 
+    /// Returns `None` if the record at `position` is damaged.
+    pub(super) fn read_block(&self, position: Position) -> Result<Option<Arc<Block>>> {
+        self.decode_record(position, |key, payload| decode_block(key, payload).map(Arc::new))
+    }
+
     /// Decodes the start of the payload at `position`. Returns `None` if the record is damaged.
     pub(super) fn read_value<T: BorshDeserialize>(&self, position: Position) -> Result<Option<T>> {
         Ok(self.read_record(position)?.map(|(_, value)| value))
@@ -138,7 +143,9 @@ impl StoreReader {
         &self,
         position: Position,
     ) -> Result<Option<(RecordKey, T)>> {
-        self.decode_record(position, |key, payload| Some((key, decode_payload(key, payload)?)))
+        self.decode_record(position, |key, mut payload| {
+            Some((key, T::deserialize(&mut payload).ok()?))
+        })
     }
 
     fn decode_record<T>(

@@ -5,6 +5,7 @@ use hinterland_types::{ChainId, Height, NodeId, append_encoding, encode};
 use memchr::memmem;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::compression::BlockEncoding;
 use crate::error::{Result, StorageError};
 
 pub const HEADER_LENGTH: usize = 48;
@@ -27,7 +28,7 @@ pub enum RecordKey {
     SyncMarker,
     Block {
         height: Height,
-        is_compressed: bool,
+        encoding: BlockEncoding,
     },
     /// The proof and the results of the block record at `block`.
     Finalization {

@@ -195,7 +195,7 @@ impl Replay {
         }
         let mut unfinalized_blocks = BTreeMap::new();
         for position in self.unfinalized_blocks.into_values().flatten() {
-            let Some(block) = reader.read_value::<Arc<Block>>(position)? else { continue };
+            let Some(block) = reader.read_block(position)? else { continue };
             if unfinalized_blocks.insert((block.header().height, block.id()), position).is_none() {
                 contents.unfinalized_blocks.push(block);
             }

@@ -14,7 +14,7 @@ use hinterland_types::{
     Block, BlockId, ChainId, Evidence, FinalizedBlock, Height, NodeId, SafetyRecord,
 };
 
-use super::compression::BlockCompressor;
+use super::compression::{BlockEncoding, pack_block};
 use super::record::{Entry, Position, RecordKey};
 use super::recovery::{RecoveredLog, recover_log};
 use super::segment::{LogLocation, Segment, Summary};
@@ -46,9 +46,8 @@ pub struct Store {
     oldest_segment: Option<(u32, Height)>,
     /// `None` if the file is absent or damaged.
     stored_pruned_height: Option<Height>,
-    /// The first and last height of each unlinked range, likewise.
+    /// The first and last height of each unlinked range, once this process has written them.
     stored_links: Option<Vec<(Height, Height)>>,
-    compressor: BlockCompressor,
     is_poisoned: bool,
     _directory_lock: DirectoryLock,
 }
@@ -123,8 +122,7 @@ impl Store {
             safety_record: contents.safety_record.clone(),
             oldest_segment: None,
             stored_pruned_height,
-            stored_links,
-            compressor: BlockCompressor::default(),
+            stored_links: None,
             is_poisoned: false,
             _directory_lock: directory_lock,
         };
@@ -309,14 +307,14 @@ impl Store {
         if let Some(&position) = self.unfinalized_blocks.get(&(height, block.id())) {
             return Ok(position);
         }
-        let mut compressor = mem::take(&mut self.compressor);
-        let compressed = compressor.compress_block(block);
-        let key = RecordKey::Block { height, is_compressed: compressed.is_some() };
-        let position = match compressed {
-            Some(payload) => self.append_record(key, &payload)?,
-            None => self.append_record(key, block)?,
+        // The file has the current format version. An earlier release therefore refuses the directory,
+        // instead of taking a record that it cannot decode for damage.
+        self.store_links()?;
+        let create_key = |encoding| RecordKey::Block { height, encoding };
+        let position = match pack_block(block) {
+            Some(packed) => self.append_record(create_key(BlockEncoding::Columns), &packed)?,
+            None => self.append_record(create_key(BlockEncoding::Plain), block)?,
         };
-        self.compressor = compressor;
         self.unfinalized_blocks.insert((height, block.id()), position);
         Ok(position)
     }

@@ -6,6 +6,7 @@ use hinterland_ledger::IndexChunk;
 use hinterland_types::{Height, QuarterHour, ResultLocation};
 
 use super::journal::{ChunkKey, Journal};
+use super::journal_chunk::StoredChunk;
 use crate::error::{Result, StorageError};
 use crate::table::{self, Extent};
 
@@ -61,7 +62,8 @@ impl JournalCatalog {
     fn read_stored_chunk(&self, located: &(ChunkKey, u32, Extent)) -> Result<IndexChunk> {
         let &(key, path_index, extent) = located;
         let path = &self.paths[path_index as usize];
-        let chunk: IndexChunk = table::read_value(&table::open_file(path)?, path, extent)?;
+        let StoredChunk::<IndexChunk>(chunk) =
+            table::read_value(&table::open_file(path)?, path, extent)?;
         if chunk.entries.first().map(|entry| (entry.delivery_start, entry.location)) != Some(key) {
             return Err(StorageError::damaged(path, format!("the chunk {key:?} has moved")));
         }

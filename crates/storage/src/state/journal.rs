@@ -6,9 +6,10 @@ use std::path::PathBuf;
 use hinterland_ledger::IndexChunk;
 use hinterland_types::{Height, QuarterHour, ResultLocation};
 
+use super::journal_chunk::StoredChunk;
 use crate::error::{Result, StorageError};
 use crate::files;
-use crate::table::{Table, TableWriter};
+use crate::table::{Extent, Table, TableWriter};
 
 /// The delivery and the first location of a chunk.
 pub type ChunkKey = (QuarterHour, ResultLocation);
@@ -32,7 +33,11 @@ impl JournalFile {
 
 pub fn append_chunk(table: &mut TableWriter<ChunkKey>, chunk: &IndexChunk) -> Result<()> {
     let first = chunk.entries.first().expect("a stored chunk has an entry");
-    table.append_value((first.delivery_start, first.location), chunk)
+    table.append_value((first.delivery_start, first.location), &StoredChunk(chunk))
+}
+
+fn read_chunk(table: &Table<ChunkKey>, extent: Extent) -> Result<IndexChunk> {
+    table.read_value(extent).map(|StoredChunk(chunk)| chunk)
 }
 
 pub struct Journal {
@@ -77,7 +82,7 @@ impl Journal {
         mut visit: impl FnMut(IndexChunk) -> Result<()>,
     ) -> Result<()> {
         let table = self.open_file(file)?;
-        table.directory.iter().try_for_each(|&(_, extent)| visit(table.read_value(extent)?))
+        table.directory.iter().try_for_each(|&(_, extent)| visit(read_chunk(&table, extent)?))
     }
 
     pub fn remove_files_above(&self, height: Height) -> Result<()> {
@@ -111,7 +116,7 @@ impl Journal {
         } else if expired_bytes >= retained_bytes {
             let mut output = TableWriter::create(self.get_path(file))?;
             for (_, extent) in retained {
-                append_chunk(&mut output, &table.read_value(extent)?)?;
+                append_chunk(&mut output, &read_chunk(&table, extent)?)?;
             }
             output.commit()?;
         }

@@ -8,6 +8,7 @@ mod catalog;
 mod checkpoint_writer;
 mod generation;
 mod journal;
+mod journal_chunk;
 mod journal_writer;
 mod snapshot_reader;
 mod snapshot_writer;

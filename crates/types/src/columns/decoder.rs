@@ -1,5 +1,6 @@
 //! Restores batches from columns.
 
+use std::hint::select_unpredictable;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,10 +10,13 @@ use borsh::BorshDeserialize;
 use super::integers::IntegerReader;
 use super::text::TextReader;
 use super::{Terms, TradeForm};
-use crate::packed_trades::{append_packed_trade, read_bytes};
+use crate::packed_trades::{
+    MIN_TRADE_BYTES, PackedTrades, TradeRecord, append_packed_trade, read_bytes,
+};
 use crate::varint::read_varint;
 use crate::{
-    Batch, Name, Nonce, Price, Quantity, QuarterHour, Signature, Slot, TradeRef, append_encoding,
+    Batch, Name, Nonce, Price, Quantity, QuarterHour, Signature, Slot, TradeId, TradeRef,
+    append_encoding,
 };
 
 /// Decodes what [`super::append_columns`] has written at the start of `input`.
@@ -45,11 +49,12 @@ struct Decoder<'a> {
     trade_ids: TextReader<'a>,
     names: NameTable<'a>,
     verbatim_bytes: &'a [u8],
-    /// The trades that are no repetitions, each with the range of its id in `trade_id_bytes`.
+    /// The trades that are no repetitions, each with the range of its id in `trade_ids`.
     trades: Vec<(Range<usize>, Terms)>,
-    trade_id_bytes: Vec<u8>,
     /// The content of the current batch.
     content: Vec<u8>,
+    /// The names of its trades.
+    batch_names: Vec<Name>,
     batch_number: usize,
     /// The sum of the encoded lengths of the earlier batches.
     decoded_bytes: usize,
@@ -57,7 +62,7 @@ struct Decoder<'a> {
 }
 
 struct NameTable<'a> {
-    texts: TextReader<'a>,
+    reader: TextReader<'a>,
     entries: Vec<NameEntry>,
 }
 
@@ -72,15 +77,23 @@ impl NameTable<'_> {
     /// Reads the index of a known name or of the next one.
     #[inline(always)]
     fn read_index(&mut self, column: &mut IntegerReader) -> io::Result<u32> {
-        let (index, name_count) = (column.read_size(), self.entries.len());
+        let index = column.read_size();
+        if index >= self.entries.len() {
+            self.read_new_name(index)?;
+        }
+        Ok(index as u32)
+    }
+
+    #[inline(never)]
+    fn read_new_name(&mut self, index: usize) -> io::Result<()> {
+        let name_count = self.entries.len();
         if index > name_count {
             return Err(io::Error::other(format!("name index {index} exceeds {name_count}")));
         }
-        if index == name_count {
-            let name = Name::from_bytes(self.texts.read_text()?).map_err(io::Error::other)?;
-            self.entries.push(NameEntry { name, batch_number: 0, batch_name_index: 0 });
-        }
-        Ok(index as u32)
+        let range = self.reader.read_text()?;
+        let name = Name::from_bytes(&self.reader.texts[range]).map_err(io::Error::other)?;
+        self.entries.push(NameEntry { name, batch_number: 0, batch_name_index: 0 });
+        Ok(())
     }
 }
 
@@ -103,11 +116,11 @@ impl<'a> Decoder<'a> {
             quantities: IntegerReader::new(take_column()?),
             prices: IntegerReader::new(take_column()?),
             trade_ids: TextReader::new(&mut take_column)?,
-            names: NameTable { texts: TextReader::new(&mut take_column)?, entries: Vec::new() },
+            names: NameTable { reader: TextReader::new(&mut take_column)?, entries: Vec::new() },
             verbatim_bytes: take_column()?,
             trades: Vec::new(),
-            trade_id_bytes: Vec::new(),
             content: Vec::new(),
+            batch_names: Vec::new(),
             batch_number: 0,
             decoded_bytes: 0,
             max_bytes,
@@ -117,7 +130,7 @@ impl<'a> Decoder<'a> {
     #[inline(always)]
     fn check_length(&self, further_bytes: usize) -> io::Result<()> {
         let max_bytes = self.max_bytes;
-        if self.decoded_bytes + further_bytes > max_bytes {
+        if self.decoded_bytes.saturating_add(further_bytes) > max_bytes {
             return Err(io::Error::other(format!("the batches exceed max_bytes {max_bytes}")));
         }
         Ok(())
@@ -132,39 +145,48 @@ impl<'a> Decoder<'a> {
         self.content.clear();
         append_encoding(&mut self.content, &(signer, nonce, expiry_slot));
         let trade_count = self.trade_counts.read_size();
-        if trade_count > 0 {
-            append_encoding(&mut self.content, &(trade_count as u32));
-        }
-        let mut name_count = 0;
-        for _ in 0..trade_count {
-            let trade_index = self.read_trade(signer_index)?;
-            self.append_trade(trade_index, &mut name_count);
-            self.check_length(self.content.len())?;
-        }
+        let trades = (trade_count > 0).then(|| self.read_trades(trade_count, signer_index));
+        let trades = trades.transpose()?;
         let tail = read_bytes(&mut self.verbatim_bytes, self.tail_lengths.read_size())?;
         let signature = Signature::deserialize(&mut self.verbatim_bytes)?;
-        let batch = Batch::from_encoded([&self.content, tail].concat(), signature)?;
+        let batch = Batch::from_parsed([&self.content, tail].concat(), trades, signature)?;
         self.check_length(batch.encoded_length())?;
         self.decoded_bytes += batch.encoded_length();
         Ok(batch)
     }
 
-    /// Returns the index of the next trade in `trades`.
+    /// Appends `trade_count` trades to `content`.
+    fn read_trades(&mut self, trade_count: usize, signer_index: u32) -> io::Result<PackedTrades> {
+        self.check_length(trade_count.saturating_mul(MIN_TRADE_BYTES))?;
+        let start = self.content.len();
+        append_encoding(&mut self.content, &(trade_count as u32));
+        self.batch_names.clear();
+        let mut records = Vec::with_capacity(trade_count);
+        for _ in 0..trade_count {
+            let (trade_id_range, terms) = self.read_trade(signer_index)?;
+            records.push(self.append_trade(trade_id_range, terms));
+            self.check_length(self.content.len())?;
+        }
+        let (names, encoded_length) = (self.batch_names.clone(), self.content.len() - start);
+        Ok(PackedTrades { names, records, encoded_length, has_minimal_varints: true })
+    }
+
+    /// Returns the range of the trade's id in `trade_ids`, and its terms.
     #[inline(always)]
-    fn read_trade(&mut self, signer_index: u32) -> io::Result<usize> {
-        let (form, trade_count) = (self.forms.read_size(), self.trades.len());
-        let mut read_party = || self.names.read_index(&mut self.parties);
-        let [buyer, seller] = match TradeForm::ALL.get(form) {
-            Some(TradeForm::Purchase) => [signer_index, read_party()?],
-            Some(TradeForm::Sale) => [read_party()?, signer_index],
-            Some(TradeForm::Complete) => [read_party()?, read_party()?],
-            Some(TradeForm::Repetition) => {
-                let distance = self.distances.read_size();
-                return trade_count.checked_sub(distance).filter(|_| distance > 0).ok_or_else(|| {
-                    io::Error::other(format!("distance {distance} must be 1 to {trade_count}"))
-                });
-            }
-            None => return Err(io::Error::other(format!("trade form {form} is unknown"))),
+    fn read_trade(&mut self, signer_index: u32) -> io::Result<(Range<usize>, Terms)> {
+        let form = self.forms.read_size();
+        if form == TradeForm::Repetition as usize {
+            let (distance, trade_count) = (self.distances.read_size(), self.trades.len());
+            return self.trades.get(trade_count.wrapping_sub(distance)).cloned().ok_or_else(|| {
+                io::Error::other(format!("distance {distance} must be 1 to {trade_count}"))
+            });
+        }
+        let party = self.names.read_index(&mut self.parties)?;
+        let [buyer, seller] = if form < TradeForm::Complete as usize {
+            let is_sale = form == TradeForm::Sale as usize;
+            select_unpredictable(is_sale, [party, signer_index], [signer_index, party])
+        } else {
+            [party, self.names.read_index(&mut self.parties)?]
         };
         let terms = Terms {
             name_indexes: [buyer, seller, self.names.read_index(&mut self.zones)?],
@@ -173,38 +195,38 @@ impl<'a> Decoder<'a> {
             quantity_mwh: Quantity(self.quantities.read_integer()),
             price_per_mwh: Price(self.prices.read_integer()),
         };
-        let start = self.trade_id_bytes.len();
-        self.trade_id_bytes.extend_from_slice(self.trade_ids.read_text()?);
-        self.trades.push((start..self.trade_id_bytes.len(), terms));
-        Ok(trade_count)
+        let trade_id_range = self.trade_ids.read_text()?;
+        TradeId::check_bytes(&self.trade_ids.texts[trade_id_range.clone()])?;
+        self.trades.push((trade_id_range.clone(), terms));
+        Ok((trade_id_range, terms))
     }
 
-    /// Appends a trade to `content`, whose earlier trades have `name_count` names.
     #[inline(always)]
-    fn append_trade(&mut self, trade_index: usize, name_count: &mut u32) {
-        let (trade_id_range, terms) = self.trades[trade_index].clone();
+    fn append_trade(&mut self, trade_id_range: Range<usize>, terms: Terms) -> TradeRecord {
         let Terms { name_indexes, delivery_start, duration_min, quantity_mwh, price_per_mwh } =
             terms;
-        let earlier_name_count = *name_count;
-        let batch_name_indexes = name_indexes.map(|index| {
-            let entry = &mut self.names.entries[index as usize];
+        let name_count = self.batch_names.len() as u32;
+        let mut batch_name_indexes = [0; 3];
+        for field in 0..3 {
+            let entry = &mut self.names.entries[name_indexes[field] as usize];
             if entry.batch_number != self.batch_number {
-                (entry.batch_number, entry.batch_name_index) = (self.batch_number, *name_count);
-                *name_count += 1;
+                entry.batch_number = self.batch_number;
+                entry.batch_name_index = self.batch_names.len() as u32;
+                self.batch_names.push(entry.name);
             }
-            entry.batch_name_index
-        });
-        let [buyer, seller, zone] = name_indexes.map(|i| &self.names.entries[i as usize].name);
+            batch_name_indexes[field] = entry.batch_name_index;
+        }
+        let get_name = |field: usize| &self.batch_names[batch_name_indexes[field] as usize];
         let trade = TradeRef {
-            trade_id: &self.trade_id_bytes[trade_id_range],
-            buyer,
-            seller,
-            zone,
+            trade_id: &self.trade_ids.texts[trade_id_range],
+            buyer: get_name(0),
+            seller: get_name(1),
+            zone: get_name(2),
             delivery_start,
             duration_min,
             quantity_mwh,
             price_per_mwh,
         };
-        append_packed_trade(&mut self.content, &trade, batch_name_indexes, earlier_name_count);
+        append_packed_trade(&mut self.content, &trade, batch_name_indexes, name_count)
     }
 }

@@ -1,6 +1,7 @@
 //! Turns batches into columns.
 
 use std::hash::BuildHasher;
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -12,11 +13,15 @@ use super::{Terms, TradeForm};
 use crate::varint::append_varint;
 use crate::{Batch, Name, TradeRef};
 
+const INITIAL_NAME_CAPACITY: usize = 256;
+
 /// Appends the number of `batches`, and then each column with its length.
 pub fn append_columns(output: &mut Vec<u8>, batches: &[Arc<Batch>]) {
     let trade_count: usize = batches.iter().map(|batch| batch.trade_count()).sum();
+    let name_capacity = trade_count.min(INITIAL_NAME_CAPACITY);
     let mut encoder = Encoder {
         trades: Vec::with_capacity(trade_count),
+        name_entries: HashMap::with_capacity_and_hasher(name_capacity, Default::default()),
         trade_slots: vec![0; (2 * trade_count).next_power_of_two()],
         ..Encoder::default()
     };
@@ -42,16 +47,16 @@ struct Encoder<'a> {
     durations: IntegerWriter,
     quantities: IntegerWriter,
     prices: IntegerWriter,
-    trade_ids: TextWriter,
-    names: TextWriter,
+    trade_ids: TextWriter<'a>,
+    names: TextWriter<'a>,
     /// The nonce, the tail and the signature of each batch.
     verbatim_bytes: Vec<u8>,
     /// For each name, its index, and the number of the last batch whose trades have it.
-    name_entries: HashMap<Name, (u32, usize)>,
+    name_entries: HashMap<&'a Name, (u32, usize)>,
     /// The number of names that `names` holds.
     written_name_count: u32,
     /// The names in the order of their indexes.
-    listed_names: Vec<Name>,
+    listed_names: Vec<&'a Name>,
     batch_number: usize,
     /// The indexes of the current batch's names.
     batch_name_indexes: Vec<u32>,
@@ -65,7 +70,7 @@ struct Encoder<'a> {
 impl<'a> Encoder<'a> {
     fn write_batch(&mut self, batch: &'a Batch) {
         self.batch_number += 1;
-        let signer_index = self.find_name_entry(batch.signer()).0;
+        let signer_index = self.find_name_entry(batch.get_signer_ref()).0;
         self.signers.write_integer(signer_index.into());
         self.write_new_name(signer_index);
         self.expiry_slots.write_integer(batch.expiry_slot().0 as i64);
@@ -89,7 +94,7 @@ impl<'a> Encoder<'a> {
         }
     }
 
-    fn find_name_entry(&mut self, name: Name) -> &mut (u32, usize) {
+    fn find_name_entry(&mut self, name: &'a Name) -> &mut (u32, usize) {
         self.name_entries.entry(name).or_insert_with(|| {
             self.listed_names.push(name);
             (self.listed_names.len() as u32 - 1, 0)
@@ -97,15 +102,15 @@ impl<'a> Encoder<'a> {
     }
 
     /// Fills `batch_name_indexes`. Returns false, and forgets the new names, if `names` has a repetition.
-    fn list_batch_names(&mut self, names: &[Name]) -> bool {
+    fn list_batch_names(&mut self, names: &'a [Name]) -> bool {
         self.batch_name_indexes.clear();
         let batch_number = self.batch_number;
-        for &name in names {
+        for name in names {
             let (index, last_batch_number) = self.find_name_entry(name);
             let index = *index;
             if std::mem::replace(last_batch_number, batch_number) == batch_number {
                 for new_name in self.listed_names.drain(self.written_name_count as usize..) {
-                    self.name_entries.remove(&new_name);
+                    self.name_entries.remove(new_name);
                 }
                 return false;
             }
@@ -124,9 +129,16 @@ impl<'a> Encoder<'a> {
     }
 
     #[inline(always)]
+    fn write_party(&mut self, index: u32) {
+        self.parties.write_integer(index.into());
+        self.write_new_name(index);
+    }
+
+    #[inline(always)]
     fn write_trade(&mut self, trade: TradeRef<'a>, name_indexes: [u32; 3], signer_index: u32) {
-        let TradeRef { trade_id, delivery_start, duration_min, quantity_mwh, price_per_mwh, .. } =
-            trade;
+        let TradeRef {
+            trade_id, delivery_start, duration_min, quantity_mwh, price_per_mwh, ..
+        } = trade;
         let terms =
             Terms { name_indexes, delivery_start, duration_min, quantity_mwh, price_per_mwh };
         let hash = FixedState::default().hash_one(trade_id) as usize;
@@ -142,15 +154,16 @@ impl<'a> Encoder<'a> {
         self.trades.push((trade_id, terms));
         *slot = self.trades.len() as u32;
         let [buyer, seller, zone] = name_indexes;
-        let (form, parties) = match signer_index {
-            signer if signer == buyer => (TradeForm::Purchase, &[seller][..]),
-            signer if signer == seller => (TradeForm::Sale, &[buyer][..]),
-            _ => (TradeForm::Complete, &[buyer, seller][..]),
-        };
-        self.forms.write_integer(form as i64);
-        for &party in parties {
-            self.parties.write_integer(party.into());
-            self.write_new_name(party);
+        // The side is unpredictable, so it selects values instead of a branch.
+        let is_sale = buyer != signer_index;
+        let (form, party) =
+            select_unpredictable(is_sale, (TradeForm::Sale, buyer), (TradeForm::Purchase, seller));
+        self.write_party(party);
+        if is_sale & (seller != signer_index) {
+            self.forms.write_integer(TradeForm::Complete as i64);
+            self.write_party(seller);
+        } else {
+            self.forms.write_integer(form as i64);
         }
         self.zones.write_integer(zone.into());
         self.write_new_name(zone);

@@ -1,18 +1,13 @@
 //! A column of integers, in groups of 128. Each value is `minimum + step × offset`, and a group's
-//! offsets have one width. A constant therefore takes no bits, and a multiple of a lot size few.
+//! offsets have one width in bits. A constant therefore takes no bits, and a multiple of a lot size few.
 
 use arrayvec::ArrayVec;
 
-use super::bits::{BitReader, BitWriter};
-use crate::varint::{decode_zigzag, encode_zigzag};
+use crate::varint::{append_varint, decode_zigzag, encode_zigzag, read_varint};
 
 const GROUP_LENGTH: usize = 128;
-/// The bits of a width from 0 to 64.
-const WIDTH_BITS: u32 = 7;
-
-fn count_bits(value: u64) -> u32 {
-    u64::BITS - value.leading_zeros()
-}
+/// Holds a group's offsets, and the rest of the 16 bytes that start with the last one.
+type PaddedOffsets = [u8; 8 * GROUP_LENGTH + 16];
 
 fn compute_greatest_common_divisor(mut left: u64, mut right: u64) -> u64 {
     while left != 0 {
@@ -21,9 +16,37 @@ fn compute_greatest_common_divisor(mut left: u64, mut right: u64) -> u64 {
     right
 }
 
+/// Divides `offsets`, whose maximum is `range`, by their greatest common divisor, and returns it.
+fn factor_step(offsets: &mut [u64], range: u64) -> u64 {
+    // A step could save at most two bits of a smaller range, which is not worth the divisions.
+    let mut step = if range < 8 { 1 } else { range };
+    for &offset in &*offsets {
+        if step == 1 {
+            return 1;
+        }
+        step = compute_greatest_common_divisor(offset % step, step);
+    }
+    offsets.iter_mut().for_each(|offset| *offset /= step);
+    step
+}
+
+/// Appends the lowest `width` bits of each of `offsets`, least significant first.
+fn append_offsets(output: &mut Vec<u8>, offsets: &[u64], width: usize) {
+    let mut bytes: PaddedOffsets = [0; _];
+    let (mut length, mut pending_bits, mut pending_count) = (0, 0, 0);
+    for &offset in offsets {
+        let bits = pending_bits | u128::from(offset) << pending_count;
+        bytes[length..][..16].copy_from_slice(&bits.to_le_bytes());
+        let whole_count = (pending_count + width) / 8;
+        length += whole_count;
+        (pending_bits, pending_count) = (bits >> (8 * whole_count), (pending_count + width) % 8);
+    }
+    output.extend_from_slice(&bytes[..(offsets.len() * width).div_ceil(8)]);
+}
+
 #[derive(Default)]
 pub(super) struct IntegerWriter {
-    bits: BitWriter,
+    bytes: Vec<u8>,
     group: ArrayVec<i64, GROUP_LENGTH>,
 }
 
@@ -41,79 +64,79 @@ impl IntegerWriter {
         self.write_integer(value as i64);
     }
 
+    #[inline(never)]
     fn write_group(&mut self) {
-        let Self { bits, group } = self;
-        let (Some(&minimum), Some(&maximum)) = (group.iter().min(), group.iter().max()) else {
-            return;
-        };
+        let extend_bounds = |(low, high): (i64, i64), &value| (low.min(value), high.max(value));
+        let (minimum, maximum) = self.group.iter().fold((i64::MAX, i64::MIN), extend_bounds);
         let range = maximum.abs_diff(minimum);
-        let differences = || group.iter().map(|value| value.abs_diff(minimum));
-        // A step could save at most two bits of a smaller range, which is not worth the divisions.
-        let mut step = if range < 8 { 1 } else { range };
-        for difference in differences() {
-            if step == 1 {
-                break;
-            }
-            step = compute_greatest_common_divisor(step, difference);
+        let mut offsets = [0; GROUP_LENGTH];
+        let offsets = &mut offsets[..if range == 0 { 0 } else { self.group.len() }];
+        for (offset, value) in offsets.iter_mut().zip(&self.group) {
+            *offset = value.wrapping_sub(minimum) as u64;
         }
-        for field in [encode_zigzag(minimum.into()) as u64, step] {
-            bits.write_bits(count_bits(field).into(), WIDTH_BITS);
-            bits.write_bits(field, count_bits(field));
+        let step = factor_step(offsets, range);
+        let width = u64::BITS - (range / step).leading_zeros();
+        for field in [encode_zigzag(minimum.into()), step.into(), width.into()] {
+            append_varint(&mut self.bytes, field);
         }
-        let width = count_bits(range / step);
-        bits.write_bits(width.into(), WIDTH_BITS);
-        match (width, step) {
-            (0, _) => {}
-            (_, 1) => differences().for_each(|difference| bits.write_bits(difference, width)),
-            _ => differences().for_each(|difference| bits.write_bits(difference / step, width)),
-        }
-        group.clear();
+        append_offsets(&mut self.bytes, offsets, width as usize);
+        self.group.clear();
     }
 
     pub fn into_bytes(mut self) -> Vec<u8> {
-        self.write_group();
-        self.bits.into_bytes()
+        if !self.group.is_empty() {
+            self.write_group();
+        }
+        self.bytes
     }
 }
 
-/// Any bytes are a column of infinitely many integers.
+/// Whatever is missing or malformed reads as zero, so any bytes are an endless column.
 pub(super) struct IntegerReader<'a> {
-    bits: BitReader<'a>,
-    remaining_count: usize,
-    minimum: i64,
-    step: u64,
-    width: u32,
+    bytes: &'a [u8],
+    group: [i64; GROUP_LENGTH],
+    /// The index in `group` of the next value. The next group is read at 0.
+    next_index: usize,
 }
 
 impl<'a> IntegerReader<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { bits: BitReader::new(bytes), remaining_count: 0, minimum: 0, step: 0, width: 0 }
+        Self { bytes, group: [0; GROUP_LENGTH], next_index: 0 }
     }
 
     #[inline(always)]
     pub fn read_integer(&mut self) -> i64 {
-        if self.remaining_count == 0 {
-            self.read_group_header();
+        let index = self.next_index % GROUP_LENGTH;
+        if index == 0 {
+            self.read_group();
         }
-        self.remaining_count -= 1;
-        self.minimum.wrapping_add_unsigned(self.bits.read_bits(self.width).wrapping_mul(self.step))
+        self.next_index = index + 1;
+        self.group[index]
     }
 
     /// A negative value becomes a size that no limit admits.
     #[inline(always)]
     pub fn read_size(&mut self) -> usize {
-        self.read_integer().try_into().unwrap_or(usize::MAX)
+        self.read_integer() as usize
     }
 
-    #[cold]
-    fn read_group_header(&mut self) {
-        let read_width = |bits: &mut BitReader| (bits.read_bits(WIDTH_BITS) as u32).min(u64::BITS);
-        let [minimum, step] = [(); 2].map(|()| {
-            let width = read_width(&mut self.bits);
-            self.bits.read_bits(width)
-        });
-        self.width = read_width(&mut self.bits);
-        (self.minimum, self.step, self.remaining_count) =
-            (decode_zigzag(minimum), step, GROUP_LENGTH);
+    #[inline(never)]
+    fn read_group(&mut self) {
+        let [minimum, step, width] = [(); 3].map(|()| read_varint(&mut self.bytes).unwrap_or(0));
+        let (minimum, width) = (decode_zigzag(minimum), width.min(64) as usize);
+        if width == 0 {
+            return self.group.fill(minimum);
+        }
+        let offsets;
+        (offsets, self.bytes) = self.bytes.split_at(self.bytes.len().min(GROUP_LENGTH * width / 8));
+        let mut padded: PaddedOffsets = [0; _];
+        padded[..offsets.len()].copy_from_slice(offsets);
+        let mask = u64::MAX >> (64 - width);
+        for index in 0..GROUP_LENGTH {
+            let bit_offset = index * width;
+            let window = padded[bit_offset / 8..].first_chunk().expect("the offsets are padded");
+            let offset = (u128::from_le_bytes(*window) >> (bit_offset % 8)) as u64 & mask;
+            self.group[index] = minimum.wrapping_add(offset.wrapping_mul(step) as i64);
+        }
     }
 }

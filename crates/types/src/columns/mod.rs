@@ -1,9 +1,8 @@
-//! The encoding of batches by column, for the streams and the log. See `docs/formats.md`.
+//! The encoding of batches by column, for the streams and the log. See `docs/data-path.md`.
 //!
 //! Decoding restores the bytes that each signer has signed, and parses them like any other batch. It
 //! uses only integer arithmetic, so every node gets the same result from any input.
 
-mod bits;
 mod decoder;
 mod encoder;
 mod integers;
@@ -28,10 +27,6 @@ enum TradeForm {
     Sale,
     /// All fields.
     Complete,
-}
-
-impl TradeForm {
-    const ALL: [Self; 4] = [Self::Repetition, Self::Purchase, Self::Sale, Self::Complete];
 }
 
 /// A trade without its id.

@@ -1,15 +1,19 @@
 //! A column of short strings, such as trade ids and names.
 //!
-//! A string omits the prefix and the suffix that it shares with the previous string of its length.
-//! The rest are digits of the smallest alphabet that has them all, and a UUID omits its hyphens.
+//! A UUID omits its hyphens. Any other string omits the prefix and the suffix that it shares with the
+//! previous string of its length. The remaining characters of all strings are collected by alphabet, and
+//! converted to binary at once, which lets the conversion use vector instructions.
 
 use std::io;
+use std::ops::Range;
 
-use super::bits::{BitReader, BitWriter};
+use base64_simd::URL_SAFE_NO_PAD;
+use hex_simd::AsciiCase;
+
 use super::integers::{IntegerReader, IntegerWriter};
 use crate::TradeId;
+use crate::packed_trades::read_bytes;
 
-pub(super) const TEXT_COLUMN_COUNT: usize = 5;
 /// A character takes up to four bytes.
 const MAX_LENGTH: usize = 4 * TradeId::MAX_CHARACTERS;
 /// Shorter matches are mostly accidents, each of which would widen a group of its column.
@@ -21,92 +25,69 @@ const UUID_DIGIT_COUNT: usize = 32;
 /// The offset and the length of each field between the hyphens.
 const UUID_FIELDS: [(usize, usize); 5] = [(0, 8), (9, 4), (14, 4), (19, 4), (24, 12)];
 
-struct Alphabet {
-    digit_bits: u32,
-    characters: [u8; 256],
-    digits: [u8; 256],
+#[derive(Clone, Copy)]
+enum Alphabet {
+    LowercaseHex,
+    UppercaseHex,
+    /// Letters, digits, `-` and `_`.
+    Base64,
+    Bytes,
 }
 
 impl Alphabet {
-    const fn new(characters: &[u8]) -> Self {
-        let digit_bits = characters.len().ilog2();
-        let mut alphabet = Self { digit_bits, characters: [0; 256], digits: [0; 256] };
-        let mut digit = 0;
-        while digit < characters.len() {
-            alphabet.characters[digit] = characters[digit];
-            alphabet.digits[characters[digit] as usize] = digit as u8;
-            digit += 1;
-        }
-        alphabet
-    }
+    const ALL: [Self; 4] = [Self::LowercaseHex, Self::UppercaseHex, Self::Base64, Self::Bytes];
 
+    /// Returns the index of the first alphabet that has all `characters`.
     #[inline(always)]
-    fn write_digits(&self, bits: &mut BitWriter, characters: &[u8]) {
-        let append_digit = |value: u64, &character: &u8| {
-            value << self.digit_bits | u64::from(self.digits[usize::from(character)])
+    fn select_index(characters: &[u8]) -> usize {
+        // One bit per alphabet. Without a branch or a table, it is vectorised.
+        let get_mask = |byte: u8| {
+            let is_within = |first: u8, count| byte.wrapping_sub(first) < count;
+            let is_digit = is_within(b'0', 10);
+            let is_letter = (byte | 0x20).wrapping_sub(b'a') < 26;
+            u8::from(is_digit | is_within(b'a', 6))
+                | u8::from(is_digit | is_within(b'A', 6)) << 1
+                | u8::from(is_digit | is_letter | (byte == b'-') | (byte == b'_')) << 2
+                | 1 << 3
         };
-        let value = characters.iter().rev().fold(0, append_digit);
-        bits.write_bits(value, self.digit_bits * characters.len() as u32);
+        let mask = match characters.last_chunk::<16>() {
+            Some(last) => {
+                let mut masks = last.map(get_mask);
+                for chunk in characters[..characters.len() - 1].as_chunks::<16>().0 {
+                    masks.iter_mut().zip(chunk).for_each(|(mask, &byte)| *mask &= get_mask(byte));
+                }
+                masks.into_iter().fold(!0, |all, mask| all & mask)
+            }
+            None => characters.iter().fold(!0, |all, &byte| all & get_mask(byte)),
+        };
+        mask.trailing_zeros() as usize
     }
 
-    #[inline(always)]
-    fn read_digits(&self, bits: &mut BitReader, characters: &mut [u8]) {
-        let mut value = bits.read_bits(self.digit_bits * characters.len() as u32);
-        let mask = !u8::MAX.unbounded_shl(self.digit_bits);
-        for character in characters {
-            *character = self.characters[usize::from(value as u8 & mask)];
-            value >>= self.digit_bits;
+    fn pack_characters(self, mut characters: Vec<u8>) -> Vec<u8> {
+        const SELECTED: &str = "the alphabet has all characters, and they fill whole bytes";
+        let mut append_padding = |unit| {
+            characters.resize(characters.len().next_multiple_of(unit), b'0');
+        };
+        match self {
+            Self::LowercaseHex | Self::UppercaseHex => {
+                append_padding(2);
+                hex_simd::decode_to_vec(characters).expect(SELECTED)
+            }
+            Self::Base64 => {
+                append_padding(4);
+                URL_SAFE_NO_PAD.decode_to_vec(characters).expect(SELECTED)
+            }
+            Self::Bytes => characters,
         }
     }
-}
 
-const ALL_BYTES: [u8; 256] = {
-    let mut bytes = [0; 256];
-    let mut index = 0;
-    while index < bytes.len() {
-        bytes[index] = index as u8;
-        index += 1;
-    }
-    bytes
-};
-
-static ALPHABETS: [Alphabet; 4] = [
-    Alphabet::new(b"0123456789abcdef"),
-    Alphabet::new(b"0123456789ABCDEF"),
-    Alphabet::new(b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_"),
-    Alphabet::new(&ALL_BYTES),
-];
-
-/// For each byte, one bit per alphabet that has it.
-static ALPHABET_MASKS: [u8; 256] = {
-    let mut masks = [0; 256];
-    let mut index = 0;
-    while index < ALPHABETS.len() {
-        let mut digit = 0;
-        while digit < 1 << ALPHABETS[index].digit_bits {
-            masks[ALPHABETS[index].characters[digit] as usize] |= 1 << index;
-            digit += 1;
+    fn unpack_characters(self, bytes: &[u8]) -> Vec<u8> {
+        match self {
+            Self::LowercaseHex => hex_simd::encode_type(bytes, AsciiCase::Lower),
+            Self::UppercaseHex => hex_simd::encode_type(bytes, AsciiCase::Upper),
+            Self::Base64 => URL_SAFE_NO_PAD.encode_type(bytes),
+            Self::Bytes => bytes.to_vec(),
         }
-        index += 1;
-    }
-    masks
-};
-
-/// The previous string of each length, which is zeros at first. That of a UUID has no hyphens.
-#[derive(Default)]
-struct PreviousStrings(Vec<Vec<u8>>);
-
-impl PreviousStrings {
-    #[inline(always)]
-    fn get_string(&mut self, length: usize) -> &mut [u8] {
-        if self.0.len() <= length {
-            self.0.resize(length + 1, Vec::new());
-        }
-        let string = &mut self.0[length];
-        if string.is_empty() {
-            string.resize(if length == UUID_MARKER { UUID_DIGIT_COUNT } else { length }, 0);
-        }
-        string
     }
 }
 
@@ -114,7 +95,7 @@ impl PreviousStrings {
 fn remove_hyphens(text: &[u8]) -> Option<[u8; UUID_DIGIT_COUNT]> {
     let uuid = <&[u8; UUID_LENGTH]>::try_from(text).ok()?;
     let mut digits = [0; UUID_DIGIT_COUNT];
-    for (index, (offset, length)) in UUID_FIELDS.into_iter().enumerate() {
+    for (index, &(offset, length)) in UUID_FIELDS.iter().enumerate() {
         digits[offset - index..][..length].copy_from_slice(&uuid[offset..][..length]);
     }
     UUID_FIELDS[1..].iter().all(|(offset, _)| uuid[offset - 1] == b'-').then_some(digits)
@@ -123,7 +104,7 @@ fn remove_hyphens(text: &[u8]) -> Option<[u8; UUID_DIGIT_COUNT]> {
 #[inline(always)]
 fn insert_hyphens(digits: &[u8]) -> [u8; UUID_LENGTH] {
     let mut uuid = [b'-'; UUID_LENGTH];
-    for (index, (offset, length)) in UUID_FIELDS.into_iter().enumerate() {
+    for (index, &(offset, length)) in UUID_FIELDS.iter().enumerate() {
         uuid[offset..][..length].copy_from_slice(&digits[offset - index..][..length]);
     }
     uuid
@@ -135,101 +116,121 @@ fn measure_affix<'a>(pairs: impl Iterator<Item = (&'a u8, &'a u8)>) -> usize {
     if length < MIN_AFFIX_LENGTH { 0 } else { length }
 }
 
-#[derive(Default)]
-pub(super) struct TextWriter {
+pub(super) struct TextWriter<'a> {
+    alphabets: IntegerWriter,
     lengths: IntegerWriter,
     prefix_lengths: IntegerWriter,
     suffix_lengths: IntegerWriter,
-    alphabets: IntegerWriter,
-    digits: BitWriter,
-    previous: PreviousStrings,
+    characters: [Vec<u8>; Alphabet::ALL.len()],
+    /// By length. It is empty if there is none.
+    previous_texts: [&'a [u8]; MAX_LENGTH + 1],
 }
 
-impl TextWriter {
+impl Default for TextWriter<'_> {
+    fn default() -> Self {
+        let (alphabets, lengths, prefix_lengths, suffix_lengths, characters) = Default::default();
+        let previous_texts = [&[][..]; MAX_LENGTH + 1];
+        Self { alphabets, lengths, prefix_lengths, suffix_lengths, characters, previous_texts }
+    }
+}
+
+impl<'a> TextWriter<'a> {
     /// `text` must have 1 to `MAX_LENGTH` bytes.
-    pub fn write_text(&mut self, text: &[u8]) {
-        let uuid_digits = remove_hyphens(text);
-        let (length, text) = match &uuid_digits {
-            Some(digits) => (UUID_MARKER, &digits[..]),
-            None => (text.len(), text),
-        };
-        let previous = self.previous.get_string(length);
-        let prefix_length = measure_affix(text.iter().zip(&*previous));
+    pub fn write_text(&mut self, text: &'a [u8]) {
+        if let Some(digits) = remove_hyphens(text) {
+            self.lengths.write_size(UUID_MARKER);
+            return self.write_characters(&digits);
+        }
+        let previous = std::mem::replace(&mut self.previous_texts[text.len()], text);
+        let prefix_length = measure_affix(text.iter().zip(previous));
         let rest = &text[prefix_length..];
         let suffix_length = measure_affix(rest.iter().rev().zip(previous.iter().rev()));
-        previous.copy_from_slice(text);
-        let middle = &rest[..rest.len() - suffix_length];
-        let mask = middle.iter().fold(!0, |mask, &byte| mask & ALPHABET_MASKS[usize::from(byte)]);
-        let alphabet_index = mask.trailing_zeros() as usize;
-        self.lengths.write_size(length);
+        self.lengths.write_size(text.len());
         self.prefix_lengths.write_size(prefix_length);
         self.suffix_lengths.write_size(suffix_length);
-        self.alphabets.write_size(alphabet_index);
-        let alphabet = &ALPHABETS[alphabet_index];
-        let (words, remainder) = middle.as_chunks::<8>();
-        words.iter().for_each(|word| alphabet.write_digits(&mut self.digits, word));
-        alphabet.write_digits(&mut self.digits, remainder);
+        self.write_characters(&rest[..rest.len() - suffix_length]);
     }
 
-    pub fn into_columns(self) -> [Vec<u8>; TEXT_COLUMN_COUNT] {
-        [
-            self.lengths.into_bytes(),
-            self.prefix_lengths.into_bytes(),
-            self.suffix_lengths.into_bytes(),
-            self.alphabets.into_bytes(),
-            self.digits.into_bytes(),
-        ]
+    #[inline(always)]
+    fn write_characters(&mut self, characters: &[u8]) {
+        let alphabet_index = Alphabet::select_index(characters);
+        self.alphabets.write_size(alphabet_index);
+        self.characters[alphabet_index].extend_from_slice(characters);
+    }
+
+    pub fn into_columns(self) -> impl Iterator<Item = Vec<u8>> + use<> {
+        let integers = [self.alphabets, self.lengths, self.prefix_lengths, self.suffix_lengths];
+        let characters = Alphabet::ALL.into_iter().zip(self.characters);
+        (integers.map(IntegerWriter::into_bytes).into_iter())
+            .chain(characters.map(|(alphabet, characters)| alphabet.pack_characters(characters)))
     }
 }
 
 pub(super) struct TextReader<'a> {
+    alphabets: IntegerReader<'a>,
     lengths: IntegerReader<'a>,
     prefix_lengths: IntegerReader<'a>,
     suffix_lengths: IntegerReader<'a>,
-    alphabets: IntegerReader<'a>,
-    digits: BitReader<'a>,
-    previous: PreviousStrings,
-    uuid: [u8; UUID_LENGTH],
+    /// By alphabet, with the number of those that have been read.
+    characters: [(Vec<u8>, usize); Alphabet::ALL.len()],
+    /// All strings that have been read.
+    pub texts: Vec<u8>,
+    /// By length, the end in `texts` of the previous string, or 0.
+    previous_ends: [usize; MAX_LENGTH + 1],
 }
 
 impl<'a> TextReader<'a> {
     pub fn new(mut take_column: impl FnMut() -> io::Result<&'a [u8]>) -> io::Result<Self> {
-        Ok(Self {
+        let mut reader = Self {
+            alphabets: IntegerReader::new(take_column()?),
             lengths: IntegerReader::new(take_column()?),
             prefix_lengths: IntegerReader::new(take_column()?),
             suffix_lengths: IntegerReader::new(take_column()?),
-            alphabets: IntegerReader::new(take_column()?),
-            digits: BitReader::new(take_column()?),
-            previous: PreviousStrings::default(),
-            uuid: [0; UUID_LENGTH],
-        })
+            characters: Default::default(),
+            texts: Vec::new(),
+            previous_ends: [0; MAX_LENGTH + 1],
+        };
+        for (alphabet, (characters, _)) in Alphabet::ALL.into_iter().zip(&mut reader.characters) {
+            *characters = alphabet.unpack_characters(take_column()?);
+        }
+        let character_count: usize = reader.characters.iter().map(|(all, _)| all.len()).sum();
+        reader.texts.reserve(character_count * 5 / 4);
+        Ok(reader)
     }
 
-    pub fn read_text(&mut self) -> io::Result<&[u8]> {
-        let length = self.lengths.read_size();
-        if length > MAX_LENGTH {
-            return Err(io::Error::other(format!("string length {length} exceeds {MAX_LENGTH}")));
+    /// Appends the next string to `texts`, and returns its range.
+    #[inline(always)]
+    pub fn read_text(&mut self) -> io::Result<Range<usize>> {
+        let index = self.alphabets.read_size();
+        let Some((characters, read_count)) = self.characters.get_mut(index) else {
+            return Err(io::Error::other(format!("alphabet {index} is unknown")));
+        };
+        let mut unread = &characters[*read_count..];
+        let (start, length) = (self.texts.len(), self.lengths.read_size());
+        if length == UUID_MARKER {
+            self.texts.extend(insert_hyphens(read_bytes(&mut unread, UUID_DIGIT_COUNT)?));
+            *read_count += UUID_DIGIT_COUNT;
+            return Ok(start..self.texts.len());
         }
-        let text = self.previous.get_string(length);
+        let Some(previous_end) = self.previous_ends.get_mut(length) else {
+            return Err(io::Error::other(format!("string length {length} exceeds {MAX_LENGTH}")));
+        };
+        let previous_end = std::mem::replace(previous_end, start + length);
         let prefix_length = self.prefix_lengths.read_size();
         let suffix_length = self.suffix_lengths.read_size();
-        let end = text.len().checked_sub(suffix_length);
-        let middle = end.and_then(|end| text.get_mut(prefix_length..end)).ok_or_else(|| {
-            io::Error::other(format!(
-                "prefix_length {prefix_length} and suffix_length {suffix_length} exceed the string"
-            ))
-        })?;
-        let index = self.alphabets.read_size();
-        let alphabet = ALPHABETS.get(index);
-        let alphabet =
-            alphabet.ok_or_else(|| io::Error::other(format!("alphabet {index} is unknown")))?;
-        let (words, remainder) = middle.as_chunks_mut::<8>();
-        words.iter_mut().for_each(|word| alphabet.read_digits(&mut self.digits, word));
-        alphabet.read_digits(&mut self.digits, remainder);
-        if length == UUID_MARKER {
-            self.uuid = insert_hyphens(text);
-            return Ok(&self.uuid);
+        let previous_length = previous_end.min(length);
+        if prefix_length.saturating_add(suffix_length) > previous_length {
+            return Err(io::Error::other(format!(
+                "prefix_length {prefix_length} and suffix_length {suffix_length} exceed \
+                 previous_length {previous_length}"
+            )));
         }
-        Ok(text)
+        let middle = read_bytes(&mut unread, length - prefix_length - suffix_length)?;
+        *read_count += middle.len();
+        let previous_start = previous_end - previous_length;
+        self.texts.extend_from_within(previous_start..previous_start + prefix_length);
+        self.texts.extend_from_slice(middle);
+        self.texts.extend_from_within(previous_end - suffix_length..previous_end);
+        Ok(start..self.texts.len())
     }
 }

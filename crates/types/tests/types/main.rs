@@ -3,6 +3,7 @@
 mod batches;
 mod certificate_cache;
 mod certificates;
+mod columns;
 mod compact_results;
 mod epochs;
 mod json;

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use hinterland_types::{Block, Height};
+use hinterland_types::Height;
 use rangemap::RangeSet;
 
 use super::Store;
@@ -64,7 +64,7 @@ impl Store {
         let is_moved = |sequence| segment_heights.contains_key(&sequence);
         let blocks = self.unfinalized_blocks.extract_if(.., |_, block| is_moved(block.sequence));
         for (_, position) in Vec::from_iter(blocks) {
-            if let Some(block) = self.reader.read_value::<Block>(position)? {
+            if let Some(block) = self.reader.read_block(position)? {
                 self.store_block(&block)?;
             }
         }
