@@ -64,6 +64,18 @@ fn only_short_blocks_are_compressed_and_both_kinds_are_read_back() {
 }
 
 #[test]
+fn first_block_marks_a_directory_of_version_3_so_that_earlier_releases_refuse_it() {
+    let directory = create_directory();
+    drop(open_store(&directory));
+    let links_path = directory.path().join("links");
+    fs::write(&links_path, create_envelope(3, &Vec::<(Height, Height)>::new())).unwrap();
+    let (mut store, _) = open_store(&directory);
+    assert_eq!(fs::read(&links_path).unwrap()[0], 3);
+    store.append_block(&create_finalized(1, 1).block).unwrap();
+    assert_eq!(fs::read(&links_path).unwrap()[0], 4);
+}
+
+#[test]
 fn reader_sees_a_height_only_after_sync() {
     let directory = create_directory();
     let (mut store, _) = open_store(&directory);
