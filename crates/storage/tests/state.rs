@@ -450,7 +450,7 @@ fn inspection_names_the_file_and_the_unknown_version_of_a_manifest_journal_or_in
         assert!(
             message.contains(name)
                 && message.contains("version 99")
-                && message.contains("version 3"),
+                && message.contains("version 4"),
             "{message}"
         );
         fs::remove_file(path).unwrap();
