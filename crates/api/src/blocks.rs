@@ -18,17 +18,19 @@ use hinterland_types::{
     Role,
 };
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 use self::cache::BlockCache;
 pub use self::indexer::MemberIndexer;
 pub use self::member_reader::MemberReader;
 use self::pool::BlockingPool;
+pub use self::pool::run_blocking_task;
 use crate::Limits;
 use crate::budget::Connection;
 use crate::error::{ApiError, ApiResult};
 
-/// The tree of a larger block is built during its votes, and proven off the async threads, so that
-/// keep-alives and the acknowledgements of batches do not wait for it.
+/// A larger tree is built during its block's votes, and a larger proof off the async threads, so that
+/// other feeds and the acknowledgements of batches do not wait for it.
 pub const MAX_INLINE_LEAF_COUNT: u32 = 1_000;
 /// A larger block is not kept in memory for the indexer.
 const MAX_RETAINED_LEAF_COUNT: u32 = 20_000;
@@ -54,6 +56,8 @@ pub struct ProvableBlock {
     pub proof: FinalityProof,
     pub tree: Arc<ResultTree>,
     byte_count: usize,
+    /// Lets all feeds wait for one blocking task.
+    preparation: OnceCell<()>,
 }
 
 impl ProvableBlock {
@@ -63,7 +67,19 @@ impl ProvableBlock {
             + (results.outcomes.len() + results.expired.len()) * BYTES_PER_CONFIRMATION
             + tree.leaf_count() as usize * BYTES_PER_LEAF
             + proof.headers.len() * BYTES_PER_HEADER;
-        Self { block, proof, tree, byte_count }
+        Self { block, proof, tree, byte_count, preparation: OnceCell::new() }
+    }
+
+    /// Waits until a proof takes no time that depends on the size of the block.
+    pub async fn prepare_proofs(&self) -> ApiResult<()> {
+        if self.tree.leaf_count() <= MAX_INLINE_LEAF_COUNT {
+            return Ok(());
+        }
+        let prepare = || {
+            let tree = self.tree.clone();
+            run_blocking_task(move || tree.prepare_proofs())
+        };
+        self.preparation.get_or_try_init(prepare).await.copied()
     }
 
     pub fn height(&self) -> Height {

@@ -43,3 +43,12 @@ impl BlockingPool {
         handle.await.map_err(|error| ApiError::new(ErrorCode::StorageUnavailable, error))?
     }
 }
+
+/// Runs `task`, which reads no storage, on a blocking thread without a queue.
+pub async fn run_blocking_task<T: Send + 'static>(
+    task: impl FnOnce() -> T + Send + 'static,
+) -> ApiResult<T> {
+    let connection = Connection::get_current();
+    let handle = tokio::task::spawn_blocking(|| connection.run_blocking(task));
+    Ok(handle.await.map_err(|error| ApiError::new(ErrorCode::Overloaded, error))??)
+}

@@ -17,7 +17,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 use super::{SharedState, create_binary_response};
-use crate::blocks::{MAX_INLINE_LEAF_COUNT, MemberReader, ProvableBlock};
+use crate::blocks::{MAX_INLINE_LEAF_COUNT, MemberReader, ProvableBlock, run_blocking_task};
 use crate::budget::Connection;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Caller, QueryParameters, create_parameter_error};
@@ -159,14 +159,13 @@ impl Prover {
         }
         self.reader = MemberReader::new(self.participant_index);
         let block = blocks.load_feed_block(height, self.participant_index).await?;
-        let is_small = block.tree.leaf_count() <= MAX_INLINE_LEAF_COUNT;
+        block.prepare_proofs().await?;
+        let entry_count = block.tree.count_participant_entries(self.participant_index);
         let prove = move || (self.create_frame(&block).encode_prefixed(), self);
-        if is_small {
-            return Ok(prove());
+        match entry_count <= MAX_INLINE_LEAF_COUNT as usize {
+            true => Ok(prove()),
+            false => run_blocking_task(prove).await,
         }
-        let connection = Connection::get_current();
-        let proving = tokio::task::spawn_blocking(|| connection.run_blocking(prove));
-        Ok(proving.await.map_err(|error| ApiError::new(ErrorCode::Overloaded, error))??)
     }
 
     fn create_frame(&mut self, block: &ProvableBlock) -> FeedFrame {

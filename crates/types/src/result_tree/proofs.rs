@@ -1,5 +1,6 @@
 //! Proofs of subsets of the leaves of a [`ResultTree`].
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -19,12 +20,22 @@ enum ResultSource {
     Batch { batch_index: u32, trade_index: u32, outcome: Outcome },
 }
 
+/// Where the outcomes and the leaves of a batch of confirmations are in its block.
+#[derive(Debug, Clone)]
+struct BatchLocation {
+    batch_index: usize,
+    outcomes: Range<usize>,
+    leaves: Range<u32>,
+}
+
 /// What proofs need. It is built on first use, because most nodes prove nothing about most blocks.
 #[derive(Debug)]
 pub(super) struct ProofData {
     sources: Vec<ResultSource>,
     salts: Vec<Salt>,
     tree: MerkleTree,
+    /// By the participant index of the signer, so that a proof does not visit the whole block.
+    batch_locations: Vec<Vec<BatchLocation>>,
 }
 
 impl ResultTree {
@@ -60,7 +71,31 @@ impl ResultTree {
             tree: consume_leaves(&self.batches, &self.results, &self.summaries, |leaves| {
                 MerkleTree::new(leaves.collect())
             }),
+            batch_locations: self.locate_batches(),
         })
+    }
+
+    fn locate_batches(&self) -> Vec<Vec<BatchLocation>> {
+        let indexes = self.index_participants();
+        let mut locations = vec![Vec::new(); self.summaries.len()];
+        let mut end = 0;
+        let batches = self.results.iter_batch_leaves(&self.batches).enumerate();
+        for (batch_index, (batch, outcomes, leaves)) in batches {
+            let outcomes = end..end + outcomes.len();
+            end = outcomes.end;
+            if let (Some(&index), None) = (indexes.get(&batch.signer()), batch.transaction()) {
+                locations[index].push(BatchLocation { batch_index, outcomes, leaves });
+            }
+        }
+        locations
+    }
+
+    /// Returns the number of confirmations and results of the participant at `participant_index`.
+    /// After [`Self::prepare_proofs`], the time that its proof takes is proportional to it.
+    pub fn count_participant_entries(&self, participant_index: usize) -> usize {
+        let locations = &self.get_proof_data().batch_locations[participant_index];
+        let confirmation_count: usize = locations.iter().map(|batch| batch.outcomes.len()).sum();
+        confirmation_count + self.summaries[participant_index].result_count as usize
     }
 
     pub(super) fn get_merkle_tree(&self) -> &MerkleTree {
@@ -142,16 +177,15 @@ impl ResultTree {
         uses_matches: bool,
         finality_proof: FinalityProof,
     ) -> CompactResults {
-        let ProofData { salts, tree, .. } = self.get_proof_data();
+        let ProofData { salts, tree, batch_locations, .. } = self.get_proof_data();
         let summary = self.get_summary(participant_index);
         let mut batches = Vec::new();
         let mut indexes = vec![summary.leaf_index];
         let mut pending_digests = Vec::new();
-        for (batch, outcomes, leaves) in self.results.iter_batch_leaves(&self.batches) {
-            if batch.has_session(session)
-                && batch.signer() == summary.summary.participant
-                && batch.transaction().is_none()
-            {
+        for location in &batch_locations[participant_index] {
+            let BatchLocation { batch_index, outcomes, leaves } = location.clone();
+            let (batch, outcomes) = (&self.batches[batch_index], &self.results.outcomes[outcomes]);
+            if batch.has_session(session) {
                 is_complete |= !outcomes.iter().all(|outcome| outcome.is_final());
                 let salts = salts[leaves.start as usize..leaves.end as usize].to_vec();
                 let outcomes = outcomes.to_vec();
