@@ -15,8 +15,10 @@ use hinterland_types::{
     append_encoding,
 };
 
-/// The longest time for which a node sends no frame.
+/// The longest time for which a node sends no frame, unless `keep_alive_ms` allows more.
 pub const FEED_KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(100);
+/// The limit on `keep_alive_ms`. It bounds the time for which a feed outlives its token.
+pub const MAX_FEED_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// A frame holds at most a block's confirmations and the pending confirmations that expire in it.
 pub const MAX_FEED_FRAME_BYTES: usize = 512 * 1024 * 1024;
 const PREFIX_BYTES: usize = size_of::<u32>();

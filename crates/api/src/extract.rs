@@ -64,6 +64,7 @@ pub struct QueryParameters {
     pub session: Option<SessionId>,
     pub complete: bool,
     pub matches: bool,
+    pub keep_alive_ms: Option<u64>,
     pub cursor: OpenItemCursor,
     pub trade_id: Option<TradeId>,
 }
@@ -85,6 +86,7 @@ impl<S: Send + Sync> FromRequestParts<S> for QueryParameters {
                 "session" => parameters.session = Some(parse_parameter(name, value)?),
                 "complete" => parameters.complete = parse_parameter(name, value)?,
                 "matches" => parameters.matches = parse_parameter(name, value)?,
+                "keep_alive_ms" => parameters.keep_alive_ms = Some(parse_parameter(name, value)?),
                 "cursor" => parameters.cursor = parse_parameter(name, value)?,
                 "trade_id" => parameters.trade_id = Some(parse_parameter(name, value)?),
                 "participant" => parameters.participant = Some(parse_parameter(name, value)?),

@@ -194,6 +194,10 @@ impl<R> Dispatcher<R> {
         }
         let Some(batch) = self.batches.get_mut(&sequence) else { return };
         if reply == Reply::Accepted {
+            let has_later_request = batch.recipients.last() != Some(&producer);
+            if request.deadline.is_none() && has_later_request && batch.acknowledged_at.is_none() {
+                self.router.record_futile_resend(&request, received_at);
+            }
             let age = now.instant.saturating_duration_since(received_at);
             batch.accepted_at.get_or_insert(received_at - self.router.get_one_way_delay(producer));
             let producer_time = now.estimate + self.router.get_clock_offset(producer);
@@ -221,6 +225,7 @@ impl<R> Dispatcher<R> {
         let header = block.header();
         self.awaited_slot = Some(header.slot.next());
         self.schedule.record_block_size(header.confirmation_count);
+        self.router.record_block();
         let primary = self.router.get_primary(header.slot);
         let summary = block.summary().expect("the feed checks the summary");
         let batch_ids: HashSet<&BatchId> = summary.batch_ids.iter().collect();

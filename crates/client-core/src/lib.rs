@@ -3,12 +3,13 @@
 //!
 //! [`dispatcher`] signs and resends batches, `router` selects producers, `schedule` times the
 //! flushes and [`tracker`] matches results to submissions. [`quorum`] decides the reads that have no
-//! proof. `docs/client-internals.md` has the rules.
+//! proof, and [`feed_timing`] the reactions to a late block. `docs/client-internals.md` has the rules.
 
 #![cfg_attr(test, allow(clippy::disallowed_methods))]
 
 pub mod clock;
 pub mod dispatcher;
+pub mod feed_timing;
 pub mod limits;
 pub mod open_item_tally;
 pub mod probe;

@@ -7,13 +7,14 @@ mod producer_state;
 mod uplink;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hinterland_types::{Chain, EpochRegistry, MAX_BATCH_CONFIRMATIONS, ProducerIndex, Role, Slot};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
+use rand::{Rng, RngExt, SeedableRng};
 
 use self::producer_state::ProducerState;
 use self::uplink::Uplink;
@@ -22,7 +23,7 @@ use crate::probe::{NEAR_ROUND_TRIP, Probe};
 /// About as many confirmations fill one chunk of a stream, and TCP's initial congestion window.
 pub const SMALL_BATCH_CONFIRMATIONS: usize = 200;
 /// Shorter than the idle timeout, so an active client keeps one connection to each producer.
-const PROBE_INTERVAL: Duration = Duration::from_secs(12);
+const PROBE_INTERVALS: Range<Duration> = Duration::from_secs(8)..Duration::from_secs(16);
 const MAX_IDLE_TIME: Duration = Duration::from_secs(60);
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(10);
 /// The time after which a request is abandoned. Its batch is resent much earlier.
@@ -32,6 +33,10 @@ const ACKNOWLEDGEMENT_MARGIN: Duration = Duration::from_millis(50);
 const BACKLOG_MARGIN: Duration = Duration::from_secs(1);
 /// Added to the timeout in a busy network, where an acknowledgement queues behind chunks and feeds.
 const BUSY_MARGIN: Duration = Duration::from_millis(120);
+/// The limit on the margin that timeouts get after they have proven too short.
+const MAX_LOAD_MARGIN: Duration = Duration::from_secs(1);
+/// Each block lowers that margin by one part in this number.
+const LOAD_MARGIN_DECAY_DIVISOR: u32 = 8;
 /// The least spare time of a route through a distant producer.
 const QUEUE_MARGIN: Duration = Duration::from_millis(15);
 /// The time that a producer and a relay take to pass a batch on, without the network's delay.
@@ -77,6 +82,8 @@ pub struct Router {
     producers: BTreeMap<ProducerIndex, ProducerState>,
     last_request_at: Option<Instant>,
     uplink: Uplink,
+    /// Added to every timeout, so that slow producers do not all get each batch.
+    load_margin: Duration,
     random: StdRng,
 }
 
@@ -90,6 +97,7 @@ impl Router {
             producers,
             last_request_at: None,
             uplink: Uplink::default(),
+            load_margin: Duration::ZERO,
             random: StdRng::from_rng(random),
         };
         router.follow_epoch();
@@ -221,10 +229,9 @@ impl Router {
 
     /// Returns whether a batch or its stream has to travel to a producer at another site.
     pub fn has_distant_producer(&self) -> bool {
-        let is_distant = |probe: Probe| probe.round_trip >= NEAR_ROUND_TRIP;
-        let has_distant_probe =
-            |producer| self.get_state(producer).get_probe().is_some_and(is_distant);
-        self.list_producers().into_iter().any(has_distant_probe)
+        let is_distant =
+            |producer| self.get_state(producer).get_distance() >= Some(NEAR_ROUND_TRIP);
+        self.list_producers().into_iter().any(is_distant)
     }
 
     /// Returns how long before `slot` a batch must leave by the fastest route, and its timeout there.
@@ -271,7 +278,7 @@ impl Router {
     }
 
     /// A producer that has not answered yet counts as far as the furthest that has.
-    fn get_round_trip(&self, producer: ProducerIndex) -> Duration {
+    pub fn get_round_trip(&self, producer: ProducerIndex) -> Duration {
         let get_longest =
             || self.producers.values().filter_map(ProducerState::get_round_trip).max();
         self.get_state(producer).get_round_trip().or_else(get_longest).unwrap_or(INITIAL_ROUND_TRIP)
@@ -282,7 +289,7 @@ impl Router {
     }
 
     pub fn get_clock_offset(&self, producer: ProducerIndex) -> Duration {
-        self.get_state(producer).get_probe().map_or(Duration::ZERO, |probe| probe.clock_offset)
+        self.get_state(producer).get_clock_offset()
     }
 
     /// Returns whether every producer that is not avoided has recently answered 429. The refusals of
@@ -294,15 +301,22 @@ impl Router {
         !refusing.is_empty() && others.into_iter().all(|p| self.get_state(p).is_avoided(now))
     }
 
-    /// Returns whether `producer` is to be probed now. An idle client lets its connections close.
+    /// Returns whether `producer` is to be probed now. An idle client lets its connections close, once
+    /// it has repeated a first probe that may have met a queue.
     pub fn take_due_probe(&mut self, producer: ProducerIndex, now: Instant) -> bool {
         let is_active = self.last_request_at.is_some_and(|at| now < at + MAX_IDLE_TIME);
-        let state = self.get_state_mut(producer);
-        let is_due = state.probed_at.is_none_or(|at| is_active && at + PROBE_INTERVAL <= now);
+        let state = self.producers.entry(producer).or_default();
+        let is_doubtful =
+            state.count_probes() == 1 && state.get_distance() >= Some(NEAR_ROUND_TRIP);
+        let is_due = state.next_probe_at.is_none_or(|at| (is_active || is_doubtful) && at <= now);
         if is_due {
-            state.probed_at = Some(now);
+            state.next_probe_at = Some(now + self.random.random_range(PROBE_INTERVALS));
         }
         is_due
+    }
+
+    pub fn has_probe(&self, producer: ProducerIndex) -> bool {
+        self.get_state(producer).count_probes() > 0
     }
 
     pub fn record_probe(&mut self, producer: ProducerIndex, probe: Probe) {
@@ -322,6 +336,7 @@ impl Router {
         let extra_time = self.uplink.record_request(confirmation_count);
         let timeout = self.get_acknowledgement_timeout(producer)
             + extra_time
+            + self.load_margin
             + self.get_round_trip(producer) * round_trip_count
             + BUSY_MARGIN * u32::from(is_busy)
             + BACKLOG_MARGIN * u32::from(confirmation_count == MAX_BATCH_CONFIRMATIONS);
@@ -338,6 +353,17 @@ impl Router {
 
     pub fn record_timeout(&mut self, producer: ProducerIndex, now: Instant) {
         self.get_state_mut(producer).record_timeout(now);
+    }
+
+    /// Records that `request` timed out, and was still answered before its repetition to another
+    /// producer. One slow or silent producer cannot cause that.
+    pub fn record_futile_resend(&mut self, request: &OpenRequest, received_at: Instant) {
+        let duration = received_at.saturating_duration_since(request.sent_at);
+        self.load_margin = self.load_margin.max(2 * duration).min(MAX_LOAD_MARGIN);
+    }
+
+    pub fn record_block(&mut self) {
+        self.load_margin -= self.load_margin / LOAD_MARGIN_DECAY_DIVISOR;
     }
 
     pub fn record_reply(&mut self, request: &OpenRequest, reply: Reply, received_at: Instant) {
@@ -412,5 +438,42 @@ mod tests {
         assert_eq!(router.get_lead_time_and_timeout(start, Slot(0)).0, Duration::from_millis(39));
         exchange(&mut router, 1, 13_000, 13_002);
         assert_eq!(router.get_lead_time_and_timeout(start, Slot(0)).0, Duration::from_millis(5));
+    }
+
+    #[test]
+    fn probes_that_meet_a_queue_change_neither_the_distance_nor_the_clock_offset() {
+        let mut router =
+            Router::new(EpochRegistry::new(Fixture::default().chain), &mut rand::rng());
+        let producer = ProducerIndex(0);
+        let mut record_probe = |round_trip_ms, offset_ms| {
+            let [round_trip, clock_offset] = [round_trip_ms, offset_ms].map(Duration::from_millis);
+            router.record_probe(producer, Probe { round_trip, clock_offset, ..Probe::default() });
+            (router.has_distant_producer(), router.get_clock_offset(producer).as_millis())
+        };
+        assert_eq!(record_probe(2, 5), (false, 5));
+        for _ in 0..7 {
+            assert_eq!(record_probe(202, 105), (false, 5));
+        }
+        assert_eq!(record_probe(202, 105), (true, 105));
+    }
+
+    #[test]
+    fn idle_client_repeats_only_a_first_probe_that_was_slow() {
+        let mut router =
+            Router::new(EpochRegistry::new(Fixture::default().chain), &mut rand::rng());
+        let start = Instant::now();
+        for (producer, round_trip_ms, expected) in [(0, 1, 1), (1, 300, 2)] {
+            let probe =
+                Probe { round_trip: Duration::from_millis(round_trip_ms), ..Probe::default() };
+            let is_probed = |&time_s: &u64| {
+                let is_due = router
+                    .take_due_probe(ProducerIndex(producer), start + Duration::from_secs(time_s));
+                if is_due {
+                    router.record_probe(ProducerIndex(producer), probe);
+                }
+                is_due
+            };
+            assert_eq!((0..100).filter(is_probed).count(), expected);
+        }
     }
 }

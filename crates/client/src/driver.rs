@@ -68,7 +68,8 @@ pub(crate) async fn run_driver(
         }
         for producer in probe_candidates.drain(..) {
             if dispatcher.router.take_due_probe(producer, Instant::now()) {
-                probes.spawn(probe_node(reader.clone(), producer.into()));
+                let is_first = !dispatcher.router.has_probe(producer);
+                probes.spawn(probe_node(reader.clone(), producer.into(), is_first));
             }
         }
         let reads = dispatcher.tracker.take_required_reads();
@@ -136,7 +137,8 @@ pub(crate) async fn run_driver(
                     directory_read.spawn(async move { reader.refresh_directory().await });
                 }
                 dispatcher.router.record_probe(producer, probe);
-                round_trips.send_modify(|all| _ = all.insert(node, probe.round_trip));
+                let round_trip = dispatcher.router.get_round_trip(producer);
+                round_trips.send_modify(|all| _ = all.insert(node, round_trip));
             }
             Some(Ok((id, reply, received_at))) = requests.join_next() => {
                 dispatcher.handle_reply(reader.read_clock(), id, reply, received_at);

@@ -1,6 +1,7 @@
 //! Follows the participant's results height by height, and changes node when one fails or lags.
 
 mod frames;
+mod lag_checks;
 mod nearest;
 mod opening;
 #[cfg(test)]
@@ -10,42 +11,40 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use hinterland_api_types::{FeedCursor, StatusResponse};
+use hinterland_api_types::FeedCursor;
 use hinterland_client_core::clock::get_slot_time;
+use hinterland_client_core::feed_timing::FeedTiming;
 use hinterland_client_core::refusals::may_hide_pending;
 use hinterland_client_core::session::Session;
 use hinterland_types::{
     CompactResults, Height, Name, NodeId, Outcome, ProofError, Role, Timestamp, VerifiedResults,
 };
-use rand::seq::IndexedRandom;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use self::frames::{FrameStream, SILENCE_TIMEOUT};
+use self::frames::FrameStream;
 use self::nearest::{NearestNodes, RoundTrips};
-use self::opening::{MAX_RECONNECT_DELAY, OpenFeed};
+use self::opening::OpenFeed;
 use crate::failover::{Answer, REQUEST_TIMEOUT};
 use crate::transport::{NodeError, Payload};
 use crate::{ChainReader, SubmitError};
 
 const FEED_ROLES: [Role; 3] = [Role::Producer, Role::Validator, Role::Archive];
-/// The time after a slot's start from which other nodes are asked whether they have its block, if
-/// all are at one site, and the first interval between those requests.
-const LAG_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_LAG_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// This many requests per block go to probed nodes, which need no new connection. The interval
-/// grows after every such number of requests.
-const PROBED_CHECK_COUNT: u32 = 4;
-/// How much later than another node the feed's node may deliver a block. It doubles after each
-/// change of node, so that blocks that take every node long to prove do arrive.
-const MIN_LAG_TOLERANCE: Duration = Duration::from_millis(50);
-const MAX_LAG_TOLERANCE: Duration = Duration::from_secs(2);
+/// The node sends a keep-alive once a block is this much later than the one before, so a timely chain
+/// causes none. With longer slots it sends one per `MAX_KEEP_ALIVE_INTERVAL`.
+const KEEP_ALIVE_MARGIN: Duration = Duration::from_millis(100);
+const MAX_KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(600);
+/// A node is silent once its keep-alive is late by this time and the tolerance.
+const SILENCE_MARGIN: Duration = Duration::from_millis(100);
+const MIN_ROUND_TRIP_TIMEOUT: Duration = Duration::from_millis(250);
+/// A frame with at most this many entries is verified without a change of thread.
+const MAX_INLINE_ENTRY_COUNT: usize = 1_000;
 /// A first block that is older than this may come from a stale node.
 const MAX_START_AGE: Duration = Duration::from_secs(2);
-const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// The timeout of the search for a first block doubles, so that it gets past many silent nodes.
 const MIN_START_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_START_TIMEOUT: Duration = Duration::from_secs(16);
+const START_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct FeedBlock {
     pub results: Arc<VerifiedResults>,
@@ -69,7 +68,7 @@ pub(crate) struct Feed {
     cursor: watch::Sender<FeedCursor>,
     /// The earliest timestamp that the block at `next_height` can have.
     next_slot_time: Duration,
-    lag_tolerance: Duration,
+    timing: FeedTiming,
     /// The nodes that have been asked for the feed since the last block.
     asked_nodes: BTreeSet<NodeId>,
     failure_count: u32,
@@ -107,11 +106,11 @@ impl Feed {
             next_height: Height(0),
             cursor: watch::Sender::default(),
             next_slot_time: Duration::ZERO,
-            lag_tolerance: MIN_LAG_TOLERANCE,
+            timing: FeedTiming::new(&mut rand::rng()),
             asked_nodes: BTreeSet::new(),
             failure_count: 0,
             needs_epochs: false,
-            round_trip_timeout: SILENCE_TIMEOUT,
+            round_trip_timeout: MIN_ROUND_TRIP_TIMEOUT,
         }
     }
 
@@ -139,10 +138,7 @@ impl Feed {
             };
             let node = opened.node;
             match self.follow_node(opened).await {
-                Ok(next_node) => {
-                    self.lag_tolerance = MAX_LAG_TOLERANCE.min(2 * self.lag_tolerance);
-                    preferred = Some(next_node);
-                }
+                Ok(next_node) => preferred = Some(next_node),
                 Err(NodeError::CursorMismatch(error)) => {
                     tracing::error!(%node, %error, "the feed cannot continue");
                     return SubmitError::ChainRestored;
@@ -187,7 +183,7 @@ impl Feed {
             }
             tracing::debug!(%node, ?result, "no node has a final block");
             total_timeout = MAX_START_TIMEOUT.min(2 * total_timeout);
-            sleep(MAX_RECONNECT_DELAY).await;
+            sleep(START_RETRY_DELAY).await;
         }
     }
 
@@ -195,17 +191,23 @@ impl Feed {
     /// end of an epoch it returns the same node.
     async fn follow_node(&mut self, opened: OpenFeed) -> Result<NodeId, NodeError> {
         let OpenFeed { node, body, duration } = opened;
-        self.round_trip_timeout = SILENCE_TIMEOUT.max(duration * 3 / 2);
-        let mut stream = FrameStream::new(body, self.reader.clone(), self.round_trip_timeout);
+        self.round_trip_timeout = MIN_ROUND_TRIP_TIMEOUT.max(duration * 3 / 2);
+        let mut stream =
+            FrameStream::new(body, self.reader.clone(), Duration::ZERO, self.round_trip_timeout);
         loop {
+            let (height, tolerance) = (self.next_height, self.timing.draw_tolerance());
+            stream.silence_timeout = self.get_keep_alive_interval() + SILENCE_MARGIN + tolerance;
             let (result, faster_node) = tokio::select! {
                 biased;
-                result = stream.read_results(self.next_height) => (Some(result), node),
+                result = stream.read_results(height) => (Some(result), node),
                 faster_node = self.find_faster_node(node) => {
-                    let tolerance = self.lag_tolerance + self.nearest.get_move_time(faster_node);
-                    (stream.read_results_within(self.next_height, tolerance).await, faster_node)
+                    let tolerance = tolerance + self.nearest.get_move_time(faster_node);
+                    (stream.read_results_within(height, tolerance).await, faster_node)
                 }
             };
+            if matches!(result, None | Some(Err(NodeError::Timeout))) {
+                self.timing.record_late_node();
+            }
             match result {
                 // The cause may be the client's own link, on which no node meets these timeouts.
                 None | Some(Err(NodeError::Timeout)) if stream.has_partial_frame() => {
@@ -232,56 +234,24 @@ impl Feed {
         }
     }
 
+    fn get_keep_alive_interval(&self) -> Duration {
+        let block_interval = self.reader.chain().parameters().block_interval();
+        MAX_KEEP_ALIVE_INTERVAL.min(block_interval + KEEP_ALIVE_MARGIN)
+    }
+
     /// Reads the frame at `next_height` with the timeouts of a read, which measure silence.
     async fn fetch_frame(&self) -> Answer<Box<CompactResults>> {
         let (reader, path, height) = (&self.reader, &self.format_path(), self.next_height);
+        let silence_timeout = self.get_keep_alive_interval() + MIN_ROUND_TRIP_TIMEOUT;
         let query = |node| async move {
             let token = reader.create_token();
             let body = reader.transport().send_request(node, path, token.as_ref(), Payload::None);
-            let mut stream = FrameStream::new(body.await?, reader.clone(), REQUEST_TIMEOUT);
+            let mut stream =
+                FrameStream::new(body.await?, reader.clone(), silence_timeout, REQUEST_TIMEOUT);
             stream.read_results(height).await
         };
         let roles = [Role::Validator, Role::Producer, Role::Archive];
         reader.query_roles(&roles, rand::random::<u16>().into(), REQUEST_TIMEOUT, query).await
-    }
-
-    /// Returns once a node other than `current_node` claims to have the block at `next_height`. A
-    /// false claim costs one reconnection.
-    async fn find_faster_node(&self, current_node: NodeId) -> NodeId {
-        let time_until_slot = self.next_slot_time.saturating_sub(self.reader.read_clock().estimate);
-        let block_interval = self.reader.chain().parameters().block_interval();
-        let network_delay = self.reader.get_directory().settings().network_delay();
-        let mut probed = self.nearest.list_probed(&self.nodes);
-        // Finality takes about two round trips between the sites.
-        let round_trip = probed.iter().map(|&(_, time)| time).max().unwrap_or_default();
-        let voting_time = 2 * round_trip.min(2 * network_delay);
-        sleep(time_until_slot.min(block_interval) + voting_time).await;
-        let keeps_connections = self.reader.transport().keeps_all_connections();
-        probed.retain(|&(node, _)| {
-            node != current_node && (keeps_connections || node.role == Role::Producer)
-        });
-        let mut check_count = 0;
-        loop {
-            let factor = 1 + check_count / PROBED_CHECK_COUNT;
-            sleep(MAX_LAG_CHECK_INTERVAL.min(LAG_CHECK_INTERVAL * factor)).await;
-            let known =
-                probed.choose(&mut rand::rng()).filter(|_| check_count < PROBED_CHECK_COUNT);
-            let node =
-                known.map_or_else(|| self.nodes[rand::random_range(0..self.nodes.len())], |n| n.0);
-            check_count += 1;
-            let reader = self.reader.clone();
-            let request = async move { timeout(STATUS_TIMEOUT, reader.fetch_status(node)).await };
-            // The task outlives this future, because cancelling a request closes its connection,
-            // which a later flush would have to open again.
-            if node != current_node
-                && let Ok(Ok(Ok(Ok(StatusResponse { status, .. })))) =
-                    timeout(self.round_trip_timeout, tokio::spawn(request)).await
-                && status.state.may_answer_reads()
-                && status.finalized_height >= self.next_height
-            {
-                return node;
-            }
-        }
     }
 
     async fn accept_results(&mut self, proven: Box<CompactResults>) -> Result<(), NodeError> {
@@ -293,9 +263,14 @@ impl Feed {
         let ends_epoch =
             proven.finality_proof.headers.last().is_some_and(|h| h.node_change.is_some());
         let has_pending = proven.has_pending();
+        let is_small = proven.count_entries() <= MAX_INLINE_ENTRY_COUNT;
         let verify = move || proven.verify(&chain, |id| session.find_batch(id));
-        let verification = tokio::task::spawn_blocking(verify);
-        let results = verification.await.map_err(NodeError::from_malformed)??;
+        let results = match is_small {
+            true => verify()?,
+            false => {
+                tokio::task::spawn_blocking(verify).await.map_err(NodeError::from_malformed)??
+            }
+        };
         let header = results.header();
         let summary = results.summary();
         let summary = summary.ok_or_else(|| NodeError::from_malformed("summary is absent"))?;
@@ -315,7 +290,8 @@ impl Feed {
             });
         self.next_height = header.height.next();
         self.next_slot_time = get_slot_time(&self.reader.chain(), header.slot.next());
-        self.lag_tolerance = MIN_LAG_TOLERANCE.max(self.lag_tolerance * 3 / 4);
+        let slot_time = get_slot_time(&self.reader.chain(), header.slot);
+        self.timing.record_block(self.reader.read_clock().estimate.saturating_sub(slot_time));
         self.asked_nodes.clear();
         self.failure_count = 0;
         // The first block lets the client send, and a rolled-back chain shows only in a new block.

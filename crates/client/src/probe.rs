@@ -12,13 +12,23 @@ use crate::transport::NodeError;
 
 /// The first sample may include the handshakes.
 const SAMPLE_COUNT: usize = 3;
+/// No further sample would change a decision.
+const SUFFICIENT_ROUND_TRIP: Duration = Duration::from_millis(2);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Returns the sample with the shortest round trip, or `None` if `node` does not answer.
-pub(crate) async fn probe_node(reader: ChainReader, node: NodeId) -> (NodeId, Option<Probe>) {
+/// Returns the sample with the shortest round trip, or `None` if `node` does not answer. Only
+/// the first probe of a node takes several.
+pub(crate) async fn probe_node(
+    reader: ChainReader,
+    node: NodeId,
+    is_first: bool,
+) -> (NodeId, Option<Probe>) {
     let probing = async {
         let mut probe = take_sample(&reader, node).await.ok()?;
         for _ in 1..SAMPLE_COUNT {
+            if !is_first || probe.round_trip < SUFFICIENT_ROUND_TRIP {
+                break;
+            }
             probe = probe.min(take_sample(&reader, node).await.ok()?);
         }
         Some(probe)

@@ -51,6 +51,15 @@ impl CompactResults {
         self.batches.iter().any(|batch| batch.outcomes.contains(&Outcome::Pending))
     }
 
+    /// Returns the number of headers, outcomes, results and siblings, which bounds the time of
+    /// [`Self::verify`] beyond that of the certificate.
+    pub fn count_entries(&self) -> usize {
+        let outcome_count: usize = self.batches.iter().map(|batch| batch.outcomes.len()).sum();
+        let other_count = self.other_results.as_ref().map_or(0, Vec::len);
+        let proof_count = self.finality_proof.headers.len() + self.siblings.len();
+        outcome_count + other_count + self.matched_results.len() + proof_count
+    }
+
     /// Verifies the finality proof, every leaf, and that no result is missing of any batch that
     /// `find_batch` returns. Given `other_results`, it verifies that none is missing at all.
     pub fn verify(

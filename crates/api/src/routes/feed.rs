@@ -5,13 +5,16 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::Response;
 use futures_util::TryFutureExt;
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use hinterland_api_types::{CursorMismatch, ErrorCode, FEED_KEEP_ALIVE_INTERVAL, FeedFrame};
+use hinterland_api_types::{
+    CursorMismatch, ErrorCode, FEED_KEEP_ALIVE_INTERVAL, FeedFrame, MAX_FEED_KEEP_ALIVE_INTERVAL,
+};
 use hinterland_types::{DirectoryEntry, Height, PublicKey, SessionId, Timestamp};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
@@ -32,6 +35,7 @@ use crate::state::ServerState;
         ("session" = Option<String>, Query),
         ("complete" = Option<bool>, Query),
         ("matches" = Option<bool>, Query),
+        ("keep_alive_ms" = Option<u64>, Query),
     ),
     security(("token" = [])),
     responses((status = 200, content(("application/octet-stream")))),
@@ -42,6 +46,7 @@ pub async fn open_feed(
     query: QueryParameters,
 ) -> ApiResult<Response> {
     let subject = caller.subject();
+    let keep_alive_interval = get_keep_alive_interval(&query)?;
     let participant_index = find_feed_index(&caller)?;
     let permit = state.acquire_feed_permit(subject).ok_or_else(|| {
         let limit = state.limits.max_feeds_per_participant;
@@ -82,6 +87,7 @@ pub async fn open_feed(
         participant_index,
         public_key,
         expiry: caller.expiry,
+        keep_alive_interval,
         _permit: permit,
     };
     let frames = stream::unfold(feed, |mut feed| async {
@@ -89,6 +95,16 @@ pub async fn open_feed(
         Some((Ok::<_, Infallible>(frame), feed))
     });
     Ok(create_binary_response((super::NO_PROXY_BUFFERING, Body::from_stream(frames))))
+}
+
+fn get_keep_alive_interval(query: &QueryParameters) -> ApiResult<Duration> {
+    let [min, max] = [FEED_KEEP_ALIVE_INTERVAL, MAX_FEED_KEEP_ALIVE_INTERVAL];
+    let interval = query.keep_alive_ms.map_or(min, Duration::from_millis);
+    if (min..=max).contains(&interval) {
+        return Ok(interval);
+    }
+    let [value, min, max] = [interval, min, max].map(|duration| duration.as_millis());
+    Err(create_parameter_error(format_args!("keep_alive_ms is {value}; expected {min} to {max}")))
 }
 
 /// Returns `from_height`, or the height after `after_cursor`, unless the chain lacks the preceding
@@ -198,13 +214,14 @@ struct Feed {
     /// The key that signed the token.
     public_key: PublicKey,
     expiry: Timestamp,
+    keep_alive_interval: Duration,
     _permit: OwnedSemaphorePermit,
 }
 
 impl Feed {
     /// Returns an encoded frame, or `None` when the feed ends.
     async fn wait_for_frame(&mut self) -> Option<Vec<u8>> {
-        let frame = match timeout(FEED_KEEP_ALIVE_INTERVAL, self.results.next()).await {
+        let frame = match timeout(self.keep_alive_interval, self.results.next()).await {
             Ok(results) => results?.ok()?,
             Err(_) if self.state.get_status().state.may_answer_reads() => {
                 FeedFrame::KeepAlive.encode_prefixed()

@@ -247,3 +247,21 @@ async fn feed_that_starts_at_a_damaged_block_gets_an_error() {
         answer.assert_error(503, "storage_unavailable", "");
     }
 }
+
+#[tokio::test]
+async fn feed_sends_keep_alives_only_after_keep_alive_ms() {
+    let mut server = TestServer::start().await;
+    server.finalize_block(&[]);
+    let mut quiet =
+        FeedReader::open(&server, "?from_height=2&keep_alive_ms=10000", "utility-000").await;
+    let mut default = FeedReader::open(&server, "?from_height=2", "utility-000").await;
+    for _ in 0..2 {
+        assert_eq!(default.read_frame().await, Some(FeedFrame::KeepAlive));
+    }
+    server.finalize_block(&[]);
+    assert!(matches!(quiet.read_frame().await, Some(FeedFrame::Results(_))));
+    for value in [99, 10_001] {
+        let answer = server.get(&format!("/v1/feed?keep_alive_ms={value}"), "utility-000").await;
+        answer.assert_error(400, "invalid_parameter", "expected 100 to 10000");
+    }
+}

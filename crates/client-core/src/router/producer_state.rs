@@ -13,6 +13,9 @@ const MAX_WINDOW: usize = 64;
 const SAMPLE_COUNT: usize = 5;
 /// A producer that was slow may get no further request, so its samples must expire.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(10);
+/// A queue at either end lengthens every sample while it lasts, so the distance is the shortest round
+/// trip of this many probes, which span about 100 s, and of the acknowledgements between them.
+const DISTANCE_PROBE_COUNT: usize = 8;
 /// The bounds on the backoff after status 429. The delay is random between half of it and all of it.
 const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
@@ -31,7 +34,9 @@ pub(super) struct ProducerState {
     sampled_at: Option<Instant>,
     /// The latest two probes, because one may have met a busy producer or opened a connection.
     probes: [Option<Probe>; 2],
-    pub probed_at: Option<Instant>,
+    /// The shortest round trip from each of the latest probes until the next, newest first.
+    distances: VecDeque<Duration>,
+    pub next_probe_at: Option<Instant>,
     pub request_count: usize,
     /// The unanswered requests that have timed out. The producer gets no other meanwhile.
     pub overdue_count: usize,
@@ -68,31 +73,49 @@ impl ProducerState {
         self.window.unwrap_or(INITIAL_WINDOW)
     }
 
-    pub fn get_probe(&self) -> Option<Probe> {
-        self.probes.into_iter().flatten().min()
+    pub fn count_probes(&self) -> usize {
+        self.distances.len()
     }
 
-    /// Returns the shortest recent round trip.
+    /// Returns the round trip without queues, once the producer has answered a probe.
+    pub fn get_distance(&self) -> Option<Duration> {
+        self.distances.iter().copied().min()
+    }
+
+    /// Leaves out the part that a queue before the producer's reading of its clock can explain.
+    pub fn get_clock_offset(&self) -> Duration {
+        let Some(probe) = self.probes.into_iter().flatten().min() else { return Duration::ZERO };
+        let queue_time = probe.round_trip - self.get_distance().unwrap_or(probe.round_trip);
+        probe.clock_offset.saturating_sub(queue_time / 2)
+    }
+
     pub fn get_round_trip(&self) -> Option<Duration> {
-        self.samples.iter().copied().chain(self.get_probe().map(|probe| probe.round_trip)).min()
+        self.get_distance().or_else(|| self.samples.iter().copied().min())
     }
 
     /// Returns the median acknowledgement time. A single sample may be one of a new connection.
     pub fn get_acknowledgement_time(&self) -> Option<Duration> {
-        let mut samples = Vec::from(self.samples.clone());
-        samples.sort();
-        (samples.len() > 1).then(|| samples[(samples.len() - 1) / 2])
+        let count = self.samples.len();
+        let mut samples: [_; SAMPLE_COUNT] =
+            std::array::from_fn(|index| self.samples.get(index).copied().unwrap_or(Duration::MAX));
+        samples.sort_unstable();
+        (count > 1).then(|| samples[(count - 1) / 2])
     }
 
     pub fn record_probe(&mut self, probe: Probe) {
         self.is_silent = false;
         self.probes = [Some(probe), self.probes[0]];
+        self.distances.truncate(DISTANCE_PROBE_COUNT - 1);
+        self.distances.push_front(probe.round_trip);
     }
 
     pub fn record_sample(&mut self, sample: Duration, now: Instant) {
         self.samples.truncate(SAMPLE_COUNT - 1);
         self.samples.push_front(sample);
         self.sampled_at = Some(now);
+        if let Some(distance) = self.distances.front_mut() {
+            *distance = sample.min(*distance);
+        }
     }
 
     pub fn remove_expired_samples(&mut self, now: Instant) {

@@ -15,8 +15,8 @@ use crate::ChainReader;
 use crate::received_bytes::record_received_bytes;
 use crate::transport::NodeError;
 
-/// Two and a half keep-alive intervals.
-pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
+/// A shorter frame is in TCP's initial window, so its transfer time is that of the two schedulers.
+const MIN_TIMED_FRAME_BYTES: usize = 14_600;
 /// Each byte of a frame extends the tolerance by this time, which requires 1 MB/s.
 const TOLERANCE_PER_BYTE: Duration = Duration::from_micros(1);
 /// Exceeds the id, the first leaf index and the lists of a batch of one pending confirmation.
@@ -26,25 +26,33 @@ pub(super) struct FrameStream {
     body: Incoming,
     reader: ChainReader,
     buffer: BytesMut,
+    /// The timeout between frames.
+    pub silence_timeout: Duration,
     /// The timeout within a frame, whose remainder may wait for a TCP acknowledgement.
     round_trip_timeout: Duration,
     /// Whether a verified header justifies the length of the first frame in `buffer`.
     is_length_verified: bool,
-    /// When the first bytes in `buffer` arrived.
-    frame_started_at: Instant,
+    /// When the wait for the remainder of the frame in `buffer` began.
+    frame_started_at: Option<Instant>,
     /// The time from the first to the last byte of the latest two frames with results.
-    transfer_times: [Duration; 2],
+    pub transfer_times: [Duration; 2],
 }
 
 impl FrameStream {
-    pub fn new(body: Incoming, reader: ChainReader, round_trip_timeout: Duration) -> Self {
+    pub fn new(
+        body: Incoming,
+        reader: ChainReader,
+        silence_timeout: Duration,
+        round_trip_timeout: Duration,
+    ) -> Self {
         Self {
             body,
             reader,
             buffer: BytesMut::new(),
+            silence_timeout,
             round_trip_timeout,
             is_length_verified: false,
-            frame_started_at: Instant::now(),
+            frame_started_at: None,
             transfer_times: Default::default(),
         }
     }
@@ -67,11 +75,12 @@ impl FrameStream {
             if let Some((frame, length)) = frame.map_err(NodeError::from_malformed)? {
                 self.buffer.advance(length);
                 self.is_length_verified = false;
+                let started_at = self.frame_started_at.take();
                 match frame {
                     FeedFrame::Compact(proven) => {
-                        let started_at =
-                            std::mem::replace(&mut self.frame_started_at, Instant::now());
-                        self.transfer_times = [started_at.elapsed(), self.transfer_times[0]];
+                        let started_at = started_at.filter(|_| length >= MIN_TIMED_FRAME_BYTES);
+                        let transfer_time = started_at.map_or(Duration::ZERO, |at| at.elapsed());
+                        self.transfer_times = [transfer_time, self.transfer_times[0]];
                         return Ok(proven);
                     }
                     FeedFrame::KeepAlive => continue,
@@ -89,15 +98,16 @@ impl FrameStream {
                 self.verify_length(height)?;
                 self.is_length_verified = true;
             }
-            let max_silence =
-                if self.buffer.is_empty() { SILENCE_TIMEOUT } else { self.round_trip_timeout };
+            let max_silence = if self.has_partial_frame() {
+                self.frame_started_at.get_or_insert_with(Instant::now);
+                self.round_trip_timeout
+            } else {
+                self.silence_timeout
+            };
             let chunk = timeout(max_silence, self.body.frame()).await;
             let chunk = chunk.map_err(|_| NodeError::Timeout)?;
             let chunk = chunk.ok_or_else(|| NodeError::from_transport("the feed ended"))?;
             if let Some(data) = chunk.map_err(NodeError::from_transport)?.data_ref() {
-                if self.buffer.is_empty() {
-                    self.frame_started_at = Instant::now();
-                }
                 self.buffer.extend_from_slice(data);
             }
         }

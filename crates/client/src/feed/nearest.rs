@@ -2,6 +2,7 @@
 //! Within a site, a feed leaves a node whose link is too slow for all the feeds that it serves.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use hinterland_client_core::probe::NEAR_ROUND_TRIP;
@@ -17,7 +18,11 @@ use crate::probe::probe_node;
 const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(2);
 /// The handshakes of TCP and TLS, and the request.
 const MOVE_ROUND_TRIP_COUNT: u32 = 3;
-const CONCURRENT_PROBE_COUNT: usize = 8;
+/// A search starts at most this many probes per block.
+const CONCURRENT_PROBE_COUNT: usize = 2;
+/// Clients that start together delay each other's first probes, so the producers count as distant
+/// only after this time, by which each has been probed again.
+const DISTANCE_DELAYS: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(30);
 /// A search misses a region with a tenth of the nodes with a probability of 3%.
 const MAX_SEARCH_LENGTH: usize = 32;
 const SEARCH_INTERVAL: Duration = Duration::from_secs(300);
@@ -31,8 +36,9 @@ pub(super) struct NearestNodes {
     round_trips: RoundTrips,
     pub next_move_at: Instant,
     /// The nodes that the current search has probed. The driver probes the producers.
-    searched: BTreeSet<NodeId>,
+    pub searched: BTreeSet<NodeId>,
     next_search_at: Instant,
+    pub distances_known_at: Instant,
     probes: JoinSet<()>,
     /// Whether the current node is at this site and exceeds `MAX_TRANSFER_TIME`.
     is_congested: bool,
@@ -50,6 +56,7 @@ impl NearestNodes {
             next_move_at: now,
             searched,
             next_search_at: now,
+            distances_known_at: now + rand::random_range(DISTANCE_DELAYS),
             probes,
             is_congested: false,
             transfer_times: BTreeMap::new(),
@@ -74,6 +81,10 @@ impl NearestNodes {
             .borrow()
             .get(&node)
             .map_or(Duration::ZERO, |&time| time * MOVE_ROUND_TRIP_COUNT)
+    }
+
+    pub fn get_max_round_trip(&self) -> Duration {
+        self.round_trips.borrow().values().copied().max().unwrap_or_default()
     }
 
     pub fn remove_node(&self, node: NodeId) {
@@ -125,7 +136,9 @@ impl NearestNodes {
             self.searched.clear();
         }
         let minimum = self.list_probed(nodes).into_iter().map(|(_, round_trip)| round_trip).min();
-        if minimum < Some(NEAR_ROUND_TRIP) && !self.is_congested {
+        let is_distant =
+            minimum >= Some(NEAR_ROUND_TRIP) && self.distances_known_at <= Instant::now();
+        if !is_distant && !self.is_congested {
             return;
         }
         let probe_count = (CONCURRENT_PROBE_COUNT - self.probes.len())
@@ -135,7 +148,7 @@ impl NearestNodes {
             .filter(|node| node.role != Role::Producer && !self.searched.contains(node));
         for &node in others.sample(&mut rand::rng(), probe_count) {
             self.searched.insert(node);
-            let probing = probe_node(reader.clone(), node);
+            let probing = probe_node(reader.clone(), node, true);
             let round_trips = self.round_trips.clone();
             self.probes.spawn(async move {
                 if let (_, Some(probe)) = probing.await {

@@ -11,11 +11,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{Feed, list_feed_nodes};
 use crate::ChainReader;
-use crate::failover::{HEDGE_DELAY, REQUEST_TIMEOUT};
+use crate::failover::REQUEST_TIMEOUT;
 use crate::transport::{NodeError, Payload};
-
-const RECONNECT_DELAY_STEP: Duration = Duration::from_millis(5);
-pub(super) const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct OpenFeed {
     pub node: NodeId,
@@ -30,7 +27,8 @@ impl Feed {
     pub(super) async fn open_feed(&mut self, mut preferred: Option<NodeId>) -> Option<OpenFeed> {
         let mut discovery = JoinSet::new();
         let mut requests = JoinSet::new();
-        let mut next_request_at = Instant::now() + self.get_reconnect_delay();
+        let mut next_request_at =
+            Instant::now() + self.timing.draw_reconnect_delay(self.failure_count);
         loop {
             tokio::select! {
                 biased;
@@ -46,7 +44,12 @@ impl Feed {
                             let reader = self.reader.clone();
                             discovery.spawn(async move { reader.discover_epochs().await });
                         }
-                        next_request_at = next_request_at.min(Instant::now() + self.get_reconnect_delay());
+                        let delay = self.timing.draw_reconnect_delay(self.failure_count);
+                        // Requests that fail at once follow only their own backoff.
+                        next_request_at = match requests.is_empty() {
+                            true => Instant::now() + delay,
+                            false => next_request_at.min(Instant::now() + delay),
+                        };
                     }
                 },
                 Some(_) = discovery.join_next() => {}
@@ -57,7 +60,7 @@ impl Feed {
                     requests.spawn(async move {
                         (node, timeout(REQUEST_TIMEOUT, request).await.unwrap_or(Err(NodeError::Timeout)))
                     });
-                    next_request_at = Instant::now() + HEDGE_DELAY / requests.len().min(2) as u32;
+                    next_request_at = Instant::now() + self.timing.draw_hedge_delay(requests.len());
                 }
             }
         }
@@ -66,10 +69,11 @@ impl Feed {
     pub(super) fn format_path(&self) -> String {
         let cursor = self.reader.create_cursor(Height(self.next_height.0.saturating_sub(1)));
         format!(
-            "/v1/feed?{}&session={}&complete={}&matches=true",
+            "/v1/feed?{}&session={}&complete={}&matches=true&keep_alive_ms={}",
             cursor.format_start_parameter(),
             self.session.id,
-            self.needs_other_results
+            self.needs_other_results,
+            self.get_keep_alive_interval().as_millis()
         )
     }
 
@@ -78,10 +82,6 @@ impl Feed {
         self.nearest.remove_node(node);
         self.asked_nodes.insert(node);
         self.failure_count = self.failure_count.saturating_add(1);
-    }
-
-    fn get_reconnect_delay(&self) -> Duration {
-        MAX_RECONNECT_DELAY.min(RECONNECT_DELAY_STEP * self.failure_count.saturating_sub(1))
     }
 
     /// Selects the nearest node that has not been asked, or else a random one, because nodes with

@@ -6,10 +6,13 @@ use hinterland_client_core::testing::{create_ledger, create_session, finalize_re
 use hinterland_types::testing::{Fixture, FixtureConfig, get_utility_name};
 use hinterland_types::*;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use super::*;
 use crate::mock_node::{INITIAL_WINDOW_BYTES, connect_to_mock, encode_block, encode_status};
 use crate::{ClientOptions, Credentials};
+
+const TIMEOUT: Duration = MIN_ROUND_TRIP_TIMEOUT;
 
 fn create_feed(fixture: &Fixture, round_trips: BTreeMap<NodeId, Duration>) -> Feed {
     let nodes = [Role::Producer, Role::Validator].map(|role| fixture.chain.iter_node_ids(role));
@@ -138,7 +141,7 @@ async fn read_frame(fixture: &Fixture, bytes: Vec<u8>, height: Height) -> Result
         connect_to_mock(fixture.chain.clone(), Duration::ZERO, move |_| bytes.clone()).await;
     let node = NodeId::new(Role::Producer, 0);
     let body = reader.transport().send_request(node, "/v1/feed", None, Payload::None).await?;
-    let mut stream = FrameStream::new(body, reader.clone(), SILENCE_TIMEOUT);
+    let mut stream = FrameStream::new(body, reader.clone(), TIMEOUT, TIMEOUT);
     let results = stream.read_results(height).await?;
     Ok(results.other_results.unwrap().len())
 }
@@ -214,12 +217,12 @@ async fn opens_the_feed_when_every_node_answers_after_600_ms() {
     assert!(opening.await.expect("no feed within 30 s").is_some());
 }
 
-/// Returns a feed whose nodes have block 1, and a round trip that exceeds `SILENCE_TIMEOUT`.
+/// Returns a feed whose nodes have block 1, and a round trip that exceeds `TIMEOUT`.
 async fn create_distant_feed(fixture: &Fixture, feed_body: Vec<u8>) -> Feed {
     let status = encode_status(&fixture.chain, Height(1));
     let create_body =
         move |path: &str| if path == "/v1/status" { status.clone() } else { feed_body.clone() };
-    let reader = connect_to_mock(fixture.chain.clone(), 2 * SILENCE_TIMEOUT, create_body).await;
+    let reader = connect_to_mock(fixture.chain.clone(), 2 * TIMEOUT, create_body).await;
     Feed { reader, ..create_feed(fixture, BTreeMap::new()) }
 }
 
@@ -274,11 +277,12 @@ async fn a_long_round_trip_does_not_extend_the_timeout_between_frames() {
     let keep_alive = FeedFrame::KeepAlive.encode_prefixed();
     assert!(INITIAL_WINDOW_BYTES.is_multiple_of(keep_alive.len()));
     let create_body = move |_: &str| keep_alive.repeat(INITIAL_WINDOW_BYTES);
-    let reader = connect_to_mock(chain.clone(), 8 * SILENCE_TIMEOUT, create_body).await;
+    let reader = connect_to_mock(chain.clone(), 8 * TIMEOUT, create_body).await;
     let node = NodeId::new(Role::Producer, 0);
     let body = reader.transport().send_request(node, "/v1/feed", None, Payload::None).await;
-    let result =
-        FrameStream::new(body.unwrap(), reader.clone(), hour).read_results(Height(1)).await;
+    let result = FrameStream::new(body.unwrap(), reader.clone(), TIMEOUT, hour)
+        .read_results(Height(1))
+        .await;
     assert!(matches!(result, Err(NodeError::Timeout)));
 }
 
@@ -289,4 +293,37 @@ async fn reads_a_frame_whose_remainder_is_late_from_every_node() {
     let opened = feed.open_feed(None).await.unwrap();
     let _ = feed.follow_node(OpenFeed { duration: Duration::ZERO, ..opened }).await;
     assert_eq!(feed.next_height, Height(2));
+}
+
+#[tokio::test]
+async fn only_a_frame_beyond_the_initial_window_has_a_transfer_time() {
+    let fixture = Fixture::default();
+    let (small, large) = (create_frame(&fixture, 20), create_frame(&fixture, 250));
+    // The second small frame is split by the end of the initial window.
+    assert!((INITIAL_WINDOW_BYTES / 2..INITIAL_WINDOW_BYTES).contains(&small.len()));
+    for (frame, is_timed) in [(small, false), (large, true)] {
+        let body = frame.repeat(2);
+        let reader = connect_to_mock(fixture.chain.clone(), TIMEOUT, move |_| body.clone()).await;
+        let node = NodeId::new(Role::Producer, 0);
+        let body = reader.transport().send_request(node, "/v1/feed", None, Payload::None).await;
+        let mut stream = FrameStream::new(body.unwrap(), reader, REQUEST_TIMEOUT, REQUEST_TIMEOUT);
+        for _ in 0..2 {
+            stream.read_results(Height(1)).await.unwrap();
+        }
+        assert_eq!(stream.transfer_times.iter().any(|time| !time.is_zero()), is_timed);
+    }
+}
+
+#[tokio::test]
+async fn slow_first_probes_start_no_search_among_the_validators() {
+    let fixture = Fixture::default();
+    let round_trips = [(NodeId::new(Role::Producer, 0), Duration::from_millis(300))];
+    let mut feed = create_feed(&fixture, round_trips.into());
+    let status = encode_status(&fixture.chain, Height(1));
+    let reader = connect_to_mock(fixture.chain, Duration::ZERO, move |_| status.clone()).await;
+    feed.nearest.continue_search(&reader, &feed.nodes);
+    assert!(feed.nearest.searched.is_empty());
+    feed.nearest.distances_known_at = Instant::now();
+    feed.nearest.continue_search(&reader, &feed.nodes);
+    assert_eq!(feed.nearest.searched.len(), 2);
 }

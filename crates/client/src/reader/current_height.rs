@@ -27,7 +27,9 @@ const MAX_TIMEOUT_FACTOR: u32 = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A reader whose latest block and latest synchronization are older asks the validators again.
 const MAX_HEIGHT_AGE: Duration = Duration::from_secs(2);
-const RESTORE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval doubles during a stall, in which every client makes these checks.
+const RESTORE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_RESTORE_CHECK_INTERVAL: Duration = Duration::from_secs(8);
 
 impl ChainReader {
     /// Makes later reads include every block that is final now, whichever client has seen it. The
@@ -104,12 +106,15 @@ impl ChainReader {
     /// Returns once a quorum shows that the chain is below the block of `cursor`, which was final.
     pub(crate) async fn wait_for_restore(&self, cursor: impl Fn() -> FeedCursor) -> CursorMismatch {
         let status_timeout = self.get_status_timeout();
+        let mut interval = RESTORE_CHECK_INTERVAL;
         loop {
             let earlier = cursor();
-            sleep(RESTORE_CHECK_INTERVAL).await;
+            sleep(rand::random_range(interval..interval * 3 / 2)).await;
             if earlier.height == Height(0) || cursor() != earlier {
+                interval = RESTORE_CHECK_INTERVAL;
                 continue;
             }
+            interval = MAX_RESTORE_CHECK_INTERVAL.min(2 * interval);
             // Asking one validator first spares the others in a stall.
             let nodes =
                 self.transport().list_nodes(&[Role::Validator], rand::random::<u16>().into());

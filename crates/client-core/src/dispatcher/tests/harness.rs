@@ -10,7 +10,7 @@ use hinterland_types::testing::*;
 use hinterland_types::*;
 
 use crate::clock::Now;
-use crate::dispatcher::{Dispatcher, DispatcherOptions};
+use crate::dispatcher::{Dispatcher, DispatcherOptions, RequestId};
 use crate::probe::Probe;
 use crate::refusals::CheckedRefusals;
 use crate::resolution::Resolution;
@@ -22,6 +22,7 @@ use crate::tracker::Duplicate;
 pub struct SentBatch {
     pub time_ms: u64,
     pub producer: u16,
+    pub request_id: RequestId,
     pub batch: Arc<Batch>,
 }
 
@@ -128,6 +129,17 @@ impl Harness {
         }
     }
 
+    /// Acknowledges the request at `index` of `sent`, to which the producer was silent so far.
+    pub fn acknowledge_request(&mut self, index: usize) {
+        let now = self.read_clock();
+        self.dispatcher.handle_reply(
+            now,
+            self.sent[index].request_id,
+            Reply::Accepted,
+            now.instant,
+        );
+    }
+
     /// Advances the clock, and polls the dispatcher only at the deadlines that it names.
     pub fn run_until(&mut self, end_ms: u64) {
         while let Some(deadline) = self.dispatcher.get_deadline(self.read_clock()) {
@@ -227,6 +239,7 @@ impl Harness {
             self.sent.push(SentBatch {
                 time_ms: self.time_ms,
                 producer: request.producer.0,
+                request_id: request.id,
                 batch,
             });
             if let Some(&Some(reply)) = self.replies.get(usize::from(request.producer.0)) {

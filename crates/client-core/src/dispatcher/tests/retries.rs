@@ -284,3 +284,27 @@ fn overload_backs_off_to_1_s_per_producer_and_signs_no_backlog() {
     let batch_ids = BTreeSet::from_iter(harness.sent.iter().map(|sent| sent.batch.id()));
     assert_eq!(batch_ids.len(), 28);
 }
+
+#[test]
+fn timeouts_grow_only_if_the_first_recipient_answers_before_the_second() {
+    for (order, expected_ms) in [([0, 1], 100..400), ([1, 0], 50..100)] {
+        let mut harness = Harness::new();
+        harness.replies = [None; 7];
+        harness.submit_trades(0..200);
+        harness.run_until(600);
+        order.into_iter().for_each(|index| harness.acknowledge_request(index));
+        let measure_timeout = |harness: &mut Harness, first_tag| {
+            harness.sent.clear();
+            harness.submit_trades(first_tag..first_tag + 200);
+            harness.run_until(harness.time_ms + 330);
+            (0..harness.sent.len()).rev().for_each(|index| harness.acknowledge_request(index));
+            harness.sent[1].time_ms - harness.sent[0].time_ms
+        };
+        let timeout_ms = measure_timeout(&mut harness, 200);
+        assert!(expected_ms.contains(&timeout_ms), "timeout is {timeout_ms} ms after {order:?}");
+        harness.replies = [Some(Reply::Accepted); 7];
+        (2..40).for_each(|slot| harness.execute_sent_batches(slot, &[]));
+        harness.replies = [None; 7];
+        assert!(measure_timeout(&mut harness, 400) < 100);
+    }
+}
