@@ -15,7 +15,6 @@ mod identity;
 mod lost_blocks;
 mod mismatch_report;
 mod receipt_bundle;
-mod receipt_files;
 mod reused_ids;
 mod session;
 mod terminal;
@@ -45,6 +44,7 @@ enum Command {
     Devnet(commands::devnet::Args),
     Submit(commands::submit::Args),
     Withdraw(commands::withdraw::Args),
+    Gateway(commands::gateway::Args),
     /// Prints the pending confirmations that a participant has signed or awaits, as JSON lines.
     ///
     /// Each line has the terms, the other party's terms that got a mismatch, the fields that differ,
@@ -97,6 +97,7 @@ fn main() -> ExitCode {
         Command::Devnet(args) => commands::devnet::run(args),
         Command::Submit(args) => commands::submit::run(args),
         Command::Withdraw(args) => commands::withdraw::run(args),
+        Command::Gateway(args) => commands::gateway::run(args),
         Command::OpenItems(args) => commands::lookup::print_open_items(args),
         Command::Transaction(args) => commands::transaction::run(args),
         Command::Verify(args) => commands::verify::run(args),

@@ -19,7 +19,7 @@ use hinterland_types::{
     ChainId, Epoch, EpochProof, ProofError, ProvenResults, VerifiedResults, encode,
 };
 
-use crate::receipt_files::ReceiptVerifier;
+use hinterland_receipts::ReceiptVerifier;
 
 const MAGIC: [u8; 19] = *b"hinterland-receipts";
 const FORMAT_VERSION: u32 = 1;

@@ -47,7 +47,7 @@ pub fn create_json(path: &Path, value: &impl Serialize, mode: u32) -> Result<()>
 }
 
 /// Durably writes `text` to a new file with permissions `mode`. Fails if `path` exists.
-pub(crate) fn create_file(path: &Path, text: &str, mode: u32) -> Result<()> {
+pub fn create_file(path: &Path, text: &str, mode: u32) -> Result<()> {
     let file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path);
     file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
         .and_then(|()| sync_parent(path))

@@ -9,9 +9,9 @@ use hinterland_types::{Account, Directory, Height, Name, Receipt, TradeId, Trade
 use serde_json::{Value, json};
 
 use super::UsageError;
-use crate::receipt_files::ReceiptVerifier;
 use crate::session::{Session, SessionArgs, warn_unless_refused};
 use crate::terminal::{is_output_closed, print_json_lines, print_line};
+use hinterland_receipts::ReceiptVerifier;
 
 #[derive(clap::Args)]
 pub struct AccountArgs {

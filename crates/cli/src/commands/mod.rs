@@ -11,6 +11,7 @@ mod devnet_change;
 pub mod directory;
 pub mod evidence;
 pub mod feed;
+pub mod gateway;
 pub mod genesis;
 pub mod host;
 pub mod init;

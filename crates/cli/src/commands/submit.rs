@@ -21,12 +21,12 @@ use crate::diagnosis::report_stalls;
 use crate::identity::{ConnectionArgs, DIRECTORY_TIMEOUT, Identity, IdentityArgs};
 use crate::mismatch_report::MismatchReporter;
 use crate::receipt_bundle::BundleWriter;
-use crate::receipt_files::ReceiptVerifier;
 use crate::reused_ids::find_refused_trades;
 use crate::terminal::{
     create_progress_bar, intercept_termination, open_standard_output, print_json_lines,
     wait_until_interrupted,
 };
+use hinterland_receipts::ReceiptVerifier;
 
 /// The file system creates one file at a time in a directory, and further threads only spin on
 /// its lock (`journal/clients/read-paths.md`).

@@ -10,8 +10,8 @@ use rayon::prelude::*;
 use super::transaction;
 use crate::identity::load_chain;
 use crate::receipt_bundle::{BundleReader, is_bundle};
-use crate::receipt_files::{ReceiptVerifier, VerifiedReceipt};
 use crate::terminal::open_standard_output;
+use hinterland_receipts::{ReceiptVerifier, VerifiedReceipt};
 
 /// Verifies receipts of trades and transactions against a genesis file, without a network.
 ///

@@ -14,8 +14,8 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep_until};
 
 use super::UsageError;
 use crate::identity::{ConnectionArgs, Identity, IdentityArgs};
-use crate::receipt_files::ReceiptVerifier;
 use crate::terminal::{intercept_termination, print_line, wait_until_interrupted};
+use hinterland_receipts::ReceiptVerifier;
 
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
 const WATCH_INTERVAL: Duration = Duration::from_secs(2);

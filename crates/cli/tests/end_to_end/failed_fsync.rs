@@ -10,7 +10,7 @@ use hinterland_devnet::Signal;
 use crate::harness::{Workspace, wait_for_value};
 
 /// The fsync of the first block that contains this `trade_id` fails.
-const MARKED_TRADE_ID: &str = "marked-for-eio";
+pub const MARKED_TRADE_ID: &str = "marked-for-eio";
 
 /// Compiles the file `<name>.c` of this directory.
 pub fn compile_library(workspace: &Workspace, name: &str) -> PathBuf {

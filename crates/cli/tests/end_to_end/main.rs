@@ -12,6 +12,7 @@ mod diagnosis;
 mod epochs;
 mod failed_fsync;
 mod failover;
+mod gateway;
 mod harness;
 mod history;
 mod interruptions;

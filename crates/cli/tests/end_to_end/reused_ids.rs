@@ -7,6 +7,7 @@ use hinterland_devnet::Signal;
 use hinterland_types::{QuarterHour, Timestamp};
 
 use crate::failed_fsync::compile_library;
+use crate::gateway::support::Gateway;
 use crate::harness::{Output, Workspace, wait_for_value};
 
 const HEADER: &str =
@@ -90,6 +91,11 @@ fn check_corrected_row_that_was_never_sent(archive_count: usize, record_nodes: [
         assert!(output.stderr.contains("has the result settled at height"), "{output:?}");
         assert!(output.stderr.contains("--allow-id-reuse"), "{output:?}");
     }
+    let gateway = Gateway::start(&chain.workspace, "exchange", "");
+    let file = std::fs::read_to_string(chain.workspace.resolve_path("old.csv")).unwrap();
+    let headers = [("Content-Type", "text/csv")];
+    gateway.api.try_send("POST", "/v1/trades/bulk?wait=accepted", &headers, &file).unwrap();
+    gateway.api.wait_for_statuses(&["conflict"]);
     assert_eq!(chain.read_buyer_balance(), balance);
     chain.write_rows("mixed.csv", [("b", 96), ("a", 96), ("c", 96), ("a", 96)]);
     let output = chain.submit("exchange mixed.csv", 1);

@@ -20,8 +20,8 @@ use self::action::ActionArgs;
 use super::UsageError;
 use super::status::fetch_latest_epoch;
 use crate::identity::{ChainArgs, ConnectionArgs, Identity, IdentityArgs};
-use crate::receipt_files::keep_abandoned_receipt;
 use crate::terminal::print_line;
+use hinterland_receipts::keep_abandoned_receipt;
 
 const DEFAULT_OPERATOR_LIFETIME: Duration = Duration::from_hours(72);
 /// Below the ledger's limit of one hour, which leaves room for a clock that is ahead.

@@ -94,15 +94,19 @@ impl ReceiptVerifier {
     pub fn verify_file(&self, path: &Path) -> Result<VerifiedReceipt> {
         let size = fs::metadata(path)?.len();
         ensure!(size <= MAX_RECEIPT_BYTES, "it has {size} bytes; the limit is {MAX_RECEIPT_BYTES}");
-        let bytes = fs::read(path)?;
-        let json: serde_json::Value = parse_json_file(&bytes).context("it is not a receipt")?;
+        self.verify_json(&fs::read(path)?)
+    }
+
+    /// Verifies the content of a receipt file.
+    pub fn verify_json(&self, bytes: &[u8]) -> Result<VerifiedReceipt> {
+        let json: serde_json::Value = parse_json_file(bytes).context("it is not a receipt")?;
         if json.get("transaction").is_some() {
-            let receipt: Box<TransactionReceipt> = parse_canonical(&bytes, &json)?;
+            let receipt: Box<TransactionReceipt> = parse_canonical(bytes, &json)?;
             receipt.verify(&self.epochs.get_chain())?;
             self.check_proofs(&receipt.epoch_proofs, &receipt.result.finality_proof)?;
             return Ok(VerifiedReceipt::Transaction(receipt));
         }
-        let receipt: Box<Receipt> = parse_canonical(&bytes, &json)?;
+        let receipt: Box<Receipt> = parse_canonical(bytes, &json)?;
         receipt.verify(&self.epochs.get_chain())?;
         self.check_proofs(&receipt.epoch_proofs, &receipt.finality_proof)?;
         Ok(VerifiedReceipt::Trade(receipt))

@@ -1,0 +1,38 @@
+use anyhow::Result;
+use hinterland_gateway::{GatewayOptions, Member, run_gateway};
+
+use crate::identity::{Identity, IdentityArgs, TlsArgs};
+use crate::terminal::{intercept_termination, print_line, wait_until_interrupted};
+
+/// Serves a JSON API that submits a member's trades and verifies every answer.
+///
+/// It stores each request before it acknowledges it, and sends it until it has its result, across
+/// restarts. It prints its URL once it accepts requests. The tokens are the files `token` and
+/// `read-only-token` in the data directory.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    identity: IdentityArgs,
+    #[command(flatten)]
+    options: GatewayOptions,
+    #[command(flatten)]
+    tls: TlsArgs,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let Identity { chain, name, key } = args.identity.load()?;
+    let client_options = args.tls.create_options()?;
+    let is_interrupted = intercept_termination()?;
+    let _log_guard = hinterland_node::start_logging();
+    let runtime = tokio::runtime::Runtime::new()?;
+    let print_url = |address| print_line(format_args!("http://{address}"));
+    let gateway = run_gateway(args.options, Member { chain, name, key }, client_options, print_url);
+    let result = runtime.block_on(async {
+        tokio::select! {
+            result = gateway => result,
+            () = wait_until_interrupted(&is_interrupted) => Ok(()),
+        }
+    });
+    runtime.shutdown_background();
+    result
+}

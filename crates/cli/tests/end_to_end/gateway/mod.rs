@@ -1,0 +1,5 @@
+//! `hinterland gateway` as a real process.
+
+mod api;
+mod outbox;
+pub mod support;

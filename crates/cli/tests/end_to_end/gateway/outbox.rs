@@ -1,0 +1,126 @@
+//! What the outbox does across restarts, outages and restores.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use super::support::*;
+use crate::epochs::wait_until_healthy;
+use crate::harness::wait_for_value;
+use crate::operation::copy_directory;
+use crate::restore::support::{back_up_network, kill_nodes, start_nodes};
+
+#[test]
+fn requests_from_an_outage_take_effect_in_order_after_a_kill() {
+    let workspace = start_small_devnet();
+    let buyer = Gateway::start(&workspace, "utility-000", "");
+    let trades = json!(["replaced", "withdrawn"].map(|trade_id| create_trade(trade_id, "1")));
+    buyer.api.send_request("POST", "/v1/trades/bulk", &trades, 202);
+    let nodes = workspace.list_node_names().join(" ");
+    kill_nodes(&workspace, &nodes);
+    for price in ["2", "3"] {
+        buyer.api.send_request(
+            "PUT",
+            "/v1/trades?wait=accepted",
+            &create_trade("replaced", price),
+            202,
+        );
+    }
+    let path = format!("/v1/trades?wait=accepted&{}", format_identity("withdrawn"));
+    buyer.api.send_request("DELETE", &path, &Value::Null, 202);
+    buyer.api.send_request("POST", "/v1/trades?wait=accepted", &create_trade("new", "1"), 202);
+    drop(buyer);
+
+    start_nodes(&workspace, &nodes);
+    let buyer = Gateway::start(&workspace, "utility-000", "");
+    let mut expected = ["superseded", "withdrawn", "superseded", "pending", "withdrawn", "pending"];
+    buyer.api.wait_for_statuses(&expected);
+    drop(buyer);
+
+    let seller = Gateway::start(&workspace, "utility-001", "");
+    let trades = json!([create_trade("replaced", "3"), create_trade("new", "1")]);
+    seller.api.send_request("POST", "/v1/trades/bulk?timeout_s=60", &trades, 200);
+    let buyer = Gateway::start(&workspace, "utility-000", "");
+    (expected[3], expected[5]) = ("settled", "settled");
+    buyer.api.wait_for_statuses(&expected);
+    kill_nodes(&workspace, &nodes);
+    assert_eq!(buyer.api.get_json("/v1/submissions/4/receipt")["trade"]["price_per_mwh"], "3.00");
+}
+
+#[test]
+fn trades_beyond_the_quota_settle_in_opposite_order() {
+    let workspace = start_small_devnet();
+    workspace.apply_action("set-pending-quota 2");
+    let mut trades = Vec::from_iter((0..8).map(|index| create_trade(&index.to_string(), "1")));
+    let gateways = ["utility-000", "utility-001"].map(|name| {
+        let gateway = Gateway::start(&workspace, name, "");
+        gateway.api.send_request("POST", "/v1/trades/bulk?wait=accepted", &json!(trades), 202);
+        trades.reverse();
+        gateway
+    });
+    gateways.iter().for_each(|gateway| gateway.api.wait_for_statuses(&["settled"; 8]));
+}
+
+#[test]
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn a_request_is_not_acknowledged_unless_its_sync_succeeds() {
+    use crate::failed_fsync::{MARKED_TRADE_ID, compile_library};
+
+    let workspace = crate::restore::support::start_minimal_devnet();
+    let mut command = Gateway::create_command(&workspace, "exchange", "--dir net");
+    command.env("LD_PRELOAD", compile_library(&workspace, "failed_wal_sync"));
+    let mut gateway = Gateway::spawn_command(&workspace, "exchange", command);
+    gateway.api.send_request("POST", "/v1/trades", &create_trade("first", "1"), 200);
+    let body = create_trade(MARKED_TRADE_ID, "1").to_string();
+    let response = gateway.api.try_send("POST", "/v1/trades?wait=accepted", &[], &body);
+    assert!(matches!(response, Ok((503, _)) | Err(_)), "{response:?}");
+    assert!(gateway.wait_for_failure().contains("the outbox has failed"));
+}
+
+#[test]
+fn abandoned_results_are_obtained_again_after_a_restore() {
+    let workspace = start_small_devnet();
+    fs::copy(workspace.resolve_path("net/genesis.json"), workspace.resolve_path("genesis.json"))
+        .unwrap();
+    let create_command = |name: &str| {
+        let arguments = format!("--genesis genesis.json --key net/keys/{name}.secret.json");
+        Gateway::create_command(&workspace, name, &arguments)
+    };
+    let start_gateway = |name| Gateway::spawn_command(&workspace, name, create_command(name));
+    let [mut agent, mut buyer] = ["exchange", "utility-000"].map(start_gateway);
+    let kept = agent.api.send_request("POST", "/v1/trades", &create_trade("kept", "1"), 200);
+    let trades = json!(["replaced", "withdrawn"].map(|trade_id| create_trade(trade_id, "1")));
+    buyer.api.send_request("POST", "/v1/trades/bulk", &trades, 202);
+    let get_height = || workspace.get_status("validator-0").unwrap().finalized_height.0;
+    let height = get_height() + 5;
+    wait_for_value("further blocks", || (get_height() > height).then_some(()));
+    back_up_network(&workspace);
+
+    agent.api.send_request("POST", "/v1/trades?timeout_s=60", &create_trade("lost", "10"), 200);
+    buyer.api.send_request("PUT", "/v1/trades?timeout_s=60", &create_trade("replaced", "2"), 202);
+    let path = format!("/v1/trades?{}", format_identity("withdrawn"));
+    buyer.api.send_request("DELETE", &path, &Value::Null, 200);
+    workspace.write_file("old.json", &agent.api.get_json("/v1/submissions/2/receipt").to_string());
+
+    workspace.run_command("devnet down --dir net", 0);
+    copy_directory(&workspace, "backup", "net/data");
+    let epoch = workspace.restore_network("")["next_epoch"].clone();
+    start_nodes(&workspace, &workspace.list_node_names().join(" "));
+    wait_until_healthy(&workspace);
+    assert!(agent.wait_for_failure().contains("trust import"));
+    buyer.wait_for_failure();
+    let import = format!("trust import --genesis genesis.json net/restore-{epoch}.json");
+    workspace.run_command(&import, 0);
+
+    let [agent, buyer] = ["exchange", "utility-000"].map(start_gateway);
+    agent.api.wait_for_statuses(&["settled"; 2]);
+    buyer.api.wait_for_statuses(&["superseded", "withdrawn", "pending", "withdrawn"]);
+    assert_eq!(agent.api.get_json("/v1/submissions/1"), kept);
+    workspace.write_file("new.json", &agent.api.get_json("/v1/submissions/2/receipt").to_string());
+    workspace.run_command("verify --genesis genesis.json new.json", 0);
+    workspace.run_command("verify --genesis genesis.json old.json", 1);
+    assert_eq!(buyer.api.get_json("/v1/account")["cash_balance"], "-22.00000");
+    let items = buyer.api.get_json("/v1/open-items")["items"].take();
+    let trades = Vec::from_iter(items.as_array().unwrap().iter().map(|item| item["trade"].clone()));
+    assert_eq!(trades, [create_trade("replaced", "2.00")]);
+}

@@ -1,0 +1,52 @@
+//! Finds the trades that could settle a second trade under an earlier trade's `trade_id`.
+
+use hinterland_types::{Directory, Name, Outcome, Trade};
+
+use super::ChainReader;
+use crate::{ReadError, ResultHandle};
+
+/// Why a trade must not be sent.
+#[derive(Debug, Clone)]
+pub enum Objection {
+    /// A revoked agent may not look the trade up, and may be authorised again before a batch executes.
+    Unauthorised,
+    /// The identity has this result, with an earlier delivery.
+    ReusedId(ResultHandle),
+}
+
+impl Objection {
+    pub fn outcome(&self) -> Outcome {
+        match self {
+            Self::Unauthorised => Outcome::Unauthorised,
+            Self::ReusedId(_) => Outcome::Conflict,
+        }
+    }
+}
+
+impl ChainReader {
+    /// Returns the objection to each of `trades`, if `signer` must not send it.
+    pub async fn screen_trades(
+        &self,
+        signer: Name,
+        trades: &[&Trade],
+    ) -> Result<Vec<Option<Objection>>, ReadError> {
+        let check_authority = |directory: &Directory| {
+            let flags = trades.iter().map(|t| directory.may_confirm(signer, t.buyer, t.seller));
+            let flags = Vec::from_iter(flags);
+            if flags.contains(&false) { Err(flags) } else { Ok(flags) }
+        };
+        // A trade is unauthorised only if it is so after every change that is final now.
+        let is_authorised = match check_authority(&self.get_directory()) {
+            Ok(flags) => flags,
+            Err(_) => self.check_directory(check_authority).await?.unwrap_or_else(|flags| flags),
+        };
+        let pairs = trades.iter().zip(&is_authorised);
+        let authorised = Vec::from_iter(pairs.filter_map(|(&trade, flag)| flag.then_some(trade)));
+        let mut results = self.find_earlier_results(&authorised).await?.into_iter();
+        let select_objection = |is_authorised| match is_authorised {
+            true => results.next().flatten().map(Objection::ReusedId),
+            false => Some(Objection::Unauthorised),
+        };
+        Ok(is_authorised.into_iter().map(select_objection).collect())
+    }
+}

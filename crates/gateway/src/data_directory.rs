@@ -1,0 +1,58 @@
+//! The files of one gateway.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use hinterland_provisioning::files::{
+    SECRET_MODE, create_file, create_private_directory, open_lock_file, read_file,
+};
+use hinterland_storage::sync_parent;
+
+const MIN_TOKEN_LENGTH: usize = 32;
+
+#[derive(Clone)]
+pub struct Tokens {
+    pub trading: String,
+    pub read_only: String,
+}
+
+/// Excludes other gateways until it is dropped.
+pub struct DataDirectory {
+    path: PathBuf,
+    pub tokens: Tokens,
+    _lock: File,
+}
+
+impl DataDirectory {
+    pub fn open(path: &Path) -> Result<Self> {
+        create_private_directory(path)?;
+        sync_parent(path).with_context(|| format!("cannot create {}", path.display()))?;
+        let lock = open_lock_file(&path.join("lock"))?;
+        lock.try_lock().with_context(|| format!("another gateway uses {}", path.display()))?;
+        let tokens = Tokens {
+            trading: load_token(&path.join("token"))?,
+            read_only: load_token(&path.join("read-only-token"))?,
+        };
+        ensure!(tokens.trading != tokens.read_only, "token and read-only-token must differ");
+        Ok(Self { path: path.into(), tokens, _lock: lock })
+    }
+
+    pub fn get_outbox_path(&self) -> PathBuf {
+        self.path.join("outbox.sqlite")
+    }
+}
+
+/// Creates a random token if the file is absent.
+fn load_token(path: &Path) -> Result<String> {
+    if !path.exists() {
+        create_file(path, &(hex::encode(rand::random::<[u8; 32]>()) + "\n"), SECRET_MODE)?;
+    }
+    let token = String::from_utf8_lossy(&read_file(path)?).trim().to_owned();
+    ensure!(
+        token.len() >= MIN_TOKEN_LENGTH && token.bytes().all(|byte| byte.is_ascii_graphic()),
+        "{} must hold at least {MIN_TOKEN_LENGTH} visible ASCII characters; delete it to get a new token",
+        path.display()
+    );
+    Ok(token)
+}

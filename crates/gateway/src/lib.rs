@@ -1,0 +1,130 @@
+//! `hinterland gateway`: a JSON API that a member runs beside its own systems. It holds the trading
+//! key and verifies every answer of the network. `docs/gateway.md` describes its use.
+
+mod api;
+mod data_directory;
+mod outbox;
+mod restore;
+mod sqlite;
+
+use std::net::SocketAddr;
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use axum::serve::ListenerExt;
+use hinterland_client::{ChainReader, Client, ClientOptions, ConfigError, Credentials};
+use hinterland_types::{Chain, Name, SigningKey};
+use tokio::net::TcpSocket;
+
+use self::data_directory::DataDirectory;
+use self::outbox::Outbox;
+
+const CONNECT_RETRY_DELAY: Duration = Duration::from_secs(1);
+const CONTRADICTION_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Each request that waits for a block holds a connection, so they open in bursts.
+const LISTEN_BACKLOG: u32 = 4_096;
+
+#[derive(clap::Args)]
+pub struct GatewayOptions {
+    /// The directory of the outbox and the tokens. It is created if it is absent
+    #[arg(long, value_name = "DIRECTORY")]
+    pub data_dir: PathBuf,
+    /// The address of the API, which is plain HTTP. Port 0 selects a free port
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8400")]
+    pub listen: SocketAddr,
+    /// Each token's requests beyond this rate get status 429
+    #[arg(long, value_name = "N", default_value = "10000")]
+    pub max_requests_per_s: NonZeroU32,
+}
+
+pub struct Member {
+    pub chain: Arc<Chain>,
+    pub name: Name,
+    pub key: SigningKey,
+}
+
+/// Serves until an error that needs the member's attention. Cancelling it loses nothing.
+/// `report_address` is called once the gateway accepts requests.
+pub async fn run_gateway(
+    options: GatewayOptions,
+    member: Member,
+    client_options: ClientOptions,
+    report_address: impl FnOnce(SocketAddr) -> Result<()>,
+) -> Result<()> {
+    let directory = DataDirectory::open(&options.data_dir)?;
+    let name = member.name;
+    let (reader, client) = loop {
+        match connect_member(&member, &client_options).await {
+            Err(ConfigError::Unreachable(error)) if is_transient(&error) => {
+                tracing::warn!("the gateway waits for the network: {error}");
+                tokio::time::sleep(CONNECT_RETRY_DELAY).await;
+            }
+            result => break result?,
+        }
+    };
+    let (outbox, outbox_exit) = match &client {
+        Some(client) => Some(Outbox::open(&directory.get_outbox_path(), client, name).await?),
+        None => None,
+    }
+    .unzip();
+    let state = api::GatewayState::new(name, reader.clone(), outbox, options.data_dir);
+    let router = api::create_router(state, directory.tokens.clone(), options.max_requests_per_s);
+    let listener = bind_listener(options.listen)
+        .with_context(|| format!("cannot listen on {}", options.listen))?;
+    report_address(listener.local_addr()?)?;
+    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+    tokio::select! {
+        biased;
+        contradiction = wait_for_contradiction(&reader) => Err(contradiction),
+        Some(cause) = async { Some(client.as_ref()?.wait_until_stopped().await) } => {
+            reader.find_contradiction().map_or(Ok(()), Err)?;
+            bail!(cause)
+        }
+        Some(result) = async { Some(outbox_exit?.await) } => result?.context("the outbox has failed"),
+        result = axum::serve(listener, router) => Ok(result?),
+    }
+}
+
+fn is_transient(error: &hinterland_client::ReadError) -> bool {
+    error.kind != hinterland_client::ReadErrorKind::Contradiction
+}
+
+/// An auditor or an operator gets no client.
+async fn connect_member(
+    Member { chain, name, key }: &Member,
+    options: &ClientOptions,
+) -> Result<(ChainReader, Option<Client>), ConfigError> {
+    // The outbox limits the submissions, and keeps those that wait for quota.
+    let options = ClientOptions {
+        max_queued_bytes: usize::MAX,
+        quota_timeout: Duration::MAX,
+        ..options.clone()
+    };
+    match Client::connect(chain.clone(), *name, key.clone(), options.clone()).await {
+        Ok(client) => Ok((client.reader().clone(), Some(client))),
+        Err(ConfigError::NotParticipant { .. }) => {
+            let credentials = Credentials::Key { name: *name, key: key.clone() };
+            Ok((ChainReader::connect(chain.clone(), credentials, &options).await?, None))
+        }
+        Err(error) => Err(error),
+    }
+}
+
+fn bind_listener(address: SocketAddr) -> std::io::Result<tokio::net::TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+async fn wait_for_contradiction(reader: &ChainReader) -> anyhow::Error {
+    loop {
+        if let Some(contradiction) = reader.find_contradiction() {
+            return contradiction.into();
+        }
+        tokio::time::sleep(CONTRADICTION_POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,304 @@
+//! Decides when each open submission is sent, and which answer is its result. It has no I/O.
+//!
+//! An identity has at most one submission that is sent and not executed. Of those that wait, the
+//! latest intention goes first: a withdrawal, or else the last replacement. Terms that the member has
+//! corrected are therefore never sent again, whatever a restart or a restore has left open.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use hinterland_client::ResultHandle;
+use hinterland_types::{IdentityDigest, Intent, Trade};
+
+use super::submission::{Status, Submission, SubmissionId};
+
+/// The client library retries while one of its own results can release quota. After that, the
+/// outbox retries at this interval until the gate closes.
+const QUOTA_RETRY_DELAY: Duration = Duration::from_secs(10);
+
+/// A submission to hand to the client library.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Dispatch {
+    pub id: SubmissionId,
+    pub trade: Trade,
+    pub intent: Intent,
+    pub needs_screening: bool,
+}
+
+pub enum Answer {
+    /// The ledger has answered `quota_exceeded`, and the client library retries.
+    OverQuota,
+    /// With the result if `Status::is_final`.
+    Status(Status, Option<ResultHandle>),
+}
+
+/// A status to store.
+pub struct Change {
+    pub id: SubmissionId,
+    pub status: Status,
+    pub result: Option<ResultHandle>,
+    /// The terms of a withdrawal, which may differ from those at its acceptance.
+    pub trade: Option<Box<Trade>>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum State {
+    Waiting,
+    Sent,
+    /// Refused, but a batch of the previous process may still execute. It is sent again afterwards.
+    AwaitingExpiry,
+    AwaitingQuota,
+    /// Pending, or retried for quota by the client library.
+    Executed,
+}
+
+struct Entry {
+    identity: IdentityDigest,
+    trade: Trade,
+    intent: Intent,
+    state: State,
+    is_pending: bool,
+    allow_id_reuse: bool,
+    is_recovered: bool,
+    /// Whether it was sent while batches of the previous process could execute.
+    is_provisional: bool,
+    /// Whether a later submission of the identity has other terms or another intent.
+    is_corrected: bool,
+    /// Whether it has executed or a later correction has, so that it must not replace anything.
+    has_had_turn: bool,
+    /// The submission whose terms a withdrawal currently names.
+    terms_id: SubmissionId,
+}
+
+impl Entry {
+    fn is_unexecuted(&self) -> bool {
+        matches!(self.state, State::Waiting | State::Sent | State::AwaitingExpiry)
+    }
+}
+
+pub struct Sequencer {
+    entries: HashMap<SubmissionId, Box<Entry>>,
+    /// In increasing order.
+    ids_by_identity: HashMap<IdentityDigest, Vec<SubmissionId>>,
+    changed_identities: Vec<IdentityDigest>,
+    timers: BTreeSet<(Instant, SubmissionId)>,
+    /// When the last batch of the previous process has expired.
+    recovery_end: Instant,
+    /// Whether the ledger certainly still has the final result of these terms, if they have one.
+    is_retained: Box<dyn Fn(&Trade) -> bool + Send>,
+    unexecuted_count: usize,
+    changes: Vec<Change>,
+}
+
+impl Sequencer {
+    pub fn new(
+        recovery_end: Instant,
+        is_retained: impl Fn(&Trade) -> bool + Send + 'static,
+    ) -> Self {
+        Self {
+            entries: HashMap::default(),
+            ids_by_identity: HashMap::default(),
+            changed_identities: Vec::new(),
+            timers: BTreeSet::new(),
+            recovery_end,
+            is_retained: Box::new(is_retained),
+            unexecuted_count: 0,
+            changes: Vec::new(),
+        }
+    }
+
+    pub fn count_open(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn count_unexecuted(&self) -> usize {
+        self.unexecuted_count
+    }
+
+    pub fn find_deadline(&self) -> Option<Instant> {
+        self.timers.first().map(|&(deadline, _)| deadline)
+    }
+
+    pub fn take_changes(&mut self) -> Vec<Change> {
+        std::mem::take(&mut self.changes)
+    }
+
+    /// Adds an open submission, in the order of the ids. `is_recovered` states that an earlier
+    /// process has accepted it.
+    pub fn insert_submission(&mut self, submission: &Submission, is_recovered: bool) {
+        let &Submission { id, intent, ref trade, .. } = submission;
+        let identity = trade.to_identity().compute_digest();
+        let ids = self.ids_by_identity.entry(identity).or_default();
+        for earlier_id in &*ids {
+            let earlier = self.entries.get_mut(earlier_id).expect("each listed id has an entry");
+            earlier.is_corrected |= (&earlier.trade, earlier.intent) != (trade, intent);
+        }
+        ids.push(id);
+        let entry = Entry {
+            identity,
+            trade: trade.clone(),
+            intent,
+            state: State::Waiting,
+            is_pending: submission.status == Status::Pending,
+            allow_id_reuse: submission.options.allow_id_reuse,
+            is_recovered,
+            is_provisional: false,
+            is_corrected: false,
+            has_had_turn: submission.status == Status::Pending,
+            terms_id: id,
+        };
+        self.entries.insert(id, Box::new(entry));
+        self.unexecuted_count += 1;
+        self.changed_identities.push(identity);
+    }
+
+    /// Ignores the answer to a submission that already has its result.
+    pub fn handle_answer(&mut self, now: Instant, id: SubmissionId, answer: Answer) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        let Answer::Status(status, result) = answer else {
+            return self.set_state(id, State::Executed);
+        };
+        if status == Status::Pending {
+            if !std::mem::replace(&mut entry.is_pending, true) {
+                self.changes.push(Change { id, status, result: None, trade: None });
+            }
+            self.set_state(id, State::Executed);
+            return self.resolve_corrected(id, Status::Superseded, None);
+        }
+        entry.has_had_turn |= status == Status::QuotaExceeded;
+        let Entry { intent, is_provisional, is_corrected, .. } = **entry;
+        if status == Status::Mismatch && intent == Intent::Withdraw && self.select_other_terms(id) {
+            return self.set_state(id, State::Waiting);
+        }
+        if status.is_refusal() && status != Status::Conflict && is_provisional {
+            self.timers.insert((self.recovery_end, id));
+            return self.set_state(id, State::AwaitingExpiry);
+        }
+        if status == Status::QuotaExceeded && !is_corrected {
+            self.timers.insert((now + QUOTA_RETRY_DELAY, id));
+            return self.set_state(id, State::AwaitingQuota);
+        }
+        if status.is_final() {
+            self.resolve_corrected(id, Status::Superseded, Some((status, &result)));
+        } else if status == Status::NotPending {
+            self.resolve_corrected(id, Status::Cancelled, Some((Status::Cancelled, &None)));
+        }
+        self.resolve_entry(id, status, result);
+    }
+
+    pub fn handle_timers(&mut self, now: Instant) {
+        while let Some(&(deadline, id)) = self.timers.first()
+            && deadline <= now
+        {
+            self.timers.pop_first();
+            let Some(entry) = self.entries.get_mut(&id) else { continue };
+            entry.terms_id = id;
+            match entry.state {
+                State::AwaitingQuota if entry.is_corrected => {
+                    self.resolve_entry(id, Status::QuotaExceeded, None)
+                }
+                _ => self.set_state(id, State::Waiting),
+            }
+        }
+    }
+
+    /// Returns the submissions to send now. The caller first stores them, and the changes.
+    pub fn take_dispatches(&mut self, now: Instant) -> Vec<Dispatch> {
+        let identities = std::mem::take(&mut self.changed_identities);
+        identities.into_iter().filter_map(|identity| self.dispatch_next(now, identity)).collect()
+    }
+
+    fn dispatch_next(&mut self, now: Instant, identity: IdentityDigest) -> Option<Dispatch> {
+        let entries = self.ids_by_identity.get(&identity)?.iter().map(|id| (id, &self.entries[id]));
+        if entries.clone().any(|(_, e)| matches!(e.state, State::Sent | State::AwaitingExpiry)) {
+            return None;
+        }
+        let mut waiting = entries.clone().filter(|(_, entry)| entry.state == State::Waiting);
+        let withdrawal = waiting.clone().find(|(_, entry)| entry.intent == Intent::Withdraw);
+        let replacement = waiting.clone().rfind(|(_, entry)| entry.intent == Intent::Replace);
+        let (&id, _) = withdrawal.or(replacement).or_else(|| waiting.next())?;
+        let has_recovered = entries.clone().any(|(_, entry)| entry.is_recovered);
+        let entry = self.entries.get_mut(&id)?;
+        entry.state = State::Sent;
+        entry.is_provisional = has_recovered && now < self.recovery_end;
+        let is_repetition = entry.intent == Intent::Replace && entry.has_had_turn;
+        Some(Dispatch {
+            id,
+            trade: entry.trade.clone(),
+            intent: if is_repetition { Intent::Repeat } else { entry.intent },
+            needs_screening: entry.intent != Intent::Withdraw && !entry.allow_id_reuse,
+        })
+    }
+
+    fn list_earlier_ids(&self, id: SubmissionId) -> Vec<SubmissionId> {
+        let ids = self.ids_by_identity[&self.entries[&id].identity].iter().copied();
+        ids.filter(|other| *other < id && self.entries[other].intent != Intent::Withdraw).collect()
+    }
+
+    /// Makes a withdrawal name the terms of an earlier submission, which may be the pending ones.
+    fn select_other_terms(&mut self, id: SubmissionId) -> bool {
+        let withdrawal = &self.entries[&id];
+        let is_candidate = |other: &SubmissionId| {
+            *other < withdrawal.terms_id && self.entries[other].trade != withdrawal.trade
+        };
+        let Some(terms_id) = self.list_earlier_ids(id).into_iter().rfind(is_candidate) else {
+            return false;
+        };
+        let trade = self.entries[&terms_id].trade.clone();
+        let withdrawal = self.entries.get_mut(&id).expect("the withdrawal is open");
+        (withdrawal.terms_id, withdrawal.trade) = (terms_id, trade);
+        true
+    }
+
+    /// Ends the submissions that the correction `id` has overtaken. Those with other terms get
+    /// `other_terms_status`, and those with its terms `same_terms_result` if there is one.
+    fn resolve_corrected(
+        &mut self,
+        id: SubmissionId,
+        other_terms_status: Status,
+        same_terms_result: Option<(Status, &Option<ResultHandle>)>,
+    ) {
+        if self.entries[&id].intent.is_confirm() {
+            return;
+        }
+        for earlier_id in self.list_earlier_ids(id) {
+            let trade = &self.entries[&earlier_id].trade;
+            let result = match *trade == self.entries[&id].trade {
+                true => same_terms_result,
+                false => Some((other_terms_status, &None)),
+            };
+            match result {
+                Some((status, result)) if status.is_final() || (self.is_retained)(trade) => {
+                    self.resolve_entry(earlier_id, status, result.clone())
+                }
+                // It may have had its own result before the identity became free.
+                _ => self.entries.get_mut(&earlier_id).expect("it is open").has_had_turn = true,
+            }
+        }
+    }
+
+    fn set_state(&mut self, id: SubmissionId, state: State) {
+        let entry = self.entries.get_mut(&id).expect("the submission is open");
+        self.unexecuted_count -= usize::from(entry.is_unexecuted());
+        entry.state = state;
+        self.unexecuted_count += usize::from(entry.is_unexecuted());
+        self.changed_identities.push(entry.identity);
+    }
+
+    fn resolve_entry(&mut self, id: SubmissionId, status: Status, result: Option<ResultHandle>) {
+        let entry = self.entries.remove(&id).expect("the submission is open");
+        self.unexecuted_count -= usize::from(entry.is_unexecuted());
+        let ids = self.ids_by_identity.get_mut(&entry.identity).expect("each entry is listed");
+        ids.retain(|&other| other != id);
+        match ids.is_empty() {
+            true => drop(self.ids_by_identity.remove(&entry.identity)),
+            false => self.changed_identities.push(entry.identity),
+        }
+        let trade = (entry.intent == Intent::Withdraw).then(|| Box::new(entry.trade));
+        self.changes.push(Change { id, status, result, trade });
+    }
+}

@@ -1,0 +1,111 @@
+//! A request that the outbox has accepted, and the rule that recognises a repetition of it.
+
+use std::str::FromStr;
+
+use derive_more::Display;
+use hinterland_types::{DateTime, Height, Intent, Outcome, Trade};
+use serde::de::IntoDeserializer;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+pub type SubmissionId = u64;
+
+/// `accepted` and `pending` change later. Every other status is the submission's one result.
+#[derive(Debug, Display, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
+pub enum Status {
+    /// Stored durably, and not yet executed, or waiting for quota.
+    Accepted,
+    Pending,
+    Settled,
+    CreditRejected,
+    Expired,
+    Withdrawn,
+    /// A later replacement has taken effect.
+    Superseded,
+    /// A later withdrawal came before these terms were pending.
+    Cancelled,
+    Conflict,
+    Mismatch,
+    QuotaExceeded,
+    OutsideWindow,
+    Unauthorised,
+    Suspended,
+    NotPending,
+    OutsideLimits,
+    /// A restore of the network has removed a name or a limit that the terms need.
+    Invalid,
+}
+
+impl Status {
+    pub fn is_open(self) -> bool {
+        matches!(self, Self::Accepted | Self::Pending)
+    }
+
+    /// Returns whether this is a final result of the ledger, which has a receipt.
+    pub fn is_final(self) -> bool {
+        matches!(self, Self::Settled | Self::CreditRejected | Self::Expired | Self::Withdrawn)
+    }
+
+    /// Returns whether the ledger has refused the submission, so that another attempt may succeed.
+    pub fn is_refusal(self) -> bool {
+        !(self.is_open() || self.is_final() || matches!(self, Self::Superseded | Self::Cancelled))
+    }
+}
+
+impl From<Outcome> for Status {
+    fn from(outcome: Outcome) -> Self {
+        outcome.to_string().parse().expect("a resolution has the name of a status")
+    }
+}
+
+impl FromStr for Status {
+    type Err = serde::de::value::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(text.into_deserializer())
+    }
+}
+
+/// One request to confirm, replace or withdraw a trade.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema)]
+pub struct Submission {
+    /// Increases in the order of acceptance.
+    pub id: u64,
+    pub status: Status,
+    /// The block of a final result.
+    pub height: Option<Height>,
+    pub intent: Intent,
+    pub trade: Trade,
+    pub accepted_at: DateTime,
+    #[serde(skip)]
+    pub options: RequestOptions,
+}
+
+#[derive(Debug, Default, Clone, PartialEq, Eq)]
+pub struct RequestOptions {
+    pub allow_id_reuse: bool,
+    pub idempotency_key: Option<Box<str>>,
+}
+
+/// Returns the index in `history`, which holds the submissions of one identity in order, of the one
+/// that a request repeats.
+pub fn find_repeated_index(
+    history: &[Submission],
+    trade: &Trade,
+    intent: Intent,
+    idempotency_key: Option<&str>,
+) -> Option<usize> {
+    let is_same = |earlier: &Submission| earlier.trade == *trade && earlier.intent == intent;
+    if idempotency_key.is_some() {
+        let has_key = |s: &Submission| s.options.idempotency_key.as_deref() == idempotency_key;
+        // The terms of a withdrawal are those that were pending, which may change between attempts.
+        let is_withdrawal = |s: &Submission| [s.intent, intent] == [Intent::Withdraw; 2];
+        return history.iter().position(|s| has_key(s) && (is_same(s) || is_withdrawal(s)));
+    }
+    let index = history.iter().rposition(is_same)?;
+    // Another attempt after a refusal could reverse a later correction.
+    let is_corrected = history[index + 1..].iter().any(|later| !later.intent.is_confirm());
+    (!history[index].status.is_refusal() || is_corrected).then_some(index)
+}

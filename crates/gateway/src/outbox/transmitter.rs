@@ -1,0 +1,117 @@
+//! Screens submissions for reused ids, hands them to the client library, and reports its answers.
+
+use std::time::Duration;
+
+use hinterland_client::{
+    BulkSubmitter, ChainReader, Client, Objection, Resolution, SubmitError, Updates,
+};
+use hinterland_types::Name;
+use tokio::sync::mpsc;
+
+use super::sequencer::{Answer, Dispatch};
+use super::submission::{Status, SubmissionId};
+use super::worker::Command;
+
+const MAX_SCREENED_COUNT: usize = 10_000;
+const SCREENING_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+type CommandSender = std::sync::mpsc::Sender<Command>;
+
+#[derive(Clone)]
+struct Submitter {
+    library: BulkSubmitter,
+    commands: CommandSender,
+}
+
+impl Submitter {
+    fn submit_dispatch(&self, Dispatch { id, trade, intent, .. }: Dispatch) {
+        // After any other error the client has stopped, and so does the gateway.
+        if let Err(SubmitError::InvalidTrade(_)) =
+            self.library.clone().with_intent(intent).submit(trade, id)
+        {
+            self.report_status(id, Status::Invalid);
+        }
+    }
+
+    fn report_status(&self, id: SubmissionId, status: Status) {
+        let _ = self.commands.send(Command::Record(vec![(id, Answer::Status(status, None))]));
+    }
+}
+
+pub struct Transmitter {
+    submitter: Submitter,
+    unscreened: mpsc::UnboundedSender<Vec<Dispatch>>,
+}
+
+impl Transmitter {
+    /// Starts the tasks on the current runtime. They send the answers to `commands`.
+    pub fn start(client: &Client, signer: Name, commands: CommandSender) -> Self {
+        let (update_sender, updates) = mpsc::unbounded_channel();
+        let (unscreened, dispatches) = mpsc::unbounded_channel();
+        tokio::spawn(forward_updates(updates, commands.clone()));
+        let submitter =
+            Submitter { library: client.create_bulk_submitter(update_sender), commands };
+        let reader = client.reader().clone();
+        tokio::spawn(screen_dispatches(reader, signer, dispatches, submitter.clone()));
+        Self { submitter, unscreened }
+    }
+
+    pub fn send_dispatches(&self, mut dispatches: Vec<Dispatch>) {
+        for dispatch in dispatches.extract_if(.., |dispatch| !dispatch.needs_screening) {
+            self.submitter.submit_dispatch(dispatch);
+        }
+        if !dispatches.is_empty() {
+            let _ = self.unscreened.send(dispatches);
+        }
+    }
+}
+
+async fn screen_dispatches(
+    reader: ChainReader,
+    signer: Name,
+    mut receiver: mpsc::UnboundedReceiver<Vec<Dispatch>>,
+    submitter: Submitter,
+) {
+    while let Some(mut dispatches) = receiver.recv().await {
+        while dispatches.len() < MAX_SCREENED_COUNT
+            && let Ok(more) = receiver.try_recv()
+        {
+            dispatches.extend(more);
+        }
+        let trades = Vec::from_iter(dispatches.iter().map(|dispatch| &dispatch.trade));
+        let objections = loop {
+            match reader.screen_trades(signer, &trades).await {
+                Ok(objections) => break objections,
+                Err(error) => tracing::warn!("trades wait for the check of reused ids: {error}"),
+            }
+            tokio::time::sleep(SCREENING_RETRY_DELAY).await;
+            // The nodes refuse the lookup once a party has revoked this agent.
+            let _ = reader.refresh_directory().await;
+        };
+        for (dispatch, objection) in dispatches.into_iter().zip(objections) {
+            match objection.as_ref().map(Objection::outcome) {
+                Some(outcome) => submitter.report_status(dispatch.id, outcome.into()),
+                None => submitter.submit_dispatch(dispatch),
+            }
+        }
+    }
+}
+
+async fn forward_updates(mut receiver: mpsc::UnboundedReceiver<Updates>, commands: CommandSender) {
+    while let Some(updates) = receiver.recv().await {
+        let Updates { resolutions, pending_tags, over_quota_tags, .. } = updates;
+        let over_quota = over_quota_tags.into_iter().map(|id| (id, Answer::OverQuota));
+        let pending =
+            pending_tags.into_iter().map(|id| (id, Answer::Status(Status::Pending, None)));
+        let resolved = resolutions.into_iter().map(|(id, r)| (id, convert_resolution(r)));
+        let _ = commands.send(Command::Record(over_quota.chain(pending).chain(resolved).collect()));
+    }
+}
+
+fn convert_resolution(resolution: Resolution) -> Answer {
+    match resolution {
+        Resolution::Final(result) => Answer::Status(result.outcome().into(), Some(result)),
+        other if other.is_superseded() => Answer::Status(Status::Superseded, None),
+        other => Answer::Status(other.outcome().into(), None),
+    }
+}
