@@ -91,7 +91,7 @@ impl Components {
         }
     }
 
-    /// Returns whether the data path has delivered a block.
+    /// Returns whether the data path has delivered a block or a draft.
     pub fn handle_data_outputs(&mut self, context: &mut Context) -> bool {
         let mut has_block = false;
         while let Some(output) = context.data.poll_output() {
@@ -100,6 +100,10 @@ impl Components {
                     context.emit(Action::Send { recipients, message: Message::Data(message) });
                 }
                 data::Output::Verify(task) => context.emit(Action::VerifyBatches(task)),
+                data::Output::Draft(draft) => {
+                    self.replica.handle_draft(draft);
+                    has_block = true;
+                }
                 data::Output::Block { sender, block } => {
                     self.handle_assembled_block(context, sender, block);
                     has_block = true;

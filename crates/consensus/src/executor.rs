@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hinterland_ledger::{BlockTemplate, ExecutionError, Ledger, LedgerView};
 use hinterland_types::{
-    Batch, Block, BlockHeader, BlockId, BlockResults, Chain, FinalityProof, FinalizedBlock,
+    Batch, Block, BlockHeader, BlockId, BlockResults, Chain, Draft, FinalityProof, FinalizedBlock,
     IndexEntry, ResultTree, SigningKey,
 };
 
@@ -16,6 +16,8 @@ use crate::{Event, ImportOutput, ImportTask, SnapshotPart, SnapshotRequest, Snap
 pub enum Task {
     /// Checks a block against every rule.
     Replay(Arc<Block>),
+    /// Executes the draft of a block, so that the replay of that block need not.
+    ExecuteDraft(Draft),
     /// Applies the write set of a block that is proven final.
     Apply {
         block: Arc<Block>,
@@ -41,6 +43,7 @@ impl Task {
         match self {
             Self::Replay(block) => !block.batches().is_empty(),
             Self::Build { candidates, .. } => !candidates.is_empty(),
+            Self::ExecuteDraft(_) => true,
             _ => false,
         }
     }
@@ -53,6 +56,13 @@ pub enum ExecutionReport {
         block: Arc<Block>,
         result: Result<(), ExecutionError>,
         has_old_rules: bool,
+        /// Whether the replay has only taken the execution of the block's draft.
+        has_taken_draft: bool,
+    },
+    /// The header is that of the block that an honest producer builds from `draft`.
+    DraftExecuted {
+        draft: Draft,
+        result: Result<Box<BlockHeader>, ExecutionError>,
     },
     Applied {
         block: Arc<Block>,
@@ -65,6 +75,15 @@ pub enum ExecutionReport {
 }
 
 impl ExecutionReport {
+    /// Returns the header of the block whose rules the task has checked, in a replay or in its draft.
+    pub fn find_replayed_header(&self) -> Option<&BlockHeader> {
+        match self {
+            Self::Replayed { block, has_taken_draft: false, .. } => Some(block.header()),
+            Self::DraftExecuted { result, .. } => result.as_deref().ok(),
+            _ => None,
+        }
+    }
+
     pub fn is_fallback_build(&self) -> bool {
         matches!(self, Self::Built { template, .. } if template.attempt == BlockHeader::FALLBACK_ATTEMPT)
     }
@@ -124,6 +143,7 @@ impl Executor {
             ExecutionReport::Replayed { block, .. } | ExecutionReport::Applied { block, .. } => {
                 self.ledger.merge_execution(fork.ledger, block.id());
             }
+            ExecutionReport::DraftExecuted { .. } => self.ledger.merge_draft(fork.ledger),
             ExecutionReport::Built { template, result } => {
                 if result.as_ref().is_ok_and(|b| !self.ledger.merge_execution(fork.ledger, b.id()))
                 {
@@ -154,9 +174,14 @@ impl Executor {
     pub fn run_task(&mut self, task: Task) -> Option<TaskOutput> {
         let report = match task {
             Task::Replay(block) => {
+                let has_taken_draft = self.ledger.has_executed_draft(&block);
                 let result = self.ledger.replay_block(&block);
                 let has_old_rules = self.ledger.has_old_rules(block.id());
-                ExecutionReport::Replayed { block, result, has_old_rules }
+                ExecutionReport::Replayed { block, result, has_old_rules, has_taken_draft }
+            }
+            Task::ExecuteDraft(draft) => {
+                let result = self.ledger.execute_draft(&draft).map(Box::new);
+                ExecutionReport::DraftExecuted { draft, result }
             }
             Task::Apply { block, results } => {
                 ExecutionReport::Applied { result: self.ledger.apply_block(&block, results), block }

@@ -3,6 +3,8 @@
 //! A manifest needs only the chunks that are on their way anyway. It fails if it names a stream that
 //! this node lacks, or holds in another version. The payload index always works.
 
+mod drafts;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +14,7 @@ use hinterland_types::{
     Batch, Block, Height, MAX_BLOCK_BYTES, NodeId, SignedHeader, hash_payload_entries,
 };
 
+use self::drafts::DraftAssembler;
 use crate::context::{Context, Output};
 use crate::fetcher::{Demand, Fetcher};
 use crate::manifest::get_batch_key;
@@ -95,6 +98,7 @@ pub(crate) struct Assembler {
     likely_holder: Option<NodeId>,
     final_height: Height,
     manifest_limiter: RateLimiter<NodeId>,
+    pub drafts: DraftAssembler,
 }
 
 impl Assembler {
@@ -135,6 +139,7 @@ impl Assembler {
         {
             return;
         }
+        self.drafts.remove_draft(sender);
         let siblings = (self.assemblies.iter())
             .filter(|(key, held)| held.sender == sender && !self.required_blocks.contains(key));
         if siblings.clone().count() >= MAX_BLOCKS_PER_PRODUCER {
@@ -158,6 +163,7 @@ impl Assembler {
         id: ChunkId,
         batches: &[Arc<Batch>],
     ) {
+        self.drafts.handle_chunk(context, store, id);
         for assembly in self.assemblies.values_mut() {
             match &mut assembly.state {
                 State::Chunks { missing, .. } => drop(missing.remove(&id)),
@@ -328,6 +334,11 @@ fn list_missing_chunks(store: &ChunkStore, manifest: &Manifest) -> Option<BTreeS
 
 /// Returns `None` unless the named batches are those of `payload_root`.
 fn assemble_block(store: &ChunkStore, manifest: &Manifest) -> Option<Block> {
+    Block::new(manifest.header.clone(), collect_batches(store, manifest)?).ok()
+}
+
+/// Returns `None` if the manifest names an unknown stream, or more bytes than a block may have.
+fn collect_batches(store: &ChunkStore, manifest: &Manifest) -> Option<Vec<Arc<Batch>>> {
     let mut batches = Vec::new();
     for range in &manifest.ranges {
         let chunks = store.streams.get(&range.stream)?.chunks.range(range.indexes.clone());
@@ -335,6 +346,6 @@ fn assemble_block(store: &ChunkStore, manifest: &Manifest) -> Option<Block> {
         let included = candidates.filter(|&(batch_index, _)| range.includes_batch(batch_index));
         batches.extend(included.map(|(_, batch)| batch.clone()));
     }
-    let block = Block::new(manifest.header.clone(), batches).ok();
-    block.filter(|block| block.count_payload_bytes() <= MAX_BLOCK_BYTES)
+    let byte_count: usize = batches.iter().map(|batch| batch.encoded_length()).sum();
+    (byte_count <= MAX_BLOCK_BYTES).then_some(batches)
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_types::clock::{Instant, Time};
-use hinterland_types::{Block, Chain, Directory, NodeId, Role, Topology};
+use hinterland_types::{Block, Chain, Directory, Draft, NodeId, Role, Topology};
 
 use crate::{Counters, DataMessage, VerificationTask};
 
@@ -20,6 +20,8 @@ pub enum Output {
         sender: NodeId,
         block: Arc<Block>,
     },
+    /// A whole draft, whose header has come from its producer.
+    Draft(Draft),
     /// To be run at low priority, and answered by [`crate::Dissemination::handle_verification`].
     Verify(VerificationTask),
 }

@@ -139,6 +139,9 @@ impl Dissemination {
             DataMessage::Manifest(manifest) => {
                 assembler.handle_manifest(context, store, sender, manifest)
             }
+            DataMessage::Draft(manifest) => {
+                assembler.drafts.handle_manifest(context, store, sender, manifest)
+            }
             DataMessage::Request(item) => {
                 if let Some(producer) = &mut self.producer {
                     producer.record_request(&item);

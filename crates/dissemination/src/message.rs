@@ -28,6 +28,8 @@ pub enum DataMessage {
     PayloadIndex(Arc<PayloadIndex>),
     /// The answer to a request for [`Item::Batches`]. It may omit the last ones.
     Batches(Item, Vec<Arc<Batch>>),
+    /// The manifest of a [`hinterland_types::Draft`], from its producer to every node.
+    Draft(Arc<Manifest>),
 }
 
 /// How the transport queues a message.
@@ -51,6 +53,7 @@ impl DataMessage {
             | Self::Announcement(_)
             | Self::Acknowledgement(_)
             | Self::Manifest(_)
+            | Self::Draft(_)
             | Self::Request(_)
             | Self::Unavailable(_) => TrafficClass::Control,
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use hinterland_types::clock::{Instant, Time};
 use hinterland_types::testing::{FIXTURE_GENESIS_TIME, Fixture};
 use hinterland_types::{
-    Batch, Block, Chain, Hash, NodeId, Nonce, ProducerIndex, Regions, SigningKey, Topology,
+    Batch, Block, Chain, Draft, Hash, NodeId, Nonce, ProducerIndex, Regions, SigningKey, Topology,
 };
 
 use crate::chunk::ChunkWriter;
@@ -70,6 +70,7 @@ pub struct TestNode {
     pub sent_messages: Vec<(NodeId, DataMessage)>,
     /// The assembled blocks, which the node also serves.
     pub blocks: Vec<Arc<Block>>,
+    pub drafts: Vec<Draft>,
     now: Instant,
 }
 
@@ -97,7 +98,13 @@ impl TestNode {
         for &peer in fixture.node_keys.keys().filter(|&&peer| peer != node) {
             data_path.handle_connection(peer);
         }
-        let mut node = Self { data_path, sent_messages: Vec::new(), blocks: Vec::new(), now };
+        let mut node = Self {
+            data_path,
+            sent_messages: Vec::new(),
+            blocks: Vec::new(),
+            drafts: Vec::new(),
+            now,
+        };
         node.collect_outputs();
         node
     }
@@ -133,6 +140,7 @@ impl TestNode {
                     self.sent_messages.extend(recipients.iter().map(|&to| (to, message.clone())));
                 }
                 Output::Block { block, .. } => self.blocks.push(block),
+                Output::Draft(draft) => self.drafts.push(draft),
                 Output::Verify(task) => self.data_path.handle_verification(&task.run()),
             }
         }

@@ -5,8 +5,8 @@ use std::iter;
 use std::sync::Arc;
 
 use hinterland_types::{
-    Batch, Block, BlockHeader, BlockId, BlockRef, BlockResults, Chain, IndexEntry, ProducerIndex,
-    ResultTree, RulesVersion, SignedHeader, SigningKey, Slot, TradeIndex,
+    Batch, Block, BlockHeader, BlockId, BlockRef, BlockResults, Chain, Draft, IndexEntry,
+    ProducerIndex, ResultTree, RulesVersion, SignedHeader, SigningKey, Slot, TradeIndex,
 };
 
 use crate::execution::{Execution, History, OutcomeSource, execute_block, reproduce_block};
@@ -41,6 +41,8 @@ pub struct Finalization {
 pub struct Ledger {
     finalized: LedgerView,
     executed: BTreeMap<BlockId, (Arc<Block>, Arc<Execution>)>,
+    /// The execution of the latest draft. Its parent is executed.
+    draft: Option<Arc<Execution>>,
     build_version: RulesVersion,
 }
 
@@ -53,7 +55,12 @@ impl Ledger {
     }
 
     pub(crate) fn from_view(finalized: LedgerView) -> Self {
-        Self { finalized, executed: BTreeMap::new(), build_version: RulesVersion::LATEST }
+        Self {
+            finalized,
+            executed: BTreeMap::new(),
+            draft: None,
+            build_version: RulesVersion::LATEST,
+        }
     }
 
     /// Builds blocks as an earlier release did, for tests of the chains that it has stored.
@@ -67,15 +74,31 @@ impl Ledger {
         if self.is_executed(block.id()) {
             return Ok(());
         }
-        let (template, parent) = self.validate_payload(block)?;
-        let chain = &*self.finalized.chain;
-        let batches = block.batches();
-        Batch::verify_all(chain, &parent.directory, batches.iter().map(Arc::as_ref))
-            .map_err(InvalidBlock::from)?;
-        let source = OutcomeSource::Rules(self.get_history(template.parent.id));
-        let execution = reproduce_block(chain, parent, &template, block, &source)?;
-        self.executed.insert(block.id(), (block.clone(), execution.into()));
+        let execution = match self.draft.take_if(|draft| draft.header == *block.header()) {
+            Some(execution) => execution,
+            None => {
+                let (template, parent) = self.verify_payload(block)?;
+                let source = OutcomeSource::Rules(self.get_history(template.parent.id));
+                reproduce_block(&self.finalized.chain, parent, &template, block, &source)?.into()
+            }
+        };
+        self.executed.insert(block.id(), (block.clone(), execution));
         Ok(())
+    }
+
+    /// Checks every rule and batch signature of `draft`, and returns the header that it yields. The
+    /// replay of a block with exactly that header then takes this execution.
+    pub fn execute_draft(&mut self, draft: &Draft) -> Result<BlockHeader, ExecutionError> {
+        let (template, parent) = self.verify_payload(draft.as_block())?;
+        let (chain, batches) = (&self.finalized.chain, draft.as_block().batches());
+        let rules_version = self.select_build_version(parent)?;
+        let source = OutcomeSource::Rules(self.get_history(template.parent.id));
+        let execution = execute_block(chain, parent, &template, rules_version, batches, &source)?;
+        Ok(self.draft.insert(execution.into()).header.clone())
+    }
+
+    pub fn has_executed_draft(&self, block: &Block) -> bool {
+        self.draft.as_ref().is_some_and(|draft| draft.header == *block.header())
     }
 
     /// Applies the write set of a block that is proven final, and checks it against both roots.
@@ -109,7 +132,7 @@ impl Ledger {
         let mut validator = PayloadValidator::new(chain, parent, template.slot, template.producer)?;
         let are_all_valid =
             Batch::verify_all(chain, &parent.directory, candidates.iter().map(Arc::as_ref)).is_ok();
-        let rules_version = self.build_version.max(parent.rules.version);
+        let rules_version = self.select_build_version(parent)?;
         let is_admitted = |batch: &&Arc<Batch>| {
             let size = validator.confirmation_count();
             (size == 0 || size + batch.trade_count() <= template.size_limit as usize)
@@ -136,9 +159,17 @@ impl Ledger {
     /// Takes the execution of `block_id` from `clone`. Returns false if this ledger has discarded the
     /// parent, or finalized a child of it. The execution may then have read later index entries.
     pub fn merge_execution(&mut self, mut clone: Self, block_id: BlockId) -> bool {
+        self.draft.take_if(|draft| draft.header.compute_id() == block_id);
         let entry = clone.executed.remove(&block_id);
         let entry = entry.filter(|(block, _)| self.is_executed(block.header().parent_id));
         entry.map(|entry| self.executed.insert(block_id, entry)).is_some()
+    }
+
+    /// Takes the draft that `clone` has executed, under the condition of [`Self::merge_execution`] and
+    /// unless an epoch has started since.
+    pub fn merge_draft(&mut self, clone: Self) {
+        let is_same_chain = Arc::ptr_eq(&self.finalized.chain, &clone.finalized.chain);
+        self.draft = clone.draft.filter(|d| is_same_chain && self.is_executed(d.header.parent_id));
     }
 
     /// Forgets an executed, unfinalized block, and its executed descendants if it has any.
@@ -168,6 +199,7 @@ impl Ledger {
     /// Replaces the chain by `chain`, its extension, so that blocks of its later epochs can execute.
     pub fn set_chain(&mut self, chain: Arc<Chain>) {
         self.finalized.chain = chain;
+        self.draft = None;
     }
 
     pub fn get_view(&self) -> LedgerView {
@@ -216,6 +248,19 @@ impl Ledger {
         Ok((BlockTemplate { parent, slot, producer, attempt, size_limit: u32::MAX }, state))
     }
 
+    /// Like `validate_payload`, and also verifies the batches.
+    fn verify_payload(&self, block: &Block) -> Result<(BlockTemplate, &State), ExecutionError> {
+        let (template, parent) = self.validate_payload(block)?;
+        let batches = block.batches().iter().map(Arc::as_ref);
+        Batch::verify_all(&self.finalized.chain, &parent.directory, batches)
+            .map_err(InvalidBlock::from)?;
+        Ok((template, parent))
+    }
+
+    fn select_build_version(&self, parent: &State) -> Result<RulesVersion, InvalidBlock> {
+        Ok(self.build_version.max(parent.rules.version))
+    }
+
     /// Forgets the executed blocks that do not descend from the finalized block.
     fn discard_orphans(&mut self) {
         let mut blocks: Vec<_> = self.executed.values().map(|(block, _)| block).collect();
@@ -227,5 +272,6 @@ impl Ledger {
             }
         }
         self.executed.retain(|block_id, _| connected.contains(block_id));
+        self.draft.take_if(|draft| !connected.contains(&draft.header.parent_id));
     }
 }

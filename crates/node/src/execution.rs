@@ -92,11 +92,13 @@ impl Execution {
     }
 
     fn run_ordered_task(&self, task: Task, timing: Option<BlockTiming>) {
-        let record_duration = self.start_timer(&task);
+        let started_at = Instant::now();
         let output = self.lock_executor().run_task(task);
-        record_duration();
         match output {
-            Some(TaskOutput::Report(report)) => self.deliver_report(report),
+            Some(TaskOutput::Report(report)) => {
+                self.record_duration(&report, started_at);
+                self.deliver_report(report);
+            }
             Some(TaskOutput::Finalized(publication)) => {
                 self.writes.push_write(Write::Publication(publication, timing));
             }
@@ -126,33 +128,30 @@ impl Execution {
 
     fn run_worker(&self, tasks: Receiver<(Executor, Task)>, is_busy: &AtomicBool) {
         for (mut fork, task) in &tasks {
-            let delay = self.fault.map_or(Duration::ZERO, |fault| fault.get_execution_delay(&task));
-            let earliest_end = Instant::now() + delay;
-            let record_duration = self.start_timer(&task);
+            let started_at = Instant::now();
             let Some(TaskOutput::Report(report)) = fork.run_task(task) else {
                 unreachable!("a concurrent task has a report")
             };
             // A busy worker gets no task, so only the node's shutdown ends the wait early.
-            let remaining = earliest_end.saturating_duration_since(Instant::now());
+            let delay = self.fault.map_or(Duration::ZERO, |f| f.get_execution_delay(&report));
+            let remaining = delay.saturating_sub(started_at.elapsed());
             if matches!(tasks.recv_timeout(remaining), Err(RecvTimeoutError::Disconnected)) {
                 return;
             }
-            record_duration();
+            self.record_duration(&report, started_at);
             let report = self.lock_executor().merge_fork(fork, report);
             is_busy.store(false, Ordering::Relaxed);
             self.deliver_report(report);
         }
     }
 
-    /// Returns the function that records the duration of `task`.
-    fn start_timer(&self, task: &Task) -> impl FnOnce() + use<'_> {
-        let histogram = match task {
-            Task::Replay(_) => Some(&self.metrics.replay_seconds),
-            Task::Build { .. } => Some(&self.metrics.build_seconds),
-            _ => None,
-        };
-        let start = Instant::now();
-        move || histogram.into_iter().for_each(|h| h.observe(start.elapsed().as_secs_f64()))
+    fn record_duration(&self, report: &ExecutionReport, started_at: Instant) {
+        let duration_s = started_at.elapsed().as_secs_f64();
+        if matches!(report, ExecutionReport::Built { .. }) {
+            self.metrics.build_seconds.observe(duration_s);
+        } else if report.find_replayed_header().is_some() {
+            self.metrics.replay_seconds.observe(duration_s);
+        }
     }
 
     fn deliver_report(&self, report: ExecutionReport) {

@@ -15,6 +15,9 @@ pub(crate) fn log_event(event: &Event) {
         Event::Executed(ExecutionReport::Replayed { block, .. }) => {
             log_phase("replayed", block.header().height);
         }
+        Event::Executed(ExecutionReport::DraftExecuted { draft, .. }) => {
+            log_phase("draft_executed", draft.header().height);
+        }
         Event::Published { height, .. } => log_phase("published", *height),
         _ => {}
     }
@@ -23,6 +26,9 @@ pub(crate) fn log_event(event: &Event) {
 pub(crate) fn log_action(action: &Action) {
     match action {
         Action::Execute(Task::Replay(block)) => log_phase("assembled", block.header().height),
+        Action::Execute(Task::ExecuteDraft(draft)) => {
+            log_phase("draft_assembled", draft.header().height);
+        }
         Action::Execute(Task::Finalize(proof)) => log_phase("finalized", proof.header().height),
         Action::Send { message: Message::Vote(vote), .. } => {
             let is_commit = vote.data.block == vote.data.justify_block;

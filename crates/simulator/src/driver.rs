@@ -285,35 +285,36 @@ impl Cluster {
 
     /// Runs `task` at once, and reports its output when the executor would have finished it.
     fn execute_task(&mut self, index: usize, task: Task) {
-        let confirmation_count = match &task {
-            Task::Replay(block) => block.header().confirmation_count,
+        let mut confirmation_count = match &task {
             Task::Build { template, candidates } => {
                 let counts = candidates.iter().map(|batch| batch.trade_count() as u32);
                 counts.sum::<u32>().min(template.size_limit)
             }
             _ => 0,
         };
-        let duration = self.sample_duration(Duration::ZERO, MAX_TASK_OVERHEAD)
-            + EXECUTION_TIME_PER_CONFIRMATION * confirmation_count;
+        let overhead = self.sample_duration(Duration::ZERO, MAX_TASK_OVERHEAD);
         let now = self.now();
         let host = &mut self.hosts[index];
-        let may_overrun = self.config.overrunning_validators.contains(&host.id.node);
-        let delay = host.fault.map(|fault| fault.get_execution_delay(&task)).unwrap_or_default();
+        let (fault, node) = (host.fault, host.id.node);
         let process = host.get_process();
-        let finished_at = process.executor_busy_until.max(now) + duration.max(delay);
-        if let Task::Replay(block) = &task
-            && may_overrun
-            && duration.max(delay) > MAX_REPLAY_TIME
-        {
-            process.slow_replays.push((block.id(), finished_at));
-        }
+        let started_at = process.executor_busy_until.max(now);
         if task.is_concurrent() {
             let mut fork = Box::new(process.executor.fork());
             let Some(TaskOutput::Report(report)) = fork.run_task(task) else {
                 unreachable!("a concurrent task has a report")
             };
+            let replayed = report.find_replayed_header();
+            confirmation_count += replayed.map_or(0, |header| header.confirmation_count);
+            let delay = fault.map(|fault| fault.get_execution_delay(&report)).unwrap_or_default();
+            let duration =
+                delay.max(overhead + EXECUTION_TIME_PER_CONFIRMATION * confirmation_count);
+            let finished_at = started_at + duration;
+            if duration > MAX_REPLAY_TIME && self.config.overrunning_validators.contains(&node) {
+                process.slow_replays.extend(replayed.map(|h| (h.compute_id(), finished_at)));
+            }
             return self.schedule_input(finished_at, index, Input::Forked(fork, report));
         }
+        let finished_at = started_at + overhead;
         process.executor_busy_until = finished_at;
         let input = match process.executor.run_task(task) {
             Some(TaskOutput::Report(report)) => Input::Event(Event::Executed(report)),

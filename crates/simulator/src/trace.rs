@@ -111,6 +111,9 @@ fn describe_message(message: &Message) -> Option<String> {
                 header.compute_id().to_string()
             )
         }
+        Message::Data(DataMessage::Draft(manifest)) => {
+            format!("Draft h{}/s{}", manifest.header.header.height, manifest.header.header.slot)
+        }
         Message::BuildRequest(request) => format!(
             "BuildRequest term {} slot {} parent {}",
             request.term,
@@ -149,6 +152,10 @@ fn describe_event(event: &Event) -> Option<String> {
             ExecutionReport::Replayed { block, result, .. }
             | ExecutionReport::Applied { block, result },
         ) => format!("Executed {} {result:?}", describe_ref(block.to_ref())),
+        Event::Executed(ExecutionReport::DraftExecuted { draft, result }) => {
+            let result = result.as_ref().map(|header| describe_ref(header.to_ref()));
+            format!("DraftExecuted h{} {result:?}", draft.header().height)
+        }
         Event::Executed(ExecutionReport::Built { result, .. }) => {
             format!("Built {:?}", result.as_deref().map(describe_block))
         }
@@ -164,6 +171,9 @@ fn describe_action(action: &Action) -> Option<String> {
         },
         Action::VerifyBatches(_) => return None,
         Action::Execute(Task::Replay(block)) => format!("Replay {}", describe_ref(block.to_ref())),
+        Action::Execute(Task::ExecuteDraft(draft)) => {
+            format!("ExecuteDraft h{}", draft.header().height)
+        }
         Action::Execute(Task::Apply { block, .. }) => {
             format!("Apply {}", describe_ref(block.to_ref()))
         }

@@ -49,11 +49,11 @@ impl Fault {
         Ok(())
     }
 
-    /// Returns how long the driver must keep the executor busy for `task`, at least.
-    pub fn get_execution_delay(self, task: &crate::Task) -> Duration {
-        match (self, task) {
-            (Self::SlowReplay(delay), crate::Task::Replay(block)) => {
-                delay.saturating_mul(block.header().trade_count) / Self::SLOW_REPLAY_TRADE_COUNT
+    /// Returns how long the driver must keep the executor busy for the task of `report`, at least.
+    pub fn get_execution_delay(self, report: &crate::ExecutionReport) -> Duration {
+        match (self, report.find_replayed_header()) {
+            (Self::SlowReplay(delay), Some(header)) => {
+                delay.saturating_mul(header.trade_count) / Self::SLOW_REPLAY_TRADE_COUNT
             }
             _ => Duration::ZERO,
         }

@@ -1,6 +1,7 @@
 //! A producer: it accepts batches from clients, and builds a block when the leader asks for one.
 
 mod admission;
+mod draft;
 
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use hinterland_types::clock::RateLimiter;
 use hinterland_types::{Block, BlockHeader, NodeId, Nonce, ProducerIndex, Role, Slot, Term};
 
 pub(crate) use self::admission::handle_submission;
+use self::draft::broadcast_draft;
 use crate::context::{Context, Ticker};
 use crate::replica::{BlockState, Demand, Replica, get_key};
 use crate::{BuildRequest, ExecutionReport, Instant, Message};
@@ -141,7 +143,9 @@ impl Producer {
         let Self { index: producer, attempt, .. } = *self;
         let template = BlockTemplate { parent, slot, producer, attempt, size_limit: u32::MAX };
         let status = SlotStatus { is_overdue, is_limited };
-        demand.builds.push((template, context.data.select_batches(slot, &ancestors, status)));
+        let candidates = context.data.select_batches(slot, &ancestors, status);
+        broadcast_draft(context, &template, &candidates);
+        demand.builds.push((template, candidates));
     }
 
     /// Returns the request that the leader is about to send, if this producer's slot has started.

@@ -124,7 +124,7 @@ impl Replica {
             self.catch_up.record_replay(context, duration);
         }
         match report {
-            ExecutionReport::Replayed { block, result: Ok(()), has_old_rules } => {
+            ExecutionReport::Replayed { block, result: Ok(()), has_old_rules, .. } => {
                 self.tree.set_old_rules(block, *has_old_rules);
                 self.tree.set_state(block, BlockState::Executed);
             }
@@ -151,6 +151,9 @@ impl Replica {
                 } else if self.tree.set_state(block, BlockState::Executed) {
                     self.finalize_block(context, block.clone(), proof);
                 }
+            }
+            ExecutionReport::DraftExecuted { draft, result } => {
+                self.tasks.finish_draft(context, draft, result.as_deref().ok());
             }
             ExecutionReport::Built { .. } => {}
         }
@@ -200,15 +203,22 @@ impl Replica {
                 _ => {}
             }
         }
-        if let Some(entry) = self.find_speculative_block(context).filter(|_| may_replay) {
-            self.start_replay(context, entry.block.clone(), false);
+        self.remove_obsolete_drafts();
+        if may_replay {
+            let parent = self.find_proposed_block().unwrap_or(self.certificates.high_qc().block());
+            if let Some(entry) = self.find_speculative_block(context, parent) {
+                self.start_replay(context, entry.block.clone(), false);
+            }
+            self.start_draft(context, parent);
         }
         let leader = context.chain.get_leader(self.certificates.regular_term());
         context.data.set_required_blocks(&self.missing_blocks, leader);
     }
 
     fn start_replay(&mut self, context: &mut Context, block: Arc<Block>, is_certified: bool) {
-        if is_certified || self.tasks.admits_uncertified(&block) {
+        if self.tasks.is_executing_draft_of(&block) {
+            self.store_early(context, &block);
+        } else if is_certified || self.tasks.admits_uncertified(&block) {
             context.emit(Action::Execute(Task::Replay(block.clone())));
             self.store_early(context, &block);
             self.tree.set_state(&block, BlockState::Executing);
@@ -218,9 +228,7 @@ impl Replica {
 
     /// Returns a primary's block that the leader is likely to propose next. Replaying it now takes
     /// the replay off the path between the proposal and the vote.
-    fn find_speculative_block(&self, context: &Context) -> Option<&Entry> {
-        let certified_block = self.certificates.high_qc().block();
-        let parent = self.find_proposed_block().unwrap_or(certified_block);
+    fn find_speculative_block(&self, context: &Context, parent: BlockRef) -> Option<&Entry> {
         let iter_primary_blocks = || {
             self.tree.iter_children(parent).filter(|entry| {
                 let header = entry.block.header();
@@ -230,7 +238,11 @@ impl Replica {
         // One attempt per parent limits the work that a faulty producer can cause.
         let is_first_attempt = iter_primary_blocks().all(|e| e.state == BlockState::Received);
         let earliest = iter_primary_blocks().min_by_key(|entry| entry.block.header().slot);
-        earliest.filter(|_| is_first_attempt && self.tree.is_executed(parent))
+        earliest.filter(|entry| {
+            is_first_attempt
+                && !self.drafts.has_other_draft(&entry.block)
+                && self.tree.is_executed(parent)
+        })
     }
 
     fn apply_synced_block(&mut self, context: &mut Context) {

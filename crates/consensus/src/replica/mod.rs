@@ -9,6 +9,7 @@ mod archives;
 mod block_tree;
 mod catch_up;
 mod certificates;
+mod drafts;
 mod evidence;
 mod execution;
 mod penalties;
@@ -34,6 +35,7 @@ pub(crate) use recovery::{check_status_quorum, hash_nonce};
 
 use self::admission::is_excluded;
 use self::catch_up::CatchUp;
+use self::drafts::Drafts;
 use self::evidence::EvidenceLog;
 use self::penalties::Penalties;
 use self::recovery::{EarlierVotes, Recovery};
@@ -68,6 +70,7 @@ pub(crate) struct Replica {
     /// The blocks that the node is working towards on a leader's word, in order of priority.
     uncertified_blocks: Vec<BlockRef>,
     tasks: TaskTracker,
+    drafts: Drafts,
     /// The sender and the proof of the write set that the executor is applying.
     applying: Option<(NodeId, FinalityProof)>,
     new_final_blocks: Vec<Arc<Block>>,
@@ -129,6 +132,7 @@ impl Replica {
             progress_poll: Ticker::default(),
             uncertified_blocks: Vec::new(),
             tasks: TaskTracker::default(),
+            drafts: Drafts::default(),
             applying: None,
             new_final_blocks: Vec::new(),
             finalized_block_size: 0,
@@ -153,6 +157,7 @@ impl Replica {
         actions.extend(self.discard_branches(|entry| is_excluded(chain, &entry.block)));
         self.certificates = Certificates::new(chain);
         self.proposal = None;
+        self.drafts = Drafts::default();
         self.recovery = Recovery::Collecting { nonce, resend: Ticker::default() };
         self.earlier_votes.enter_epoch();
         self.progress = (chain.start_block().height, now.monotonic);

@@ -3,15 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_types::{Block, BlockRef};
+use hinterland_types::{Block, BlockHeader, BlockId, BlockRef, Draft};
 
 use crate::Instant;
 use crate::context::Context;
 
 #[derive(Default)]
 pub(super) struct TaskTracker {
-    /// Each with the time of its start.
+    /// Each with the time of its start. The execution of a draft counts as a replay.
     replays: Vec<(Arc<Block>, Instant)>,
+    /// The block that the latest draft has yielded, and how long that took.
+    drafted_block: Option<(BlockId, Duration)>,
     pub build_parents: Vec<BlockRef>,
     /// When the latest replay that `is_overload` ended.
     overload_at: Instant,
@@ -42,8 +44,22 @@ impl TaskTracker {
         })
     }
 
+    pub fn is_executing_draft_of(&self, block: &Block) -> bool {
+        let header = block.header().to_draft();
+        self.replays.iter().any(|(other, _)| *other.header() == header)
+    }
+
+    /// The time of the draft of `block` counts toward its replay.
     pub fn start_replay(&mut self, context: &Context, block: Arc<Block>) {
-        self.replays.push((block, context.now.monotonic));
+        let drafted_block = self.drafted_block.take_if(|(block_id, _)| *block_id == block.id());
+        let draft_duration = drafted_block.map_or(Duration::ZERO, |(_, duration)| duration);
+        self.replays.push((block, context.now.monotonic - draft_duration));
+    }
+
+    /// `header` is the one that the execution of `draft` has derived.
+    pub fn finish_draft(&mut self, context: &Context, draft: &Draft, header: Option<&BlockHeader>) {
+        let duration = self.finish_replay(context, draft.as_block());
+        self.drafted_block = header.map(BlockHeader::compute_id).zip(duration);
     }
 
     /// Returns how long the replay of `block` took.

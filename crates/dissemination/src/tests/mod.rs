@@ -1,6 +1,7 @@
 //! One node against scripted peers. The simulator tests whole clusters.
 
 mod chunks;
+mod drafts;
 mod manifests;
 mod requests;
 mod store;

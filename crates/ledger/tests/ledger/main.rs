@@ -5,6 +5,7 @@ mod blocks;
 mod clearing;
 mod corrections;
 mod day_heads;
+mod drafts;
 mod epochs;
 mod first_credit_limits;
 mod governance;

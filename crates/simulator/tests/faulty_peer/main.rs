@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use hinterland_consensus::{ArchiveStatus, Decision, Fault, Message, TimeoutReason};
-use hinterland_dissemination::{DataMessage, Item, PayloadIndex, StreamId};
+use hinterland_dissemination::{DataMessage, Item, Manifest, PayloadIndex, StreamId};
 use hinterland_simulator::{Cluster, ClusterConfig, Envelope, LinkQuality, Violation};
 use hinterland_types::*;
 use rand::SeedableRng;
@@ -96,6 +96,7 @@ impl Attack {
         let item = Item::Batches((block.header().height, block.id()), vec![0]);
         let header = block.signed_header().clone();
         let batch_keys = block.batches().iter().map(|b| (b.id(), b.signature())).collect();
+        let draft = Manifest { header: header.clone(), ranges: Vec::new() };
         let index = PayloadIndex { header, batch_keys, batches: Vec::new() };
         let archive = NodeId::new(Role::Archive, 0);
         let timestamp = self.cluster.chain().get_slot_start(block.header().slot);
@@ -114,6 +115,7 @@ impl Attack {
             Message::Lock(QuorumCertificate::for_genesis(self.cluster.chain()).into()),
             Message::ProposedBlock { view: View::default(), block: block.to_ref() },
             Message::ArchiveStatus(status, self.cluster.chain().sign(key, &status)),
+            Message::Data(DataMessage::Draft(draft.into())),
             Message::Data(DataMessage::PayloadIndex(index.into())),
             Message::Data(DataMessage::Unavailable(item.clone())),
             Message::Data(DataMessage::Batches(item, block.batches().to_vec())),

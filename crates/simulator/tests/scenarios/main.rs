@@ -6,6 +6,7 @@ mod attacks;
 mod catch_up;
 mod checker;
 mod data_path;
+mod drafts;
 mod epochs;
 mod fallback;
 mod history;

@@ -245,9 +245,11 @@ fn backlog_settles_with_six_byzantine_producers_and_a_slow_quorum() -> TestResul
 #[test]
 #[should_panic(expected = "the longest latency")]
 fn backlog_settles_within_5_s_of_its_replay_time_with_six_byzantine_producers() {
-    let mut cluster = start_backlog_under_attack(0).unwrap();
-    cluster.run_for_ms(12_000).unwrap();
-    assert_max_latency(&cluster, BACKLOG_REPLAY_TIME + MAX_FINALITY_GAP);
+    for seed in 0..8 {
+        let mut cluster = start_backlog_under_attack(seed).unwrap();
+        cluster.run_for_ms(12_000).unwrap();
+        assert_max_latency(&cluster, BACKLOG_REPLAY_TIME + MAX_FINALITY_GAP);
+    }
 }
 
 /// The clients try the producers in turn, 2 s each, and the Byzantine standbys lead.
