@@ -3,6 +3,7 @@
 //! The distinct identities of a block are numbered in order of appearance. Each is looked up once in
 //! the parent's state, and what the block records under it is in arrays at that number.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -49,7 +50,7 @@ impl Request<'_> {
 pub(crate) struct ResolvedBatch<'a> {
     batch: &'a Arc<Batch>,
     submitter: usize,
-    trades: ResolvedTrades<'a>,
+    trades: Cow<'a, ResolvedTrades>,
     pub identity_indexes: Vec<u32>,
     /// The parent's pending confirmation under each identity that this batch adds to the block.
     pub inherited_pending: Vec<Option<PendingIndex>>,
@@ -68,10 +69,7 @@ impl<'a> ResolvedBatch<'a> {
         identities: &mut IdentityTable<IdentityDigest>,
         batch: &'a Arc<Batch>,
     ) -> Result<Self, BatchError> {
-        let directory = &parent.directory;
-        let signer = batch.signer();
-        let submitter =
-            directory.find_participant_index(signer).ok_or(BatchError::UnknownSigner { signer })?;
+        let trades = batch.resolve_trades(chain, &parent.directory)?;
         let first_new_index = identities.items().len();
         let identity_indexes = identities.intern_identities(&batch.get_digests().identities);
         let new_identities = &identities.items()[first_new_index..];
@@ -83,8 +81,8 @@ impl<'a> ResolvedBatch<'a> {
         let entries = history.map(|history| history.find_entries(&unmatched)).into_iter().flatten();
         let mut resolved = Self {
             batch,
-            submitter,
-            trades: batch.resolve_trades(chain, directory)?,
+            submitter: trades.get_signer_index(),
+            trades,
             identity_indexes,
             inherited_pending,
             inherited_entries: entries

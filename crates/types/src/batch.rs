@@ -2,6 +2,7 @@
 //!
 //! A transaction travels in a batch of its own, so streams and blocks hold one kind of item.
 
+use std::borrow::Cow;
 use std::io;
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -9,11 +10,11 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::packed_trades::{PackedTrades, ResolvedTrades, append_packed_trades};
+use crate::packed_trades::{PackedTrades, append_packed_trades};
 use crate::{
-    BatchId, Chain, ChainId, Directory, Hash, Name, Nonce, Outcome, PublicKey, SessionId, Signable,
-    Signature, SignatureClaim, SignedTransaction, SigningKey, Slot, Trade, TradeDigests,
-    TradeError, TradeRef, Transaction, TransactionError, encode,
+    BatchId, Chain, ChainId, Directory, Hash, Name, Nonce, Outcome, PublicKey, ResolvedTrades,
+    SessionId, Signable, Signature, SignatureClaim, SignedTransaction, SigningKey, Slot, Trade,
+    TradeDigests, TradeError, TradeRef, Transaction, TransactionError, encode,
 };
 
 pub const MAX_BATCH_CONFIRMATIONS: usize = 1_000;
@@ -119,11 +120,12 @@ pub struct Batch {
 }
 
 /// What a successful verification depended on.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone)]
 struct Verdict {
     chain_id: ChainId,
     /// The content is valid under this directory.
     directory_digest: Hash,
+    trades: ResolvedTrades,
     /// The signature of a batch of trades is valid while the signer has this key.
     signer_key: Option<PublicKey>,
 }
@@ -299,29 +301,40 @@ impl Batch {
     }
 
     /// Applies [`Directory::check_trade`] to each trade, with one lookup per distinct name.
-    fn check_trades(&self, directory: &Directory) -> Result<(), BatchError> {
-        let resolve_name = |&name| directory.resolve_name(self.signer, name);
+    fn check_trades(&self, directory: &Directory) -> Result<ResolvedTrades, BatchError> {
+        let signer = self.signer;
+        let signer_index =
+            directory.find_participant_index(signer).ok_or(BatchError::UnknownSigner { signer })?;
+        let resolve_name = |&name| directory.resolve_name(signer, name);
         let names: Vec<_> = self.trades.names.iter().map(resolve_name).collect();
+        let mut trades = ResolvedTrades::with_capacity(signer_index, self.trade_count());
         for (index, record) in self.trades.records.iter().enumerate() {
             let trade = self.trades.get_trade(&self.encoded_content, record);
             let names = record.name_indexes.map(|name_index| &names[name_index as usize]);
-            let checked = directory.check_resolved_trade(&self.signer, &trade, names);
-            checked.map_err(|source| BatchError::InvalidTrade { index, source })?;
+            let checked = directory.check_resolved_trade(&signer, &trade, names);
+            trades.push_indexes(
+                checked.map_err(|source| BatchError::InvalidTrade { index, source })?,
+            );
         }
-        Ok(())
+        Ok(trades)
     }
 
-    /// Looks the names of the trades up in `directory`. It checks the trades first, unless the batch
-    /// has been verified under that directory.
+    /// Returns the indexes of the signer and of the names of the trades in `directory`. It checks the
+    /// trades and looks the names up, unless the batch was first verified under that directory.
     pub fn resolve_trades(
         &self,
         chain: &Chain,
         directory: &Directory,
-    ) -> Result<ResolvedTrades<'_>, BatchError> {
-        if !self.is_verified(chain, directory) {
-            self.check_trades(directory)?;
+    ) -> Result<Cow<'_, ResolvedTrades>, BatchError> {
+        match self.verdict.get().filter(|_| self.is_verified(chain, directory)) {
+            Some(verdict) => Ok(Cow::Borrowed(&verdict.trades)),
+            None => self.check_trades(directory).map(Cow::Owned),
         }
-        Ok(ResolvedTrades::new(&self.trades, directory))
+    }
+
+    pub(crate) fn find_resolved_trades(&self, directory_digest: Hash) -> Option<&ResolvedTrades> {
+        let verdict = self.verdict.get().filter(|v| v.directory_digest == directory_digest)?;
+        Some(&verdict.trades)
     }
 
     fn is_verified(&self, chain: &Chain, directory: &Directory) -> bool {
@@ -378,12 +391,12 @@ impl Batch {
         let mut signed_claims = Vec::new();
         for batch in batches.into_iter().filter(|batch| !batch.is_verified(chain, directory)) {
             let earlier = batch.verdict.get().filter(|verdict| verdict.chain_id == chain_id);
-            let claims = batch.list_claims(chain, directory)?;
+            let (claims, trades) = batch.list_claims(chain, directory)?;
             let signer_key = directory.find_member_key(batch.signer());
             // The key of any further signer of a transaction may have changed.
             if claims.len() > 1 || earlier.is_none_or(|verdict| verdict.signer_key != signer_key) {
                 signed_claims.extend(claims);
-                verdicts.push((batch, Verdict { chain_id, directory_digest, signer_key }));
+                verdicts.push((batch, Verdict { chain_id, directory_digest, trades, signer_key }));
             }
         }
         let (signers, claims): (Vec<_>, Vec<_>) = signed_claims.into_iter().unzip();
@@ -399,12 +412,12 @@ impl Batch {
         Ok(())
     }
 
-    /// Checks everything except the signatures, which it returns with their signers.
+    /// Checks everything except the signatures, which it returns with their signers and the trades.
     fn list_claims(
         &self,
         chain: &Chain,
         directory: &Directory,
-    ) -> Result<Vec<(Name, SignatureClaim)>, BatchError> {
+    ) -> Result<(Vec<(Name, SignatureClaim)>, ResolvedTrades), BatchError> {
         let signer = self.signer();
         let count = self.trade_count();
         let length = self.encoded_length();
@@ -415,7 +428,7 @@ impl Batch {
             if actual != (first_signer, 0, Nonce::ZERO, Signature::ZERO) {
                 return Err(TransactionError::MalformedBatch.into());
             }
-            return Ok(claims);
+            return Ok((claims, ResolvedTrades::default()));
         }
         if !(1..=MAX_BATCH_CONFIRMATIONS).contains(&count) {
             return Err(BatchError::InvalidTradeCount { count });
@@ -423,11 +436,13 @@ impl Batch {
         if length > MAX_BATCH_BYTES {
             return Err(BatchError::TooLarge { length });
         }
-        let participant = directory.find_participant(signer);
-        let public_key = participant.ok_or(BatchError::UnknownSigner { signer })?.public_key;
-        self.check_trades(directory)?;
+        let trades = self.check_trades(directory)?;
+        let public_key = directory.participants()[trades.get_signer_index()].public_key;
         let digest = chain.compute_digest(&self.id);
-        Ok(vec![(signer, SignatureClaim { public_key, digest, signature: self.signature })])
+        Ok((
+            vec![(signer, SignatureClaim { public_key, digest, signature: self.signature })],
+            trades,
+        ))
     }
 }
 

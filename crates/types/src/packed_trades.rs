@@ -8,10 +8,7 @@ use borsh::BorshDeserialize;
 use foldhash::HashMap;
 
 use crate::varint::{VarintReader, append_varint, decode_zigzag, encode_zigzag};
-use crate::{
-    Directory, Name, Price, Quantity, QuarterHour, Trade, TradeId, TradeIndexes, TradeRef,
-    append_encoding,
-};
+use crate::{Name, Price, Quantity, QuarterHour, Trade, TradeId, TradeRef, append_encoding};
 
 /// A trade with a one-byte `trade_id` is encoded in this many bytes or more.
 pub(crate) const MIN_TRADE_BYTES: usize = 12;
@@ -148,36 +145,6 @@ impl PackedTrades {
     }
 }
 
-/// The trades of a batch that are valid under a directory, with the indexes of their names in it.
-pub struct ResolvedTrades<'a> {
-    records: &'a [TradeRecord],
-    /// For each name, its participant index and its zone index.
-    name_indexes: Vec<(Option<usize>, Option<usize>)>,
-}
-
-impl<'a> ResolvedTrades<'a> {
-    pub(crate) fn new(trades: &'a PackedTrades, directory: &Directory) -> Self {
-        let find_indexes =
-            |&name| (directory.find_participant_index(name), directory.find_zone_index(name));
-        Self {
-            records: &trades.records,
-            name_indexes: trades.names.iter().map(find_indexes).collect(),
-        }
-    }
-
-    #[inline(always)]
-    pub fn get_indexes(&self, trade_index: usize) -> TradeIndexes {
-        const CHECKED: &str = "the names of a valid trade are in the directory";
-        let [buyer, seller, zone] = self.records[trade_index].name_indexes;
-        TradeIndexes {
-            buyer: self.name_indexes[buyer as usize].0.expect(CHECKED),
-            seller: self.name_indexes[seller as usize].0.expect(CHECKED),
-            zone: self.name_indexes[zone as usize].1.expect(CHECKED),
-        }
-    }
-}
-
-#[inline(always)]
 pub(crate) fn read_bytes<'a>(input: &mut &'a [u8], length: usize) -> io::Result<&'a [u8]> {
     input.split_off(..length).ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
 }

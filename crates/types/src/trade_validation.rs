@@ -1,5 +1,7 @@
 //! The checks on a trade that need only a [`Directory`].
 
+use std::cell::OnceCell;
+
 use crate::{Directory, Name, Price, Quantity, Trade, TradeRef};
 
 /// What a [`Directory`] says about a name in the trades of one signer.
@@ -7,8 +9,8 @@ pub(crate) struct ResolvedName {
     participant_index: Option<usize>,
     zone_index: Option<usize>,
     is_signer: bool,
-    /// The signer is or was an agent of this participant.
-    has_authorised_signer: bool,
+    /// The signer is or was an agent of this participant. A party's own trades do not need it.
+    has_authorised_signer: OnceCell<bool>,
 }
 
 /// The indexes in a [`Directory`] of the names in a trade.
@@ -45,13 +47,11 @@ impl Directory {
     }
 
     pub(crate) fn resolve_name(&self, signer: Name, name: Name) -> ResolvedName {
-        let participant_index = self.find_participant_index(name);
-        let participant = participant_index.map(|index| &self.participants()[index]);
         ResolvedName {
-            participant_index,
+            participant_index: self.find_participant_index(name),
             zone_index: self.find_zone_index(name),
             is_signer: name == signer,
-            has_authorised_signer: participant.is_some_and(|p| p.has_ever_authorised(signer)),
+            has_authorised_signer: OnceCell::new(),
         }
     }
 
@@ -86,8 +86,13 @@ impl Directory {
         if !(-limit.0..=limit.0).contains(&price_per_mwh.0) {
             return Err(TradeError::InvalidPrice { price: price_per_mwh, limit });
         }
-        let is_agent = buyer.has_authorised_signer && seller.has_authorised_signer;
-        if !(buyer.is_signer | seller.is_signer | is_agent) {
+        let has_authorised = |party: &ResolvedName, index: usize| {
+            let check_agents = || self.participants()[index].has_ever_authorised(*signer);
+            *party.has_authorised_signer.get_or_init(check_agents)
+        };
+        let is_agent =
+            || has_authorised(buyer, buyer_index) && has_authorised(seller, seller_index);
+        if !((buyer.is_signer | seller.is_signer) || is_agent()) {
             let signer = *signer;
             let buyer = *trade.buyer;
             let seller = *trade.seller;

@@ -11,7 +11,7 @@ use crate::results::flag_recipients;
 use crate::varint::{append_varint, decode_zigzag, encode_zigzag, read_varint};
 use crate::{
     AdminAction, Confirmation, Directory, Name, Outcome, ParticipantSummary, Price, Quantity,
-    QuarterHour, ResolvedTrades, ResultRef, Trade, TradeIndexes, TradeRef, append_encoding,
+    QuarterHour, ResultRef, Trade, TradeIndexes, TradeRef, append_encoding,
 };
 
 const TYPICAL_ENTRY_BYTES: usize = 72;
@@ -129,14 +129,16 @@ impl ResultTree {
                 (Outcome::Expired, find_name_indexes(directory, *submitter, trade), trade)
             },
             |_, batch| {
-                // The signer of a transaction need not be a participant.
-                let submitter = directory.find_participant_index(batch.signer());
-                let resolved = ResolvedTrades::new(batch.packed_trades(), directory);
+                let resolved = batch.look_up_names(
+                    directory.digest(),
+                    |name| directory.find_participant_index(name),
+                    |name| directory.find_zone_index(name),
+                );
                 move |index, outcome| {
                     let TradeIndexes { buyer, seller, zone } = resolved.get_indexes(index);
                     (
                         outcome,
-                        [submitter.expect(VALIDATED), buyer, seller, zone],
+                        [resolved.get_signer_index(), buyer, seller, zone],
                         batch.get_trade(index),
                     )
                 }

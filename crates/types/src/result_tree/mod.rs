@@ -21,7 +21,8 @@ use crate::results::{flag_recipients, hash_result_leaves};
 use crate::transaction_receipt::hash_transaction_leaf;
 use crate::{
     Batch, BlockResults, Confirmation, Directory, FinalizedBlock, Hash, Name, Outcome,
-    ParticipantSummary, ProofError, Salt, TradeDigests, TransactionOutcome, iter_transactions,
+    ParticipantSummary, ProofError, Salt, TradeDigests, TradeIndexes, TransactionOutcome,
+    iter_transactions,
 };
 
 /// The number of salts that BLAKE3 derives at a time with SIMD.
@@ -32,6 +33,8 @@ const SALT_GROUP_SIZE: usize = 64;
 pub struct ResultTree {
     batches: Vec<Arc<Batch>>,
     results: Arc<BlockResults>,
+    /// Of the directory that the tree was built with.
+    directory_digest: Hash,
     summaries: Vec<ParticipantSummary>,
     /// For each participant, the leaf indexes of the results that it receives.
     leaves_by_participant: OnceLock<Vec<Vec<u32>>>,
@@ -49,7 +52,7 @@ impl ResultTree {
         let leaf_count = visit_recipients(
             batches,
             &results,
-            find_index,
+            (directory.digest(), find_index),
             &mut result_counts,
             |count, is_recipient, _| {
                 *count += u32::from(is_recipient);
@@ -60,6 +63,7 @@ impl ResultTree {
         Self {
             batches: batches.to_vec(),
             results,
+            directory_digest: directory.digest(),
             summaries,
             leaves_by_participant: OnceLock::new(),
             awaiting_by_participant: OnceLock::new(),
@@ -172,7 +176,7 @@ fn consume_leaves<T>(
 fn visit_recipients<T>(
     batches: &[Arc<Batch>],
     results: &BlockResults,
-    find_participant_index: impl Fn(Name) -> Option<usize>,
+    (directory_digest, find_participant_index): (Hash, impl Fn(Name) -> Option<usize>),
     states: &mut [T],
     visit: impl Fn(&mut T, bool, u32),
 ) -> u32 {
@@ -185,13 +189,10 @@ fn visit_recipients<T>(
             (find_index(submitter), Outcome::Expired, [&trade.buyer, &trade.seller].map(find_index))
         },
         |_, batch| {
-            let submitter = find_index(&batch.signer());
-            let trades = batch.packed_trades();
-            let records = &trades.records[..];
-            let indexes: Vec<_> = trades.names.iter().map(find_index).collect();
+            let trades = batch.look_up_names(directory_digest, &find_participant_index, |_| None);
             move |index, outcome| {
-                let [buyer, seller, _] = records[index].name_indexes;
-                (submitter, outcome, [indexes[buyer as usize], indexes[seller as usize]])
+                let TradeIndexes { buyer, seller, .. } = trades.get_indexes(index);
+                (trades.get_signer_index(), outcome, [buyer, seller])
             }
         },
     );

@@ -53,7 +53,7 @@ impl ResultTree {
             visit_recipients(
                 &self.batches,
                 &self.results,
-                find_index,
+                (self.directory_digest, find_index),
                 &mut lists,
                 |list, is_recipient, leaf_index| {
                     list.extend(is_recipient.then_some(leaf_index));
