@@ -14,7 +14,7 @@ use crate::DirectoryResponse;
 pub struct AccountsResponse {
     /// All leaves of the tree of accounts, in order of admission.
     pub accounts: Vec<AccountRow>,
-    /// Payments to participants less payments from them. With it, the cash balances sum to zero.
+    /// The other side of all payments and obligations. With it, the cash balances sum to zero.
     pub clearing_balance: Amount,
     /// The directory of the same block. Its proof ties the root of `accounts` to a final header.
     #[serde(flatten)]
@@ -38,19 +38,26 @@ impl From<AccountLeaf<'_>> for AccountRow {
     }
 }
 
+pub(crate) fn compute_accounts_root(rows: &[AccountRow]) -> Hash {
+    let mut hasher = LeafHasher::default();
+    compute_root(rows.iter().map(|row| {
+        let &AccountRow { ref account, salt, pending_count, positions_root } = row;
+        let leaf = AccountLeaf { salt, account, pending_count, positions_root };
+        hasher.hash_leaf(LeafKind::Account, &leaf)
+    }))
+}
+
 impl AccountsResponse {
     /// Checks that `accounts` are exactly those of `header`, which the caller has proven final, and
     /// that they sum to zero with `clearing_balance`. Returns the directory.
     pub fn verify(&self, genesis: &Genesis, header: &BlockHeader) -> Result<Directory, ProofError> {
         let directory = self.directory.verify(genesis, header)?;
-        let mut hasher = LeafHasher::default();
-        let leaves = self.accounts.iter().map(|row| {
-            let &AccountRow { ref account, salt, pending_count, positions_root } = row;
-            let leaf = AccountLeaf { salt, account, pending_count, positions_root };
-            hasher.hash_leaf(LeafKind::Account, &leaf)
-        });
         let expected_root = self.directory.proof.accounts_root;
-        ProofError::check_root("accounts_root", compute_root(leaves), expected_root)?;
+        ProofError::check_root(
+            "accounts_root",
+            compute_accounts_root(&self.accounts),
+            expected_root,
+        )?;
         let cash_sum: i128 = self.accounts.iter().map(|row| row.account.cash_balance.0).sum();
         ProofError::check_field("clearing_balance", self.clearing_balance, Amount(-cash_sum))?;
         Ok(directory)

@@ -6,6 +6,7 @@
 mod accounts;
 mod block_ranges;
 mod bodies;
+mod books;
 mod cursor;
 mod diagnosis;
 mod epochs;
@@ -19,6 +20,7 @@ mod settlements;
 pub use self::accounts::*;
 pub use self::block_ranges::*;
 pub use self::bodies::*;
+pub use self::books::*;
 pub use self::cursor::*;
 pub use self::diagnosis::*;
 pub use self::epochs::*;

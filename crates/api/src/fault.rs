@@ -1,7 +1,10 @@
 //! The false answers of a validator with the `invalid` fault. Each keeps its genuine proof, which
 //! then fails to verify.
 
-use hinterland_api_types::{AccountResponse, AccountsResponse, SettlementPage, TradeResponse};
+use hinterland_api_types::{
+    AccountResponse, AccountsResponse, BookResponse, HouseBooksResponse, SettlementPage,
+    TradeResponse,
+};
 use hinterland_types::{BatchId, CompactResults, ProvenResults};
 
 pub trait Falsify {
@@ -20,6 +23,20 @@ impl Falsify for AccountsResponse {
         if let Some(row) = self.accounts.pop() {
             self.clearing_balance.0 += row.account.cash_balance.0;
         }
+    }
+}
+
+impl Falsify for BookResponse {
+    fn falsify(&mut self) {
+        self.book.collateral.0 += 100_000;
+        self.headroom.0 += 100_000;
+    }
+}
+
+impl Falsify for HouseBooksResponse {
+    fn falsify(&mut self) {
+        self.books.iter_mut().for_each(|book| book.unpaid_obligations.clear());
+        self.cycle_lines.pop();
     }
 }
 

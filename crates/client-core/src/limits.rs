@@ -2,14 +2,15 @@
 //! limits bound the memory that a lying node can make a client allocate.
 
 use hinterland_api_types::{
-    AccountResponse, AccountsResponse, BlockRangesResponse, BlockResponse, Diagnosis,
-    DirectoryResponse, EpochsResponse, HeadsResponse, LookupResponse,
+    AccountResponse, AccountsResponse, BlockRangesResponse, BlockResponse, BookResponse, Diagnosis,
+    DirectoryResponse, EpochsResponse, HeadsResponse, HouseBooksResponse, LookupResponse,
     MAX_EPOCH_PROOFS_PER_RESPONSE, MAX_LOOKUP_IDENTITIES, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES,
     MAX_SETTLEMENT_PAGE_TRADES, SearchResponse, StatusResponse, TimingsResponse, TradeResponse,
     TransactionResponse,
 };
 use hinterland_types::{
-    BlockHeader, Chain, MAX_OPEN_ITEMS_PER_PAGE, MAX_PARTICIPANT_COUNT, OpenItemsResponse,
+    BlockHeader, Chain, MAX_CYCLE_COUNT, MAX_OPEN_ITEMS_PER_PAGE, MAX_PARTICIPANT_COUNT,
+    OpenItemsResponse,
 };
 use serde::de::DeserializeOwned;
 
@@ -150,6 +151,21 @@ impl JsonResponse for AccountsResponse {
 
     fn get_max_bytes(chain: &Chain) -> usize {
         MAX_PARTICIPANT_COUNT * MAX_ACCOUNT_JSON_BYTES + DirectoryResponse::get_max_bytes(chain)
+    }
+}
+
+/// An obligation takes at most 256 bytes, and a participant has one per cycle.
+impl JsonResponse for BookResponse {
+    fn get_max_bytes(_: &Chain) -> usize {
+        MAX_PROOF_BYTES + MAX_CYCLE_COUNT as usize * 256
+    }
+}
+
+/// An account with its book and its line takes at most 1.2 kB, an unpaid obligation 256 bytes and a
+/// cycle 512 bytes. With the most of each, they take 115 MB.
+impl JsonResponse for HouseBooksResponse {
+    fn get_max_bytes(_: &Chain) -> usize {
+        128 * MIB
     }
 }
 

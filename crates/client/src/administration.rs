@@ -160,7 +160,8 @@ impl ChainReader {
             return result;
         }
         let mut result = self.check_transaction(signed, similar_reference).await?;
-        let is_new_payment = result.is_none() && transaction.action.as_payment().is_some();
+        let is_new_payment =
+            result.is_none() && transaction.action.iter_payments().next().is_some();
         if is_new_payment || matches!(result, Some(Err(_))) {
             // The validators may lack a change, or a similar payment, that is already final.
             self.synchronize_height().await?;

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod blocks;
+mod books;
 mod current_height;
 mod download;
 mod earlier_results;
@@ -28,6 +29,7 @@ use hinterland_types::{
 use tokio::sync::OnceCell;
 
 pub use self::accounts::*;
+pub use self::books::*;
 pub use self::download::*;
 pub use self::history::*;
 pub(crate) use self::query::{check_min_height, convert_answer};

@@ -4,6 +4,7 @@
 mod accounts;
 mod batches;
 mod block_ranges;
+mod books;
 mod dashboard;
 mod epochs;
 mod evidence;
@@ -52,6 +53,8 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
         .routes(routes!(accounts::list_accounts))
         .routes(routes!(accounts::get_account))
         .routes(routes!(accounts::list_positions))
+        .routes(routes!(books::get_book))
+        .routes(routes!(books::get_house_books))
         .routes(routes!(open_items::list_open_items))
         .routes(routes!(settlements::get_heads))
         .routes(routes!(settlements::list_settlements))

@@ -171,8 +171,10 @@ async fn check_action(
 
 /// Refuses a payment that is probably an earlier one with a mistyped reference.
 fn check_similar_payment(view: &LedgerView, action: &AdminAction) -> ApiResult<()> {
-    let Some((terms, reference)) = action.as_payment() else { return Ok(()) };
-    let Some(earlier) = view.find_similar_payment(terms, reference) else { return Ok(()) };
+    let similar = action.iter_payments().find_map(|(terms, reference)| {
+        Some((reference, view.find_similar_payment(terms, reference)?))
+    });
+    let Some((reference, earlier)) = similar else { return Ok(()) };
     let message = format_args!(
         "reference {:?} looks like that of {earlier}. If these are two payments, submit it with \
          --allow-similar-reference, or with the query parameter allow_similar_reference=true",

@@ -8,14 +8,14 @@ use anyhow::{Result, bail};
 use hinterland_api_types::FeedCursor;
 use hinterland_client::{BlockActivity, FeedError};
 use hinterland_types::{
-    AdminAction, Chain, Height, Name, Outcome, ParseError, Trade, TransactionOutcome,
-    impl_serde_as_text,
+    AdminAction, Chain, ClearingEntry, DateTime, Height, Name, Outcome, ParseError, Trade,
+    TransactionOutcome, impl_serde_as_text,
 };
 
 use super::UsageError;
 use crate::session::{Session, SessionArgs, warn_unless_refused};
 
-/// Prints a member's final results, payments and the confirmations that await it, as JSON lines.
+/// Prints a member's final results, payments, obligations and the confirmations that await it, as JSON lines.
 ///
 /// Each line has a cursor, which is the same on every node. Pass the last one that you processed
 /// to --after, and the feed continues with no gap or duplicate. Exits 1 if the chain does not
@@ -91,6 +91,7 @@ impl_serde_as_text!(Cursor);
 struct Event<'a> {
     cursor: Cursor,
     height: Height,
+    block_time: DateTime,
     #[serde(flatten)]
     content: EventContent<'a>,
 }
@@ -100,6 +101,7 @@ struct Event<'a> {
 enum EventContent<'a> {
     Trade { status: Outcome, submitter: Name, trade: &'a Trade },
     Transaction { status: TransactionOutcome, action: &'a AdminAction },
+    Entry { status: TransactionOutcome, entry: &'a ClearingEntry },
 }
 
 /// Lists the proven events first, so that no node can change their cursors.
@@ -112,12 +114,16 @@ fn iter_events(block: &BlockActivity) -> impl Iterator<Item = Event<'_>> {
         status: TransactionOutcome::Applied,
         action: &transaction.action,
     });
+    let status = TransactionOutcome::Applied;
+    let entries = block.entries.iter().map(move |entry| EventContent::Entry { status, entry });
     let awaiting =
         block.awaiting.iter().map(move |c| describe_trade(Outcome::Pending, c.submitter, &c.trade));
-    results.chain(transactions).chain(awaiting).zip(0..).map(|(content, event_index)| {
-        let cursor = Cursor { block: block.cursor(), event_index: Some(event_index) };
-        Event { cursor, height: block.height, content }
-    })
+    results.chain(transactions).chain(entries).chain(awaiting).zip(0..).map(
+        |(content, event_index)| {
+            let cursor = Cursor { block: block.cursor(), event_index: Some(event_index) };
+            Event { cursor, height: block.height, block_time: DateTime(block.timestamp), content }
+        },
+    )
 }
 
 pub fn run(args: Args) -> Result<()> {

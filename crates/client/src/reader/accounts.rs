@@ -17,7 +17,7 @@ use crate::transport::{NodeError, Payload, read_body};
 pub struct AccountList {
     /// In order of admission.
     pub accounts: Vec<Account>,
-    /// Payments to participants less payments from them. With it, the cash balances sum to zero.
+    /// The other side of all payments and obligations. With it, the cash balances sum to zero.
     pub clearing_balance: Amount,
     pub directory: Arc<Directory>,
 }

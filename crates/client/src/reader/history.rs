@@ -6,7 +6,8 @@ use borsh::BorshDeserialize;
 use hinterland_api_types::{FeedCursor, FeedPage, FeedPageBlock, MAX_PAGE_BLOCKS};
 use hinterland_client_core::limits::{BASE_PAGE_BYTES, get_max_page_bytes};
 use hinterland_types::{
-    BlockId, Confirmation, Height, Name, NodeId, ProofError, ProvenResult, Role, Transaction,
+    BlockId, ClearingEntry, Confirmation, Height, Name, NodeId, ProofError, ProvenResult, Role,
+    Timestamp, Transaction,
 };
 use hyper::body::Incoming;
 use tokio::time::{sleep, timeout};
@@ -22,10 +23,14 @@ pub struct BlockActivity {
     pub height: Height,
     pub block_id: BlockId,
     pub parent_id: BlockId,
+    /// The start of the block's slot.
+    pub timestamp: Timestamp,
     /// All the results that the member receives. They are proven.
     pub results: Vec<ProvenResult>,
     /// Proven and complete: the transactions applied to the participant, such as its payments.
     pub transactions: Vec<Transaction>,
+    /// Proven and complete: what the clearing actions did to the participant.
+    pub entries: Vec<ClearingEntry>,
     /// Other parties' confirmations that await the member's. They have no proof.
     pub awaiting: Vec<Confirmation>,
     cursor: FeedCursor,
@@ -166,6 +171,7 @@ impl ChainReader {
             let summary = summary.ok_or_else(|| NodeError::from_malformed("summary is absent"))?;
             ProofError::check_field("participant", summary.participant, participant)?;
             let transactions = summary.transactions.clone();
+            let entries = summary.entries.clone();
             let (header, results) = match &child {
                 Some(child) => proven_results.verify_as_parent(&self.chain(), child)?,
                 None => {
@@ -180,8 +186,10 @@ impl ChainReader {
                 height: header.height,
                 block_id,
                 parent_id: header.parent_id,
+                timestamp: self.chain().get_slot_start(header.slot),
                 results,
                 transactions,
+                entries,
                 awaiting,
             });
             child = Some(header);

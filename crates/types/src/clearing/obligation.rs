@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::merkle::{LeafHasher, LeafKind, TrieEntry};
 use crate::{
-    Amount, ChainId, DeliveryDay, Hash, Name, ParseError, PaymentDirection, impl_serde_as_text,
+    Amount, Book, ChainId, DeliveryDay, Hash, Name, ParseError, PaymentDirection,
+    impl_serde_as_text,
 };
 
 /// Every obligation is a multiple of this amount.
@@ -121,3 +122,29 @@ impl FromStr for ObligationReference {
 }
 impl_serde_as_text!(ObligationReference);
 hinterland_encoding::impl_text_schema!(ObligationReference, r"RF\d\d[0-9A-F]{6}\d{15}");
+
+/// An obligation with the values that follow from it and from its participant's book.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct ObligationReport {
+    pub participant: Name,
+    #[serde(flatten)]
+    pub obligation: Obligation,
+    pub status: ObligationStatus,
+    pub reference: ObligationReference,
+}
+
+impl ObligationReport {
+    pub fn new(chain_id: ChainId, book: &Book, obligation: Obligation) -> Self {
+        let participant_index = book.participant_index as usize;
+        Self {
+            participant: book.participant,
+            obligation,
+            status: obligation.get_status(),
+            reference: ObligationReference::new(
+                chain_id,
+                obligation.cycle_number,
+                participant_index,
+            ),
+        }
+    }
+}
