@@ -63,6 +63,19 @@ enum Command {
     /// Prints a participant's verified net energy per zone and quarter-hour as JSON.
     Positions(commands::lookup::AccountArgs),
     Trade(commands::lookup::TradeArgs),
+    /// Prints how far a participant's exposure may still rise, verified, as a JSON line.
+    ///
+    /// An agent names the participant with --participant. Without it, an auditor or an operator gets
+    /// one line per participant.
+    Headroom(commands::lookup::AccountArgs),
+    /// Prints a participant's verified obligations as JSON lines, with their status and reference.
+    ///
+    /// With --unpaid and without --participant, an auditor or an operator gets those of all participants.
+    Obligations(commands::books::ObligationsArgs),
+    /// Prints the clearing house's verified totals as JSON, for an operator or an auditor.
+    Books(session::SessionArgs),
+    Cycle(commands::cycle::Args),
+    ImportStatement(commands::import_statement::Args),
     Audit(commands::audit::Args),
     Evidence(commands::evidence::Args),
     Directory(commands::directory::Args),
@@ -107,6 +120,11 @@ fn main() -> ExitCode {
         Command::Account(args) => commands::lookup::print_accounts(args),
         Command::Positions(args) => commands::lookup::print_positions(args),
         Command::Trade(args) => commands::lookup::print_trade(args),
+        Command::Headroom(args) => commands::books::print_headroom(args),
+        Command::Obligations(args) => commands::books::print_obligations(args),
+        Command::Books(args) => commands::books::print_books(args),
+        Command::Cycle(args) => commands::cycle::run(args),
+        Command::ImportStatement(args) => commands::import_statement::run(args),
         Command::Audit(args) => commands::audit::run(args),
         Command::Evidence(args) => commands::evidence::run(args),
         Command::Directory(args) => commands::directory::run(args),

@@ -16,6 +16,7 @@ use serde::{Serialize, Serializer};
 use utoipa::ToSchema;
 
 use self::output::Output;
+pub use self::output::escape_formula;
 use crate::local_day::{LocalDay, get_trade_periods};
 
 const STATEMENT_FORMAT_VERSION: u32 = 1;

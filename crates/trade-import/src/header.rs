@@ -13,8 +13,8 @@ pub const COLUMNS: [&str; 8] = [
     "quantity_mwh",
     "price_per_mwh",
 ];
-const SEPARATORS: [u8; 4] = *b",;\t|";
-const MAX_TITLE_LINES: usize = 100;
+pub const SEPARATORS: [u8; 4] = *b",;\t|";
+pub const MAX_TITLE_LINES: usize = 100;
 
 /// The trimmed cells of a row in the order of [`COLUMNS`].
 pub type Cells = [Box<str>; COLUMNS.len()];

@@ -32,8 +32,11 @@ use hinterland_types::{Directory, Name, QuarterHour, Trade};
 use jiff::tz::TimeZone;
 
 pub use self::extra_columns::ExtraColumns;
+pub use self::header::{
+    MAX_TITLE_LINES, SEPARATORS, create_reader, normalize_name, parse_line, trim_cell,
+};
 use self::names::Names;
-pub use self::number::DecimalMark;
+pub use self::number::{DecimalMark, NumberFormat, is_scientific_notation};
 pub use self::row_kind::HashRows;
 use self::row_parser::RowParser;
 use self::table::Table;

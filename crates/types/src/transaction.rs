@@ -352,6 +352,8 @@ pub enum TransactionError {
     BlankReference,
     #[error("collateral {collateral} must be from 0 to {MAX_CREDIT_LIMIT}")]
     InvalidCollateral { collateral: Amount },
+    #[error("amount {amount} pays an obligation, so it must be whole cents")]
+    FractionalCents { amount: Amount },
     #[error("value_date {value_date} is after the year 9999")]
     InvalidValueDate { value_date: DeliveryDay },
     #[error(

@@ -1,6 +1,7 @@
 """Client and receipt verifier for the Hinterland settlement ledger. It trusts the genesis file and no node."""
 
 from hinterland.accounts import Account, AccountList, Position
+from hinterland.books import Book, Obligation
 from hinterland.chain import Chain
 from hinterland.client import Client
 from hinterland.day_heads import Settlement
@@ -27,6 +28,7 @@ __all__ = [
     "AccessDeniedError",
     "Account",
     "AccountList",
+    "Book",
     "Chain",
     "Client",
     "Confirmation",
@@ -38,6 +40,7 @@ __all__ = [
     "InvalidTradeError",
     "InvalidValueError",
     "KeyRefusedError",
+    "Obligation",
     "OpenItem",
     "OpenItemChange",
     "Position",

@@ -9,6 +9,7 @@ from decimal import Decimal
 from typing import Self
 
 from hinterland.accounts import Account, AccountList
+from hinterland.books import Book
 from hinterland.chain import Chain
 from hinterland.cursor import FeedCursor
 from hinterland.encoding import Json, encode_name
@@ -176,6 +177,12 @@ class Client:
         encode_name(participant)
         return self._reader.get_account(participant, self._prepare_read(), with_positions=with_positions)
 
+    def get_book(self, participant: str | None = None, *, with_paid_obligations: bool = False) -> Book:
+        """Returns the proven headroom and obligations of `participant`, by default the signer."""
+        participant = participant or self._signer.name
+        encode_name(participant)
+        return self._reader.get_book(participant, self._prepare_read(), with_paid=with_paid_obligations)
+
     def read_feed(
         self, after_height: int = 0, *, after_cursor: str | None = None, follow: bool = False
     ) -> Iterator[FeedBlock]:
@@ -210,8 +217,15 @@ class Client:
             for proof, awaiting in page:
                 cursor.check_block(proof.header["parent_id"])
                 cursor = FeedCursor.for_block(self._chain, cursor.height + 1, proof.block.id)
-                transactions = proof.summary["transactions"]
-                yield FeedBlock(cursor.height, proof.list_final_results(), transactions, awaiting, str(cursor))
+                yield FeedBlock(
+                    height=cursor.height,
+                    results=proof.list_final_results(),
+                    transactions=proof.summary["transactions"],
+                    awaiting=awaiting,
+                    cursor=str(cursor),
+                    timestamp_ms=round(1000 * self._chain.get_slot_time_s(proof.header["slot"])),
+                    entries=proof.summary.get("entries", []),
+                )
 
     def _start_feed(self, cursor: FeedCursor) -> tuple[FeedCursor, int]:
         """Checks `cursor`, and returns the cursor after which the signer's feed continues and the current height."""

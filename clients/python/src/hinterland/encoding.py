@@ -6,7 +6,7 @@ also validates it.
 
 import re
 from collections.abc import Callable
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from functools import lru_cache
 from typing import Any, TypeVar
@@ -138,6 +138,10 @@ def encode_quarter_hour(value: Json) -> bytes:
     return encode_u32(count_intervals(parse_time(value), QUARTER_HOUR))
 
 
+def encode_day(value: Json) -> bytes:
+    return encode_u32((date.fromisoformat(require_type(value, str)) - UNIX_EPOCH.date()).days)
+
+
 def encode_time(value: Json) -> bytes:
     if match := _FAR_TIME.fullmatch(require_type(value, str)):
         return encode_u64(int(match[1]))
@@ -164,6 +168,18 @@ def create_enum_encoder(*variants: str) -> Encoder:
         if value not in variants:
             raise InvalidValueError(f"{value!r:.80} is not one of {variants}")
         return bytes([variants.index(value)])
+
+    return encode
+
+
+def create_union_encoder(**variants: Encoder) -> Encoder:
+    """The field `type` selects the variant, whose index is its tag."""
+    encode_tag = create_enum_encoder(*variants)
+
+    def encode(value: Json) -> bytes:
+        fields = dict(require_type(value, dict))
+        variant = fields.pop("type", None)
+        return encode_tag(variant) + variants[variant](fields)
 
     return encode
 

@@ -1,6 +1,7 @@
 """The structures of docs/api.md, "Encoding", as encoders of their JSON forms."""
 
 import hashlib
+import re
 
 from hinterland.encoding import (
     AMOUNT_SCALE,
@@ -13,8 +14,10 @@ from hinterland.encoding import (
     create_list_encoder,
     create_option_encoder,
     create_struct_encoder,
+    create_union_encoder,
     encode_bool,
     encode_bytes,
+    encode_day,
     encode_name,
     encode_quarter_hour,
     encode_string,
@@ -45,6 +48,7 @@ encode_quantity = create_decimal_encoder(8, QUANTITY_SCALE)
 encode_price = create_decimal_encoder(8, PRICE_SCALE)
 encode_amount = create_decimal_encoder(16, AMOUNT_SCALE)
 
+_encode_direction = create_enum_encoder("from_participant", "to_participant")
 _encode_outcome_tag = create_enum_encoder(
     "pending", *SHARED_OUTCOMES, "duplicate", *_REFUSALS, "withdrawn", "not_pending", "outside_limits"
 )
@@ -237,7 +241,7 @@ _ACTION_ENCODERS = {
     "extend_gate": create_struct_encoder(first_delivery=encode_quarter_hour, closes_at=encode_time),
     "record_payment": create_struct_encoder(
         participant=encode_name,
-        direction=create_enum_encoder("from_participant", "to_participant"),
+        direction=_encode_direction,
         amount=encode_amount,
         reference=encode_string,
     ),
@@ -257,16 +261,8 @@ _ACTION_ENCODERS = {
     "set_pending_quota": create_struct_encoder(pending_quota=encode_u32),
     "set_network_delay": create_struct_encoder(network_delay_ms=encode_u64),
 }
-_encode_action_tag = create_enum_encoder(*_ACTION_ENCODERS)
-
-
-def _encode_action(value: Json) -> bytes:
-    fields = dict(require_type(value, dict))
-    action_type = fields.pop("type", None)
-    return _encode_action_tag(action_type) + _ACTION_ENCODERS[action_type](fields)
-
-
-encode_summary = create_struct_encoder(
+_encode_action = create_union_encoder(**_ACTION_ENCODERS)
+_encode_base_summary = create_struct_encoder(
     participant=encode_name,
     result_count=encode_u32,
     batch_ids=encode_hashes,
@@ -274,3 +270,67 @@ encode_summary = create_struct_encoder(
         create_struct_encoder(chain_id=encode_hash, nonce=encode_nonce, expires_at=encode_time, action=_encode_action)
     ),
 )
+
+
+def _encode_currency(value: Json) -> bytes:
+    if not re.fullmatch("[A-Z]{3}", require_type(value, str)):
+        raise ValueError(f"currency {value!r:.80} is not three capital letters")
+    return str.encode(value)
+
+
+def _encode_obligation_reference(value: Json) -> bytes:
+    match = re.fullmatch("(RF[0-9]{2})(([0-9A-F]{6})([0-9]{10})([0-9]{5}))", require_type(value, str))
+    if not match or int("".join(str(int(character, 36)) for character in match[2] + match[1])) % 97 != 1:
+        raise ValueError(f"{value!r:.80} is not the reference of an obligation")
+    return bytes.fromhex(match[3]) + encode_u32(int(match[4])) + encode_u32(int(match[5]))
+
+
+encode_clearing_terms = create_struct_encoder(
+    currency=_encode_currency,
+    risk_prices=create_list_encoder(create_struct_encoder(zone=encode_name, risk_price=encode_price)),
+)
+encode_obligation = create_struct_encoder(
+    cycle=encode_name,
+    cycle_number=encode_u32,
+    value_date=encode_day,
+    direction=_encode_direction,
+    amount=encode_amount,
+    paid_amount=encode_amount,
+)
+encode_book = create_struct_encoder(
+    salt=encode_salt,
+    participant_index=encode_u32,
+    participant=encode_name,
+    collateral=encode_amount,
+    short_exposure=encode_amount,
+    unpaid_obligations=create_list_encoder(encode_obligation),
+    paid_root=encode_hash,
+)
+_encode_payment_event = create_struct_encoder(
+    direction=_encode_direction, amount=encode_amount, reference=encode_string, cycle=create_option_encoder(encode_name)
+)
+_encode_event = create_union_encoder(
+    collateral=create_struct_encoder(collateral=encode_amount),
+    obligation=create_struct_encoder(
+        cycle=encode_name,
+        value_date=encode_day,
+        direction=_encode_direction,
+        amount=encode_amount,
+        reference=_encode_obligation_reference,
+    ),
+    payment=_encode_payment_event,
+    payment_reversal=_encode_payment_event,
+)
+_encode_entries = create_list_encoder(
+    create_struct_encoder(transaction_id=encode_hash, cash_change=encode_amount, event=_encode_event)
+)
+
+
+def encode_summary(value: Json) -> bytes:
+    """The top bit of `result_count` says that `entries` follow."""
+    fields = dict(require_type(value, dict))
+    entries = fields.pop("entries", [])
+    if entries == []:
+        return _encode_base_summary(fields)
+    fields["result_count"] = require_type(fields.get("result_count"), int) | 1 << 31
+    return _encode_base_summary(fields) + _encode_entries(entries)

@@ -25,6 +25,7 @@ from hinterland.accounts import (
     verify_positions,
     verify_settings,
 )
+from hinterland.books import Book, verify_book
 from hinterland.chain import Chain, FinalBlock
 from hinterland.current_height import HeightSynchronizer
 from hinterland.cursor import FeedCursor
@@ -152,6 +153,15 @@ class Reader:
             return verify_account(header, response, participant, verify_positions(zones, response))
 
         return self._call_nodes(request_positions if with_positions else request_account, deadline)
+
+    def get_book(self, participant: str, deadline: float, *, with_paid: bool) -> Book:
+        def request(node: str) -> Book:
+            path = f"/v1/accounts/{participant}/book"
+            parameter = "true" if with_paid else "false"
+            header, response = self._read_state(node, path, limits.MAX_BOOK_BYTES, with_paid_obligations=parameter)
+            return verify_book(self._chain.id, header, response, participant, with_paid=with_paid)
+
+        return self._call_nodes(request, deadline)
 
     def list_accounts(self, deadline: float) -> AccountList:
         def request(node: str) -> AccountList:
@@ -440,10 +450,10 @@ class Reader:
         self._update_epochs(node, response["finality_proof"]["certificate"]["data"]["epoch"])
         return self._chain.verify_finality(response["finality_proof"])
 
-    def _read_state(self, node: str, path: str, max_bytes: int) -> tuple[Json, Json]:
+    def _read_state(self, node: str, path: str, max_bytes: int, **parameters: str) -> tuple[Json, Json]:
         """Returns the response with its final header, which is not older than `verified_height`."""
         min_height = self.verified_height
-        response = self._request_json(node, path, max_bytes, min_height=min_height)
+        response = self._request_json(node, path, max_bytes, min_height=min_height, **parameters)
         header = self._verify_block(node, response).header
         if header["height"] < min_height:
             raise VerificationError(f"height is {header['height']}, expected at least {min_height}")

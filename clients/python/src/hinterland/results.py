@@ -159,6 +159,9 @@ class FeedBlock:
     awaiting: list[Confirmation]
     cursor: str
     """The `after_cursor` from which the feed continues with the next block."""
+    timestamp_ms: int
+    entries: list[Json]
+    """What the clearing actions did to the participant, in their JSON form. They are proven to be complete."""
 
 
 def _defer_validation(value: Json) -> bytes:

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod batches;
+mod books;
 mod budgets;
 mod connections;
 mod feed;

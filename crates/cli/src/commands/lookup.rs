@@ -16,10 +16,10 @@ use hinterland_receipts::ReceiptVerifier;
 #[derive(clap::Args)]
 pub struct AccountArgs {
     #[command(flatten)]
-    session: SessionArgs,
+    pub session: SessionArgs,
     /// The participant whose data an auditor or an operator reads
     #[arg(long, value_name = "NAME")]
-    participant: Option<Name>,
+    pub participant: Option<Name>,
 }
 
 #[derive(clap::Args)]

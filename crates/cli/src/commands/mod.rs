@@ -4,6 +4,8 @@
 pub mod audit;
 pub mod bench;
 pub mod bench_merge;
+pub mod books;
+pub mod cycle;
 pub mod demo;
 pub mod deploy;
 pub mod devnet;
@@ -14,6 +16,7 @@ pub mod feed;
 pub mod gateway;
 pub mod genesis;
 pub mod host;
+pub mod import_statement;
 pub mod init;
 pub mod keygen;
 pub mod lookup;

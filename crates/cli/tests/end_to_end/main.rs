@@ -2,6 +2,7 @@
 
 mod auditing;
 mod back_office;
+mod clearing;
 mod containers;
 mod corrections;
 mod damaged_files;

@@ -15,7 +15,7 @@ const CSV_HEADER: &str = concat!(
 
 /// Prefixes an apostrophe to text that a spreadsheet would evaluate, and to text that starts with
 /// one, so that removing one leading apostrophe always restores `text`.
-fn escape_formula(text: &str) -> String {
+pub fn escape_formula(text: &str) -> String {
     let triggers = ['=', '+', '-', '@', '\'', '＝', '＋', '－', '＠'];
     if text.trim_start().starts_with(triggers) { format!("'{text}") } else { text.to_owned() }
 }

@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 use crate::genesis_validation::check_risk_price;
 use crate::payment::check_payment_amount;
 use crate::{
-    AdminAction, Amount, DeliveryDay, MAX_BATCH_BYTES, MAX_CREDIT_LIMIT, Name, PaymentDirection,
-    PaymentReference, PaymentTerms, RiskPrice, TransactionError, check_payment_reference, encode,
+    AdminAction, Amount, CENT, DeliveryDay, MAX_BATCH_BYTES, MAX_CREDIT_LIMIT, Name,
+    PaymentDirection, PaymentReference, PaymentTerms, RiskPrice, TransactionError,
+    check_payment_reference, encode,
 };
 
 pub const MAX_ROW_COUNT: usize = 1_000;
@@ -36,7 +37,11 @@ impl PaymentRow {
     }
 
     pub fn check_values(&self) -> Result<(), TransactionError> {
-        check_payment_amount(self.amount).and(check_payment_reference(&self.reference))
+        check_payment_amount(self.amount).and(check_payment_reference(&self.reference))?;
+        if self.cycle.is_some() && self.amount.0 % CENT.0 != 0 {
+            return Err(TransactionError::FractionalCents { amount: self.amount });
+        }
+        Ok(())
     }
 }
 

@@ -6,9 +6,11 @@ use anyhow::Result;
 use hinterland_provisioning::key_files::read_member_public_key;
 use hinterland_types::{
     AdminAction, Amount, BlockId, DateTime, GateExtension, Height, LostBlocks, Name,
-    PaymentDirection, PaymentReference, Price, Quantity, QuarterHour, check_payment_reference,
+    PaymentDirection, PaymentReference, PaymentRow, Price, Quantity, QuarterHour,
+    check_payment_reference,
 };
 
+use super::clearing::ClearingArgs;
 use super::node_change::NodeChangeArgs;
 use crate::commands::UsageError;
 
@@ -49,6 +51,8 @@ pub enum ActionArgs {
     PaymentFrom(PaymentArgs),
     /// Records that the clearing house pays a participant, which lowers its balance
     PaymentTo(PaymentArgs),
+    #[command(flatten)]
+    Clearing(ClearingArgs),
     /// Lets an agent confirm a participant's trades. The participant signs
     AuthoriseAgent { participant: Name, agent: Name },
     /// Ends an agent's authority. The participant signs
@@ -108,11 +112,18 @@ pub struct PaymentArgs {
     /// The bank's reference, in printable ASCII. The ledger records each reference once
     #[arg(long, value_name = "TEXT")]
     reference: PaymentReference,
+    /// The cycle whose obligation the payment settles [default: it changes the cash balance]
+    #[arg(long, value_name = "ID")]
+    cycle: Option<Name>,
 }
 
 impl PaymentArgs {
     fn into_action(self, direction: PaymentDirection) -> AdminAction {
-        let Self { participant, amount, reference } = self;
+        let Self { participant, amount, reference, cycle } = self;
+        if cycle.is_some() {
+            let row = PaymentRow { participant, direction, amount, reference, cycle };
+            return AdminAction::RecordPayments { payments: vec![row] };
+        }
         AdminAction::RecordPayment { participant, direction, amount, reference }
     }
 }
@@ -171,6 +182,7 @@ impl ActionArgs {
                     previous_block_id,
                 })
             }
+            Self::Clearing(args) => args.into_action()?,
             Self::PaymentFrom(payment) => payment.into_action(PaymentDirection::FromParticipant),
             Self::PaymentTo(payment) => payment.into_action(PaymentDirection::ToParticipant),
             Self::AuthoriseAgent { participant, agent } => {

@@ -1,4 +1,5 @@
 mod action;
+mod clearing;
 mod node_change;
 
 use std::path::{Path, PathBuf};
@@ -12,11 +13,12 @@ use hinterland_provisioning::files::{
     SECRET_MODE, create_json, create_private_directory, lock_parent, read_json, replace_json,
 };
 use hinterland_types::{
-    AdminAction, Authority, Chain, DateTime, Nonce, ProofError, SignedTransaction, Timestamp,
-    Transaction, TransactionError, TransactionOutcome, TransactionReceipt,
+    AdminAction, Authority, Chain, DateTime, Name, Nonce, ProofError, SignedTransaction, Timestamp,
+    Transaction, TransactionError, TransactionOutcome, TransactionReceipt, TransactionResult,
 };
 
 use self::action::ActionArgs;
+pub use self::clearing::describe_payments;
 use super::UsageError;
 use super::status::fetch_latest_epoch;
 use crate::identity::{ChainArgs, ConnectionArgs, Identity, IdentityArgs};
@@ -27,7 +29,7 @@ const DEFAULT_OPERATOR_LIFETIME: Duration = Duration::from_hours(72);
 /// Below the ledger's limit of one hour, which leaves room for a clock that is ahead.
 const DEFAULT_PARTICIPANT_LIFETIME: Duration = Duration::from_mins(50);
 
-/// Changes members, credit limits, keys, gates, agents, zones, limits and nodes, and records payments.
+/// Changes members, credit limits, keys, gates, agents, zones, limits and nodes, records payments and closes cycles.
 ///
 /// A transaction is proposed as a file, signed on any machines, and then submitted. It executes at
 /// most once, so submitting it again is safe.
@@ -132,7 +134,7 @@ pub fn run(args: Args) -> Result<()> {
     }
 }
 
-fn create_transaction(
+pub fn create_transaction(
     chain: &Chain,
     action: AdminAction,
     expires_at: Option<DateTime>,
@@ -157,6 +159,7 @@ fn sign_file(Identity { chain, name, key }: &Identity, path: &Path) -> Result<()
     let actual = signed.transaction.chain_id;
     let expected = chain.id();
     ensure!(actual == expected, TransactionError::WrongChain { actual, expected });
+    signed.transaction.action.check_values()?;
     let signer = *name;
     let authority = signed.transaction.action.get_authority();
     // The current members are not known offline, but a name of the genesis file keeps its role.
@@ -181,7 +184,7 @@ fn print_progress(chain: &Chain, path: &Path, signed: &SignedTransaction) -> Res
     if let AdminAction::ChangeNodes(change) = &transaction.action {
         node_change::warn_about_archives(chain, change);
     }
-    print_line(format_args!("{}", serde_json::to_string_pretty(&transaction.action)?))?;
+    clearing::print_action(&transaction.action)?;
     print_line(format_args!(
         "Transaction {} expires at {}.",
         transaction.compute_id(),
@@ -237,6 +240,7 @@ async fn submit_transactions(
     output_directory: Option<&Path>,
 ) -> Result<()> {
     let reader = ChainReader::new(chain, Credentials::Anonymous, options)?;
+    let mut refused_row_count = 0;
     for signed in transactions {
         let transaction_id = signed.transaction.compute_id();
         if let AdminAction::ChangeNodes(change) = &signed.transaction.action {
@@ -263,6 +267,7 @@ async fn submit_transactions(
             replace_json(&path, &receipt)?;
         }
         print_line(format_args!("{transaction_id}\t{}", describe_receipt(&receipt)))?;
+        refused_row_count += clearing::print_row_outcomes(&receipt)?;
         let outcome = receipt.result.outcome;
         if let (TransactionOutcome::InvalidNodeChange, AdminAction::ChangeNodes(change)) =
             (outcome, &signed.transaction.action)
@@ -286,12 +291,21 @@ async fn submit_transactions(
             "transaction {transaction_id} changed nothing: {outcome}"
         );
     }
+    ensure!(
+        refused_row_count == 0,
+        "the ledger refused {refused_row_count} rows, and applied the others"
+    );
     Ok(())
 }
 
-pub fn describe_receipt(
-    TransactionReceipt { transaction, result, .. }: &TransactionReceipt,
-) -> String {
-    let action = serde_json::to_string(&transaction.action).expect("an action is JSON");
-    format!("{} at height {}: {action}", result.outcome, result.finality_proof.header().height)
+pub fn describe_receipt(receipt: &TransactionReceipt) -> String {
+    let TransactionResult { outcome, details, finality_proof, .. } = &receipt.result;
+    let signers = details.as_ref().map_or(String::new(), |details| {
+        format!(
+            ", signed by {}",
+            Vec::from_iter(details.signers.iter().map(Name::as_str)).join(" and ")
+        )
+    });
+    let action = clearing::describe_action(receipt);
+    format!("{outcome} at height {}{signers}: {action}", finality_proof.header().height)
 }

@@ -226,7 +226,7 @@ impl Generator {
     fn create_row(&mut self, model: &Model) -> PaymentRow {
         let reference = format!("B{}", self.random.random_range(0..400));
         let direction = *[FromParticipant, ToParticipant].choose(&mut self.random).unwrap();
-        let amount = self.random.random_range(1..200 * UNIT);
+        let amount = self.random.random_range(1..20_000) * CENT.0;
         let row = create_row(self.choose_utility(), direction, amount, &reference, None);
         match (self.random.random_range(0..8), model.obligations.choose(&mut self.random)) {
             (0, _) => model.payments.choose(&mut self.random).map_or(row, |p| p.0.clone()),

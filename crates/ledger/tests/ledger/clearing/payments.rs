@@ -21,12 +21,12 @@ fn each_row_has_its_own_outcome() {
         (create_row(0, FromParticipant, 20 * UNIT, "a", Some("c")), AlreadyRecorded),
         (create_row(0, FromParticipant, 21 * UNIT, "A", Some("c")), DuplicateReference),
         (create_row(0, FromParticipant, 20 * UNIT, "A", None), DuplicateReference),
-        (create_row(9, FromParticipant, 1, "B", None), UnknownParticipant),
-        (create_row(2, FromParticipant, 1, "B", Some("c")), UnknownObligation),
-        (create_row(0, FromParticipant, 1, "B", Some("d")), UnknownObligation),
-        (create_row(0, ToParticipant, 1, "B", Some("c")), UnknownObligation),
-        (create_row(1, ToParticipant, 50 * UNIT + 1, "B", Some("c")), ObligationExceeded),
-        (create_row(0, ToParticipant, 20 * UNIT + 1, "B", None), CreditExceeded),
+        (create_row(9, FromParticipant, UNIT, "B", None), UnknownParticipant),
+        (create_row(2, FromParticipant, UNIT, "B", Some("c")), UnknownObligation),
+        (create_row(0, FromParticipant, UNIT, "B", Some("d")), UnknownObligation),
+        (create_row(0, ToParticipant, UNIT, "B", Some("c")), UnknownObligation),
+        (create_row(1, ToParticipant, 50 * UNIT + CENT.0, "B", Some("c")), ObligationExceeded),
+        (create_row(0, ToParticipant, 20 * UNIT + CENT.0, "B", None), CreditExceeded),
         (create_row(2, ToParticipant, UNIT, "B", None), Applied),
     ];
     let (rows, expected): (Vec<_>, Vec<_>) = cases.into_iter().unzip();

@@ -1,0 +1,200 @@
+//! Reads the transactions of an ISO 20022 statement (camt.053) or notification (camt.054).
+//!
+//! Elements are found by their local names, which versions 2 to 13 share.
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use hinterland_types::{Amount, MAX_PAYMENT_AMOUNT, PaymentDirection};
+use roxmltree::{Document, Node};
+
+use crate::format_amount;
+
+/// What banks write in place of a reference that they lack.
+const PLACEHOLDERS: [&str; 3] = ["NONREF", "NOTPROVIDED", "NOT PROVIDED"];
+
+/// An entry, or one transaction of an entry that books several.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct BankTransaction {
+    /// The position of the entry in its file, counted from 1.
+    pub entry_number: usize,
+    /// `AcctSvcrRef`.
+    pub bank_reference: Option<String>,
+    /// Whether other transactions of the entry have the same `bank_reference`.
+    pub shares_reference: bool,
+    /// A credit to the house's account is `from_participant`.
+    pub direction: PaymentDirection,
+    pub amount: Amount,
+    pub currency: String,
+    pub counterparty: String,
+    /// The end-to-end id and the remittance information.
+    pub texts: Vec<String>,
+    /// Why the transaction is no payment, whatever its texts say.
+    pub exclusion: Option<String>,
+}
+
+/// Returns the transactions in the order of the file. An error names the entry.
+pub fn parse_statement(bytes: &[u8]) -> Result<Vec<BankTransaction>> {
+    let text = encoding_rs::UTF_8.decode(bytes).0;
+    let document = Document::parse(text.trim_start())
+        .map_err(|error| anyhow!("it is not well-formed XML: {error}"))?;
+    let reports = Vec::from_iter(document.descendants().filter(|node| {
+        let parent_name = node.parent().map_or("", |parent| parent.tag_name().name());
+        matches!(
+            (parent_name, node.tag_name().name()),
+            ("BkToCstmrStmt", "Stmt") | ("BkToCstmrDbtCdtNtfctn", "Ntfctn")
+        )
+    }));
+    ensure!(!reports.is_empty(), "it holds no statement (camt.053) and no notification (camt.054)");
+    let mut transactions = Vec::new();
+    for (entry, entry_number) in
+        reports.iter().flat_map(|&report| list_nodes(report, "Ntry")).zip(1..)
+    {
+        transactions.extend(parse_entry(entry, entry_number).with_context(|| {
+            format!(
+                "entry {entry_number} in line {}",
+                document.text_pos_at(entry.range().start).row
+            )
+        })?);
+    }
+    Ok(transactions)
+}
+
+fn parse_entry(entry: Node, entry_number: usize) -> Result<Vec<BankTransaction>> {
+    let (amount, currency) = parse_amount(find_node(entry, &["Amt"]).context("it has no Amt")?)?;
+    let status = find_text(entry, &["Sts/Cd", "Sts/Prtry", "Sts"]).context("it has no Sts")?;
+    let details = list_nodes(entry, "NtryDtls/TxDtls");
+    let mut whole = BankTransaction {
+        entry_number,
+        bank_reference: find_reference(entry, "AcctSvcrRef"),
+        shares_reference: false,
+        direction: parse_direction(entry)?.context("it has no CdtDbtInd")?,
+        amount,
+        currency,
+        counterparty: String::new(),
+        texts: Vec::new(),
+        exclusion: if status != "BOOK" {
+            Some(format!("its status is {status}, not BOOK"))
+        } else if matches!(find_text(entry, &["RvslInd"]).as_deref(), Some("true" | "1")) {
+            Some("it reverses an earlier entry".into())
+        } else {
+            None
+        },
+    };
+    if details.len() <= 1 {
+        whole.texts.extend(find_text(entry, &["AddtlNtryInf"]));
+        if let Some(&detail) = details.first() {
+            whole.bank_reference =
+                whole.bank_reference.or(find_reference(detail, "Refs/AcctSvcrRef"));
+            whole.add_details(detail);
+        }
+        return Ok(vec![whole]);
+    }
+    let parts = details.iter().map(|&detail| parse_part(&whole, detail));
+    let parts: Option<Vec<_>> = parts.collect::<Result<_>>()?;
+    let get_change = |part: &BankTransaction| part.direction.get_cash_change(part.amount).0;
+    match parts.filter(|parts| parts.iter().map(get_change).sum::<i128>() == get_change(&whole)) {
+        Some(mut parts) => {
+            let mut references =
+                Vec::from_iter(parts.iter().map(|part| part.bank_reference.clone()));
+            references.sort_unstable();
+            for part in &mut parts {
+                let first = references.partition_point(|other| *other < part.bank_reference);
+                part.shares_reference = references.get(first + 1) == Some(&part.bank_reference);
+            }
+            Ok(parts)
+        }
+        None => {
+            let (count, total) = (details.len(), format_amount(amount));
+            whole
+                .exclusion
+                .get_or_insert(format!("its {count} transactions do not add up to {total}"));
+            Ok(vec![whole])
+        }
+    }
+}
+
+/// Returns `None` unless `detail` has an amount in the currency of its entry.
+fn parse_part(entry: &BankTransaction, detail: Node) -> Result<Option<BankTransaction>> {
+    let amount = find_node(detail, &["Amt", "AmtDtls/TxAmt/Amt", "AmtDtls/InstdAmt/Amt"]);
+    let amount = amount.map(parse_amount).transpose()?;
+    let Some((amount, _)) = amount.filter(|(_, currency)| *currency == entry.currency) else {
+        return Ok(None);
+    };
+    let mut part = BankTransaction {
+        bank_reference: find_reference(detail, "Refs/AcctSvcrRef").or(entry.bank_reference.clone()),
+        direction: parse_direction(detail)?.unwrap_or(entry.direction),
+        amount,
+        ..entry.clone()
+    };
+    part.add_details(detail);
+    Ok(Some(part))
+}
+
+impl BankTransaction {
+    fn add_details(&mut self, detail: Node) {
+        let name_paths = match self.direction {
+            PaymentDirection::FromParticipant => ["RltdPties/Dbtr/Pty/Nm", "RltdPties/Dbtr/Nm"],
+            PaymentDirection::ToParticipant => ["RltdPties/Cdtr/Pty/Nm", "RltdPties/Cdtr/Nm"],
+        };
+        self.counterparty = find_text(detail, &name_paths).unwrap_or_default();
+        // Banks break a long text into several elements, even within a word.
+        let lines =
+            Vec::from_iter(list_nodes(detail, "RmtInf/Ustrd").into_iter().filter_map(get_text));
+        self.texts.extend((!lines.is_empty()).then(|| lines.join(" ")));
+        for path in [
+            "Refs/EndToEndId",
+            "RmtInf/Strd/CdtrRefInf/Ref",
+            "RmtInf/Strd/AddtlRmtInf",
+            "AddtlTxInf",
+        ] {
+            self.texts.extend(list_nodes(detail, path).into_iter().filter_map(get_text));
+        }
+        if find_node(detail, &["RtrInf"]).is_some() {
+            self.exclusion.get_or_insert("it returns an earlier payment".into());
+        }
+    }
+}
+
+fn parse_amount(node: Node) -> Result<(Amount, String)> {
+    let text = get_text(node).unwrap_or_default();
+    let amount =
+        text.parse().ok().filter(|amount| (Amount(0)..=MAX_PAYMENT_AMOUNT).contains(amount));
+    let amount =
+        amount.with_context(|| format!("Amt {text:?} is not an amount such as 1234.56"))?;
+    Ok((amount, node.attribute("Ccy").context("Amt has no attribute Ccy")?.trim().into()))
+}
+
+fn parse_direction(node: Node) -> Result<Option<PaymentDirection>> {
+    Ok(match find_text(node, &["CdtDbtInd"]).as_deref() {
+        Some("CRDT") => Some(PaymentDirection::FromParticipant),
+        Some("DBIT") => Some(PaymentDirection::ToParticipant),
+        Some(other) => bail!("CdtDbtInd is {other:?}; expected CRDT or DBIT"),
+        None => None,
+    })
+}
+
+fn find_reference(node: Node, path: &str) -> Option<String> {
+    find_text(node, &[path]).filter(|text| !PLACEHOLDERS.contains(&&*text.to_ascii_uppercase()))
+}
+
+/// Returns the descendants of `node` at `path`, such as `RmtInf/Ustrd`.
+fn list_nodes<'a>(node: Node<'a, 'a>, path: &str) -> Vec<Node<'a, 'a>> {
+    path.split('/').fold(vec![node], |parents, name| {
+        let children = parents.iter().flat_map(Node::children);
+        children.filter(|child| child.tag_name().name() == name).collect()
+    })
+}
+
+fn find_node<'a>(node: Node<'a, 'a>, paths: &[&str]) -> Option<Node<'a, 'a>> {
+    paths.iter().find_map(|path| list_nodes(node, path).first().copied())
+}
+
+fn find_text(node: Node, paths: &[&str]) -> Option<String> {
+    find_node(node, paths).and_then(get_text)
+}
+
+/// Returns the element's text with single spaces, unless it is blank. A comment may interrupt it.
+fn get_text(node: Node) -> Option<String> {
+    let text: String =
+        node.children().filter(Node::is_text).filter_map(|part| part.text()).collect();
+    Some(Vec::from_iter(text.split_whitespace()).join(" ")).filter(|text| !text.is_empty())
+}

@@ -1,0 +1,112 @@
+//! Turns bank transactions into payments of obligations.
+//!
+//! The result depends on no obligation's status. The same entry therefore always gives the same
+//! payment, and the ledger alone decides whether it is a repetition.
+
+use std::collections::HashMap;
+
+use hinterland_types::{
+    AdminAction, ChainId, Currency, Cycle, MAX_ACTION_BYTES, MAX_ROW_COUNT, Name,
+    ObligationReference, PaymentRow, encode,
+};
+
+use crate::BankTransaction;
+
+/// What the references of a chain's obligations denote.
+pub struct ObligationIndex<'a> {
+    pub chain_id: ChainId,
+    pub currency: Currency,
+    /// In order of admission.
+    pub participants: &'a [Name],
+    /// Ordered by `cycle_number`.
+    pub cycles: &'a [Cycle],
+}
+
+impl ObligationIndex<'_> {
+    /// Returns the payment of each of one file's `transactions`, or else why it has none.
+    pub fn match_transactions(
+        &self,
+        transactions: &[BankTransaction],
+    ) -> Vec<Result<PaymentRow, String>> {
+        let mut occurrence_counts = HashMap::new();
+        let match_transaction = |transaction: &BankTransaction| {
+            let (obligation, participant, cycle) = self.find_obligation(transaction)?;
+            let mut reference =
+                transaction.bank_reference.clone().ok_or("it has no AcctSvcrRef")?;
+            if transaction.shares_reference {
+                // Unlike an index, this does not depend on the order of the entry's transactions.
+                let ObligationReference { cycle_number, participant_index, .. } = obligation;
+                reference += &format!("/{cycle_number}-{participant_index}");
+                let key = (transaction.entry_number, reference.clone());
+                let count =
+                    occurrence_counts.entry(key).and_modify(|count| *count += 1).or_insert(1);
+                reference += &format!("-{count}");
+            }
+            let row = PaymentRow {
+                participant,
+                direction: transaction.direction,
+                amount: transaction.amount,
+                reference: reference.parse().map_err(|error| format!("AcctSvcrRef: {error}"))?,
+                cycle: Some(cycle),
+            };
+            row.check_values().map(|()| row).map_err(|error| error.to_string())
+        };
+        transactions.iter().map(match_transaction).collect()
+    }
+
+    /// Returns the reference that `transaction` quotes, with its participant and its cycle.
+    fn find_obligation(
+        &self,
+        transaction: &BankTransaction,
+    ) -> Result<(ObligationReference, Name, Name), String> {
+        let BankTransaction { exclusion, currency, texts, .. } = transaction;
+        if let Some(exclusion) = exclusion {
+            return Err(exclusion.clone());
+        }
+        if *currency != self.currency.to_string() {
+            return Err(format!("its currency is {currency}, not {}", self.currency));
+        }
+        let mut references = Vec::from_iter(texts.iter().flat_map(|text| list_references(text)));
+        references.dedup();
+        let reference = match references[..] {
+            [] => return Err("it quotes no valid reference of an obligation".into()),
+            [reference] => reference,
+            _ => return Err("it quotes the references of several obligations".into()),
+        };
+        let participant = self.participants.get(reference.participant_index as usize);
+        let cycle = self.cycles.get((reference.cycle_number as usize).wrapping_sub(1));
+        match participant.zip(cycle).filter(|_| reference.is_of_chain(self.chain_id)) {
+            Some((&participant, cycle)) => Ok((reference, participant, cycle.cycle)),
+            None => Err(format!("reference {reference} is not of this chain")),
+        }
+    }
+}
+
+/// Payers and banks insert spaces and change the letter case.
+fn list_references(text: &str) -> Vec<ObligationReference> {
+    let text =
+        String::from_iter(text.chars().filter(char::is_ascii_alphanumeric)).to_ascii_uppercase();
+    let candidates = text
+        .match_indices("RF")
+        .filter_map(|(start, _)| text.get(start..start + ObligationReference::LENGTH));
+    candidates.filter_map(|candidate| candidate.parse().ok()).collect()
+}
+
+/// Divides `rows` among as few `record_payments` actions as their limits allow, in order.
+pub fn split_into_actions(rows: Vec<PaymentRow>) -> Vec<AdminAction> {
+    let empty_length = encode(&AdminAction::RecordPayments { payments: Vec::new() }).len();
+    let mut groups = Vec::<(usize, Vec<PaymentRow>)>::new();
+    for row in rows {
+        let row_length = encode(&row).len();
+        match groups.last_mut() {
+            Some((length, rows))
+                if rows.len() < MAX_ROW_COUNT && *length + row_length <= MAX_ACTION_BYTES =>
+            {
+                *length += row_length;
+                rows.push(row);
+            }
+            _ => groups.push((empty_length + row_length, vec![row])),
+        }
+    }
+    groups.into_iter().map(|(_, payments)| AdminAction::RecordPayments { payments }).collect()
+}

@@ -1,0 +1,177 @@
+use hinterland_bank::*;
+use hinterland_types::testing::get_utility_name;
+
+use super::*;
+
+fn wrap_entries(entries: &str) -> String {
+    let namespace = "urn:iso:std:iso:20022:tech:xsd:camt.053.001.08";
+    format!(
+        "<Document xmlns=\"{namespace}\"><BkToCstmrStmt><Stmt>\n{entries}</Stmt></BkToCstmrStmt></Document>"
+    )
+}
+
+fn create_entry(amount: &str, details: &[String]) -> String {
+    let details = String::from_iter(details.iter().map(|text| format!("<TxDtls>{text}</TxDtls>")));
+    format!(
+        "<Ntry><Amt Ccy=\"EUR\">{amount}</Amt><CdtDbtInd>CRDT</CdtDbtInd><Sts><Cd>BOOK</Cd></Sts>\
+         <AcctSvcrRef>B1</AcctSvcrRef><NtryDtls>{details}</NtryDtls></Ntry>\n"
+    )
+}
+
+fn create_remittance(text: impl std::fmt::Display) -> String {
+    format!("<RmtInf><Ustrd>{text}</Ustrd></RmtInf>")
+}
+
+/// Describes each transaction's payment, or else why it has none.
+fn import_statement(text: &str) -> Vec<String> {
+    let index = ObligationIndex {
+        chain_id: CHAIN_ID,
+        currency: Currency::default(),
+        participants: &[0, 1].map(get_utility_name),
+        cycles: &[create_cycle()],
+    };
+    let describe_row = |PaymentRow { participant, direction, amount, reference, cycle }| {
+        format!(
+            "{direction} {participant} {} {reference} {}",
+            format_amount(amount),
+            cycle.unwrap()
+        )
+    };
+    let results = index.match_transactions(&parse_statement(text.as_bytes()).unwrap());
+    results.into_iter().map(|result| result.map_or_else(|reason| reason, describe_row)).collect()
+}
+
+#[test]
+fn reference_is_found_wherever_and_however_a_bank_writes_it() {
+    let reference = get_reference(1).to_string();
+    let (start, end) = reference.split_at(11);
+    for details in [
+        create_remittance(format!("power, ref. {} thanks", reference.to_lowercase())),
+        create_remittance(format!("{start} </Ustrd><Ustrd>{end}")),
+        format!("<RmtInf><Strd><CdtrRefInf><Ref>{start} {end}</Ref></CdtrRefInf></Strd></RmtInf>"),
+        format!(
+            "<Refs><EndToEndId>{reference}</EndToEndId></Refs>{}",
+            create_remittance(&reference)
+        ),
+    ] {
+        let statement = wrap_entries(&create_entry("10.5", &[details]));
+        let notification =
+            statement.replace("BkToCstmrStmt", "BkToCstmrDbtCdtNtfctn").replace("Stmt>", "Ntfctn>");
+        let version_2 = statement.replace("<Cd>BOOK</Cd>", "BOOK");
+        let prefixed =
+            statement.replace('<', "<c:").replace("<c:/", "</c:").replace("xmlns", "xmlns:c");
+        for text in [format!("\u{feff}{statement}"), notification, version_2, prefixed] {
+            assert_eq!(
+                import_statement(&text),
+                ["from_participant utility-001 10.50 B1 monday"],
+                "{text}"
+            );
+        }
+    }
+}
+
+#[test]
+fn entry_that_is_no_certain_payment_is_unmatched_with_its_reason() {
+    let reference = get_reference(1).to_string();
+    let statement = wrap_entries(&create_entry("10.50", &[create_remittance(&reference)]));
+    let other_chain = ObligationReference::new(ChainId::ZERO, 1, 1).to_string();
+    for (old, new, expected) in [
+        ("BOOK", "PDNG", "its status is PDNG"),
+        ("<Sts>", "<RvslInd>true</RvslInd><Sts>", "it reverses"),
+        ("<RmtInf>", "<RtrInf/><RmtInf>", "it returns"),
+        ("EUR", "USD", "its currency is USD"),
+        (">B1<", ">NONREF<", "no AcctSvcrRef"),
+        ("10.50", "10.505", "whole cents"),
+        ("10.50", "0", "must be positive"),
+        ("00001<", "00000<", "no valid reference"),
+        (&reference, &other_chain, "not of this chain"),
+        (&reference, &get_reference(2).to_string(), "not of this chain"),
+        (&reference, &format!("{reference} {}", get_reference(0)), "several obligations"),
+    ] {
+        let results = import_statement(&statement.replace(old, new));
+        assert!(results.len() == 1 && results[0].contains(expected), "{new}: {results:?}");
+    }
+}
+
+#[test]
+fn transactions_of_one_entry_get_references_that_do_not_depend_on_their_order() {
+    let create_part = |(amount, index)| {
+        format!("<Amt Ccy=\"EUR\">{amount}</Amt>{}", create_remittance(get_reference(index)))
+    };
+    let mut parts = [(1, 0), (2, 1), (2, 1)].map(create_part);
+    let import_parts = |total, parts: &[String]| {
+        let mut results =
+            import_statement(&wrap_entries(&create_entry(total, parts)).replace("CRDT", "DBIT"));
+        results.sort();
+        results
+    };
+    let expected = [
+        "to_participant utility-000 1.00 B1/1-0-1 monday",
+        "to_participant utility-001 2.00 B1/1-1-1 monday",
+        "to_participant utility-001 2.00 B1/1-1-2 monday",
+    ];
+    assert_eq!(import_parts("5", &parts), expected);
+    parts.reverse();
+    assert_eq!(import_parts("5", &parts), expected);
+    assert_eq!(import_parts("4.90", &parts), ["its 3 transactions do not add up to 4.90"]);
+    parts[2] += "<Refs><AcctSvcrRef>OWN</AcctSvcrRef></Refs>";
+    assert_eq!(import_parts("5", &parts)[0], "to_participant utility-000 1.00 OWN monday");
+}
+
+#[test]
+fn bad_file_gets_an_error_that_names_the_entry() {
+    let valid = create_entry("1", &[]);
+    let nested = format!("{}{}", "<a>".repeat(100_000), "</a>".repeat(100_000));
+    for (text, expected) in [
+        (
+            wrap_entries(&(valid.clone() + &create_entry("1,50", &[]))),
+            "entry 2 in line 3: Amt \"1,50\"",
+        ),
+        (wrap_entries(&create_entry("-1", &[])), "entry 1 in line 2: Amt \"-1\""),
+        (wrap_entries(&valid.replace("CRDT", "C")), "entry 1 in line 2: CdtDbtInd"),
+        (wrap_entries(&valid).replace("</Document>", ""), "not well-formed XML"),
+        (
+            format!("<!DOCTYPE d [<!ENTITY e \"x\">]>{}", wrap_entries(&valid)),
+            "not well-formed XML",
+        ),
+        (nested, "not well-formed XML"),
+        (wrap_entries(&valid).replace("BkToCstmrStmt", "BkToCstmrAcctRpt"), "no statement"),
+    ] {
+        let error = format!("{:#}", parse_statement(text.as_bytes()).unwrap_err());
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn unmatched_entry_becomes_a_payment_once_it_names_a_participant() {
+    let text =
+        wrap_entries(&create_entry("7", &[create_remittance("=1+1;=2")])).replace(">B1<", ">-B1<");
+    let transaction = parse_statement(text.as_bytes()).unwrap().remove(0);
+    let mut output = Vec::new();
+    write_unmatched_csv(&mut output, &[("a.xml".into(), transaction, "why".into())]).unwrap();
+    let table = String::from_utf8(output).unwrap();
+    assert!(
+        table.ends_with("\n,from_participant,7.00,'-B1,,EUR,why,,'=1+1 =2,a.xml,1\n"),
+        "{table}"
+    );
+    let rows =
+        parse_payments(table.replace("\n,", "\nu,").as_bytes(), &Default::default()).unwrap();
+    assert_eq!((rows[0].reference.as_str(), rows[0].amount), ("-B1", parse_amount("7")));
+}
+
+#[test]
+fn rows_are_split_at_both_limits_of_an_action() {
+    for (reference_length, expected_count) in [(10, 3), (100, 4)] {
+        let row = PaymentRow {
+            participant: parse_name(&"p".repeat(28)),
+            direction: PaymentDirection::FromParticipant,
+            amount: CENT,
+            reference: "r".repeat(reference_length).parse().unwrap(),
+            cycle: Some(parse_name(&"c".repeat(28))),
+        };
+        let actions = split_into_actions(vec![row; 2_500]);
+        assert!(actions.iter().all(|action| action.check_values().is_ok()));
+        let row_count: usize = actions.iter().map(|action| action.get_payment_rows().len()).sum();
+        assert_eq!((actions.len(), row_count), (expected_count, 2_500));
+    }
+}
