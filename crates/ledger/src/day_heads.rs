@@ -1,16 +1,20 @@
 //! The heads of the hash chains per participant and delivery day, as the state holds them.
 
+use std::hint::black_box;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::{LeafHasher, TrieEntry};
 use hinterland_types::{
-    Chain, DayHead, DeliveryDay, DirectoryState, Hash, HeadCoverage, HeadEvent, HeadLink,
-    HeadsProof, Height, Name, Salt, Timestamp, hash_member_heads,
+    Chain, DayHead, DeliveryDay, DirectoryState, Hash, HeadCoverage, HeadLink, HeadsProof, Height,
+    Name, Salt, Timestamp, hash_member_heads,
 };
 
 use crate::LedgerView;
 use crate::cutoffs::Cutoffs;
+use crate::member_table::{MemberEntry, MemberTable};
+use crate::parallel::Parallelism;
+use crate::settlements::PartySettlements;
 use crate::state::{State, derive_salt};
 use crate::trie::{Entry, Trie};
 
@@ -24,58 +28,43 @@ pub(crate) struct MemberHeads {
     days: Trie<DayHead>,
 }
 
-/// The events of one block, by participant index.
-pub(crate) struct HeadDrafts(Vec<DayEvents>);
+/// Adds one link per party and day of `settlements`, and a leaf for each participant that `stored` lacks.
+pub(crate) fn extend_heads(
+    stored: &MemberTable<MemberHeads>,
+    settlements: &PartySettlements,
+    directory: &DirectoryState,
+    (salt_seed, height, timestamp): (Hash, Height, Timestamp),
+    parallelism: Parallelism,
+) -> MemberTable<MemberHeads> {
+    let is_changed = |&index: &usize| settlements.has_party(index) || index >= stored.entry_count();
+    let indexes = Vec::from_iter((0..directory.participants.len()).filter(is_changed));
+    stored.update(&indexes, parallelism, |hasher, index, old| {
+        let empty = Trie::EMPTY;
+        let days = old.map_or(&empty, |old| &old.days);
+        let mut heads = Vec::new();
+        settlements.visit_days(index, |day, events| {
+            let key = day.0.into();
+            let link = HeadLink { height, timestamp, events };
+            heads.push((key, link.extend_head(hasher, day, days.find_entry(key))));
+        });
+        MemberHeads {
+            participant_index: index as u32,
+            participant: old.map_or_else(|| directory.participants[index].name, |o| o.participant),
+            salt: derive_salt("hinterland/heads-salt", salt_seed, index),
+            days: days.update(hasher, &heads, &|_, head| Some(*head)),
+        }
+    })
+}
 
-/// The events of each day in order of execution. A participant has few days in one block.
-type DayEvents = Vec<(DeliveryDay, Vec<HeadEvent>)>;
-
-impl HeadDrafts {
-    pub fn new(participant_count: usize) -> Self {
-        Self(vec![Vec::new(); participant_count])
-    }
+impl MemberEntry for MemberHeads {
+    const PREFETCH_DEPTH: usize = 3;
 
     #[inline]
-    pub fn add_event(&mut self, participant_index: usize, day: DeliveryDay, event: HeadEvent) {
-        let days = &mut self.0[participant_index];
-        match days.binary_search_by_key(&day, |&(day, _)| day) {
-            Ok(index) => days[index].1.push(event),
-            Err(index) => days.insert(index, (day, vec![event])),
+    fn prefetch(&self, depth: usize) {
+        match depth.checked_sub(1) {
+            None => _ = black_box((self.participant, self.participant_index)),
+            Some(trie_depth) => self.days.prefetch_root(trie_depth),
         }
-    }
-
-    /// Adds one link per participant and day, and a leaf for each participant that `stored` lacks.
-    pub fn commit(
-        mut self,
-        stored: &Trie<MemberHeads>,
-        directory: &DirectoryState,
-        salt_seed: Hash,
-        height: Height,
-        timestamp: Timestamp,
-    ) -> Trie<MemberHeads> {
-        let hasher = &mut LeafHasher::default();
-        self.0.resize(directory.participants.len(), Vec::new());
-        let mut changes = Vec::new();
-        for (index, day_events) in self.0.iter().enumerate() {
-            if day_events.is_empty() && index < stored.entry_count() {
-                continue;
-            }
-            let days = stored.find_entry(index as u128).map_or(Trie::EMPTY, |old| old.days.clone());
-            let extend_head = |(day, events): &(DeliveryDay, Vec<HeadEvent>)| {
-                let key = day.0.into();
-                let link = HeadLink { height, timestamp, events };
-                (key, link.extend_head(hasher, *day, days.find_entry(key)))
-            };
-            let heads = Vec::from_iter(day_events.iter().map(extend_head));
-            let entry = MemberHeads {
-                participant_index: index as u32,
-                participant: directory.participants[index].name,
-                salt: derive_salt("hinterland/heads-salt", salt_seed, index),
-                days: days.update(hasher, &heads, &|_, head| Some(*head)),
-            };
-            changes.push((entry.get_key(), entry));
-        }
-        stored.update(hasher, &changes, &|_, entry| Some(entry.clone()))
     }
 }
 
@@ -145,15 +134,15 @@ impl LedgerView {
     /// Returns `None` if `participant` is unknown, or if the block's rules have no heads.
     pub fn prove_heads(&self, participant: Name) -> Option<HeadsProof> {
         let State { member_heads, directory, .. } = &*self.state;
-        let key = directory.find_participant_index(participant)? as u128;
-        let member = member_heads.find_entry(key)?;
+        let index = directory.find_participant_index(participant)?;
+        let member = member_heads.find_entry(index)?;
         Some(HeadsProof {
             coverage: self.state.head_coverage?,
             heads: member.days.list_entries(),
             salt: member.salt,
             leaf_index: member.participant_index,
             leaf_count: member_heads.entry_count() as u32,
-            merkle_path: member_heads.prove_entry(key),
+            merkle_path: member_heads.prove_entry(index),
             accounts_root: self.state.accounts.root(),
             directory_digest: directory.state_digest(),
             settings_digest: directory.settings_digest(),

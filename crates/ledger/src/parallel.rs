@@ -1,11 +1,22 @@
-//! Runs the independent stages of a large block on threads of their own.
+//! Runs the independent parts of a large block on a pool of threads. No result depends on it.
 
-use std::sync::mpsc;
+use std::sync::{LazyLock, mpsc};
 use std::thread;
 
-/// Threads nearly halve the wall time of a block, for 3 to 5% more of a node's CPU time. They are used
-/// from the size at which one thread takes about 50 ms. See `journal/ledger/trade-path.md`.
-const MIN_PARALLEL_CONFIRMATION_COUNT: usize = 1 << 17;
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+/// From this size one thread takes over 10 ms. See `journal/ledger/parallel-execution.md`.
+const MIN_PARALLEL_CONFIRMATION_COUNT: usize = 1 << 14;
+/// The rules run on one thread and take a quarter of the time, so more threads gain little.
+const MAX_THREAD_COUNT: usize = 4;
+
+/// `None` on one core, and if no thread can be started.
+static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
+    let thread_count = thread::available_parallelism().ok()?.get().min(MAX_THREAD_COUNT);
+    let builder = ThreadPoolBuilder::new().thread_name(|_| "executor-pool".into());
+    (thread_count > 1).then(|| builder.num_threads(thread_count).build().ok())?
+});
 
 #[derive(Clone, Copy)]
 pub(crate) enum Parallelism {
@@ -15,39 +26,53 @@ pub(crate) enum Parallelism {
 
 impl Parallelism {
     pub fn for_block(confirmation_count: usize) -> Self {
-        let is_parallel = confirmation_count >= MIN_PARALLEL_CONFIRMATION_COUNT
-            && thread::available_parallelism().is_ok_and(|core_count| core_count.get() > 1);
-        if is_parallel { Self::Threads } else { Self::Sequential }
+        let is_large = confirmation_count >= MIN_PARALLEL_CONFIRMATION_COUNT;
+        if is_large { Self::Threads } else { Self::Sequential }
     }
 
-    pub fn run_both<A: Send, B>(
+    fn find_pool(self) -> Option<&'static ThreadPool> {
+        matches!(self, Self::Threads).then(|| POOL.as_ref())?
+    }
+
+    pub fn run_both<A: Send, B: Send>(
         self,
         run_first: impl FnOnce() -> A + Send,
-        run_second: impl FnOnce() -> B,
+        run_second: impl FnOnce() -> B + Send,
     ) -> (A, B) {
-        match self {
-            Self::Sequential => (run_first(), run_second()),
-            Self::Threads => thread::scope(|scope| {
-                let first = scope.spawn(run_first);
-                let second = run_second();
-                (first.join().expect("no stage panics"), second)
+        match self.find_pool() {
+            None => (run_first(), run_second()),
+            Some(pool) => pool.join(run_first, run_second),
+        }
+    }
+
+    /// Returns the result of `map_chunk` for each `chunk_length` of `items`, in order.
+    pub fn map_chunks<T: Sync, R: Send>(
+        self,
+        items: &[T],
+        chunk_length: usize,
+        map_chunk: impl Fn(&[T]) -> R + Sync,
+    ) -> Vec<R> {
+        match self.find_pool() {
+            None => items.chunks(chunk_length).map(map_chunk).collect(),
+            // The cost of a chunk varies widely, so any of them can be stolen.
+            Some(pool) => pool.install(|| {
+                items.par_chunks(chunk_length).with_max_len(1).map(&map_chunk).collect()
             }),
         }
     }
 
     /// Calls `consume` with each of `items` until it fails. The items may be computed ahead of it.
+    /// The caller is no thread of the pool.
     pub fn run_pipeline<T: Send, E>(
         self,
         mut items: impl Iterator<Item = T> + Send,
         consume: impl FnMut(T) -> Result<(), E>,
     ) -> Result<(), E> {
-        match self {
-            Self::Sequential => items.try_for_each(consume),
-            Self::Threads => {
-                let (sender, receiver) = mpsc::channel();
-                let produce = move || items.try_for_each(|item| sender.send(item).ok());
-                self.run_both(produce, || receiver.into_iter().try_for_each(consume)).1
-            }
-        }
+        let Some(pool) = self.find_pool() else { return items.try_for_each(consume) };
+        let (sender, receiver) = mpsc::channel();
+        pool.in_place_scope(|scope| {
+            scope.spawn(move |_| drop(items.try_for_each(|item| sender.send(item))));
+            receiver.into_iter().try_for_each(consume)
+        })
     }
 }

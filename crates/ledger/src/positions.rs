@@ -1,5 +1,6 @@
 //! The positions of one account: a trie, and the recent changes that have not reached it.
 
+use std::hint::black_box;
 use std::iter;
 use std::sync::Arc;
 
@@ -7,6 +8,7 @@ use hinterland_types::merkle::LeafHasher;
 use hinterland_types::{
     Amount, ChangeHasher, Hash, PositionChange, PositionRecord, QuarterHour, sum_position_changes,
 };
+use smallvec::SmallVec;
 
 use crate::trie::{Entry, Trie, sort_changes};
 
@@ -17,34 +19,43 @@ const MERGE_CHANGE_COUNT: usize = 256;
 pub(crate) struct Positions {
     pub trie: Trie<PositionRecord>,
     recent: Option<Arc<RecentChanges>>,
+    // These fields cover all of `recent`, which only a merge has to read.
+    change_count: usize,
+    min_recent_expiry: u64,
+    hasher: ChangeHasher,
 }
 
 /// The changes of one block, linked to those of earlier blocks.
 struct RecentChanges {
-    changes: Vec<PositionChange>,
+    changes: SmallVec<[PositionChange; 2]>,
     previous: Option<Arc<Self>>,
-    // These fields also cover `previous`.
-    change_count: usize,
-    min_expiry: u64,
-    hasher: ChangeHasher,
 }
 
 impl Positions {
-    pub const EMPTY: Self = Self { trie: Trie::EMPTY, recent: None };
+    pub fn from_trie(trie: Trie<PositionRecord>) -> Self {
+        let hasher = ChangeHasher::new(&[]);
+        Self { trie, recent: None, change_count: 0, min_recent_expiry: u64::MAX, hasher }
+    }
 
     /// Returns the account's `positions_root`, given the root of its trie.
     pub fn compute_root(&self, trie_root: Hash) -> Hash {
-        match &self.recent {
-            Some(recent) => recent.hasher.compute_positions_root(trie_root),
-            None => ChangeHasher::new(&[]).compute_positions_root(trie_root),
-        }
+        self.hasher.compute_positions_root(trie_root)
     }
 
     /// Returns the earliest delivery in the trie and in the recent changes.
     pub fn get_min_expiry(&self) -> u64 {
-        self.trie
-            .min_expiry()
-            .min(self.recent.as_ref().map_or(u64::MAX, |recent| recent.min_expiry))
+        self.trie.min_expiry().min(self.min_recent_expiry)
+    }
+
+    /// See [`crate::member_table::MemberEntry::prefetch`].
+    #[inline]
+    pub fn prefetch(&self, depth: usize) {
+        if depth == 0 {
+            black_box((self.change_count, self.hasher.clone()));
+        } else {
+            black_box(self.recent.as_ref().map(Arc::strong_count));
+            self.trie.prefetch_root(0);
+        }
     }
 
     /// Iterates over the recent changes block by block, newest first.
@@ -76,30 +87,26 @@ impl Positions {
     }
 
     /// Applies the `changes` of one block, and drops the positions of deliveries before `cutoff`.
-    pub fn update(&mut self, hasher: &mut LeafHasher, changes: Vec<PositionChange>, cutoff: u64) {
-        let change_count = self.recent.as_ref().map_or(0, |recent| recent.change_count);
-        if change_count + changes.len() >= MERGE_CHANGE_COUNT || self.get_min_expiry() < cutoff {
-            let trie = self.merge_changes(hasher, &changes).remove_expired(hasher, cutoff);
-            *self = Self { trie, recent: None };
+    pub fn update(&mut self, hasher: &mut LeafHasher, changes: &[PositionChange], cutoff: u64) {
+        if self.change_count + changes.len() >= MERGE_CHANGE_COUNT || self.get_min_expiry() < cutoff
+        {
+            *self =
+                Self::from_trie(self.merge_changes(hasher, changes).remove_expired(hasher, cutoff));
         } else {
             self.append_changes(changes);
         }
     }
 
-    pub fn append_changes(&mut self, mut changes: Vec<PositionChange>) {
+    pub fn append_changes(&mut self, changes: &[PositionChange]) {
         let Some(first_delivery) = changes.iter().map(|change| change.delivery_start).min() else {
             return;
         };
-        let min_expiry = self.get_min_expiry().min(first_delivery.0.into());
-        changes.shrink_to_fit();
+        self.min_recent_expiry = self.min_recent_expiry.min(first_delivery.0.into());
+        self.change_count += changes.len();
+        self.hasher.append_changes(changes);
         let previous = self.recent.take();
-        let (hasher, previous_count) = match &previous {
-            Some(previous) => (previous.hasher.append_changes(&changes), previous.change_count),
-            None => (ChangeHasher::new(&changes), 0),
-        };
-        let change_count = previous_count + changes.len();
         self.recent =
-            Some(Arc::new(RecentChanges { changes, previous, change_count, min_expiry, hasher }));
+            Some(Arc::new(RecentChanges { changes: SmallVec::from_slice(changes), previous }));
     }
 
     /// Returns the trie after the recent changes and `changes`, without positions that net to zero.

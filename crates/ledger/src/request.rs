@@ -49,7 +49,7 @@ impl Request<'_> {
 
 pub(crate) struct ResolvedBatch<'a> {
     batch: &'a Arc<Batch>,
-    submitter: usize,
+    pub submitter: usize,
     trades: Cow<'a, ResolvedTrades>,
     pub identity_indexes: Vec<u32>,
     /// The parent's pending confirmation under each identity that this batch adds to the block.

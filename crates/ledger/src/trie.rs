@@ -3,6 +3,7 @@
 //! The shape depends on the keys alone. A set of at most `BUCKET_SIZE` entries is one bucket. A
 //! larger set splits at the highest bit in which its keys differ, so the depth is at most 128.
 
+use std::hint::black_box;
 use std::iter;
 use std::sync::Arc;
 use std::vec::Drain;
@@ -184,6 +185,21 @@ impl<E: Entry> Trie<E> {
         let mut path = children[side].prove_entry(key);
         path.push(children[1 - side].root());
         path
+    }
+
+    /// Loads the root node into the processor's cache at a `depth` of 0, and its content at 1.
+    #[inline]
+    pub fn prefetch_root(&self, depth: usize) {
+        match self.0.as_ref().map(|node| (node, depth)) {
+            Some((node, 0)) => {
+                let fields = (node.digest.0[0], node.first_key as u8, node.min_expiry);
+                black_box((Arc::strong_count(node), fields));
+            }
+            Some((node, _)) if let Content::Bucket(entries) = &node.content => {
+                black_box(entries.last().map(E::get_key));
+            }
+            _ => {}
+        }
     }
 
     /// Cuts the trie into its largest subtrees with a weight of at most `limit`, and lists them in

@@ -10,7 +10,6 @@ use hinterland_types::{
 
 use crate::records::get_transaction_key;
 use crate::state::{AccountEntry, State};
-use crate::trie::Entry;
 
 /// An immutable finalized state for reads. It is cheap to clone, `Send` and `Sync`.
 #[derive(Clone)]
@@ -81,7 +80,7 @@ impl LedgerView {
             recent_changes: entry.positions.list_recent_changes(),
             leaf_index: entry.participant_index,
             leaf_count: self.state.accounts.entry_count() as u32,
-            merkle_path: self.state.accounts.prove_entry(entry.get_key()),
+            merkle_path: self.state.accounts.prove_entry(entry.participant_index as usize),
             internal_digest: self.state.compute_internal_digest(&self.state.get_roots()),
         };
         Some((entry.account.clone(), proof))
@@ -89,7 +88,7 @@ impl LedgerView {
 
     /// Iterates over the leaves of all accounts, in the order of the directory.
     pub fn iter_account_leaves(&self) -> impl Iterator<Item = AccountLeaf<'_>> {
-        self.state.accounts.iter_from(0).map(AccountEntry::to_leaf)
+        self.state.accounts.iter_entries().map(AccountEntry::to_leaf)
     }
 
     /// Returns the nonzero positions, ordered by delivery and zone.

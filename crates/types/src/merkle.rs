@@ -94,6 +94,35 @@ impl MerkleTree {
         Self { levels }
     }
 
+    /// Returns the tree after `changes`, whose leaf indexes are strictly increasing. Those beyond the
+    /// last leaf append to it.
+    pub fn replace_leaves(&self, changes: impl Iterator<Item = (usize, Hash)>) -> Self {
+        let mut levels = self.levels.clone();
+        let mut indexes = Vec::new();
+        for (index, leaf) in changes {
+            match levels[0].get_mut(index) {
+                Some(old_leaf) => *old_leaf = leaf.0,
+                None => levels[0].push(leaf.0),
+            }
+            indexes.push(index);
+        }
+        if levels[0].len() > self.levels[0].len() {
+            return Self::new(levels[0].iter().copied().map(Hash).collect());
+        }
+        for level_index in 1..levels.len() {
+            indexes.iter_mut().for_each(|index| *index /= 2);
+            indexes.dedup();
+            let (pairs, odd_node) = levels[level_index - 1].as_flattened().as_chunks::<64>();
+            let messages = Vec::from_iter(indexes.iter().filter_map(|&index| pairs.get(index)));
+            let mut parents = hash_messages(NODE_KEY_BYTE, &messages);
+            parents.extend(odd_node.first_chunk());
+            for (&index, parent) in indexes.iter().zip(parents) {
+                levels[level_index][index] = parent;
+            }
+        }
+        Self { levels }
+    }
+
     /// The root, which is all zeros for an empty tree.
     pub fn root(&self) -> Hash {
         self.levels.last().and_then(|level| level.first()).copied().map_or(Hash::ZERO, Hash)

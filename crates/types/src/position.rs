@@ -124,13 +124,15 @@ pub struct ChangeHasher(Sha256);
 
 impl ChangeHasher {
     pub fn new(changes: &[PositionChange]) -> Self {
-        Self(Sha256::new_with_prefix([LeafKind::PositionChanges as u8])).append_changes(changes)
+        let mut hasher = Self(Sha256::new_with_prefix([LeafKind::PositionChanges as u8]));
+        hasher.append_changes(changes);
+        hasher
     }
 
-    pub fn append_changes(&self, changes: &[PositionChange]) -> Self {
+    pub fn append_changes(&mut self, changes: &[PositionChange]) {
         let mut bytes = Vec::with_capacity(size_of_val(changes));
         changes.iter().for_each(|change| append_encoding(&mut bytes, change));
-        Self(self.0.clone().chain_update(bytes))
+        self.0.update(bytes);
     }
 
     pub fn compute_positions_root(&self, trie_root: Hash) -> Hash {

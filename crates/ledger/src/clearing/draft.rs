@@ -9,8 +9,9 @@ use hinterland_types::{
 };
 
 use super::{BookEntry, ClearingState, ShortPositions, index_risk_prices};
+use crate::member_table::MemberTable;
 use crate::state::{AccountEntry, State, derive_salt};
-use crate::trie::{Entry, Trie};
+use crate::trie::Entry;
 use crate::trie_draft::TrieDraft;
 
 pub(crate) struct ClearingDraft<'a> {
@@ -53,7 +54,7 @@ impl<'a> ClearingDraft<'a> {
 
     fn release_deliveries(&mut self, parent: &'a State, previous: QuarterHour) {
         let (prices, first_undelivered) = (&self.parent.risk_prices, self.first_undelivered);
-        let books = self.parent.books.iter_from(0).zip(parent.accounts.iter_from(0));
+        let books = self.parent.books.iter_from(0).zip(parent.accounts.iter_entries());
         for (entry, account) in books.filter(|(entry, _)| entry.book.short_exposure != Amount(0)) {
             self.edit_short_positions(entry.book.participant_index as usize, |positions| {
                 if previous.0 + 1 == first_undelivered.0 {
@@ -149,7 +150,7 @@ impl<'a> ClearingDraft<'a> {
     /// if a risk price has changed.
     pub fn commit(
         mut self,
-        accounts: &Trie<AccountEntry>,
+        accounts: &MemberTable<AccountEntry>,
         list_zones: impl FnOnce() -> Vec<Name>,
         salt_seed: Hash,
     ) -> ClearingState {
@@ -157,7 +158,7 @@ impl<'a> ClearingDraft<'a> {
         let mut risk_prices = parent.risk_prices.clone();
         if self.terms.risk_prices != parent.terms.risk_prices {
             risk_prices = index_risk_prices(&self.terms, &list_zones());
-            for (index, account) in accounts.iter_from(0).enumerate() {
+            for (index, account) in accounts.iter_entries().enumerate() {
                 self.edit_short_positions(index, |positions| {
                     *positions =
                         ShortPositions::new(&account.positions, &risk_prices, first_undelivered);

@@ -15,6 +15,7 @@ use hinterland_types::{
 pub(crate) use self::book::BookEntry;
 pub(crate) use self::draft::ClearingDraft;
 use self::short_positions::ShortPositions;
+use crate::member_table::MemberTable;
 use crate::state::AccountEntry;
 use crate::trie::{Entry, Trie};
 
@@ -51,12 +52,12 @@ impl ClearingState {
     pub fn restore_derived_values(
         &mut self,
         directory: &Directory,
-        accounts: &Trie<AccountEntry>,
+        accounts: &MemberTable<AccountEntry>,
         first_undelivered: QuarterHour,
     ) {
         self.risk_prices = index_risk_prices(&self.terms, directory.zones());
         let mut books = self.books.list_entries();
-        for (entry, account) in books.iter_mut().zip(accounts.iter_from(0)) {
+        for (entry, account) in books.iter_mut().zip(accounts.iter_entries()) {
             entry.short_positions =
                 ShortPositions::new(&account.positions, &self.risk_prices, first_undelivered);
         }

@@ -32,7 +32,7 @@ impl LedgerView {
     /// the manifest. A snapshot holds every member's private data.
     pub fn export_snapshot<E>(&self, write_chunk: &mut ChunkWriter<E>) -> Result<Vec<u8>, E> {
         let mut accounts = Vec::new();
-        for entry in self.state.accounts.list_entries() {
+        for entry in self.state.accounts.iter_entries() {
             accounts.push(ManifestAccount {
                 salt: entry.salt,
                 cash_balance: entry.account.cash_balance,
@@ -56,7 +56,11 @@ impl LedgerView {
             setting_overrides: self.state.directory.overrides().to_vec(),
             expiry_hold: self.state.expiry_hold,
             head_coverage: self.state.head_coverage,
-            member_heads: export_trie(&self.state.member_heads, HEADS_PER_CHUNK, write_chunk)?,
+            member_heads: export_trie(
+                &self.state.member_heads.to_trie(),
+                HEADS_PER_CHUNK,
+                write_chunk,
+            )?,
             payments: export_trie(&self.state.payments, PAYMENTS_PER_CHUNK, write_chunk)?,
             lost_blocks: self.state.lost_blocks.to_vec(),
             clearing_terms: (*self.state.clearing.terms).clone(),

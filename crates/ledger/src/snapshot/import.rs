@@ -10,6 +10,8 @@ use hinterland_types::{
 };
 
 use super::{ChunkId, ChunkRoots, IndexChunk, MAX_CHUNK_BYTES, Manifest, SnapshotError};
+use crate::day_heads::MemberHeads;
+use crate::member_table::MemberTable;
 use crate::pending::{GroupEntry, PendingSet};
 use crate::state::{AccountEntry, Accumulator, State, TrieRoots};
 use crate::trie::{Entry, Trie};
@@ -38,6 +40,7 @@ pub struct SnapshotImporter {
     state: State,
     accounts: Vec<AccountEntry>,
     pending: Trie<GroupEntry>,
+    member_heads: Trie<MemberHeads>,
     /// The destination and root of each chunk of the state that is still missing.
     state_chunks: Vec<(Destination, Hash)>,
     indexed_height: Height,
@@ -79,7 +82,7 @@ impl SnapshotImporter {
             (entry.salt, entry.pending_count) = (salt, pending_count);
             entry.account.cash_balance = account.cash_balance;
             let destination = Destination::Positions { participant_index: leaves.len() };
-            entry.positions.append_changes(account.recent_changes.clone());
+            entry.positions.append_changes(&account.recent_changes);
             let trie_root = expect_chunks(destination, &account.positions)?;
             let positions_root = entry.positions.compute_root(trie_root);
             let leaf = AccountLeaf { salt, account: &entry.account, pending_count, positions_root };
@@ -122,6 +125,7 @@ impl SnapshotImporter {
             state,
             accounts,
             pending: Trie::EMPTY,
+            member_heads: Trie::EMPTY,
             state_chunks,
             indexed_height,
             missing_chains: chains.filter(|_| indexed_height < header.height).collect(),
@@ -190,9 +194,7 @@ impl SnapshotImporter {
             Destination::Cycles => {
                 prepend_chunk(hasher, &mut self.state.clearing.cycles, root, bytes)
             }
-            Destination::MemberHeads => {
-                prepend_chunk(hasher, &mut self.state.member_heads, root, bytes)
-            }
+            Destination::MemberHeads => prepend_chunk(hasher, &mut self.member_heads, root, bytes),
         }?;
         self.state_chunks.pop();
         Some(Vec::new())
@@ -219,7 +221,8 @@ impl SnapshotImporter {
         if self.get_next_chunk_id().is_some() {
             return Err(SnapshotError::WrongChunkCount);
         }
-        self.state.accounts = Trie::from_sorted(&mut self.hasher, self.accounts);
+        self.state.accounts = MemberTable::from_entries(self.accounts);
+        self.state.member_heads = MemberTable::from_entries(self.member_heads.list_entries());
         self.state.pending = PendingSet::new(self.pending);
         let first_undelivered = QuarterHour::containing(self.chain.get_slot_start(self.block.slot));
         let State { clearing, directory, accounts, .. } = &mut self.state;

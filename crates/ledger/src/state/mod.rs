@@ -5,7 +5,7 @@ mod trie_entries;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_types::merkle::{LeafHasher, LeafKind, compute_state_root, hash_leaf, hash_node};
+use hinterland_types::merkle::{LeafKind, compute_state_root, hash_leaf, hash_node};
 use hinterland_types::{
     Amount, Chain, Directory, Epoch, Hash, HeadCoverage, Height, LostBlocks, RECENT_SIZE_COUNT,
     Rules, RulesVersion, Salt, Slot,
@@ -16,6 +16,7 @@ use crate::clearing::ClearingState;
 use crate::corrections::{CorrectionEntry, CorrectionFilter};
 use crate::day_heads::MemberHeads;
 use crate::expiry_hold::ExpiryHold;
+use crate::member_table::MemberTable;
 use crate::payments::PaymentEntry;
 use crate::pending::PendingSet;
 use crate::records::Record;
@@ -30,7 +31,7 @@ pub(crate) struct State {
     /// The hold that covered the block. Absent under rules version 1.
     pub expiry_hold: Option<ExpiryHold>,
     pub directory: Arc<Directory>,
-    pub accounts: Trie<AccountEntry>,
+    pub accounts: MemberTable<AccountEntry>,
     pub pending: PendingSet,
     /// Empty under rules version 1.
     pub corrections: Trie<CorrectionEntry>,
@@ -41,7 +42,7 @@ pub(crate) struct State {
     /// Present exactly if the rules have day heads.
     pub head_coverage: Option<HeadCoverage>,
     /// Has every participant if `head_coverage` is present, and is empty otherwise.
-    pub member_heads: Trie<MemberHeads>,
+    pub member_heads: MemberTable<MemberHeads>,
     /// Disjoint and ordered by height.
     pub lost_blocks: Arc<[LostBlocks]>,
     /// Those from rules version 4.
@@ -93,7 +94,7 @@ impl State {
             },
             expiry_hold: None,
             directory: chain.genesis_directory().clone(),
-            accounts: Trie::from_sorted(&mut LeafHasher::default(), accounts.collect()),
+            accounts: MemberTable::from_entries(accounts.collect()),
             pending: PendingSet::new(Trie::EMPTY),
             corrections: Trie::EMPTY,
             correction_filter: CorrectionFilter::default(),
@@ -101,7 +102,7 @@ impl State {
             accumulators: Trie::EMPTY,
             records: Trie::EMPTY,
             head_coverage: None,
-            member_heads: Trie::EMPTY,
+            member_heads: MemberTable::default(),
             lost_blocks: Arc::default(),
             payments: Trie::EMPTY,
             clearing: ClearingState::default(),
@@ -109,7 +110,7 @@ impl State {
     }
 
     pub fn get_account(&self, participant_index: usize) -> &AccountEntry {
-        self.accounts.find_entry(participant_index as u128).expect("a participant has an account")
+        self.accounts.find_entry(participant_index).expect("a participant has an account")
     }
 
     pub fn get_roots(&self) -> TrieRoots {

@@ -1,13 +1,16 @@
 //! The accounts, positions, batch ids and accumulators, as the tries of the state hold them.
 
+use std::hint::black_box;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::{LeafHasher, LeafKind, TrieEntry};
 use hinterland_types::{
     Account, AccountLeaf, Amount, Batch, Hash, Name, PositionRecord, QuarterHour, Salt, Slot,
 };
 
+use crate::member_table::MemberEntry;
 use crate::positions::Positions;
-use crate::trie::Entry;
+use crate::trie::{Entry, Trie};
 
 #[derive(Clone)]
 pub(crate) struct AccountEntry {
@@ -27,7 +30,7 @@ impl AccountEntry {
             salt: Salt::ZERO,
             account: Account { participant, cash_balance: Amount(0), credit_limit },
             pending_count: 0,
-            positions: Positions::EMPTY,
+            positions: Positions::from_trie(Trie::EMPTY),
         }
     }
 
@@ -53,6 +56,16 @@ impl Entry for AccountEntry {
 
     fn hash_bucket(hasher: &mut LeafHasher, entries: &[Self]) -> Hash {
         hasher.hash_leaf(LeafKind::Account, &entries[0].to_leaf())
+    }
+}
+
+impl MemberEntry for AccountEntry {
+    const PREFETCH_DEPTH: usize = 2;
+
+    #[inline]
+    fn prefetch(&self, depth: usize) {
+        black_box((self.account.cash_balance, self.pending_count, self.participant_index));
+        self.positions.prefetch(depth);
     }
 }
 

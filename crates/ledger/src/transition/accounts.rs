@@ -1,13 +1,11 @@
 //! The accounts during one block. All cash moves through [`AccountDrafts::post`].
 
-use hinterland_types::merkle::LeafHasher;
-use hinterland_types::{Amount, DirectoryState, Hash, PositionChange, QuarterHour};
+use hinterland_types::{Amount, DirectoryState, Hash, QuarterHour};
 
+use crate::member_table::MemberTable;
+use crate::parallel::Parallelism;
+use crate::settlements::PartySettlements;
 use crate::state::{AccountEntry, State, derive_salt};
-use crate::trie::{Entry, Trie};
-
-/// The number of position changes that most accounts do not exceed in a small block.
-const INITIAL_CHANGE_CAPACITY: usize = 16;
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum CashAccount {
@@ -33,7 +31,6 @@ pub(crate) struct AccountDraft {
     pub pending_count: u64,
     /// The greatest `pending_count` since the end of the parent block.
     pub peak_pending_count: u64,
-    pub position_changes: Vec<PositionChange>,
 }
 
 pub(crate) struct AccountDrafts<'a> {
@@ -106,37 +103,43 @@ impl<'a> AccountDrafts<'a> {
                 credit_limit: account.credit_limit,
                 pending_count: *pending_count,
                 peak_pending_count: *pending_count,
-                position_changes: Vec::with_capacity(INITIAL_CHANGE_CAPACITY),
             }
         })
+    }
+
+    /// Loads the parent's accounts of those participants that have no draft into the processor's cache.
+    pub fn prefetch_accounts(&self, participant_indexes: impl Iterator<Item = usize>) {
+        let indexes = Vec::from_iter(participant_indexes.filter(|&i| self.drafts[i].is_none()));
+        self.parent.accounts.prefetch_entries(&indexes, 1);
     }
 
     /// Returns the accounts after the block, without the positions before `oldest_position`.
     pub fn commit(
         mut self,
         directory: &DirectoryState,
+        settlements: &PartySettlements,
         salt_seed: Hash,
         oldest_position: QuarterHour,
-    ) -> Trie<AccountEntry> {
-        let hasher = &mut LeafHasher::default();
+        parallelism: Parallelism,
+    ) -> MemberTable<AccountEntry> {
         let stored = &self.parent.accounts;
         let cutoff = oldest_position.0.into();
-        for entry in stored.list_expired(cutoff, usize::MAX) {
-            self.edit_account(entry.participant_index as usize);
+        let parties = (0..self.drafts.len()).filter(|&index| settlements.has_party(index));
+        for index in stored.iter_expired(cutoff).chain(parties) {
+            self.edit_account(index);
         }
-        let mut changes = Vec::new();
-        for (index, draft) in self.drafts.into_iter().enumerate() {
-            let Some(draft) = draft else { continue };
-            let name = directory.participants[index].name;
-            let entry = stored.find_entry(index as u128).cloned();
-            let mut entry = entry.unwrap_or_else(|| AccountEntry::new(index, name, Amount(0)));
+        let indexes = Vec::from_iter((0..self.drafts.len()).filter(|&i| self.drafts[i].is_some()));
+        stored.update(&indexes, parallelism, |hasher, index, old| {
+            let draft = self.drafts[index].as_ref().expect("indexes lists the drafts");
+            let create_entry =
+                || AccountEntry::new(index, directory.participants[index].name, Amount(0));
+            let mut entry = old.cloned().unwrap_or_else(create_entry);
             entry.salt = derive_salt("hinterland/account-salt", salt_seed, index);
             entry.account.cash_balance = draft.cash_balance;
             entry.account.credit_limit = draft.credit_limit;
             entry.pending_count = draft.pending_count;
-            entry.positions.update(hasher, draft.position_changes, cutoff);
-            changes.push((entry.get_key(), entry));
-        }
-        stored.update(hasher, &changes, &|_, entry| Some(entry.clone()))
+            entry.positions.update(hasher, &settlements.list_changes(index), cutoff);
+            entry
+        })
     }
 }

@@ -7,6 +7,7 @@ use hinterland_types::merkle::LeafHasher;
 use hinterland_types::{Batch, BlockResults, Directory, Epoch, Hash, ResultTree, Settings, Slot};
 
 use super::{GovernanceDraft, Transition};
+use crate::day_heads::extend_heads;
 use crate::entries::BlockEntries;
 use crate::hash_chain::extend_accumulators;
 use crate::parallel::Parallelism;
@@ -21,7 +22,7 @@ impl Transition<'_> {
         parallelism: Parallelism,
     ) -> (State, ResultTree, BlockEntries) {
         let fixed_state = self.commit_fixed_state(batches);
-        let Self { chain, parent, rules, cutoffs, accounts, heads, pending, entries, .. } = self;
+        let Self { chain, parent, rules, cutoffs, accounts, pending, entries, .. } = self;
         let GovernanceDraft { directory, setting_overrides, lost_blocks, .. } = self.governance;
         let FixedState { salt_seed, height, slot, .. } = fixed_state;
         let timestamp = chain.get_slot_start(slot);
@@ -35,24 +36,34 @@ impl Transition<'_> {
             clearing: std::mem::take(&mut clearing.results),
         });
         let create_tree = || ResultTree::new(&parent.directory, batches, results);
-        let commit_hash_chains = || {
-            let member_heads = if rules.has_day_heads {
-                heads.commit(&parent.member_heads, &directory, salt_seed, height, timestamp)
-            } else {
-                Trie::EMPTY
+        let commit_members = || {
+            let settlements = &self.settlements.group_by_party(directory.participants.len());
+            let commit_accounts = || {
+                let cutoff = cutoffs.oldest_position;
+                accounts.commit(&directory, settlements, salt_seed, cutoff, parallelism)
             };
-            let accumulators =
-                extend_accumulators(&parent.accumulators, &entries.added, cutoffs.oldest_result);
-            (member_heads, accumulators)
+            let commit_heads = || {
+                let (stored, block) = (&parent.member_heads, (salt_seed, height, timestamp));
+                let extend = || extend_heads(stored, settlements, &directory, block, parallelism);
+                rules.has_day_heads.then(extend).unwrap_or_default()
+            };
+            parallelism.run_both(commit_accounts, commit_heads)
         };
-        let commit_accounts = || {
-            let accounts = accounts.commit(&directory, salt_seed, cutoffs.oldest_position);
-            let list_zones = || Settings::new(chain.genesis(), &setting_overrides).zones;
-            let clearing = clearing.commit(&accounts, list_zones, salt_seed);
-            (accounts, clearing, pending.commit(&mut LeafHasher::default(), height))
+        let commit_trades = || {
+            parallelism.run_both(
+                || pending.commit(&mut LeafHasher::default(), height),
+                || {
+                    let (stored, cutoff) = (&parent.accumulators, cutoffs.oldest_result);
+                    let accumulators = extend_accumulators(stored, &entries.added, cutoff);
+                    (accumulators, commit_batches(&parent.batches, batches, slot))
+                },
+            )
         };
-        let ((tree, (member_heads, accumulators)), (accounts, clearing, pending)) = parallelism
-            .run_both(|| parallelism.run_both(create_tree, commit_hash_chains), commit_accounts);
+        let (tree, ((pending, (accumulators, batch_entries)), (accounts, member_heads))) =
+            parallelism
+                .run_both(create_tree, || parallelism.run_both(commit_trades, commit_members));
+        let list_zones = || Settings::new(chain.genesis(), &setting_overrides).zones;
+        let clearing = clearing.commit(&accounts, list_zones, salt_seed);
         let state = State {
             rules,
             fixed_state,
@@ -69,7 +80,7 @@ impl Transition<'_> {
             pending,
             corrections: self.corrections.commit(),
             correction_filter: parent.correction_filter.derive_child_filter(),
-            batches: commit_batches(&parent.batches, batches, slot),
+            batches: batch_entries,
             accumulators,
             records: self.records.commit(timestamp.0),
             head_coverage: parent

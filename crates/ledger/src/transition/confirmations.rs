@@ -1,8 +1,6 @@
 //! Applies the outcomes of confirmations, and their expiry.
 
-use hinterland_types::{
-    Confirmation, DeliveryDay, HeadEvent, IdentityDigest, IndexEntry, Outcome, QuarterHour,
-};
+use hinterland_types::{Confirmation, HeadEvent, IdentityDigest, IndexEntry, Outcome, QuarterHour};
 
 use super::{CashAccount, Posting, Transition};
 use crate::markers::create_credit_limit_marker;
@@ -27,6 +25,7 @@ impl<'a> Transition<'a> {
     pub fn prepare_batch(&mut self, batch: &ResolvedBatch) {
         self.entries.prepare_batch(batch);
         self.pending.prepare_batch(batch);
+        self.accounts.prefetch_accounts([batch.submitter].into_iter());
     }
 
     /// The result does not depend on the confirmation, whose units may therefore exceed the rest of
@@ -92,13 +91,12 @@ impl<'a> Transition<'a> {
             credit: CashAccount::Participant(indexes.seller),
             amount: trade.compute_amount(),
         });
-        let day = DeliveryDay::containing(trade.delivery_start);
         let changes = trade.list_position_changes(indexes.zone);
-        for (party, change) in [indexes.buyer, indexes.seller].into_iter().zip(changes) {
-            self.accounts.edit_account(party).position_changes.push(change);
-            self.clearing.apply_position_change(party, &change);
-            self.heads.add_event(party, day, HeadEvent::Settlement(*request.trade_digest));
+        let parties = [indexes.buyer, indexes.seller];
+        for (party, change) in parties.into_iter().zip(&changes) {
+            self.clearing.apply_position_change(party, change);
         }
+        self.settlements.push(parties, changes[0], HeadEvent::Settlement(*request.trade_digest));
     }
 
     #[inline]

@@ -23,7 +23,6 @@ pub(crate) use self::accounts::{CashAccount, Posting};
 use crate::clearing::ClearingDraft;
 use crate::corrections::CorrectionDraft;
 use crate::cutoffs::Cutoffs;
-use crate::day_heads::HeadDrafts;
 use crate::entries::BlockEntries;
 use crate::expiry_hold::ExpiryHold;
 use crate::legacy::FormCache;
@@ -31,6 +30,7 @@ use crate::payments::PaymentEntry;
 use crate::pending::PendingDraft;
 use crate::quota::PendingQuota;
 use crate::records::RecordDraft;
+use crate::settlements::SettlementLog;
 use crate::state::State;
 use crate::trie_draft::TrieDraft;
 
@@ -46,7 +46,7 @@ pub(crate) struct Transition<'a> {
     pub oldest_superseding: QuarterHour,
 
     pub accounts: AccountDrafts<'a>,
-    heads: HeadDrafts,
+    pub settlements: SettlementLog,
     pub pending: PendingDraft<'a>,
     quota: PendingQuota<'a>,
     corrections: CorrectionDraft<'a>,
@@ -124,7 +124,7 @@ impl<'a> Transition<'a> {
             expiry_hold,
             oldest_superseding,
             accounts: AccountDrafts::new(parent),
-            heads: HeadDrafts::new(participant_count),
+            settlements: SettlementLog::with_capacity(capacity),
             pending: PendingDraft::new(&parent.pending, capacity),
             quota: PendingQuota::new(parent, rules),
             corrections: CorrectionDraft::new(parent),
